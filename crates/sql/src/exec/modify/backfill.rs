@@ -2,128 +2,37 @@
 //!
 //! Writers already keep the index up. What is left is to find the rows whose entries were wrong before that,
 //! and to mend each under its lock, so that the entry is for the row as it is and no writer is changing it.
+//! All are found before any is mended. Mending is the slower, and might never catch up with new rows.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use ledgerline_catalog::{EngineResult, Index, Relation};
 use ledgerline_engine::{Error, RowLock, Wait};
 use ledgerline_value::{Result, SqlError, Value};
 
 use super::build::IndexEntries;
-use super::row::{Entry, add_entry, index_entry, index_values, remove_entry, row_of_entry};
-use super::{EntrySums, violation};
+use super::faults::{Fault, Faults, Search, Searched};
+use super::row::{Entry, add_entry, index_entry, index_values, remove_entry};
+use super::violation;
+use crate::exec::foresight::{Foreseen, foresee_entry, foresee_read};
 use crate::exec::{Run, RunState};
-use crate::parallel::{Pass, Span, Visit, Visitor};
 use crate::{Context, progress};
 
 /// Bounds how long a writer can wait for one of the rows that a step has locked.
 const STEP_ROWS: usize = 500;
-/// Bounds how long a step that only reads holds its snapshot, and its lock on the table.
-const STEP_ENTRIES: u64 = 16 << 20;
-
-/// What a [`Backfill`] mends.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Faults {
-    /// Entries that their rows are not due. Writers must not be adding entries yet.
-    Stale,
-    /// The rows that have no entry, which are few.
-    Missing,
-    /// The same, in an index that began empty.
-    AllMissing,
-}
-
-/// The key of a row, and of its entry if that is stale.
-type Fault = (Vec<u8>, Option<(Entry, Vec<u8>)>);
-
-struct Search {
-    entries: IndexEntries,
-    /// Without them, every row is taken to lack its entry.
-    sums: Option<EntrySums>,
-}
-
-impl Search {
-    async fn is_missing(
-        &self,
-        visit: &mut Visit<'_>,
-        row_key: &[u8],
-        value: &[u8],
-    ) -> Result<bool> {
-        let (IndexEntries { layout, rule }, Some(sums)) = (&self.entries, &self.sums) else {
-            return Ok(true);
-        };
-        visit.decode(layout, row_key, value)?;
-        match visit.entry(rule, row_key).await? {
-            Some(due) if sums.suspects(rule.tree, &visit.key, due) => {
-                let found =
-                    visit.run.cx.txn.get(visit.snapshot, rule.tree, &visit.key).await.sql()?;
-                Ok(found.as_deref() != Some(due))
-            }
-            _ => Ok(false),
-        }
-    }
-
-    async fn if_stale(
-        &self,
-        visit: &mut Visit<'_>,
-        key: &[u8],
-        value: &[u8],
-    ) -> Result<Option<Fault>> {
-        let IndexEntries { layout, rule } = &self.entries;
-        if self.sums.as_ref().is_some_and(|sums| !sums.suspects(rule.tree, key, value)) {
-            return Ok(None);
-        }
-        let malformed = || SqlError::internal("a new index has a malformed entry");
-        let (entry, row_key) = row_of_entry(rule, key, value).ok_or_else(malformed)?;
-        if let Some(row) = visit.run.cx.txn.get(visit.snapshot, layout.tree, row_key).await.sql()? {
-            visit.decode(layout, row_key, &row)?;
-            if visit.entry(rule, row_key).await? == Some(value) && visit.key == key {
-                return Ok(None);
-            }
-        }
-        Ok(Some((row_key.to_vec(), Some((entry, key.to_vec())))))
-    }
-}
-
-impl Visitor for Search {
-    /// With the bytes that they take.
-    type Output = (Vec<Fault>, usize);
-
-    async fn visit(
-        &self,
-        visit: &mut Visit<'_>,
-        key: &[u8],
-        value: &[u8],
-        out: &mut Self::Output,
-    ) -> Result<usize> {
-        let fault = match visit.tree == self.entries.layout.tree {
-            true => self.is_missing(visit, key, value).await?.then(|| (key.to_vec(), None)),
-            false => self.if_stale(visit, key, value).await?,
-        };
-        if let Some(fault) = fault {
-            out.1 += size_of::<Fault>() + fault.0.len() + key.len();
-            out.0.push(fault);
-        }
-        Ok(out.1)
-    }
-}
-
-enum Stage {
-    Unstarted,
-    Summing(EntrySums),
-    Searching(Box<Pass<Search>>),
-    Ended,
-}
 
 pub struct Backfill {
     faults: Faults,
-    stage: Stage,
-    found: VecDeque<Fault>,
+    /// `None` once the search has failed.
+    searched: Option<Searched>,
+    /// The next faults to mend.
+    batch: VecDeque<Fault>,
 }
 
 impl Backfill {
     pub fn new(faults: Faults) -> Backfill {
-        Backfill { faults, stage: Stage::Unstarted, found: VecDeque::new() }
+        let searched = Some(Searched::Partly(Search::new(faults)));
+        Backfill { faults, searched, batch: VecDeque::new() }
     }
 
     /// Looks for more faults or mends some, and returns false at the end. Each call is meant to be a
@@ -134,67 +43,47 @@ impl Backfill {
         table: &Relation,
         index: &Index,
     ) -> Result<bool> {
-        if self.found.len() < STEP_ROWS {
-            self.search(cx, table, index).await?;
-        }
-        let mended = self.mend(cx, table, index).await?;
-        self.found.drain(..mended);
-        Ok(!self.found.is_empty() || !matches!(self.stage, Stage::Ended))
-    }
-
-    async fn search(&mut self, cx: &mut Context, table: &Relation, index: &Index) -> Result<()> {
-        let snapshot = cx.txn.latest().sql()?;
-        let sums = match &mut self.stage {
-            Stage::Unstarted if self.faults == Faults::AllMissing => None,
-            Stage::Unstarted => {
-                let rows = cx.txn.tree_size(index.tree).await.sql()?.rows;
-                progress::begin_phase(
-                    cx,
-                    "index validation: scanning index",
-                    rows.saturating_mul(2),
-                );
-                self.stage = Stage::Summing(EntrySums::new(cx, table, &[index]).await?);
-                return Ok(());
+        let Some(Searched::Wholly(found)) = &mut self.searched else {
+            let Some(Searched::Partly(search)) = self.searched.take() else {
+                return Err(SqlError::internal("an index build went on after its search failed"));
+            };
+            let searched = Box::pin(search.step(cx, table, index)).await?;
+            if let Searched::Wholly(found) = self.searched.insert(searched) {
+                progress::begin_phase(cx, "index validation: scanning table", found.count);
             }
-            Stage::Summing(sums) if !sums.is_complete() => {
-                return sums.advance(cx, snapshot, STEP_ENTRIES, true).await;
-            }
-            Stage::Summing(_) => match std::mem::replace(&mut self.stage, Stage::Ended) {
-                Stage::Summing(sums) if !sums.are_all_zero(cx).await? => Some(sums),
-                _ => return Ok(()),
-            },
-            Stage::Searching(pass) => {
-                let enough = pass.visited + STEP_ENTRIES;
-                while self.found.len() < STEP_ROWS && pass.visited < enough {
-                    let Some((faults, _)) = pass.next(cx).await? else {
-                        self.stage = Stage::Ended;
-                        break;
-                    };
-                    self.found.extend(faults);
-                }
-                return Ok(());
-            }
-            Stage::Ended => return Ok(()),
+            return Ok(true);
         };
         let entries = IndexEntries::new(cx, table, index)?;
-        let tree = if self.faults == Faults::Stale { index.tree } else { entries.layout.tree };
-        let rows = cx.txn.tree_size(tree).await.sql()?.rows;
-        progress::begin_phase(cx, "index validation: scanning table", rows);
-        let pass =
-            Pass::new(cx, vec![Span::all(tree)], snapshot, Arc::new(Search { entries, sums }))
-                .await;
-        self.stage = Stage::Searching(Box::new(pass.renewing()));
-        Ok(())
+        while self.batch.len() < STEP_ROWS
+            && let Some(fault) = found.next(&entries)?
+        {
+            self.batch.push_back(fault);
+        }
+        let is_last_batch = self.batch.len() < STEP_ROWS;
+        let mended = self.mend(cx, &entries, table, index).await?;
+        self.batch.drain(..mended);
+        progress::advance(cx, mended as u64);
+        Ok(!(is_last_batch && self.batch.is_empty()))
     }
 
-    /// Mends the first of the faults that have been found, and returns how many.
-    async fn mend(&mut self, cx: &mut Context, table: &Relation, index: &Index) -> Result<usize> {
-        let IndexEntries { layout, rule } = IndexEntries::new(cx, table, index)?;
+    /// Mends the first of the batch's faults, and returns how many.
+    async fn mend(
+        &mut self,
+        cx: &mut Context,
+        entries: &IndexEntries,
+        table: &Relation,
+        index: &Index,
+    ) -> Result<usize> {
+        let IndexEntries { layout, rule } = entries;
         let mut row = vec![Value::Null; layout.width];
-        let mut entry_key = Vec::new();
+        let (mut entry_key, mut foreseen) = (Vec::new(), Foreseen::default());
         let mut state = RunState::default();
         let run = &mut Run::new(cx, &[], &mut state);
-        for (held, (key, stale)) in self.found.iter().take(STEP_ROWS).enumerate() {
+        for (held, Fault { row_key: key, entry }) in self.batch.iter().enumerate() {
+            for ahead in foreseen.advance(run, self.batch.len() - held) {
+                self.foresee(run, entries, &self.batch[held + ahead]);
+            }
+            let stale = entry.as_ref().filter(|_| self.faults == Faults::Stale);
             // Waiting for a row while holding others could make a client the victim of a deadlock.
             let wait = if held == 0 { Wait::Block } else { Wait::No };
             // A stale unique entry is guarded by its own lock, which the writer of another row may hold.
@@ -208,20 +97,32 @@ impl Backfill {
             };
             if let Some((entry, entry_key)) = stale {
                 // If the row has become due this entry again, it is among the missing ones later.
-                remove_entry(&rule, run, *entry, entry_key, key).await?;
+                remove_entry(rule, run, *entry, entry_key, key).await?;
             } else if let Some(value) = value {
                 layout.decode(key, &value, &mut row)?;
-                let entry = index_entry(&rule, run, &row, key, &mut entry_key).await?;
-                if add_entry(&rule, run, entry, &entry_key, key)
+                let entry = index_entry(rule, run, &row, key, &mut entry_key).await?;
+                if add_entry(rule, run, entry, &entry_key, key)
                     .await?
                     .is_some_and(|holder| *holder != **key)
                 {
-                    let values = index_values(&rule, run, &row).await?;
+                    let values = index_values(rule, run, &row).await?;
                     return Err(violation::not_unique(run.cx, table, index, &values));
                 }
             }
             run.cx.maybe_yield().await?;
         }
-        Ok(self.found.len().min(STEP_ROWS))
+        Ok(self.batch.len())
+    }
+
+    /// Sends for the pages that mending a fault will need, so that the batch's waits for storage overlap.
+    fn foresee(&self, run: &mut Run<'_>, entries: &IndexEntries, fault: &Fault) {
+        match &fault.entry {
+            Some((Entry::Unique, key)) if self.faults == Faults::Stale => {
+                return foresee_read(run, entries.rule.tree, key);
+            }
+            Some((entry, key)) => foresee_entry(run, entries.rule.tree, *entry, key),
+            None => {}
+        }
+        foresee_read(run, entries.layout.tree, &fault.row_key);
     }
 }
