@@ -115,6 +115,52 @@ CREATE DATABASE branch TEMPLATE pattern CONNECTION LIMIT 20;
 ALTER DATABASE branch SET lock_timeout = '11s';
 ALTER ROLE guest IN DATABASE branch SET lock_timeout = '12s';
 
+-- Domains, composite columns whose type has changed since, and bit strings, each in a key.
+CREATE DOMAIN cents AS bigint DEFAULT 7 NOT NULL CHECK (VALUE >= 0);
+CREATE TYPE place AS (city text, obsolete integer);
+CREATE UNLOGGED TABLE trips (fare cents UNIQUE, tips cents[], origin place, flags bit(4) UNIQUE, mask varbit UNIQUE);
+INSERT INTO trips VALUES (100, '{1,2}', ('Oslo', 1), B'1010', B'110000001');
+ALTER TYPE place DROP ATTRIBUTE obsolete, ADD ATTRIBUTE zip text;
+CREATE TABLE pairs (both_parts pair PRIMARY KEY);
+INSERT INTO pairs VALUES ('(1,one)');
+
+-- Each class of GIN index. Stored lexemes are found only if this build stems words alike.
+CREATE TABLE notes (
+    id integer PRIMARY KEY, facts jsonb, paths jsonb, tags text[], body text, wanted tsquery, config regconfig,
+    lexemes tsvector GENERATED ALWAYS AS (setweight(to_tsvector('english', body), 'A')) STORED
+);
+CREATE INDEX ON notes USING gin (facts, tags);
+CREATE INDEX ON notes USING gin (paths jsonb_path_ops);
+CREATE INDEX ON notes USING gin (lexemes);
+INSERT INTO notes VALUES
+    (1, '{"order": 1.50, "by": ["ann"]}', '{"a": {"b": true}}', '{late,NULL}', 'Refunded payments', 'pay:* <-> !x', 'english'),
+    (2, '{}', '[]', '{}', 'A quiet ride', 'ride', 'simple');
+
+-- Row security, and privileges on columns that a grantee has passed on.
+CREATE TABLE cards (id integer PRIMARY KEY, holder name, number text);
+INSERT INTO cards VALUES (1, 'clerk', 'hidden'), (2, 'guest', 'hidden'), (30, 'clerk', 'hidden');
+ALTER TABLE cards ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE POLICY own ON cards TO auditors USING (holder = current_user) WITH CHECK (id > 0);
+CREATE POLICY low ON cards AS RESTRICTIVE FOR SELECT USING (id < 10);
+GRANT SELECT (id, holder), INSERT ON cards TO clerk WITH GRANT OPTION;
+ALTER ROLE feed BYPASSRLS;
+SET ROLE clerk;
+GRANT SELECT (id) ON cards TO feed;
+RESET ROLE;
+
+-- Views that are written through, a rule, and aggregates.
+CREATE TABLE postings (id integer PRIMARY KEY);
+CREATE RULE append_only AS ON DELETE TO postings DO INSTEAD NOTHING;
+CREATE VIEW small_postings AS SELECT * FROM postings WHERE id < 10 WITH CHECK OPTION;
+CREATE VIEW posting_total AS SELECT sum(id) AS total FROM postings;
+CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS
+    $$ BEGIN INSERT INTO postings VALUES (NEW.total); RETURN NEW; END $$;
+CREATE TRIGGER posted INSTEAD OF INSERT ON posting_total FOR EACH ROW EXECUTE FUNCTION post();
+CREATE FUNCTION latter(anyelement, anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $2';
+CREATE AGGREGATE last(anyelement) (SFUNC = latter, STYPE = anyelement);
+CREATE FUNCTION times(integer, integer) RETURNS integer LANGUAGE sql RETURN $1 * $2;
+CREATE AGGREGATE product(integer) (SFUNC = times, STYPE = integer, INITCOND = '-1', FINALFUNC = abs, COMBINEFUNC = times);
+
 -- Each kind of publication and of replica identity, and a slot of each plugin.
 CREATE TABLE outbox (id integer PRIMARY KEY, note text);
 INSERT INTO outbox VALUES (1, 'copied');
