@@ -161,6 +161,16 @@ CREATE AGGREGATE last(anyelement) (SFUNC = latter, STYPE = anyelement);
 CREATE FUNCTION times(integer, integer) RETURNS integer LANGUAGE sql RETURN $1 * $2;
 CREATE AGGREGATE product(integer) (SFUNC = times, STYPE = integer, INITCOND = '-1', FINALFUNC = abs, COMBINEFUNC = times);
 
+-- Ranges in rows and in a key, an exclusion constraint, and a deferred unique one.
+CREATE EXTENSION btree_gist;
+CREATE TABLE rates (
+    pair text, during tstzrange, rank integer UNIQUE DEFERRABLE INITIALLY DEFERRED,
+    i4 int4range, i8 int8range, n numrange, d daterange, ts tsrange,
+    UNIQUE (i4, i8, n, d, ts), EXCLUDE USING gist (pair WITH =, during WITH &&)
+);
+INSERT INTO rates VALUES
+    ('EURUSD', '[2027-01-01 00:00Z,2027-02-01 00:00Z)', 1, '[1,5]', '(,9)', '(1.5,2.50]', 'empty', '[2027-01-01,)');
+
 -- Each kind of publication and of replica identity, and a slot of each plugin.
 CREATE TABLE outbox (id integer PRIMARY KEY, note text);
 INSERT INTO outbox VALUES (1, 'copied');
