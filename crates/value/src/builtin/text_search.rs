@@ -7,7 +7,7 @@ use crate::text_search::{
     Config, DEFAULT_WEIGHTS, Headline, Item, Node, Operator, Position, Query, Tokens, Vector,
     VectorBuilder, Weights, matches, rank, rank_by_covers, weight_named,
 };
-use crate::{Context, Field, Jsonb, Result, Type, Value, bail, error, wire};
+use crate::{Context, Field, Jsonb, Result, SqlError, Type, Value, bail, error, wire};
 
 pub(super) fn register(r: &mut Registry) {
     register_conversions(r);
@@ -62,6 +62,12 @@ fn register_conversions(r: &mut Registry) {
     r.set("ts_parse(text, text) tokid:int4 token:text", |_, a| {
         let parser = a.str(0)?;
         if !matches!(parser, "default" | "pg_catalog.default") {
+            if parser.is_empty() || !parser.bytes().all(|it| it.is_ascii_lowercase() || it == b'_')
+            {
+                return Err(SqlError::unsupported(
+                    "a text search parser's name that is not one plain word",
+                ));
+            }
             bail!(UNDEFINED_OBJECT, "text search parser \"{parser}\" does not exist");
         }
         let fields = [Field::new("tokid", Type::Int4), Field::new("token", Type::Text)];
@@ -113,6 +119,9 @@ fn json_kinds(filter: &Jsonb) -> Result<Vec<&'static str>> {
         if let Jsonb::Array(items) = filter { &items[..] } else { std::slice::from_ref(filter) };
     let mut kinds = Vec::new();
     for flag in flags {
+        if let (Jsonb::Array(_), Jsonb::Array(_) | Jsonb::Object(_)) = (filter, flag) {
+            return Err(SqlError::unsupported("nesting in a flag array"));
+        }
         let is_named =
             |kind: &&str| matches!(flag, Jsonb::String(name) if name.eq_ignore_ascii_case(kind));
         let Some(kind) = ["string", "numeric", "boolean", "key", "all"].into_iter().find(is_named)
