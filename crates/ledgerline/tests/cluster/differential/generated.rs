@@ -35,7 +35,8 @@ async fn expressions_give_what_postgresql_gives() {
         while pair.sent < EXPRESSIONS_PER_STREAM {
             // Which of two faults is reported is not defined, so none is built on a part that fails.
             for part in expressions.any(&mut rng).parts() {
-                if pair.compare(&format!("SELECT {part}"), true).await != Verdict::SameRows {
+                let sql = with_common_letters(format!("SELECT {part}"));
+                if pair.compare(&sql, true).await != Verdict::SameRows {
                     break;
                 }
             }
@@ -199,6 +200,16 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
     for sql in ["date 'soon'", "date '2024-01'", "date '2024-13-01'", "interval '1 fortnight'"] {
         assert!(pair.compare(&format!("SELECT {sql}"), true).await == Verdict::SameError, "{sql}");
     }
+}
+
+/// Text search follows Unicode here, while the peer's locale C takes all that is not ASCII for a
+/// letter without case. So its texts get such a letter in place of each symbol or capital.
+fn with_common_letters(sql: String) -> String {
+    let splitters = ["to_tsvector", "to_tsquery", "ts_parse", "ts_headline"];
+    if !splitters.iter().any(|name| sql.contains(name)) {
+        return sql;
+    }
+    sql.replace(|it: char| !it.is_ascii() && !it.is_lowercase(), "\u{20000}")
 }
 
 #[derive(PartialEq)]
