@@ -202,14 +202,10 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
     }
 }
 
-/// Text search follows Unicode here, while the peer's locale C takes all that is not ASCII for a
-/// letter without case. So its texts get such a letter in place of each symbol or capital.
+/// Text search follows Unicode here, while the peer's locale C takes an emoji for a letter. So the
+/// JSON that it splits has another surrogate pair in that place, which is a letter to both.
 fn with_common_letters(sql: String) -> String {
-    let splitters = ["to_tsvector", "to_tsquery", "ts_parse", "ts_headline"];
-    if !splitters.iter().any(|name| sql.contains(name)) {
-        return sql;
-    }
-    sql.replace(|it: char| !it.is_ascii() && !it.is_lowercase(), "\u{20000}")
+    if sql.contains("to_tsvector") { sql.replace(r"\ud83d\ude00", r"\ud840\udc00") } else { sql }
 }
 
 #[derive(PartialEq)]
