@@ -254,33 +254,37 @@ fn to_record(
     };
     let members = object.members("object")?;
     let values = shape.fields.iter().enumerate().map(|(index, field)| {
+        let base = base.as_record().and_then(|base| base.values.get(index)).unwrap_or(&Value::Null);
         let Some((_, node)) = members.iter().rfind(|(key, _)| *key == field.name) else {
-            return Ok(base.as_record().and_then(|base| base.values.get(index)).cloned().into());
+            return Ok(base.clone());
         };
-        let value = to_type(context, *node, &field.ty, field.typmod)?;
+        let value = to_type(context, *node, &field.ty, field.typmod, base)?;
         apply_typmod(value, &field.ty, field.typmod, false)
     });
     Ok(Value::record(shape.fields.clone(), values.collect::<Result<_>>()?))
 }
 
-fn to_type(context: &Context, node: Node, ty: &Type, typmod: i32) -> Result<Value> {
+/// If the result is a record, `base` gives it the fields that the JSON lacks.
+fn to_type(context: &Context, node: Node, ty: &Type, typmod: i32, base: &Value) -> Result<Value> {
     let text = match (node.kind(), ty) {
         ("null", _) => return Ok(Value::Null),
         (_, Type::Domain(domain)) => {
-            let value = to_type(context, node, &domain.under, domain.typmod)?;
+            let value = to_type(context, node, &domain.under, domain.typmod, base)?;
             return apply_typmod(value, &domain.under, domain.typmod, false);
         }
         ("object", Type::Composite(row)) => {
             let shape = Value::record(row.fields.clone(), Vec::new());
-            return to_record(context, node, Some(&shape), &Value::Null);
+            return to_record(context, node, Some(&shape), base);
         }
         ("array", Type::Array(element)) => {
             let items = node.members("array")?.into_iter().map(|(_, item)| match item.kind() {
                 "array" => Err(SqlError::unsupported("a multidimensional array from JSON")),
-                _ => to_type(context, item, element, typmod),
+                _ => to_type(context, item, element, typmod, &Value::Null),
             });
             return items.collect::<Result<Vec<_>>>().map(Value::array);
         }
+        // Its text would pass for an array's.
+        ("object", Type::Array(_)) => bail!(INVALID_TEXT_REPRESENTATION, "expected JSON array"),
         (_, Type::Json | Type::Jsonb) => output::<false>(Some(node))?,
         _ => output::<true>(Some(node))?,
     };

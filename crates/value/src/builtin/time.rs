@@ -141,11 +141,7 @@ fn constructors(r: &mut Registry) {
     r.scalar(format!("make_timestamptz({FIELDS}, text?) timestamptz"), |cx, a| {
         let local = make_timestamp(a)?;
         let zone = match a.optional_str(6) {
-            // A bare offset here is east of UTC, as in a literal.
-            Some(offset) if offset.starts_with(['+', '-']) => {
-                TimeZone::fixed(-TimeZone::lookup(offset)?.offset_at(0))
-            }
-            Some(name) => TimeZone::lookup(name)?,
+            Some(zone) => datetime::offset_or_zone(zone)?,
             None => cx.time_zone.clone(),
         };
         zone.to_utc(local).map(Value::TimestampTz)

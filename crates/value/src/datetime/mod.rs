@@ -14,7 +14,7 @@ pub(crate) use calendar::{Civil, Clock, MONTHS, WEEKDAYS};
 pub use interval::Interval;
 pub(crate) use interval::{IntervalFields, interval_overflow};
 pub(crate) use interval_text::parse_interval;
-pub(crate) use parse::parse;
+pub(crate) use parse::{offset_or_zone, parse};
 pub(crate) use show::{Offset, Shown};
 pub(crate) use unit::Unit;
 pub use zone::TimeZone;

@@ -402,6 +402,27 @@ impl<'a> Parts<'a> {
     }
 }
 
+/// Reads a zone that stands apart from its time. A signed offset is east of UTC, as in a literal.
+pub(crate) fn offset_or_zone(text: &str) -> Result<TimeZone> {
+    if text.starts_with(|c: char| c.is_ascii_digit()) {
+        let error = error!(
+            INVALID_PARAMETER_VALUE,
+            "invalid input syntax for numeric time zone: \"{text}\""
+        );
+        return Err(
+            error.with_hint("Numeric time zones must have \"-\" or \"+\" as first character.")
+        );
+    }
+    match text.strip_prefix(['+', '-']).map(zone_offset) {
+        Some(Ok(seconds)) if text.starts_with('-') => Ok(TimeZone::fixed(-seconds)),
+        Some(Ok(seconds)) => Ok(TimeZone::fixed(seconds)),
+        Some(Err(_)) => {
+            Err(error!(INVALID_PARAMETER_VALUE, "invalid numeric time zone \"{text}\""))
+        }
+        None => TimeZone::lookup(text),
+    }
+}
+
 /// Parses an offset of the form `h`, `hhmm`, `h:m` or `h:m:s` into seconds.
 fn zone_offset(text: &str) -> Result<i32, Fault> {
     let (hours, minutes, seconds) = match text.split(':').collect::<Vec<_>>()[..] {
