@@ -21,8 +21,9 @@ impl Binder<'_> {
         let Some(value) = value else {
             return Err(SqlError::unsupported("assigning DEFAULT to a part of a column"));
         };
-        // A domain is tested once, after all of a statement's assignments to its parts.
-        if matches!(whole.kind, Kind::Domain(_)) {
+        // A domain is tested once, after all of a statement's assignments to its parts. The domains of
+        // the other parts are not tested again, so their tests stay.
+        if matches!(&whole.kind, Kind::Domain(rules) if !rules.tests_parts()) {
             whole = whole.args.remove(0);
         }
         let (ty, typmod) = column.ty.base_with(column.typmod);

@@ -417,7 +417,7 @@ impl Binder<'_> {
         check_width("target lists", list.len())?;
         let relation = &table.relation;
         let mut assignments = Assignments::new();
-        let mut row = Vec::new();
+        let (mut row, mut assigned_whole) = (Vec::new(), Vec::new());
         for target in each!(list, ResTarget) {
             let id = self.written_column(relation, target, Command::Update)?;
             let column = &relation.columns[id];
@@ -435,15 +435,17 @@ impl Binder<'_> {
             if value.is_some() {
                 require_assignable(column)?;
             }
+            let is_whole = target.indirection.is_empty();
+            if earlier.is_some() && (is_whole || assigned_whole.contains(&id)) {
+                bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
+            }
+            assigned_whole.extend(is_whole.then_some(id));
             let value = match value {
-                value if !target.indirection.is_empty() => {
+                value if !is_whole => {
                     let whole = earlier.map(|at| assignments.remove(at).1);
                     let whole =
                         whole.unwrap_or_else(|| Expr::column(table.columns[id], column.ty.clone()));
                     self.assign_part(whole, column, &target.indirection, value)?
-                }
-                _ if earlier.is_some() => {
-                    bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name)
                 }
                 Some(value) => self.assign(value, column)?,
                 None => self.written_default(relation, id, Command::Update)?,

@@ -39,6 +39,11 @@ impl DomainRules {
         self.own.iter().try_for_each(|rule| visit(rule, value))
     }
 
+    /// Whether any rule is for an array's items or a row's fields.
+    pub(crate) fn tests_parts(&self) -> bool {
+        self.items.is_some() || !self.fields.is_empty()
+    }
+
     /// Tests a value, if no rule [waits](Self::waits).
     pub(super) fn test(&self, value: &Value, env: &Context) -> Result<()> {
         self.for_each(value, &mut |rule, value| {
