@@ -1,5 +1,7 @@
 //! Set-returning functions, in `FROM` and in a select list.
 
+use std::sync::Arc;
+
 use ledgerline_catalog::Function;
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_planner::expr::{Expr, Kind};
@@ -172,30 +174,21 @@ async fn call_routine(
     (run.cx.exec.pinned, run.cx.exec.is_unfenced) = (caller, was_unfenced);
     result?;
     let (ty, is_declared) = (call.ty.clone(), matches!(function.returns, Type::Composite(_)));
-    let mut rows = std::mem::take(&mut returned.rows);
-    let items = (0..rows.len()).map(move |at| item(&ty, is_declared, rows.take_row(at).collect()));
+    let items = std::mem::take(&mut returned.items).into_iter();
+    let items = items.map(move |item| if is_declared { as_bound(item, &ty) } else { Ok(item) });
     let paused = returned.is_paused().then(|| Box::new(returned));
     Ok(Set { paused, ..Set::of(Box::new(items)) })
 }
 
-/// Makes one value of a row from a user's function, which gives a composite result as separate
-/// columns. Unless its row type `is_declared`, it may give a whole record as one.
-fn item(ty: &Type, is_declared: bool, mut columns: Vec<Value>) -> Result<Value> {
-    match (ty, &columns[..]) {
-        (Type::Composite(_) | Type::Record, [Value::Record(_)]) if !is_declared => {
-            Ok(columns.remove(0))
+/// Gives a row from a user's function the fields that its type had when the call was bound.
+fn as_bound(item: Value, ty: &Type) -> Result<Value> {
+    match (item, ty) {
+        (Value::Record(record), Type::Composite(ty)) => {
+            if record.values.len() != ty.fields.len() {
+                bail!(DATATYPE_MISMATCH, "structure of query does not match function result type");
+            }
+            Ok(Value::record(ty.fields.clone(), Arc::unwrap_or_clone(record).values))
         }
-        (Type::Composite(ty), _) if ty.fields.len() == columns.len() => {
-            Ok(Value::record(ty.fields.clone(), columns))
-        }
-        (Type::Composite(_), [Value::Null]) => Ok(Value::Null),
-        (Type::Composite(_), _) => {
-            bail!(DATATYPE_MISMATCH, "structure of query does not match function result type")
-        }
-        (Type::Record, _) => bail!(
-            FEATURE_NOT_SUPPORTED,
-            "function returning record called in context that cannot accept type record"
-        ),
-        _ => Ok(columns.pop().unwrap_or_default()),
+        (item, _) => Ok(item),
     }
 }

@@ -475,7 +475,7 @@ impl Frame<'_> {
     }
 
     pub fn return_next(&mut self, item: Value) -> Result<()> {
-        let Some(ReturnedSet { rows: set, .. }) = &mut self.set else {
+        let Some(ReturnedSet { items, .. }) = &mut self.set else {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "set-valued function called in context that cannot accept a set"
@@ -483,13 +483,16 @@ impl Frame<'_> {
         };
         self.set_bytes += size_of::<Value>() + item.heap_bytes();
         check_held_bytes(self.set_bytes)?;
-        match (item, &self.routine.result) {
-            (Value::Record(record), Type::Composite(_)) => {
-                set.push(Arc::unwrap_or_clone(record).values)
+        items.push(match (item, &self.routine.result) {
+            (Value::Record(record), Type::Composite(shape)) => {
+                Value::record(shape.fields.clone(), Arc::unwrap_or_clone(record).values)
             }
-            (_, Type::Composite(shape)) => set.push(shape.fields.iter().map(|_| Value::Null)),
-            (item, _) => set.push([item]),
-        }
+            // As in PostgreSQL, only a SQL function can give a null in the place of a row.
+            (_, Type::Composite(shape)) if self.routine.language == Language::PlPgSql => {
+                Value::record(shape.fields.clone(), vec![Value::Null; shape.fields.len()])
+            }
+            (item, _) => item,
+        });
         Ok(())
     }
 

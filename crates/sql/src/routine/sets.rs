@@ -6,16 +6,15 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use ledgerline_catalog::row_format::Rows;
-use ledgerline_value::{Result, SqlError};
+use ledgerline_value::{Result, SqlError, Value};
 
 use crate::Context;
 use crate::session::Stream;
 
 #[derive(Default)]
 pub struct ReturnedSet {
-    /// One column for each of the function's output columns.
-    pub rows: Rows,
+    /// Values of the function's result type.
+    pub items: Vec<Value>,
     /// Whether the caller will ask again for the rows that a paused query has yet to give.
     pub(super) may_pause: bool,
     paused: Option<Paused>,
