@@ -20,6 +20,12 @@ impl Function {
         self.inputs().any(|input| input.ty.is_polymorphic())
     }
 
+    /// Whether both are one function, for the same types if it is polymorphic.
+    pub fn is_same_instance(&self, other: &Function) -> bool {
+        let [a, b] = [self, other].map(|it| (it.oid, it.instance.as_ref().map(|it| &it.key)));
+        a == b
+    }
+
     pub fn instantiate(self: &Arc<Function>, bindings: &TypeBindings) -> Result<Function> {
         let (mut copy, mut key) = (Function::clone(self), String::new());
         for ty in copy.types_mut() {

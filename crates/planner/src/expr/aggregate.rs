@@ -49,7 +49,7 @@ impl PartialEq for AggregateFunction {
     fn eq(&self, other: &AggregateFunction) -> bool {
         match (self, other) {
             (Self::Builtin(a), Self::Builtin(b)) => std::ptr::eq(*a, *b),
-            (Self::User(a), Self::User(b)) => a.function.oid == b.function.oid,
+            (Self::User(a), Self::User(b)) => a.function.is_same_instance(&b.function),
             _ => false,
         }
     }

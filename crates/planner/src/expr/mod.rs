@@ -340,18 +340,20 @@ impl PartialEq for Expr {
 
 impl Expr {
     /// As equality, but volatile subqueries are alike too, and the types of all parts count.
+    /// A domain counts as its base type, which an operand is given in its place.
     pub fn is_written_like(&self, other: &Expr) -> bool {
         let same_head = match (&self.kind, &other.kind) {
             (Kind::Subquery(a), Kind::Subquery(b)) => alike::as_written(a, b),
             _ => self.has_same_head(other),
         };
         same_head
-            && self.ty == other.ty
+            && self.ty.base() == other.ty.base()
             && self.args.len() == other.args.len()
             && self.args.iter().zip(&other.args).all(|(a, b)| a.is_written_like(b))
     }
 
-    /// Equality, but for the arguments.
+    /// Equality, but for the arguments. A cast that changes no value leaves no node, so equal
+    /// arguments may differ in type. Whatever was chosen by those types must be compared here.
     fn has_same_head(&self, other: &Expr) -> bool {
         use Kind::*;
         let same_type = (&self.ty, self.typmod) == (&other.ty, other.typmod);
@@ -371,18 +373,24 @@ impl Expr {
             (Quantified { operator: a, all: x }, Quantified { operator: b, all: y }) => {
                 std::ptr::eq(*a, *b) && x == y
             }
-            (Cast(_), Cast(_)) | (Array, Array) => same_type,
+            (Cast(a), Cast(b)) => a == b && same_type,
+            (Array, Array) => same_type,
             (Fit { explicit: a }, Fit { explicit: b }) => a == b && same_type,
             (Row(a), Row(b)) => a == b && self.ty.oid() == other.ty.oid(),
             (Slice(a), Slice(b)) => a == b,
             (SetSlice(a, x), SetSlice(b, y)) => (a, x) == (b, y),
-            (Routine(a), Routine(b)) => a.oid == b.oid,
+            (Routine(a), Routine(b)) => a.is_same_instance(b),
             (System(a), System(b)) => std::ptr::eq(*a, *b),
             (Subquery(a), Subquery(b)) => a.id == b.id || alike::subqueries(a, b),
             (Subplan(a), Subplan(b)) => a.id == b.id,
             (Aggregate(a), Aggregate(b)) => a == b,
             (Window(a), Window(b)) => a == b,
-            (a, b) => std::mem::discriminant(a) == std::mem::discriminant(b),
+            (
+                a @ (Let | Operand | And | Or | Case | Coalesce | Not | Greatest | Least | Element
+                | SetElement | SetJsonPath | Grouping),
+                b,
+            ) => std::mem::discriminant(a) == std::mem::discriminant(b),
+            _ => false,
         }
     }
 }
