@@ -180,13 +180,6 @@ impl StoredSql {
             Ok(translate(mention, &self.uses, from, to)?.map(|(_, name)| name))
         })
     }
-
-    /// Returns an expression as a client should see it: qualified only where its search path needs
-    /// that.
-    pub fn shown(&self, namer: &Namer) -> String {
-        let stored = Namer::qualifying(&namer.catalog);
-        self.translated(Mode::Expression, &stored, namer).unwrap_or_else(|_| self.sql.clone())
-    }
 }
 
 #[derive(Default)]

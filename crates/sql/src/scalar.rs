@@ -1,11 +1,11 @@
 //! One expression, compiled apart from any statement.
 
-use ledgerline_catalog::{ColumnId, EngineResult, Oid, Relation};
+use ledgerline_catalog::{Column, ColumnId, EngineResult, Oid, Relation};
 use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::bind::{Binder, Choices, Found};
 use ledgerline_planner::expr::{Expr, Kind, Scope, lower_over_table};
 use ledgerline_value::panics::metered;
-use ledgerline_value::{Coercion, Result, Type, Value, Volatility};
+use ledgerline_value::{Coercion, Result, Type, Value, Volatility, error};
 use pg_query::protobuf::Node;
 
 use crate::Context;
@@ -66,6 +66,31 @@ impl Scalar {
         place: &'static str,
     ) -> Result<Scalar> {
         let bound = metered(|| binder.lone_expr(node, table, place))?;
+        Ok(Scalar::bound(cx, bound, binder.found))
+    }
+
+    /// For an expression whose value will be assigned to `column`. It is not converted, but its
+    /// choices include those of the conversion, which gives its last literals their types.
+    pub(crate) fn compile_for_column(
+        cx: &Context,
+        mut binder: Binder<'_>,
+        node: &Node,
+        (table, column): (Option<&Relation>, &Column),
+        place: &'static str,
+    ) -> Result<Scalar> {
+        let bound = metered(|| {
+            let expr = binder.lone_expr(node, table, place)?;
+            let Column { name, ty, typmod, .. } = column;
+            match binder.try_coerce_to_fit(expr.clone(), ty, *typmod, Coercion::Assignment)? {
+                Some(_) => Ok(expr),
+                None => Err(error!(
+                    DATATYPE_MISMATCH,
+                    "column \"{name}\" is of type {ty} but default expression is of type {}",
+                    expr.ty
+                )
+                .with_hint("You will need to rewrite or cast the expression.")),
+            }
+        })?;
         Ok(Scalar::bound(cx, bound, binder.found))
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_value::{ObjectNames, Type, Value};
+use ledgerline_value::{Field, ObjectNames, Type, Value};
 use pg_query::protobuf::{ColumnRef, FuncCall};
 
 use super::coerce::involves_time;
@@ -25,6 +25,8 @@ pub struct Choices {
     /// The literals that would be read otherwise elsewhere, each with spellings that would not. One that
     /// was read as two types may have two.
     pub spellings: BTreeMap<Location, BTreeSet<String>>,
+    /// Whether any of those is a date or a time.
+    pub has_local_time: bool,
     /// The literals that were read as something other than a time or a name, and must stay as they are.
     pub verbatim: BTreeSet<Location>,
     /// The literals that name a relation.
@@ -50,6 +52,11 @@ pub struct Choices {
 impl Choices {
     pub fn widens_null_if(&self) -> bool {
         self.meanings.contains(&Meaning::WidenedNullIf)
+    }
+
+    /// The users' functions that the text calls, in the order of binding.
+    pub fn callees(&self) -> impl Iterator<Item = Oid> {
+        self.meanings.iter().filter_map(|it| if let Meaning::Call(oid) = it { *oid } else { None })
     }
 
     /// [`Choices::reads`] for a query, whose columns get other ids when one of its sources gains any.
@@ -90,6 +97,8 @@ pub enum Read {
     Names(Vec<String>),
     /// What a literal names.
     Object(Oid),
+    /// The fields of a row type that a `ROW` or a literal fills, in order.
+    Filled(Vec<Option<ColumnId>>),
 }
 
 pub struct ColumnSource {
@@ -128,6 +137,25 @@ fn add_enums(ty: &Type, enums: &mut BTreeSet<Oid>) {
     }
 }
 
+fn filled(fields: &[Field]) -> Read {
+    Read::Filled(fields.iter().map(|field| field.column).collect())
+}
+
+/// Adds each kind of row that a literal holds.
+fn add_filled(value: &Value, reads: &mut Vec<Read>) {
+    match value {
+        Value::Array(array) => array.items().iter().for_each(|item| add_filled(item, reads)),
+        Value::Record(record) => {
+            let read = filled(&record.fields);
+            if !reads.contains(&read) {
+                reads.push(read);
+            }
+            record.values.iter().for_each(|field| add_filled(field, reads));
+        }
+        _ => {}
+    }
+}
+
 impl Binder<'_> {
     /// `None` unless the SQL at hand will be stored.
     pub(super) fn choices(&mut self) -> Option<&mut Choices> {
@@ -156,10 +184,7 @@ impl Binder<'_> {
             }
             None => inputs.get(at).map(|it| &it.ty),
         };
-        // An explicit cast to a row or a domain would cut its long strings short.
-        let converts = |from: &Type, to: &Type| {
-            from != to && !matches!(to, Type::Record | Type::Composite(_)) && !to.holds_domain()
-        };
+        let converts = |from: &Type, to: &Type| from != to && *to != Type::Record;
         let conversion = |(at, ty)| parameter(at).filter(|to| converts(ty, to)).cloned();
         let conversions = given.iter().enumerate().map(conversion).collect();
         choices.calls.insert(call.location, RoutineCall { function: function.oid, conversions });
@@ -171,6 +196,9 @@ impl Binder<'_> {
         let catalog = self.env.catalog;
         let Some(choices) = self.choices().filter(|_| !value.is_null()) else { return };
         add_enums(ty, &mut choices.enums);
+        let mut rows = Vec::new();
+        add_filled(value, &mut rows);
+        choices.reads.extend(rows);
         if *ty == Type::RegConfig {
             return choices.verbatim.extend([location]);
         }
@@ -187,6 +215,13 @@ impl Binder<'_> {
                 }
             }
             _ => choices.verbatim.extend((!involves_time(ty)).then_some(location)),
+        }
+    }
+
+    /// Call when a row's values are given to a type's fields by position.
+    pub(super) fn note_filled(&mut self, fields: &[Field]) {
+        if let Some(choices) = self.choices() {
+            choices.reads.push(filled(fields));
         }
     }
 

@@ -55,6 +55,7 @@ impl Binder<'_> {
             if target.fields.len() != expr.args.len() {
                 return Ok(None);
             }
+            self.note_filled(&target.fields);
             let fields = expr.args.into_iter().zip(target.fields.iter());
             let args = fields
                 .map(|(arg, field)| self.try_coerce_to_fit(arg, &field.ty, field.typmod, how));
@@ -131,6 +132,7 @@ impl Binder<'_> {
                 if let Some(choices) = self.choices() {
                     let fixed = wire::to_text(env, &value).to_string();
                     choices.spellings.entry(location).or_default().insert(fixed);
+                    choices.has_local_time = true;
                     return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
                 }
                 if let Some(value) = self.env.fixed_literal(&cast, text)? {

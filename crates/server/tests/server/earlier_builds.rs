@@ -37,6 +37,9 @@ async fn rewritten((part, by): (&str, &str), schema: &str) -> Node {
     }
     for relation in catalog.user_relations() {
         let (mut relation, mut texts) = (relation.as_ref().clone(), Vec::new());
+        texts.extend(
+            relation.columns.iter_mut().flat_map(|it| &mut it.default).map(|it| &mut it.sql),
+        );
         match &mut relation.kind {
             RelationKind::View(view) => texts.extend([&mut view.query.sql, &mut view.original]),
             RelationKind::Table(table) => {
@@ -272,4 +275,16 @@ async fn a_view_keeps_its_columns_when_a_system_relation_gains_some() {
         let row = client.query_one("SELECT v::text FROM v", &[]).await.unwrap();
         assert_eq!(row.get::<_, &str>(0), r#"(f,integer,"SELECT 1",f)"#, "{change}");
     }
+}
+
+#[tokio::test]
+async fn a_default_that_each_session_reads_in_its_own_zone_is_named_until_it_is_set_again() {
+    let schema = "CREATE TYPE term AS (starts timestamptz, n int);
+        CREATE TABLE t (p term DEFAULT ROW('2030-01-01 00:00+09', 1))";
+    let node = rewritten(("+09", ""), schema).await;
+    let found = problems(&node, "t").await;
+    assert!(matches!(&found[..], [only] if only.contains("set it again")), "{found:?}");
+    let mend = "ALTER TABLE t ALTER p SET DEFAULT ROW('2030-01-01 00:00', 1)";
+    node.client().await.batch_execute(mend).await.unwrap();
+    assert_eq!(problems(&node, "t").await, [""; 0]);
 }

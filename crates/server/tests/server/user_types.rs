@@ -90,16 +90,10 @@ async fn dump(node: &Node) -> String {
     text.split_inclusive('\n').filter(|line| !line.contains("restrict ")).collect()
 }
 
-#[tokio::test]
-async fn a_restored_dump_dumps_the_same() {
-    let (dumped, restored) = (dump(&filled().await).await, Node::writer());
-    for part in
-        ["CREATE UNLOGGED TABLE", "CREATE UNLOGGED SEQUENCE", "NOT VALID", "no debts", "COLLATE"]
-    {
-        assert!(dumped.contains(part), "{part} is not in {dumped}");
-    }
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, &dumped).unwrap();
+/// A new node that has loaded a dump of `node`.
+pub async fn restored(node: &Node) -> Node {
+    let (file, restored) = (tempfile::NamedTempFile::new().unwrap(), Node::writer());
+    std::fs::write(&file, dump(node).await).unwrap();
     let restore = psql(&restored.dsn())
         .args(["--set=ON_ERROR_STOP=1", "-f"])
         .arg(file.path())
@@ -107,6 +101,19 @@ async fn a_restored_dump_dumps_the_same() {
         .await
         .unwrap();
     assert!(restore.status.success(), "{}", String::from_utf8_lossy(&restore.stderr));
+    restored
+}
+
+#[tokio::test]
+async fn a_restored_dump_dumps_the_same() {
+    let node = filled().await;
+    let dumped = dump(&node).await;
+    for part in
+        ["CREATE UNLOGGED TABLE", "CREATE UNLOGGED SEQUENCE", "NOT VALID", "no debts", "COLLATE"]
+    {
+        assert!(dumped.contains(part), "{part} is not in {dumped}");
+    }
+    let restored = restored(&node).await;
     assert_eq!(dump(&restored).await, dumped);
     assert_eq!(ask(&restored.client().await, READ).await, WRITTEN);
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_catalog::parse::{parse, parse_expression};
-use ledgerline_catalog::{Catalog, Function, Namer, Object, Oid, Relation, StoredSql};
+use ledgerline_catalog::{Catalog, Column, Function, Namer, Object, Oid, Relation, StoredSql};
 use ledgerline_planner::Variables;
 use ledgerline_planner::bind::{Binder, Choices, Read};
-use ledgerline_value::{Result, SqlError, state};
+use ledgerline_value::{NO_TYPMOD, Result, SqlError, Type, state};
+use pg_query::NodeEnum;
 
 use super::bound_body::Parameters;
 use super::dependency::Item;
@@ -31,7 +32,7 @@ struct Changes {
 
 impl Changes {
     fn between(before: &Catalog, after: &Catalog) -> Changes {
-        let mut changes = Changes::default();
+        let (mut changes, mut row_types) = (Changes::default(), BTreeSet::new());
         for old in before.objects() {
             let Some(new) = after.object(old.oid()) else { continue };
             let is_renamed = name(old) != name(new);
@@ -39,6 +40,9 @@ impl Changes {
                 (Object::Relation(old), Object::Relation(new)) if !Arc::ptr_eq(old, new) => {
                     let mut pairs = old.columns.iter().zip(&new.columns);
                     changes.renames |= pairs.any(|(old, new)| old.name != new.name && !new.dropped);
+                    if old.columns.len() != new.columns.len() {
+                        row_types.insert(new.row_type().oid());
+                    }
                     let columns = old.columns.iter().map(|it| (&it.name, &it.ty));
                     !columns.eq(new.columns.iter().map(|it| (&it.name, &it.ty)))
                 }
@@ -52,6 +56,11 @@ impl Changes {
             }
         }
         for new in after.objects() {
+            // A row type looks the same if its last field has given way to one of that name and type.
+            let has_new_field = |ty: &&Type| ty.any_part(&mut |it| row_types.contains(&it.oid()));
+            if !row_types.is_empty() && new.types().iter().any(has_new_field) {
+                changes.objects.insert(new.oid());
+            }
             if let Object::Function(it) = new
                 && before.object(it.oid).is_none_or(|old| name(old) != name(new))
                 && before.functions_in(it.schema, &it.name).next().is_some()
@@ -89,33 +98,60 @@ fn name(object: &Object) -> (Option<Oid>, &str) {
     }
 }
 
-/// All of an object's stored SQL but a routine's body, each text with the part that holds it.
-fn texts(object: &Object) -> Vec<(Item, &StoredSql)> {
+/// One piece of an object's stored SQL.
+pub(super) struct Text<'o> {
+    /// The part of the object that holds it.
+    item: Item,
+    pub stored: &'o StoredSql,
+    /// The type that a default's or a generated column's value is converted to.
+    assigned_to: Option<&'o Type>,
+}
+
+impl<'o> Text<'o> {
+    fn new(item: Item, stored: &'o StoredSql) -> Text<'o> {
+        Text { item, stored, assigned_to: None }
+    }
+
+    fn assigned(item: Item, stored: &'o Option<StoredSql>, ty: &'o Type) -> Option<Text<'o>> {
+        Some(Text { item, stored: stored.as_ref()?, assigned_to: Some(ty) })
+    }
+}
+
+/// All of an object's stored SQL but a routine's body.
+pub(super) fn texts(object: &Object) -> Vec<Text<'_>> {
     let (oid, mut all) = (object.oid(), Vec::new());
     if let Object::Function(function) = object {
-        let defaults = function.parameters.iter().filter_map(|it| it.default.as_ref());
-        all.extend(defaults.map(|it| (Item::Function(oid), it)));
+        let parameters = function.parameters.iter();
+        all.extend(
+            parameters.filter_map(|it| Text::assigned(Item::Function(oid), &it.default, &it.ty)),
+        );
     }
     if let Object::Domain(domain) = object {
-        all.extend(domain.default.iter().map(|it| (Item::Domain(oid), it)));
-        all.extend(domain.checks.iter().map(|it| (Item::DomainCheck(oid, it.oid), &it.expression)));
+        all.extend(Text::assigned(Item::Domain(oid), &domain.default, &domain.under));
+        let checks = domain.checks.iter();
+        all.extend(checks.map(|it| Text::new(Item::DomainCheck(oid, it.oid), &it.expression)));
     }
     let Object::Relation(relation) = object else { return all };
-    all.extend(relation.definition().map(|view| (Item::Relation(oid), &view.query)));
+    all.extend(relation.definition().map(|view| Text::new(Item::Relation(oid), &view.query)));
     for (id, column) in relation.live_columns() {
         let item = if column.generated { Item::Column(oid, id) } else { Item::Default(oid, id) };
-        all.extend(column.default.as_ref().map(|it| (item, it)));
+        all.extend(Text::assigned(item, &column.default, &column.ty));
+    }
+    for part in relation.partition_key().into_iter().flat_map(|key| key.expressions()) {
+        all.extend(part.columns.first().map(|id| Text::new(Item::Column(oid, *id), part)));
     }
     for trigger in relation.triggers() {
-        all.extend(trigger.when.as_ref().map(|it| (Item::Trigger(oid, trigger.oid), it)));
+        all.extend(trigger.when.as_ref().map(|it| Text::new(Item::Trigger(oid, trigger.oid), it)));
     }
     let Some(table) = relation.table() else { return all };
-    all.extend(table.checks.iter().map(|it| (Item::Check(oid, it.oid), &it.expression)));
+    all.extend(table.checks.iter().map(|it| Text::new(Item::Check(oid, it.oid), &it.expression)));
     for index in table.all_indexes() {
-        all.extend(index.expressions().map(|it| (Item::Index(oid, index.oid), it)));
+        all.extend(index.expressions().map(|it| Text::new(Item::Index(oid, index.oid), it)));
     }
     for policy in relation.policies() {
-        all.extend(policy.conditions().map(|it| (Item::Policy(oid, policy.oid), &it.text)));
+        all.extend(
+            policy.conditions().map(|it| Text::new(Item::Policy(oid, policy.oid), &it.text)),
+        );
     }
     all
 }
@@ -126,28 +162,31 @@ struct Sense {
     reads: Vec<Read>,
     /// The types of a query's outputs.
     outputs: Vec<Oid>,
+    callees: Vec<Oid>,
 }
 
-fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
-    let (choices, outputs) = bind_text(cx, item, stored)?;
-    if let Item::Policy(..) = item {
-        return Ok(Sense { reads: choices.traced_reads(), outputs });
-    }
-    if !matches!(item, Item::Relation(_)) {
-        return Ok(Sense { reads: choices.reads, outputs });
-    }
-    let mut reads = choices.traced_reads();
-    // `view.rs` keeps these as they were, by subqueries that read more of them.
-    reads.retain(|read| !matches!(read, Read::Column { .. }));
-    Ok(Sense { reads, outputs })
+fn sense(cx: &Context, text: &Text<'_>) -> Result<Sense> {
+    let (choices, outputs) = bind_text(cx, text)?;
+    let callees = choices.callees().collect();
+    let reads = match text.item {
+        Item::Policy(..) => choices.traced_reads(),
+        Item::Relation(_) => {
+            let mut reads = choices.traced_reads();
+            // `view.rs` keeps these as they were, by subqueries that read more of them.
+            reads.retain(|read| !matches!(read, Read::Column { .. }));
+            reads
+        }
+        _ => choices.reads,
+    };
+    Ok(Sense { reads, outputs, callees })
 }
 
 /// Binds a text as its readers will. Returns the binder's choices, and the types of a query's outputs.
-fn bind_text(cx: &Context, item: Item, stored: &StoredSql) -> Result<(Box<Choices>, Vec<Oid>)> {
+pub(super) fn bind_text(cx: &Context, text: &Text<'_>) -> Result<(Box<Choices>, Vec<Oid>)> {
+    let Text { item, stored, assigned_to } = *text;
     if let Item::Policy(table, _) = item {
         return Ok((super::policy::bind_stored(cx, table, stored)?, Vec::new()));
     }
-    let unnoted = || SqlError::internal("the binder noted no choices");
     let table = item.relation().and_then(|oid| cx.catalog.relation(oid)).map(|it| &**it);
     let versions =
         table.filter(|_| matches!(item, Item::Trigger(..))).map(|it| Versions(it.row_type()));
@@ -166,7 +205,11 @@ fn bind_text(cx: &Context, item: Item, stored: &StoredSql) -> Result<(Box<Choice
     };
     let row = row.or(value_row.as_ref());
     let node = parse_expression(&stored.sql)?;
-    let scalar = Scalar::compile_over(cx, binder, &node, row, "a stored expression")?;
+    let place = "a stored expression";
+    let scalar = match assigned_to.map(|ty| Column::new("value", ty.clone(), NO_TYPMOD)) {
+        Some(column) => Scalar::compile_for_column(cx, binder, &node, (row, &column), place)?,
+        None => Scalar::compile_over(cx, binder, &node, row, place)?,
+    };
     Ok((scalar.choices.ok_or_else(unnoted)?, Vec::new()))
 }
 
@@ -177,18 +220,22 @@ pub(crate) fn bad_definitions(
     relation: &Arc<Relation>,
 ) -> Result<Vec<(String, String)>> {
     let mut found = Vec::new();
-    for (item, stored) in texts(&Object::Relation(relation.clone())) {
-        let fault = match bind_text(cx, item, stored) {
+    for text in texts(&Object::Relation(relation.clone())) {
+        let fault = match bind_text(cx, &text) {
             Ok((choices, _)) if choices.widens_null_if() => {
                 "it has a NULLIF of two kinds of date or timestamp, so its dump cannot be restored; \
                  create it again with the first operand cast to the second's type"
+                    .to_owned()
+            }
+            Ok((choices, _)) if text.assigned_to.is_some() && choices.has_local_time => {
+                "it has a date or a time that each session reads in its own way; set it again"
                     .to_owned()
             }
             Ok(_) => continue,
             Err(error) if is_passing(&error) => return Err(error),
             Err(error) => format!("it cannot be read: {}; replace it or drop it", error.message),
         };
-        found.push((item.describe(&Namer::qualifying(&cx.catalog)), fault));
+        found.push((text.item.describe(&Namer::qualifying(&cx.catalog)), fault));
     }
     // An index may have several expressions.
     found.dedup();
@@ -209,20 +256,36 @@ struct BodySense {
     reads: Vec<Read>,
     /// The names that each star stands for.
     stars: Vec<Vec<String>>,
+    callees: Vec<Oid>,
 }
 
-fn body_sense(cx: &Context, oid: Oid) -> Result<BodySense> {
-    let function = *required(&cx.catalog.function(oid))?;
+/// Binds each statement of a `RETURN …` or `BEGIN ATOMIC` body as its callers will.
+pub(super) fn bind_body(
+    cx: &Context,
+    function: &Function,
+) -> Result<Vec<(NodeEnum, Box<Choices>)>> {
     let (parameters, uses) = (Parameters(function), &required(&function.bound)?.uses);
     let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
-    let mut sense = BodySense::default();
+    let mut bound = Vec::new();
     for statement in parse(&function.body)? {
         let binder =
             Binder::new(cx.plan_env(), &types, Some(&parameters)).describing().calling_anything();
         let plan = compile_bound(cx, binder.for_stored_sql(uses), &statement.node)?;
-        let choices = required(&plan.choices)?;
+        bound.push((statement.node, plan.choices.ok_or_else(unnoted)?));
+    }
+    Ok(bound)
+}
+
+fn unnoted() -> SqlError {
+    SqlError::internal("the binder noted no choices")
+}
+
+fn body_sense(cx: &Context, oid: Oid) -> Result<BodySense> {
+    let mut sense = BodySense::default();
+    for (_, choices) in bind_body(cx, required(&cx.catalog.function(oid))?)? {
         sense.reads.extend(choices.traced_reads());
         sense.stars.extend(choices.stars.values().cloned());
+        sense.callees.extend(choices.callees());
     }
     Ok(sense)
 }
@@ -242,20 +305,23 @@ pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Res
     for object in after.objects() {
         let oid = object.oid();
         let mut earlier = before.object(oid).map(texts).unwrap_or_default();
-        for (item, new) in texts(object) {
-            let Some(at) = earlier.iter().position(|(it, _)| *it == item) else { continue };
-            let (_, old) = earlier.remove(at);
+        for new in texts(object) {
+            let item = new.item;
+            let Some(at) = earlier.iter().position(|it| it.item == item) else { continue };
+            let old = earlier.remove(at);
             // A view's own columns are no part of its query.
             let is_query = item == Item::Relation(oid);
             let is_on_changed = changes.objects.contains(&oid) && !is_query;
-            if !is_on_changed && !changes.touch(&new.sql, &new.uses) {
+            if !is_on_changed && !changes.touch(&new.stored.sql, &new.stored.uses) {
                 continue;
             }
             cx.maybe_yield().await?;
-            // Only `SET DEFAULT` and a column's new type change an expression's text otherwise.
-            let is_redefined = !changes.renames && !is_query && old.sql != new.sql;
-            let was = cx.with_catalog(before.clone(), |cx| sense(cx, item, old));
-            compare(before, item, was, is_redefined, || sense(cx, item, new))?;
+            // Only `SET DEFAULT` and a column's new type change an expression otherwise.
+            let [written, rewritten] = [&old, &new]
+                .map(|it| (&it.stored.sql, &it.stored.uses, it.assigned_to.map(Type::oid)));
+            let is_redefined = !changes.renames && !is_query && written != rewritten;
+            let was = cx.with_catalog(before.clone(), |cx| sense(cx, &old));
+            compare(before, item, was, is_redefined, || sense(cx, &new))?;
         }
         if let Object::Function(function) = object
             && let Function { body, bound: Some(bound), .. } = &**function

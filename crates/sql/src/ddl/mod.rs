@@ -44,6 +44,7 @@ mod role;
 mod rule;
 mod schema;
 mod sequence;
+mod shown;
 mod stored_sql;
 pub(crate) mod subscription;
 mod syntax;

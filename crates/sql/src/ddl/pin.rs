@@ -21,8 +21,29 @@ pub(super) fn pin(cx: &Context, node: &NodeEnum, choices: &Choices) -> Result<No
         choices.spellings.iter().any(|(at, all)| all.len() > 1 || choices.verbatim.contains(at)),
         "storing one string as a local time and as another type",
     )?;
-    let namer = Namer::qualifying(&cx.catalog);
-    let mut pinner = Pinner { namer, choices, has_cast: BTreeSet::new(), spelt: BTreeSet::new() };
+    pin_with(cx, node, choices, |ty| !is_cut_by_cast(ty))
+}
+
+/// As [`pin`], but with every cast, as a dump needs to choose among overloads.
+pub(super) fn pin_for_dump(cx: &Context, node: &NodeEnum, choices: &Choices) -> Result<NodeEnum> {
+    pin_with(cx, node, choices, |_| true)
+}
+
+/// Whether an explicit cast to it may cut short a string that an argument's conversion refuses. Such a
+/// cast is not stored: a text's `uses` keep other overloads away from its call.
+pub(super) fn is_cut_by_cast(ty: &Type) -> bool {
+    matches!(ty, Type::Composite(_)) || ty.holds_domain()
+}
+
+fn pin_with(
+    cx: &Context,
+    node: &NodeEnum,
+    choices: &Choices,
+    writes_cast: fn(&Type) -> bool,
+) -> Result<NodeEnum> {
+    let (namer, has_cast, spelt) =
+        (Namer::qualifying(&cx.catalog), BTreeSet::new(), BTreeSet::new());
+    let mut pinner = Pinner { namer, choices, writes_cast, has_cast, spelt };
     let (mut node, mut outcome) = (with_walk_stack(node.encoded_len(), || node.clone()), Ok(()));
     with_walk_stack(node.encoded_len(), || {
         visit_nodes(&mut node, &mut |node| {
@@ -69,6 +90,8 @@ pub(super) fn expand_stars(expression: &NodeEnum, choices: &Choices) -> Option<N
 struct Pinner<'a> {
     namer: Namer,
     choices: &'a Choices,
+    /// Whether an argument's conversion to this type is written as a cast.
+    writes_cast: fn(&Type) -> bool,
     /// The literals that stand directly under a cast.
     has_cast: BTreeSet<Location>,
     /// The literals that have been given their spellings.
@@ -119,7 +142,9 @@ impl Pinner<'_> {
                 }
                 value => value.as_mut(),
             };
-            if let (Some(value), Some(ty)) = (value, ty) {
+            if let (Some(value), Some(ty)) =
+                (value, ty.as_ref().filter(|ty| (self.writes_cast)(ty)))
+            {
                 self.cast(value, ty)?;
             }
         }

@@ -159,8 +159,23 @@ fn prepare(
         );
         return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
     };
+    // A `ROW` was written for the old type's fields, and would fill the new type's by position.
+    let old = &table.columns[id];
+    if let (Type::Composite(_), Some(default)) = (&old.ty, &old.default)
+        && matches!(&ty, Type::Composite(new) if new.oid != old.ty.oid())
+        && stored_sql::rebind(cx, default, (Some(table), None))?.ty.oid() == Type::Record.oid()
+    {
+        return Err(default_cannot_be_cast(name, &ty));
+    }
     let collation = collation_of(definition, &ty)?;
     Ok((id, Column { ty, typmod, collation, ..table.columns[id].clone() }, conversion))
+}
+
+fn default_cannot_be_cast(name: &str, ty: &Type) -> SqlError {
+    error!(
+        DATATYPE_MISMATCH,
+        "default for column \"{name}\" cannot be cast automatically to type {ty}"
+    )
 }
 
 /// PostgreSQL keeps the casts that a check or an index was given for the column's old type. Ours are
@@ -216,10 +231,7 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, changed: &[ColumnId]) 
         if let Some(default) = default.as_ref().filter(|_| identity.is_none())
             && rebind(default)?.cast(cx, ty, -1, Coercion::Assignment)?.is_none()
         {
-            bail!(
-                DATATYPE_MISMATCH,
-                "default for column \"{name}\" cannot be cast automatically to type {ty}"
-            );
+            return Err(default_cannot_be_cast(name, ty));
         }
     }
     let table = table_mut(table)?;

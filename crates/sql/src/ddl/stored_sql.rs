@@ -187,9 +187,10 @@ pub(super) fn boolean(cx: &Context, scalar: Scalar, keyword: &str) -> Result<Sca
 
 /// Returns the stored form of a column's default, or `None` for a plain NULL.
 pub(super) fn default(cx: &Context, node: &Node, column: &Column) -> Result<Option<StoredSql>> {
-    let scalar = Scalar::compile_for_table(cx, node, None, "DEFAULT expression")?;
+    let binder = Binder::new(cx.plan_env(), &[], None).storing();
+    let scalar =
+        Scalar::compile_for_column(cx, binder, node, (None, column), "DEFAULT expression")?;
     let stored = expression(cx, node, &scalar, None)?;
-    assignable(cx, scalar, column)?;
     let Some(NodeEnum::AConst(constant)) = &node.node else { return Ok(Some(stored)) };
     let (ty, typmod) = column.ty.base_with(column.typmod);
     let typed = |literal: &str| {
@@ -223,7 +224,9 @@ pub(super) fn generation(
     table: &Relation,
     column: &Column,
 ) -> Result<StoredSql> {
-    let scalar = Scalar::compile_for_table(cx, node, Some(table), "column generation expression")?;
+    let binder = Binder::new(cx.plan_env(), &[], None).storing();
+    let place = "column generation expression";
+    let scalar = Scalar::compile_for_column(cx, binder, node, (Some(table), column), place)?;
     if let Some(other) = scalar.columns.iter().map(|id| &table.columns[*id]).find(|c| c.generated) {
         bail!(
             INVALID_OBJECT_DEFINITION,
@@ -234,22 +237,7 @@ pub(super) fn generation(
     if scalar.volatility != Volatility::Immutable {
         bail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
     }
-    let stored = expression(cx, node, &scalar, Some(table))?;
-    assignable(cx, scalar, column)?;
-    Ok(stored)
-}
-
-fn assignable(cx: &Context, scalar: Scalar, column: &Column) -> Result<Scalar> {
-    let given = scalar.ty.clone();
-    scalar.cast(cx, &column.ty, -1, Coercion::Assignment)?.ok_or_else(|| {
-        error!(
-            DATATYPE_MISMATCH,
-            "column \"{}\" is of type {} but default expression is of type {given}",
-            column.name,
-            column.ty
-        )
-        .with_hint("You will need to rewrite or cast the expression.")
-    })
+    expression(cx, node, &scalar, Some(table))
 }
 
 /// Rewrites the expressions on a table after one of its columns got a new name.

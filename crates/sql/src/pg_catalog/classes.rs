@@ -272,7 +272,7 @@ fn defaults(cx: &Context) -> Vec<Row> {
     let mut rows = Vec::new();
     for table in cx.catalog.user_relations() {
         rows.extend(table.live_columns().filter_map(|(id, column)| {
-            let text = visible_default(column)?.shown(&namer);
+            let text = cx.shown(table.oid, visible_default(column)?, &namer);
             Some(row![default_oid(table.oid, id), table.oid, attnum(id), text])
         }));
     }
@@ -286,7 +286,7 @@ fn indexes(cx: &Context) -> Vec<Row> {
         let columns = keys().map(|key| key.column().map_or(0, attnum));
         let expressions: Vec<String> = keys()
             .filter_map(|key| match &key.source {
-                KeySource::Expression(expression) => Some(expression.shown(&namer)),
+                KeySource::Expression(expression) => Some(cx.shown(table.oid, expression, &namer)),
                 KeySource::Column(_) => None,
             })
             .collect();
@@ -311,7 +311,7 @@ fn indexes(cx: &Context) -> Vec<Row> {
             })),
             vector(keys().map(|key| i32::from(key.descending) | i32::from(key.nulls_first) << 1)),
             (!expressions.is_empty()).then(|| expressions.join(", ")),
-            index.predicate.as_ref().map(|predicate| predicate.shown(&namer)),
+            index.predicate.as_ref().map(|predicate| cx.shown(table.oid, predicate, &namer)),
         ]
     };
     let tables = cx.catalog.user_relations();

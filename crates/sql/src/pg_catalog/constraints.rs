@@ -130,7 +130,12 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
         let (code, validated, index, expression) = match constraint.kind {
             Kind::Primary(index) => ("p", true, index.oid, None),
             Kind::Unique(index) => ("u", true, index.oid, None),
-            Kind::Check(check) => ("c", check.validated, 0, Some(check.expression.shown(&namer))),
+            Kind::Check(check) => (
+                "c",
+                check.validated,
+                0,
+                Some(cx.shown(constraint.table.oid, &check.expression, &namer)),
+            ),
             Kind::Foreign(key) => ("f", key.validated, key.parent_index, None),
         };
         let key = constraint.foreign_key();
@@ -233,7 +238,7 @@ fn trigger_rows(cx: &Context) -> Vec<Row> {
             trigger.arguments.len() as i64,
             vector(trigger.update_columns.iter().map(|id| attnum(*id))),
             Value::Bytea(arguments.collect()),
-            trigger.when.as_ref().map(|when| when.shown(&namer)),
+            trigger.when.as_ref().map(|when| cx.shown(table.oid, when, &namer)),
         ]
     };
     triggers(&cx.catalog).map(describe).collect()

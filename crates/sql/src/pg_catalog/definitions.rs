@@ -27,7 +27,7 @@ pub(super) fn functions() -> Vec<Builtin> {
         Stable "pg_get_expr" [(PgNodeTree, Oid) (PgNodeTree, Oid, Bool)] -> Text =
             expression(cx, oid(&args[1]), text(&args[0]), pretty(args));
         Stable "pg_get_viewdef" [(Oid) (Oid, Bool) (Oid, Int4) (Text) (Text, Bool)] -> Text =
-            view(&cx.namer(), class_oid(cx, &args[0])?);
+            view(cx, class_oid(cx, &args[0])?);
         Stable "pg_get_indexdef" [(Oid) (Oid, Int4, Bool)] -> Text =
             cx.catalog.index(oid(&args[0])).map(|(table, it)| match args.get(1).and_then(Value::as_int) {
                 None | Some(0) => index(cx, table, it, pretty(args)), Some(number) => index_column(cx, table, it, number),
@@ -36,17 +36,17 @@ pub(super) fn functions() -> Vec<Builtin> {
             constraint_with_oid(cx, oid(&args[0]), pretty(args));
         Stable "pg_get_triggerdef" [(Oid) (Oid, Bool)] -> Text =
             constraints::triggers(&cx.catalog).find(|(_, it)| it.oid == oid(&args[0]))
-                .map(|(table, it)| trigger(&cx.namer(), table, it, pretty(args)));
+                .map(|(table, it)| trigger(cx, table, it, pretty(args)));
         Stable "pg_get_functiondef" [(Oid)] -> Text =
-            cx.catalog.function(oid(&args[0])).map(|it| it.require_plain().map(|()| function(&cx.namer(), it))).transpose()?;
+            cx.catalog.function(oid(&args[0])).map(|it| it.require_plain().map(|()| function(cx, it))).transpose()?;
         Stable "pg_get_function_arguments" [(Oid)] -> Text =
-            routines::find(cx, oid(&args[0])).map(|it| arguments(&cx.namer(), it, true));
+            routines::find(cx, oid(&args[0])).map(|it| arguments(cx, it, true));
         Stable "pg_get_function_identity_arguments" [(Oid)] -> Text =
-            routines::find(cx, oid(&args[0])).map(|it| arguments(&cx.namer(), it, false));
+            routines::find(cx, oid(&args[0])).map(|it| arguments(cx, it, false));
         Stable "pg_get_function_result" [(Oid)] -> Text =
             routines::find(cx, oid(&args[0])).and_then(|it| result(&cx.namer(), it));
         Stable "pg_get_function_sqlbody" [(Oid)] -> Text =
-            cx.catalog.function(oid(&args[0])).and_then(|it| bound_body(it));
+            cx.catalog.function(oid(&args[0])).and_then(|it| bound_body(cx, it));
         Stable "pg_get_ruledef" [(Oid) (Oid, Bool)] -> Text =
             super::rules::definition_with_oid(cx, oid(&args[0]), pretty(args));
         // No object has any of these.
@@ -68,7 +68,7 @@ pub(super) fn domain_condition(
     check: &Check,
     pretty: bool,
 ) -> String {
-    let sql = check.expression.shown(&cx.namer());
+    let sql = cx.shown(domain.oid, &check.expression, &cx.namer());
     deparse(cx.plan_env(), &domain.value_row(), &sql, pretty).unwrap_or_else(|| {
         let in_capitals = mentions::rewrite(&sql, Mode::Expression, |it| {
             Ok((it.kind == mentions::Kind::Column).then(|| "VALUE".into()))
@@ -98,10 +98,8 @@ pub(super) fn as_written(sql: &str, pretty: bool) -> String {
     if pretty || closed { sql } else { format!("({sql})") }
 }
 
-pub(super) fn view(namer: &Namer, oid: Oid) -> Option<String> {
-    let query = &namer.catalog.relation(oid)?.definition()?.query;
-    let sql = query.translated(Mode::Statements, &Namer::qualifying(&namer.catalog), namer);
-    Some(format!(" {};", sql.unwrap_or_else(|_| query.sql.clone())))
+pub(super) fn view(cx: &Context, oid: Oid) -> Option<String> {
+    Some(format!(" {};", cx.shown_query(cx.catalog.relation(oid)?)?))
 }
 
 fn column_list(table: &Relation, columns: &[ColumnId]) -> String {
@@ -128,7 +126,7 @@ pub(super) fn key_source(cx: &Context, table: &Relation, key: &IndexKey, pretty:
     let sql = match &key.source {
         KeySource::Column(id) => return column_list(table, &[*id]),
         KeySource::Expression(stored) => {
-            expression(cx, table.oid, &stored.shown(&cx.namer()), pretty)
+            expression(cx, table.oid, &cx.shown(table.oid, stored, &cx.namer()), pretty)
         }
     };
     match parse_expression(&sql).map(|node| node.node) {
@@ -183,7 +181,7 @@ pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool)
     let predicate = index
         .predicate
         .as_ref()
-        .map(|stored| expression(cx, table.oid, &stored.shown(namer), pretty));
+        .map(|stored| expression(cx, table.oid, &cx.shown(table.oid, stored, namer), pretty));
     format!(
         "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}{}",
         when(index.unique, "UNIQUE "),
@@ -226,7 +224,8 @@ fn constraint(cx: &Context, constraint: &Constraint, pretty: bool) -> String {
             format!("UNIQUE {nulls}({columns}){}", included(table, index))
         }
         Kind::Check(check) => {
-            let condition = expression(cx, table.oid, &check.expression.shown(namer), pretty);
+            let condition =
+                expression(cx, table.oid, &cx.shown(table.oid, &check.expression, namer), pretty);
             format!("CHECK ({condition}){}", when(!check.validated, " NOT VALID"))
         }
         Kind::Foreign(key) => {
@@ -266,7 +265,8 @@ pub(super) fn trigger_action(namer: &Namer, trigger: &Trigger) -> String {
     format!("EXECUTE FUNCTION {}({})", function.unwrap_or_default(), arguments.join(", "))
 }
 
-fn trigger(namer: &Namer, table: &Relation, trigger: &Trigger, pretty: bool) -> String {
+fn trigger(cx: &Context, table: &Relation, trigger: &Trigger, pretty: bool) -> String {
+    let namer = &cx.namer();
     let events = trigger_events(trigger).chain(trigger.on_truncate.then_some("TRUNCATE"));
     let events = events.map(|event| match (event, &trigger.update_columns[..]) {
         ("UPDATE", columns @ [_, ..]) => format!("UPDATE OF {}", column_list(table, columns)),
@@ -277,7 +277,8 @@ fn trigger(namer: &Namer, table: &Relation, trigger: &Trigger, pretty: bool) -> 
         let initially = if it.initially_deferred { "DEFERRED" } else { "IMMEDIATE" };
         format!("{}DEFERRABLE INITIALLY {initially} ", when(!it.deferrable, "NOT "))
     });
-    let condition = trigger.when.as_ref().map(|stored| as_written(&stored.shown(namer), pretty));
+    let condition =
+        trigger.when.as_ref().map(|stored| as_written(&cx.shown(table.oid, stored, namer), pretty));
     format!(
         "CREATE {}TRIGGER {} {} {events} ON {} {}FOR EACH {} {}{}",
         when(timing.is_some(), "CONSTRAINT "),
@@ -298,7 +299,8 @@ fn named_type(namer: &Namer, parameter: &Parameter) -> String {
     }
 }
 
-fn arguments(namer: &Namer, function: &Function, with_defaults: bool) -> String {
+fn arguments(cx: &Context, function: &Function, with_defaults: bool) -> String {
+    let namer = &cx.namer();
     let listed = function.parameters.iter().filter_map(|parameter| {
         let mode = match parameter.mode {
             _ if function.is_variadic(parameter) => "VARIADIC ",
@@ -308,7 +310,8 @@ fn arguments(namer: &Namer, function: &Function, with_defaults: bool) -> String 
             ParameterMode::Table => return None,
         };
         let default = parameter.default.as_ref().filter(|_| with_defaults);
-        let default = default.map(|stored| format!(" DEFAULT {}", stored.shown(namer)));
+        let default =
+            default.map(|stored| format!(" DEFAULT {}", cx.shown(function.oid, stored, namer)));
         Some(format!("{mode}{}{}", named_type(namer, parameter), default.unwrap_or_default()))
     });
     listed.collect::<Vec<_>>().join(", ")
@@ -330,10 +333,11 @@ fn result(namer: &Namer, function: &Function) -> Option<String> {
     })
 }
 
-fn function(namer: &Namer, function: &Function) -> String {
+fn function(cx: &Context, function: &Function) -> String {
+    let namer = &cx.namer();
     let noun = function.noun();
     let name = namer.qualified(function.schema, &function.name);
-    let arguments = arguments(namer, function, true);
+    let arguments = arguments(cx, function, true);
     let mut sql = format!("CREATE OR REPLACE {} {name}({arguments})\n", noun.to_uppercase());
     sql.extend(result(namer, function).map(|result| format!(" RETURNS {result}\n")));
     sql +=
@@ -358,7 +362,7 @@ fn function(namer: &Namer, function: &Function) -> String {
         let values: Vec<_> = values.iter().map(|value| quote_literal(value)).collect();
         sql += &format!(" SET {} TO {}\n", quote_ident(name), values.join(", "));
     }
-    if let Some(body) = bound_body(function) {
+    if let Some(body) = bound_body(cx, function) {
         return sql + &body + "\n";
     }
     let mut tag = format!("${noun}");
@@ -368,8 +372,8 @@ fn function(namer: &Namer, function: &Function) -> String {
     sql + &format!("AS {tag}${}{tag}$\n", function.body)
 }
 
-pub(super) fn bound_body(function: &Function) -> Option<String> {
-    Some(match (function.bound.as_ref()?.is_expression, function.body.as_str()) {
+pub(super) fn bound_body(cx: &Context, function: &Function) -> Option<String> {
+    Some(match (function.bound.as_ref()?.is_expression, &*cx.shown_body(function)) {
         (true, body) => body.replacen("SELECT", "RETURN", 1),
         (false, "") => "BEGIN ATOMIC\nEND".into(),
         (false, body) => format!("BEGIN ATOMIC\n {body};\nEND"),

@@ -66,7 +66,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                         .functions()
                         .map(|function| (&**function, function.aggregate.is_some())),
                 );
-                all.map(|(function, aggregate)| describe_function(&namer, function, aggregate))
+                all.map(|(function, aggregate)| describe_function(cx, &namer, function, aggregate))
                     .chain(super::support_functions::rows())
                     .collect()
             },
@@ -269,7 +269,7 @@ fn role_relations() -> Vec<SystemRelation> {
     ]
 }
 
-fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> Row {
+fn describe_function(cx: &Context, namer: &Namer, function: &Function, is_aggregate: bool) -> Row {
     let parameters = || function.parameters.iter();
     // As in PostgreSQL, modes are listed only if some parameter is not a plain input.
     let has_modes = function.outputs().next().is_some() || function.variadic;
@@ -281,8 +281,10 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
         ParameterMode::Table => "t",
     });
     let has_names = parameters().any(|parameter| !parameter.name.is_empty());
-    let defaults: Vec<_> =
-        parameters().flat_map(|it| &it.default).map(|it| it.shown(namer)).collect();
+    let defaults: Vec<_> = parameters()
+        .flat_map(|it| &it.default)
+        .map(|it| cx.shown(function.oid, it, namer))
+        .collect();
     row![
         function.oid,
         &*function.name,
@@ -330,7 +332,7 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
         list(parameters().filter(|_| has_names).map(|parameter| &*parameter.name)),
         (!defaults.is_empty()).then(|| defaults.join(", ")),
         if function.bound.is_some() { "" } else { &function.body },
-        definitions::bound_body(function),
+        definitions::bound_body(cx, function),
         settings(&function.settings),
         acl(&namer.catalog, function),
     ]

@@ -63,7 +63,8 @@ fn partitioned_tables(cx: &Context) -> Vec<Row> {
     let namer = cx.namer();
     let describe = |table: &Arc<Relation>| {
         let key = table.partition_key()?;
-        let expressions: Vec<_> = key.expressions().map(|it| it.shown(&namer)).collect();
+        let expressions: Vec<_> =
+            key.expressions().map(|it| cx.shown(table.oid, it, &namer)).collect();
         Some(row![
             table.oid,
             &key.strategy.name()[..1],

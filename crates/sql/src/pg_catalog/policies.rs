@@ -55,19 +55,19 @@ fn spellings(command: PolicyCommand) -> (&'static str, &'static str) {
     }
 }
 
-fn texts(cx: &Context, policy: &Policy) -> [Option<String>; 2] {
-    [&policy.using, &policy.check].map(|it| Some(it.as_ref()?.text.shown(&cx.namer())))
+fn texts(cx: &Context, table: Oid, policy: &Policy) -> [Option<String>; 2] {
+    [&policy.using, &policy.check].map(|it| Some(cx.shown(table, &it.as_ref()?.text, &cx.namer())))
 }
 
 fn catalog_row(cx: &Context, table: &Relation, policy: &Policy) -> Row {
-    let [using, check] = texts(cx, policy);
+    let [using, check] = texts(cx, table.oid, policy);
     let roles = Value::array(policy.roles.iter().map(|&role| role.into()));
     let (letter, _) = spellings(policy.command);
     row![policy.oid, &*policy.name, table.oid, letter, policy.permissive, roles, using, check]
 }
 
 fn view_row(cx: &Context, table: &Relation, policy: &Policy) -> Row {
-    let [using, check] = texts(cx, policy)
+    let [using, check] = texts(cx, table.oid, policy)
         .map(|text| text.map(|text| definitions::expression(cx, table.oid, &text, false)));
     let name = |&role: &Oid| if role == PUBLIC { "public" } else { cx.catalog.role_name(role) };
     let roles: std::collections::BTreeSet<_> = policy.roles.iter().map(name).collect();

@@ -40,7 +40,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "schemaname name, viewname name, viewowner name, definition text",
             |cx| {
                 let views = cx.catalog.relations().filter(|relation| relkind(relation) == "v");
-                let definition = |view: &Relation| row![definitions::view(&cx.namer(), view.oid)];
+                let definition = |view: &Relation| row![definitions::view(cx, view.oid)];
                 views.map(|view| [heading(cx, view), definition(view)].concat()).collect()
             },
         ),
@@ -52,10 +52,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             |cx| {
                 let rows = cx.catalog.relations().filter_map(|it| {
                     let flags = row![it.indexes().next().is_some(), it.materialized()?.populated];
-                    Some(
-                        [heading(cx, it), flags, row![definitions::view(&cx.namer(), it.oid)]]
-                            .concat(),
-                    )
+                    Some([heading(cx, it), flags, row![definitions::view(cx, it.oid)]].concat())
                 });
                 rows.collect()
             },

@@ -117,7 +117,7 @@ fn types(cx: &Context) -> Vec<Row> {
 fn describe(cx: &Context, ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> Row {
     let Physical { by_value, alignment, storage, collation } = Physical::of(ty);
     let domain = cx.catalog.domains_of(ty).next();
-    let default = domain.and_then(|it| Some(it.default.as_ref()?.shown(&cx.namer())));
+    let default = domain.and_then(|it| Some(cx.shown(it.oid, it.default.as_ref()?, &cx.namer())));
     let kind = match ty.category() {
         _ if domain.is_some() => "d",
         Category::Enum => "e",

@@ -157,7 +157,7 @@ fn checks(cx: &Context) -> Vec<Row> {
         let clause = definitions::expression(
             cx,
             constraint.table.oid,
-            &check.expression.shown(&cx.namer()),
+            &cx.shown(constraint.table.oid, &check.expression, &cx.namer()),
             false,
         );
         let validity = if check.validated { "" } else { " NOT VALID" };

@@ -38,7 +38,7 @@ fn domain_name(cx: &Context, domain: &Domain) -> Row {
 
 fn describe(cx: &Context, domain: &Domain) -> Row {
     let (namer, Domain { under, typmod, .. }) = (cx.namer(), domain);
-    let default = domain.default.as_ref().map(|it| it.shown(&namer));
+    let default = domain.default.as_ref().map(|it| cx.shown(domain.oid, it, &namer));
     [
         domain_name(cx, domain),
         row![data_type(under.element().unwrap_or(under)) + under.element().map_or("", |_| "[]")],

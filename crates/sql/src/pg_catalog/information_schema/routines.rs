@@ -120,7 +120,7 @@ fn parameters(cx: &Context) -> Vec<Row> {
                 specific_name(cx, routine),
                 row![position, mode, name, data_type(&it.ty)],
                 type_name(cx, &it.ty),
-                row![position.to_string(), default.map(|it| it.shown(&namer))],
+                row![position.to_string(), default.map(|it| cx.shown(routine.oid, it, &namer))],
             ];
             rows.push(parts.concat());
         }

@@ -113,7 +113,7 @@ fn tables(cx: &Context) -> Vec<Row> {
 
 fn views(cx: &Context) -> Vec<Row> {
     let describe = |view: &Arc<Relation>| {
-        let definition = definitions::view(&cx.namer(), view.oid);
+        let definition = definitions::view(cx, view.oid);
         let definition = definition.filter(|_| owns(cx, &**view));
         let check_option = match view.view().and_then(View::check_option) {
             Some(CheckOption::Local) => "LOCAL",
@@ -157,7 +157,7 @@ fn columns(cx: &Context) -> Vec<Row> {
 fn column(cx: &Context, namer: &Namer, table: &Relation, id: ColumnId) -> Row {
     let column = &table.columns[id];
     let expression = visible_default(column)
-        .map(|it| definitions::expression(cx, table.oid, &it.shown(namer), false));
+        .map(|it| definitions::expression(cx, table.oid, &cx.shown(table.oid, it, namer), false));
     let (default, generation) =
         if column.generated { (None, expression) } else { (expression, None) };
     let sequence = column.identity.and_then(|_| cx.catalog.sequence_of(table.oid, id)?.sequence());
@@ -218,7 +218,8 @@ fn triggers(cx: &Context) -> Vec<Row> {
         }
         let condition = trigger.when.as_ref().filter(|_| owns(cx, table));
         let action = row![
-            condition.map(|when| definitions::as_written(&when.shown(&namer), false)),
+            condition
+                .map(|when| definitions::as_written(&cx.shown(table.oid, when, &namer), false)),
             definitions::trigger_action(&namer, trigger),
             if trigger.for_each_row { "ROW" } else { "STATEMENT" },
             trigger.timing(),

@@ -1,0 +1,73 @@
+//! Stored SQL as clients and dumps see it.
+//!
+//! A dump has the text without its `uses`, so the text alone must choose among a function's overloads.
+
+use std::borrow::Cow;
+
+use ledgerline_catalog::parse::{Mode, parse, parse_expression};
+use ledgerline_catalog::{Function, Namer, Oid, Relation, StoredSql};
+use ledgerline_value::Result;
+use pg_query::protobuf::Node;
+
+use super::deparse::{deparse, deparse_expression};
+use super::meaning::{bind_body, bind_text, texts};
+use super::pin::{is_cut_by_cast, pin_for_dump};
+use super::syntax::required;
+use crate::Context;
+
+impl Context {
+    /// Returns an expression of the object `holder`, qualified only where `namer`'s path needs that.
+    pub(crate) fn shown(&self, holder: Oid, stored: &StoredSql, namer: &Namer) -> String {
+        show(self, holder, stored, Mode::Expression, namer)
+    }
+
+    /// The same for the query of a view or a materialized view.
+    pub(crate) fn shown_query(&self, view: &Relation) -> Option<String> {
+        Some(show(self, view.oid, &view.definition()?.query, Mode::Statements, &self.namer()))
+    }
+
+    /// Returns the statements of a `RETURN …` or `BEGIN ATOMIC` body.
+    pub(crate) fn shown_body<'f>(&self, function: &'f Function) -> Cow<'f, str> {
+        let with_casts = || -> Result<Vec<String>> {
+            let statements = bind_body(self, function)?.into_iter();
+            statements
+                .map(|(node, choices)| deparse(&pin_for_dump(self, &node, &choices)?))
+                .collect()
+        };
+        let may_need_casts = function.bound.iter().any(|it| may_lack_casts(self, &it.uses));
+        match may_need_casts.then(with_casts) {
+            Some(Ok(statements)) => statements.join(";\n ").into(),
+            _ => function.body.as_str().into(),
+        }
+    }
+}
+
+/// A text that no longer binds is shown as it is stored, so that its owner can mend it.
+fn show(cx: &Context, holder: Oid, stored: &StoredSql, mode: Mode, namer: &Namer) -> String {
+    let cast = may_lack_casts(cx, &stored.uses).then(|| with_casts(cx, holder, stored, mode));
+    let cast = cast.and_then(Result::ok);
+    let stored = cast.as_ref().unwrap_or(stored);
+    let shown = stored.translated(mode, &Namer::qualifying(&namer.catalog), namer);
+    shown.unwrap_or_else(|_| stored.sql.clone())
+}
+
+/// Whether a text calls an overloaded function, with a parameter whose cast is not stored.
+fn may_lack_casts(cx: &Context, uses: &[Oid]) -> bool {
+    uses.iter().filter_map(|oid| cx.catalog.function(*oid)).any(|called| {
+        called.inputs().any(|input| is_cut_by_cast(&input.ty))
+            && cx.catalog.functions_in(called.schema, &called.name).nth(1).is_some()
+    })
+}
+
+fn with_casts(cx: &Context, holder: Oid, stored: &StoredSql, mode: Mode) -> Result<StoredSql> {
+    let all = texts(required(&cx.catalog.object(holder)).copied()?);
+    let (choices, _) = bind_text(cx, required(&all.iter().find(|it| it.stored == stored))?)?;
+    let sql = match mode {
+        Mode::Expression => {
+            let node = pin_for_dump(cx, required(&parse_expression(&stored.sql)?.node)?, &choices)?;
+            deparse_expression(&Node { node: Some(node) })?
+        }
+        _ => deparse(&pin_for_dump(cx, &required(&parse(&stored.sql)?.pop())?.node, &choices)?)?,
+    };
+    Ok(StoredSql { sql, ..stored.clone() })
+}
