@@ -51,9 +51,9 @@ test: ## Every test, with real clusters, PostgreSQL and stock clients, which it 
 	cargo test --workspace --locked --profile quick --no-fail-fast
 
 known-bugs: ## The scripts of the known issues, which are expected to fail
-	@scripts/setup.sh test
+	@scripts/setup.sh test && scripts/setup.sh pooler
 	cargo build --workspace --locked --profile quick --bins
-	$(PYTHON) checks/known-bugs/run --binary target/quick/ledgerline
+	$(PYTHON) checks/known-bugs/run.py --binary target/quick/ledgerline
 
 check-promises: build ## Some 40 minutes of faults under load, judged from outside. Needs root
 	@scripts/setup.sh test && scripts/setup.sh pooler
