@@ -124,5 +124,6 @@ def fifteen_replicas(run, cluster):
 SCENARIOS = {
     "slow-disks": (slow_disks, 6, NET, *COLD), "slow-disk-drained": (slow_disk_drained, 9, NET, *COLD, "--slow-grace-s=5", "--repair-grace-s=3"),
     "slow-links": (slow_links, 6, NET), "drifting-clocks": (drifting_clocks, 6, NET, "--valid-for=forever"),
+    "drifting-clocks-default": (drifting_clocks, 6, NET, "--stalled-by=N120:node.pem expired"),
     "fifteen-replicas": (fifteen_replicas, 12, NET, "--replicas=15", "--fan-out=relays", "--cache-mb=64", "--journal-mb=32", "--threads=2"),
 }

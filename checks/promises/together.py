@@ -97,7 +97,7 @@ class Together:
         for slot, oid in re.findall(r'could not drop replication slot "(pg_(\d+)_sync_\w+)"', log):
             if f'"{slot}" does not exist' in log:
                 for name, in answer(self.postgres, f"SELECT subname FROM pg_subscription WHERE oid = {oid}", CATCH_UP_LIMIT):
-                    self.run.note("subscribe again:", name)
+                    self.run.meets_open_bug("N118", f"{name} is stuck, and is made again")
                     target, create = self.subscriptions[name]
                     tables = "wallets, ledger, notes" if target == self.postgres else "head, trail, cells"
                     self.execute(target, f"DROP SUBSCRIPTION {name}", f"TRUNCATE {tables}", create)
