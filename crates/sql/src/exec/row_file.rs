@@ -57,7 +57,7 @@ impl RowFile {
             self.flush()?;
         }
         spill::encode_row(row, &mut self.payload)?;
-        spill::append_record(&mut self.unwritten, &[], &self.payload);
+        spill::append_for_file(&mut self.unwritten, &self.payload);
         self.len += 1;
         Ok(())
     }
@@ -82,7 +82,7 @@ impl RowFile {
             return;
         }
         let last_kept = records_in(&self.unwritten).take(len.saturating_sub(self.in_blocks)).last();
-        self.unwritten.truncate(last_kept.map_or(0, |record| record.end));
+        self.unwritten.truncate(last_kept.map_or(0, Record::next_in_file));
         self.blocks.truncate(self.blocks.partition_point(|(first, _)| *first < len));
         self.len = len;
         self.in_blocks = self.in_blocks.min(len);
@@ -99,7 +99,11 @@ impl RowFile {
         let end = self.blocks.get(next).map_or(self.in_blocks, |(first, _)| *first);
         let mut bytes = vec![0; (place.end - place.start) as usize];
         self.file.read_exact_at(&mut bytes, place.start).map_err(io_error)?;
-        let records = records_in(&bytes).collect();
+        let mut records = Vec::with_capacity(end - first);
+        for _ in *first..end {
+            let at = records.last().copied().map_or(0, Record::next_in_file);
+            records.push(Record::checked_at(&bytes, at)?.ok_or_else(spill::damaged)?);
+        }
         self.loaded = (*first..end, bytes, records);
         Ok(())
     }
@@ -118,7 +122,7 @@ impl RowFile {
 }
 
 fn records_in(bytes: &[u8]) -> impl Iterator<Item = Record> {
-    std::iter::successors(Record::at(bytes, 0), |record| Record::at(bytes, record.end))
+    std::iter::successors(Record::at(bytes, 0), |record| Record::at(bytes, record.next_in_file()))
 }
 
 /// Writes numbers and lists of values one after another into a row, for [`Unpacker`] to read.
@@ -159,6 +163,16 @@ impl Unpacker {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_damaged_row_is_an_error() {
+        let mut slot = None;
+        let rows = RowFile::get_or_create(&mut slot).unwrap();
+        rows.push(&[Value::text("pay 1000 cents")]).unwrap();
+        rows.flush().unwrap();
+        rows.file.write_all_at(b"9", 9).unwrap();
+        assert_eq!(rows.get(0).unwrap_err().state, ledgerline_value::state::IO_ERROR);
+    }
 
     #[test]
     fn rows_are_found_again_across_blocks_and_truncations() {

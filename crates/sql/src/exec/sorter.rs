@@ -84,7 +84,9 @@ impl Buffer {
         self.sort();
         let mut block = Vec::with_capacity(4 * BLOCK_BYTES);
         for (at, &tag) in self.tags.iter().enumerate() {
+            let start = block.len();
             block.extend_from_slice(&self.bytes[number(tag)..Buffer::record(&self.bytes, tag).end]);
+            spill::append_checksum(&mut block, start);
             if block.len() >= 3 * BLOCK_BYTES || at + 1 == self.tags.len() {
                 write_temporary(file, &block, offset)?;
                 offset += block.len() as u64;
@@ -214,8 +216,9 @@ impl Sorter {
             None => self.file.insert(spill::temporary_file()?).clone(),
         };
         let start = self.runs.last().map_or(0, |run| run.end);
-        self.runs.push(start..start + buffer.bytes.len() as u64);
-        ledgerline_engine::usage::count_temporary_bytes(buffer.bytes.len());
+        let length = buffer.bytes.len() + buffer.tags.len() * spill::CHECKSUM_BYTES;
+        self.runs.push(start..start + length as u64);
+        ledgerline_engine::usage::count_temporary_bytes(length);
         let write = move || buffer.write_sorted(&file, start);
         self.writing.push_back(match self.more_buffers {
             Some(_) => spawn_in_background(write),

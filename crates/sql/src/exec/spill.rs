@@ -1,5 +1,6 @@
 //! Temporary files of records, each a key and a payload. The files have no names, so they are gone
-//! however the process ends.
+//! however the process ends. In a file each record is followed by its checksum, as its bytes may reach a
+//! table.
 
 use std::fs::File;
 use std::io;
@@ -15,6 +16,7 @@ use ledgerline_value::{MAX_VALUE_BYTES, Result, SqlError, Value, bail, row, stat
 pub const BLOCK_BYTES: usize = 64 << 10;
 /// Marks a length that does not fit in its one byte, and follows in four.
 const LONG: u8 = u8::MAX;
+pub const CHECKSUM_BYTES: usize = 4;
 /// Room for the largest value, or the largest stored row, and as much again.
 const MAX_ROW_BYTES: usize = 2 * MAX_VALUE_BYTES;
 
@@ -75,6 +77,29 @@ pub fn append_record(out: &mut Vec<u8>, key: &[u8], payload: &[u8]) {
     out.extend_from_slice(payload);
 }
 
+/// Ends the record that begins at `start`, in bytes that will go to a file.
+#[inline]
+pub fn append_checksum(out: &mut Vec<u8>, start: usize) {
+    out.extend(checksum(&out[start..]));
+}
+
+/// Appends a record that has no key, with its checksum.
+#[inline]
+pub fn append_for_file(out: &mut Vec<u8>, payload: &[u8]) {
+    let start = out.len();
+    append_record(out, &[], payload);
+    append_checksum(out, start);
+}
+
+#[inline]
+fn checksum(record: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    (xxhash_rust::xxh3::xxh3_64(record) as u32).to_le_bytes()
+}
+
+pub fn damaged() -> SqlError {
+    io_error(io::Error::other("it does not hold what was written to it"))
+}
+
 /// The key and the payload of each record in some bytes.
 pub fn records(bytes: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + Send {
     let records = std::iter::successors(Record::at(bytes, 0), |last| Record::at(bytes, last.end));
@@ -108,6 +133,23 @@ impl Record {
         Some(Record { key: at, payload: at + key, end: at + key + payload })
     }
 
+    /// For bytes from a file. `None` unless the record and its checksum are all there.
+    #[inline]
+    pub fn checked_at(bytes: &[u8], at: usize) -> Result<Option<Record>> {
+        let Some(record) = Record::at(bytes, at) else { return Ok(None) };
+        match bytes.get(record.end..record.next_in_file()) {
+            Some(stored) if *stored == checksum(&bytes[at..record.end]) => Ok(Some(record)),
+            None if record.end - record.key <= 2 * MAX_ROW_BYTES => Ok(None),
+            _ => Err(damaged()),
+        }
+    }
+
+    /// Where the record after its checksum begins.
+    #[inline]
+    pub fn next_in_file(self) -> usize {
+        self.end + CHECKSUM_BYTES
+    }
+
     #[inline]
     pub fn key(self, bytes: &[u8]) -> &[u8] {
         &bytes[self.key..self.payload]
@@ -125,30 +167,33 @@ pub struct RecordReader {
     unread: Range<u64>,
     block: Vec<u8>,
     current: Record,
+    /// Where in `block` the record after `current` begins.
+    next: usize,
 }
 
 impl RecordReader {
     pub fn new(file: Arc<File>, part: Range<u64>) -> RecordReader {
-        RecordReader { file, unread: part, block: Vec::new(), current: Record::default() }
+        RecordReader { file, unread: part, block: Vec::new(), current: Record::default(), next: 0 }
     }
 
     /// Moves to the next record. Returns false at the end.
     #[inline]
     pub fn advance(&mut self) -> Result<bool> {
         loop {
-            match Record::at(&self.block, self.current.end) {
-                Some(record) if record.end <= self.block.len() => {
-                    self.current = record;
+            match Record::checked_at(&self.block, self.next)? {
+                Some(record) => {
+                    (self.current, self.next) = (record, record.next_in_file());
                     return Ok(true);
                 }
-                _ if self.unread.is_empty() => return Ok(false),
-                _ => self.read_more()?,
+                None if !self.unread.is_empty() => self.read_more()?,
+                None if self.next == self.block.len() => return Ok(false),
+                None => return Err(damaged()),
             }
         }
     }
 
     fn read_more(&mut self) -> Result<()> {
-        self.block.drain(..std::mem::take(&mut self.current).end);
+        self.block.drain(..std::mem::take(&mut self.next));
         let kept = self.block.len();
         let length = (self.unread.end - self.unread.start).min(BLOCK_BYTES.max(kept) as u64);
         self.block.reserve_exact(length as usize);
@@ -172,6 +217,32 @@ impl RecordReader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_flipped_bit_is_an_error_before_it_reaches_a_record() {
+        let payloads = [vec![1; 3], Vec::new(), vec![2; 300]];
+        let mut sound = Vec::new();
+        for payload in &payloads {
+            append_for_file(&mut sound, payload);
+        }
+        let file = temporary_file().unwrap();
+        let count = |bytes: &[u8]| -> Result<usize> {
+            file.write_all_at(bytes, 0).unwrap();
+            let (mut reader, mut count) =
+                (RecordReader::new(file.clone(), 0..bytes.len() as u64), 0);
+            while reader.advance()? {
+                assert_eq!(reader.payload(), payloads[count]);
+                count += 1;
+            }
+            Ok(count)
+        };
+        assert_eq!(count(&sound).unwrap(), payloads.len());
+        for bit in 0..8 * sound.len() {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(count(&bytes).unwrap_err().state, state::IO_ERROR, "bit {bit}");
+        }
+    }
 
     #[test]
     fn a_file_that_would_take_the_disks_reserve_is_reported_as_a_full_disk() {

@@ -46,7 +46,7 @@ impl Spool {
             self.file = Some(spill::temporary_file()?);
         }
         spill::encode_row(row, &mut self.payload)?;
-        spill::append_record(&mut self.block, &[], &self.payload);
+        spill::append_for_file(&mut self.block, &self.payload);
         if self.block.len() >= BLOCK_BYTES { self.flush() } else { Ok(()) }
     }
 
