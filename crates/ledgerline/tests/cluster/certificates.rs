@@ -181,3 +181,24 @@ async fn a_renewal_keeps_the_last_life_and_a_failed_one_changes_nothing() {
     assert!(complaint(&mut certs("")).await.contains("nothing was changed"));
     assert_eq!(certificate(), before);
 }
+
+#[tokio::test]
+async fn a_renewal_in_a_partial_copy_keeps_the_authority_and_the_hosts() {
+    let (original, office) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (original, office) = (original.path(), office.path());
+    succeed(ledgerline("certs --hosts db.example,127.0.0.9,::1 --out").arg(original)).await;
+
+    copy(original, office, &["ca.key"]);
+    assert!(complaint(ledgerline("certs --out").arg(office)).await.contains("no ca.pem"));
+    let [kept, first] = [office, original].map(|it| fs::read(it.join("ca.key")).unwrap());
+    assert_eq!(kept, first);
+
+    copy(original, office, &["ca.pem", "node.pem", "node.key"]);
+    succeed(ledgerline("certs --out").arg(office)).await;
+    let mut show = tokio::process::Command::new("openssl");
+    show.args(["x509", "-noout", "-ext", "subjectAltName", "-in"]).arg(office.join("node.pem"));
+    let names = succeed(&mut show).await;
+    for name in ["DNS:db.example", "Address:127.0.0.9", "Address:0:0:0:0:0:0:0:1"] {
+        assert!(names.contains(name), "{names}");
+    }
+}

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use ledgerline_host::real::NODE_NAME;
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose};
@@ -17,8 +17,6 @@ use crate::config::secrets::{read, read_secret, replace};
 
 /// Needed only to issue certificates, so it stays off the nodes.
 const AUTHORITY_KEY: &str = "ca.key";
-/// The names in the certificate, one a line. A renewal that forgot etcd's would cut every node off.
-const HOSTS: &str = "hosts";
 /// The life that was last asked for, which a renewal gives again.
 const VALID_FOR: &str = "valid-for";
 const DEFAULT_LIFE: Life = Life::Limited(Duration::from_secs(365 * 24 * 3600));
@@ -95,12 +93,12 @@ pub fn issue(
     let life = life.map_or_else(|| Life::last(folder), Ok)?;
     let (authority, authority_key) = authority(folder)?;
 
-    let earlier = read(folder, HOSTS).unwrap_or_default();
+    let earlier = earlier_hosts(folder)?;
     let always = [NODE_NAME, "localhost", "127.0.0.1"];
-    let names = always.into_iter().chain(earlier.lines()).chain(hosts.iter().map(String::as_str));
+    let names = always.into_iter().chain(earlier.iter().chain(hosts).map(String::as_str));
     let names = Vec::from_iter(BTreeSet::from_iter(names.map(str::to_owned)));
     // Its beginning stays decades in the past, so that a peer whose clock is behind accepts it.
-    let mut params = CertificateParams::new(names.clone())?;
+    let mut params = CertificateParams::new(names)?;
     params.not_after =
         (SystemTime::UNIX_EPOCH + Duration::from_secs(life.end().as_second().try_into()?)).into();
     params.distinguished_name.push(DnType::CommonName, NODE_NAME);
@@ -119,8 +117,7 @@ pub fn issue(
         format!("nothing was changed, as nodes would refuse what {AUTHORITY_KEY} signs")
     })?;
     let files = [
-        (HOSTS, &*(names.join("\n") + "\n")),
-        (VALID_FOR, &format!("{life}\n")),
+        (VALID_FOR, &*format!("{life}\n")),
         (CERTIFICATE, &loaded.pem.certificate),
         (KEY, &loaded.pem.key),
     ];
@@ -128,10 +125,31 @@ pub fn issue(
     Ok(Some(loaded.expires).filter(|end| *end < NEVER))
 }
 
+/// Returns the names in the folder's certificate. A renewal that forgot etcd's would cut every node off.
+fn earlier_hosts(folder: &Path) -> anyhow::Result<Vec<String>> {
+    let path = folder.join(CERTIFICATE);
+    if !path.try_exists()? {
+        return Ok(Vec::new());
+    }
+    read(folder, CERTIFICATE).and_then(|pem| parse(&pem)?[0].hosts()).with_context(|| {
+        format!(
+            "cannot read the hosts of {}; delete it, and give them all to --hosts",
+            path.display()
+        )
+    })
+}
+
 /// Makes the authority, or reuses the key of the one that exists. It does not expire, because every
 /// client holds a copy.
 fn authority(folder: &Path) -> anyhow::Result<(rcgen::Certificate, KeyPair)> {
-    let is_new = !folder.join(AUTHORITY).exists();
+    let is_new = !folder.join(AUTHORITY).try_exists()?;
+    for name in [AUTHORITY_KEY, KEY] {
+        ensure!(
+            !(is_new && folder.join(name).try_exists()?),
+            "{} has {name} but no {AUTHORITY}: copy that from any node, or use an empty folder for a new authority",
+            folder.display()
+        );
+    }
     let key = match is_new {
         true => KeyPair::generate()?,
         false => KeyPair::from_pem(&read_secret(folder, AUTHORITY_KEY)?)

@@ -1,6 +1,7 @@
 //! From an authority, a certificate and a key to what each kind of connection needs. The three are
 //! checked together, so files that are half copied are refused before any handshake meets them.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,6 +17,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use x509_cert::der::Decode;
+use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::ext::pkix::name::GeneralName;
 
 use super::NODE_FILES;
 use crate::config::secrets;
@@ -130,6 +133,24 @@ pub struct Dated {
     der: CertificateDer<'static>,
     begins: Timestamp,
     pub ends: Timestamp,
+}
+
+impl Dated {
+    /// The names and addresses that the certificate is for.
+    pub fn hosts(&self) -> anyhow::Result<Vec<String>> {
+        let certificate = x509_cert::Certificate::from_der(&self.der)?;
+        let names = certificate.tbs_certificate().get_extension::<SubjectAltName>()?;
+        let host = |name| match name {
+            GeneralName::DnsName(name) => Some(name.to_string()),
+            GeneralName::IpAddress(address) => {
+                let v4 = <[u8; 4]>::try_from(address.as_bytes()).map(IpAddr::from);
+                let v6 = <[u8; 16]>::try_from(address.as_bytes()).map(IpAddr::from);
+                Some(v4.or(v6).ok()?.to_string())
+            }
+            _ => None,
+        };
+        Ok(names.into_iter().flat_map(|(_, names)| names.0).filter_map(host).collect())
+    }
 }
 
 /// Returns a file's certificates, of which there is at least one.
