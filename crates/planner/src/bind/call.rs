@@ -387,11 +387,12 @@ impl Binder<'_> {
         Ok(builtins.chain(system).collect())
     }
 
-    /// Casts the `oid` arguments of a JSON function to text. JSON shows an `oid` as a string, and
+    /// Casts the oids and transaction ids among a JSON function's arguments to text, since
     /// only its type tells one from an integer.
     fn cast_oids_to_text(&mut self, args: &mut [Expr]) -> Result<()> {
-        for arg in args.iter_mut().filter(|arg| *arg.ty.element().unwrap_or(&arg.ty) == Type::Oid) {
-            let text = if arg.ty == Type::Oid { Type::Text } else { Type::Text.array() };
+        for arg in args.iter_mut().filter(|arg| arg.ty.is_json_string_of_digits()) {
+            let text =
+                if arg.ty.base().element().is_none() { Type::Text } else { Type::Text.array() };
             *arg = self.coerce(arg.clone(), &text, Coercion::Explicit)?;
         }
         Ok(())

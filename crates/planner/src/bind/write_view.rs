@@ -18,6 +18,7 @@ use super::write_rules::has_instead_trigger;
 use super::{Binder, ExprContext, Item, each, inner, malformed, required, subquery};
 use crate::expr::{ColId, Expr, Kind, is_leakproof};
 use crate::logical::{Logical, Table, ViewCheck};
+use crate::write_rules::PolicyCheck;
 use crate::{Command, PlanEnv};
 
 /// The way from the relation that a write names to its base.
@@ -419,6 +420,16 @@ impl WrittenViews {
             }
         }
         all
+    }
+
+    /// Returns what the views as far as the outermost `security_barrier` demand of a row that they show.
+    pub fn barrier_checks(&self) -> Vec<PolicyCheck> {
+        let count = self.views.iter().rposition(BoundView::is_barrier).map_or(0, |at| at + 1);
+        let check = |view: &BoundView| {
+            let condition = Expr::all_of(view.terms.clone())?;
+            Some(PolicyCheck { name: Some(view.relation.name.clone()), condition })
+        };
+        self.views[..count].iter().filter_map(check).collect()
     }
 
     /// Returns what `CHECK OPTION` demands of a new row, the innermost view first.

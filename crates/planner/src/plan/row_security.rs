@@ -88,8 +88,8 @@ impl Planner<'_> {
     pub(super) fn lower_policy_checks(&mut self, table: &Table, target: &mut Target) -> Result<()> {
         let Some(bound) = target.policies.take() else { return Ok(()) };
         let mut checks = Arc::unwrap_or_clone(bound);
-        let PolicyChecks { conflicting_row, old_row, new_row, .. } = &mut checks;
-        for check in conflicting_row.iter_mut().chain(old_row).chain(new_row) {
+        let PolicyChecks { shown_row, conflicting_row, old_row, new_row, .. } = &mut checks;
+        for check in shown_row.iter_mut().chain(conflicting_row).chain(old_row).chain(new_row) {
             let condition = [is_true(check.condition.clone())];
             check.condition = self.lower_once(&condition, &table.columns)?.remove(0);
         }

@@ -292,3 +292,11 @@ async fn two_superusers_cannot_be_locked_out_side_by_side() {
         node.client().await;
     }
 }
+
+#[tokio::test]
+async fn an_isolation_level_that_would_be_ignored_is_refused() {
+    let node = Node::writer();
+    let with = |name: &str| format!("{} options='-c {name}=serializable'", node.dsn());
+    assert_eq!(code(connect(&with("transaction_isolation")).await), "25001");
+    connect(&with("default_transaction_isolation")).await.unwrap();
+}

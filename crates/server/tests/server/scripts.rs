@@ -78,7 +78,7 @@ macro_rules! scripts {
 scripts!(owners_code name_capture privileges predefined_roles view_security advisories);
 scripts!(transactions settings cursors copy plpgsql routines triggers plans corners row_types);
 scripts!(loading);
-scripts!(nested_values alike_expressions typed_defaults);
+scripts!(nested_values alike_expressions typed_defaults refused_definitions);
 scripts!(gin text_search);
 scripts!(row_security row_security_leaks policy_definitions column_privileges grant_options);
 scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);

@@ -119,3 +119,17 @@ async fn a_field_that_a_partition_key_names_keeps_its_name() {
     assert_eq!(code(client.batch_execute("ALTER TYPE c RENAME ATTRIBUTE a TO z").await), "0A000");
     ask(&client, "ALTER TYPE c RENAME ATTRIBUTE b TO z").await;
 }
+
+#[tokio::test]
+async fn a_new_table_is_not_kept_if_its_query_alters_one_of_its_types() {
+    let node = Node::writer();
+    let client = node.client().await;
+    ask(&client, "CREATE DOMAIN d AS int; CREATE TYPE c AS (a d, b text)").await;
+    for change in ["ALTER TYPE c DROP ATTRIBUTE a", "ALTER DOMAIN d ADD CHECK (VALUE > 5)"] {
+        let script = format!(
+            "CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN {change}; RETURN 1; END';
+             CREATE TABLE t AS SELECT ARRAY[ROW(1, 'x')::c] AS items, f()"
+        );
+        assert_eq!(code(client.batch_execute(&script).await), "0A000", "{change}");
+    }
+}

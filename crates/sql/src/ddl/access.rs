@@ -57,6 +57,10 @@ impl Context {
                 bail!(UNDEFINED_OBJECT, "role with OID {role} does not exist");
             }
         }
+        if let Object::Relation(new) = &object {
+            let old = self.catalog.relation(new.oid).map(|it| &**it);
+            super::constraint::require_distinct_names(old, new)?;
+        }
         for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
             self.take_claim(claim).await?;
         }

@@ -133,6 +133,12 @@ impl Reshaping {
 
 /// A table's expressions are stored as text, which may name a field or list them all.
 fn confirm_expressions_fit(cx: &Context, table: &Relation) -> Result<()> {
+    // What stands in for a column in older rows has the old fields, until the rewrite removes it.
+    let mut table = table.clone();
+    for column in &mut table.columns {
+        column.missing = None;
+    }
+    let table = &table;
     let rules = Target::compile(cx.plan_env(), &Arc::new(table.clone()), Command::Insert, &[]);
     let mut defaults = table.live_columns().map(|(id, _)| bind_default(cx.plan_env(), table, id));
     match rules.err().or_else(|| defaults.find_map(Result::err)) {

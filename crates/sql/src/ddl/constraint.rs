@@ -1,5 +1,7 @@
 //! Adding and validating CHECK, PRIMARY KEY, UNIQUE and FOREIGN KEY constraints.
 
+use std::collections::BTreeSet;
+
 use ledgerline_catalog::{
     Check, ColumnId, ForeignKey, Index, IndexMethod, Privileges, ReferentialAction, Relation,
 };
@@ -41,11 +43,7 @@ pub(super) async fn add_all(
             cx.require_free(table.schema, name)?;
         }
         if table_of(table)?.constraint_names().any(|taken| taken == name) {
-            let table = &table.name;
-            bail!(
-                DUPLICATE_OBJECT,
-                "constraint \"{name}\" for relation \"{table}\" already exists"
-            );
+            return Err(duplicate(table, name));
         }
         match constraint.contype() {
             ConstrCheck => add_check(cx, table, constraint, contents).await?,
@@ -322,9 +320,15 @@ fn referenced_key(parent: &Relation, columns: Vec<ColumnId>) -> Result<(&Index, 
         };
         return Ok((key, key.key_columns().unwrap_or_default()));
     }
+    if (1..columns.len()).any(|at| columns[..at].contains(&columns[at])) {
+        bail!(
+            INVALID_FOREIGN_KEY,
+            "foreign key referenced-columns list must not contain duplicates"
+        );
+    }
     let covers = |index: &&Index| {
         let keys = index.key_columns().unwrap_or_default();
-        is_key(index) && keys.len() == columns.len() && keys.iter().all(|id| columns.contains(id))
+        is_key(index) && keys.len() == columns.len() && columns.iter().all(|id| keys.contains(id))
     };
     let Some(index) = parent.indexes().find(covers) else {
         bail!(
@@ -372,6 +376,22 @@ fn action(code: &str) -> ReferentialAction {
         "d" => ReferentialAction::SetDefault,
         _ => ReferentialAction::NoAction,
     }
+}
+
+/// Fails if saving `new` would give two of its constraints one name. A pair that `old` has passes, so
+/// that the table can be mended.
+pub(super) fn require_distinct_names(old: Option<&Relation>, new: &Relation) -> Result<()> {
+    fn repeated(relation: &Relation) -> Vec<&str> {
+        let mut seen = BTreeSet::new();
+        let names = relation.table().into_iter().flat_map(|table| table.constraint_names());
+        names.filter(|name| !seen.insert(*name)).collect()
+    }
+    let is_new = |name: &&str| old.is_none_or(|old| !repeated(old).contains(name));
+    repeated(new).into_iter().find(is_new).map_or(Ok(()), |name| Err(duplicate(new, name)))
+}
+
+fn duplicate(table: &Relation, name: &str) -> SqlError {
+    error!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{}\" already exists", table.name)
 }
 
 pub(super) fn undefined(table: &Relation, name: &str) -> SqlError {

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{Catalog, Oid, Relation};
-use ledgerline_value::{Result, bail};
+use ledgerline_catalog::{Catalog, Column, Object, Oid, Relation};
+use ledgerline_value::{Result, Type, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::ObjectType;
 
@@ -59,8 +59,9 @@ impl Context {
         refuse(is_nested && !is_harmless, "this DDL in a function that other DDL has called")
     }
 
-    /// Brings a table that is not saved yet up to date with any DDL that its query has run.
-    pub(super) fn settle_new_table(&self, table: &mut Relation) -> Result<()> {
+    /// Brings a table that is not saved yet up to date with any DDL that its query has run since
+    /// `before`. Such DDL has neither rewritten nor tested its rows.
+    pub(super) fn settle_new_table(&self, table: &mut Relation, before: &Catalog) -> Result<()> {
         let catalog = &self.catalog;
         let has_types = table.columns.iter().all(|it| catalog.type_by_oid(it.ty.oid()).is_some());
         if !has_types
@@ -73,6 +74,19 @@ impl Context {
                 table.name
             );
         }
+        let mut has_changed =
+            |ty: &Type| match [before, catalog].map(|it| it.type_definition(ty.oid())) {
+                [Some(Object::Relation(old)), Some(Object::Relation(new))] => {
+                    let field = |it: &Column| (it.dropped, it.ty.oid(), it.typmod);
+                    !old.columns.iter().map(field).eq(new.columns.iter().map(field))
+                }
+                [Some(Object::Domain(old)), Some(Object::Domain(new))] => {
+                    (old.not_null, &old.checks) != (new.not_null, &new.checks)
+                }
+                _ => false,
+            };
+        let has_new_type = table.columns.iter().any(|it| it.ty.any_part(&mut has_changed));
+        refuse(has_new_type, "altering a type of a new table while it is being filled")?;
         table.acl = catalog.initial_acl(table.owner, table.schema, table.kind.object_class());
         self.require_free(table.schema, &table.name)
     }

@@ -488,9 +488,10 @@ pub(super) async fn create_as(
     refuse(plan.param_types.len() > arguments.values.len(), "a parameter in CREATE TABLE AS")?;
     table.columns = columns_of_query(&plan, &strings(&into.col_names))?;
     table.columns.iter().try_for_each(|column| check_storable(&column.name, &column.ty))?;
+    let before = cx.catalog.clone();
     let count =
         if into.skip_data { None } else { Some(fill(cx, &table, &plan, arguments.values).await?) };
-    cx.settle_new_table(&mut table)?;
+    cx.settle_new_table(&mut table, &before)?;
     cx.save(table).await?;
     Ok(count)
 }

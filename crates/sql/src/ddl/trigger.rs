@@ -166,7 +166,19 @@ fn condition(cx: &Context, node: &Node, table: &Relation, trigger: &Trigger) -> 
             "old" if trigger.on_insert => "INSERT trigger's WHEN condition cannot reference OLD",
             "new" if trigger.on_delete => "DELETE trigger's WHEN condition cannot reference NEW",
             _ => {
-                when.columns.extend(mention.parts.get(1).and_then(|name| table.column_id(name)));
+                let column = mention.parts.get(1).and_then(|name| table.column_id(name));
+                // They are computed only after these triggers have run.
+                let mut generated = table.live_columns().filter(|(_, it)| it.generated);
+                if trigger.before
+                    && mention.parts[0] == "new"
+                    && generated.any(|(id, _)| column.is_none_or(|column| column == id))
+                {
+                    bail!(
+                        INVALID_OBJECT_DEFINITION,
+                        "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
+                    );
+                }
+                when.columns.extend(column);
                 continue;
             }
         };

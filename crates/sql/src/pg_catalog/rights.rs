@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledgerline_catalog::{Catalog, Grant, ObjectClass, Oid, PUBLIC, Privileges, Secured};
+use ledgerline_catalog::{Catalog, Grant, Object, ObjectClass, Oid, PUBLIC, Privileges, Secured};
 use ledgerline_value::{ObjectNames, Result, Type, Value, bail, error};
 
 use super::info_functions::class_oid;
@@ -16,7 +16,7 @@ pub(super) fn functions() -> Vec<Function> {
         Stable "has_table_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, class_oid)?;
+        ] -> Bool = holds(cx, args, class_oid, |it| matches!(it, Object::Relation(_)))?;
         Stable "has_any_column_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
@@ -24,19 +24,19 @@ pub(super) fn functions() -> Vec<Function> {
         Stable "has_sequence_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, class_oid)?;
+        ] -> Bool = holds(cx, args, class_oid, |it| matches!(it, Object::Relation(_)))?;
         Stable "has_function_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, function_oid)?;
+        ] -> Bool = holds(cx, args, function_oid, |it| matches!(it, Object::Function(_)))?;
         Stable "has_schema_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, schema_oid)?;
+        ] -> Bool = holds(cx, args, schema_oid, |it| matches!(it, Object::Schema(_)))?;
         Stable "has_database_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, database_oid)?;
+        ] -> Bool = holds(cx, args, database_oid, |it| matches!(it, Object::Database(_)))?;
         Stable "has_column_privilege" [
             (Name, Text, Text, Text) (Name, Text, Int2, Text) (Name, Oid, Text, Text)
             (Name, Oid, Int2, Text) (Oid, Text, Text, Text) (Oid, Text, Int2, Text)
@@ -134,9 +134,11 @@ fn holds(
     cx: &Context,
     args: &[Value],
     find: fn(&Context, &Value) -> Result<Oid>,
+    is_of_kind: fn(&&Object) -> bool,
 ) -> Result<Option<bool>> {
     let (role, object, asked) = question(cx, args)?;
-    let Some(object) = cx.catalog.object(find(cx, object)?).and_then(|object| object.secured())
+    let Some(object) =
+        cx.catalog.object(find(cx, object)?).filter(is_of_kind).and_then(|object| object.secured())
     else {
         return Ok(None);
     };

@@ -41,3 +41,12 @@ SELECT z, make_timestamptz(2027, 1, 9, 12, 0, 0, z) FROM unnest('{+0100,-0100,+0
 SELECT make_timestamptz(2027, 1, 9, 12, 0, 0, '2');
 SELECT make_timestamptz(2027, 1, 9, 12, 0, 0, '+16');
 SELECT make_timestamptz(2027, 1, 9, 12, 0, 0, '+0160');
+-- A type can change under a column that was added with a default.
+CREATE TYPE fee AS (amount int, currency text);
+ALTER TABLE offer ADD f fee DEFAULT '(0,EUR)';
+ALTER TABLE offer ALTER f DROP DEFAULT;
+ALTER TYPE fee ADD ATTRIBUTE note text, DROP ATTRIBUTE amount;
+SELECT DISTINCT f FROM offer;
+-- JSON shows oids and transaction ids as strings, wherever they are.
+CREATE DOMAIN handle AS oid;
+SELECT to_jsonb(r), json_build_array(a, b, c, d) FROM (SELECT '7'::xid8 a, '{8,NULL}'::xid8[] b, 9::handle c, '{1}'::oid[] d) r;

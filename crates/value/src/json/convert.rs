@@ -4,7 +4,7 @@ use super::reader::is_number;
 use super::{Jsonb, Quoted};
 use crate::interrupt::checkpoint;
 use crate::value::check_size;
-use crate::{Context, Dimension, Result, Value, bail, datetime, wire};
+use crate::{Context, Dimension, Result, Type, Value, bail, datetime, wire};
 
 /// Appends what `to_json` gives.
 pub(crate) fn write_value(context: &Context, value: &Value, out: &mut String) -> Result<()> {
@@ -21,9 +21,9 @@ pub(crate) fn write_value(context: &Context, value: &Value, out: &mut String) ->
                     if index > 0 { "," } else { "" },
                     Quoted(&field.name)
                 ));
-                match (&field.ty, value) {
-                    (crate::Type::Oid, Value::Int(oid)) => out.push_str(&format!("\"{oid}\"")),
-                    _ => write_value(context, value, out)?,
+                match field.ty.is_json_string_of_digits() {
+                    true => write_value(context, &digits_as_text(context, value)?, out)?,
+                    false => write_value(context, value, out)?,
                 }
             }
             out.push('}');
@@ -40,6 +40,21 @@ pub(crate) fn write_value(context: &Context, value: &Value, out: &mut String) ->
         }
     }
     check_size(out.len())
+}
+
+impl Type {
+    /// Whether its values, or its items, are held as integers, while JSON shows them as strings.
+    pub fn is_json_string_of_digits(&self) -> bool {
+        matches!(self.innermost(), Type::Oid | Type::Xid | Type::Xid8)
+    }
+}
+
+fn digits_as_text(context: &Context, value: &Value) -> Result<Value> {
+    Ok(match value {
+        Value::Null => Value::Null,
+        Value::Array(array) => array.map(|item| digits_as_text(context, item))?.into(),
+        _ => wire::to_text(context, value).into(),
+    })
 }
 
 fn write_items(

@@ -17,7 +17,7 @@ pub enum Checked {
     Merged,
 }
 
-/// Fails with 42501 unless the policies allow the row.
+/// Fails with 42501 unless the policies allow the row, and with 55000 if a view hides it from an upsert.
 #[inline]
 pub async fn check_policies(
     target: &Target,
@@ -40,6 +40,15 @@ pub async fn check_policies(
                 INSUFFICIENT_PRIVILEGE,
                 "{which} row violates row-level security policy{name}{clause} for table \"{}\"",
                 policies.table
+            );
+        }
+    }
+    for check in policies.shown_row.iter().filter(|_| matches!(checked, Checked::Conflicting)) {
+        if !run.passes(Some(&check.condition), row).await? {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "conflicting row is not visible through view \"{}\"",
+                check.name.as_deref().unwrap_or_default()
             );
         }
     }
