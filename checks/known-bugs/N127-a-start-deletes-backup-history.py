@@ -2,7 +2,7 @@
 
 A wrong DELETE is noticed, and the cluster is stopped at once. It stays off for longer than `archive_retention`, and the moment before
 the DELETE can still be restored. It is started, with no question asked, and that moment is gone. The control has a longer retention.
-It takes about twelve minutes, as the first base and the first collection come on fixed timers.
+It takes up to 1100 s, as the first base and the first collection come on fixed timers.
 """
 import os
 import time
