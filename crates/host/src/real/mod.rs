@@ -6,6 +6,7 @@ mod disk;
 mod frame;
 mod greeting;
 mod link;
+mod listings;
 mod memo;
 mod network;
 mod objects;

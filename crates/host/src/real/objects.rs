@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
@@ -16,6 +16,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
+use super::listings::{CheckedListings, list_files};
 use crate::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 
 /// Signing and encrypting a large upload takes milliseconds, which must not be spent on a thread
@@ -116,6 +117,7 @@ fn s3(bucket: &str, settings: &[(&str, &str)]) -> Result<AmazonS3, Error> {
         builder = builder.with_config(key.parse()?, *value);
     }
     let _threads = THREADS.enter();
+    let builder = builder.with_http_connector(CheckedListings);
     builder.with_bucket_name(bucket).with_disable_bulk_delete(true).build()
 }
 
@@ -179,15 +181,16 @@ impl ObjectStore for Store {
         folder: &'a str,
         page: Option<&'a str>,
     ) -> BoxFuture<'a, ObjectResult<Listing>> {
-        let (folder, page_token) = (Path::from(folder), page.map(str::to_owned));
-        let Some((bucket, prefix)) = self.bucket.clone() else {
-            return self.run(|objects| async move {
-                let found = objects.list(Some(&folder));
-                let found = found.map_ok(|it| Listed { name: it.location.into(), bytes: it.size });
-                let objects = found.try_collect().await.map_err(without_object)?;
+        if let Some(root) = self.folder.clone() {
+            let folder = folder.to_owned();
+            return self.run(|_| async move {
+                let listed = THREADS.spawn_blocking(move || list_files(&root, &folder)).await;
+                let objects = listed.map_err(|it| ObjectError::Unavailable(it.to_string()))??;
                 Ok(Listing { objects, next: None })
             });
-        };
+        }
+        let (bucket, prefix) = self.bucket.clone().expect("a store is a folder or a bucket");
+        let (folder, page_token) = (Path::from(folder), page.map(str::to_owned));
         self.run(|_| async move {
             let within = format!("{}/", Path::from_iter(prefix.parts().chain(folder.parts())));
             let options = PaginatedListOptions { page_token, ..Default::default() };
@@ -197,7 +200,9 @@ impl ObjectStore for Store {
                 let name = Path::from_iter(it.location.prefix_match(&prefix)?).into();
                 Some(Listed { name, bytes: it.size })
             });
-            Ok(Listing { objects: objects.collect(), next: found.page_token })
+            // Some stores end a listing with an empty token.
+            let next = found.page_token.filter(|token| !token.is_empty());
+            Ok(Listing { objects: objects.collect(), next })
         })
     }
 
