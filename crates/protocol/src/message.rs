@@ -283,6 +283,7 @@ pub struct Progress {
 pub struct Health {
     /// A moving average of the journal's fsync.
     pub fsync_micros: u32,
+    /// The disk refuses writes. If that is for lack of room, `short_of_room` is set too.
     pub disk_full: bool,
     /// What is not yet durable cannot leave the journal, so this bounds what may be sent.
     pub journal_bytes: u64,

@@ -6,11 +6,12 @@
 //!
 //! Storage cannot measure what it has not merged, and does not say whose the versions are. So the log
 //! is counted too. A snapshot is charged no more than the log that has followed it, and all of that
-//! while a disk is full. The archive needs every record, so it is always charged the log.
+//! while a disk is full. The archive needs every record, so it is always charged the log. A full disk
+//! changes nothing for it: [`crate::archiving::Archiving::handle_shortage`] decides when it gives way.
 //!
 //! The log of a *load*, which fills a new table or index ahead of its commit, is that table itself, and
 //! folding would give little of it back. The writer leaves it out of the count until the tree is freed
-//! or a disk is full.
+//! or, for snapshots, a disk is full.
 //!
 //! A replica counts what it follows, and goes on from that count if it takes over. A snapshot from
 //! before log that the writer never saw is charged all that storage holds.
@@ -26,7 +27,7 @@ use crate::PointSet;
 
 /// The limit unless an operator sets another.
 pub const DEFAULT_LIMIT_BYTES: u64 = 16 << 30;
-/// While a disk is full the limit is no more than this, which leaves ordinary statements alone.
+/// While a disk is full the snapshots' limit is no more than this, which leaves ordinary statements alone.
 const FULL_DISK_LIMIT_BYTES: u64 = 256 << 20;
 /// Marks are this fraction of the limit apart, which bounds their number and the horizon's error.
 const MARKS_PER_LIMIT: u64 = 4096;
@@ -195,7 +196,7 @@ impl Retention {
 
     fn advance(&mut self) {
         while let Some(oldest) = self.marks.front()
-            && self.counted_since(oldest, self.loaded_bytes) > self.limit_bytes()
+            && self.durable_bytes - oldest.bytes - self.loaded_bytes > self.limit_bytes
         {
             let (lsn, at, loaded_bytes) = (oldest.lsn, oldest.at, oldest.loaded_bytes());
             let bytes = oldest.bytes - self.passed_loads;
@@ -210,7 +211,9 @@ impl Retention {
             self.marks.pop_front();
         }
         if self.is_a_disk_full {
-            self.ended_below = self.ended_below.max(self.log_start);
+            let is_over = |mark: &Mark| self.durable_bytes - mark.bytes > self.limit_bytes();
+            let last_over = self.marks.range(..self.marks.partition_point(is_over)).next_back();
+            self.ended_below = self.ended_below.max(last_over.map_or(self.log_start, |it| it.lsn));
         }
     }
 }
@@ -299,6 +302,14 @@ mod tests {
         assert_eq!(retention.ended_below(), Lsn(1000 - 257));
     }
 
+    #[test]
+    fn a_full_disk_gives_up_none_of_the_archives_log() {
+        let mut retention = after(1000, 2000);
+        retention.handle_disks(true, 0);
+        log(&mut retention, 1001..=2001, &[]);
+        assert_eq!((retention.ended_below(), retention.log_start()), (Lsn(2001 - 257), Lsn::ZERO));
+    }
+
     fn log(retention: &mut Retention, lsns: std::ops::RangeInclusive<u64>, loads: &[Load]) {
         for lsn in lsns {
             retention.handle_durable(Instant::default(), Lsn(lsn), BATCH_BYTES, loads);
@@ -331,10 +342,10 @@ mod tests {
     }
 
     #[test]
-    fn loads_count_while_a_disk_is_full() {
+    fn loads_count_against_snapshots_while_a_disk_is_full() {
         let mut retention = after(1, 100);
         log(&mut retention, 2..=1000, &[fills(1, 1.0)]);
         retention.handle_disks(true, 0);
-        assert_eq!(retention.log_start(), Lsn(899));
+        assert_eq!((retention.ended_below(), retention.log_start()), (Lsn(899), Lsn::ZERO));
     }
 }

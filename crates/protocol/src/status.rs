@@ -136,6 +136,11 @@ impl FleetStatus {
         each.try_into().unwrap_or(u64::MAX)
     }
 
+    /// Whether some copy of the volume is on a disk that refuses writes for lack of room.
+    pub fn has_full_disk(&self) -> bool {
+        self.storage.iter().any(|node| node.segments > 0 && node.is_out_of_room())
+    }
+
     pub fn standbys(&self) -> StandbyCount {
         let ready = |node: &StorageStatus| node.standbys.saturating_sub(node.standbys_behind);
         StandbyCount {
@@ -204,12 +209,19 @@ pub struct StorageStatus {
     pub health: Health,
 }
 
+impl StorageStatus {
+    pub fn is_out_of_room(&self) -> bool {
+        self.state == StorageState::DiskFull && self.health.short_of_room
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StorageState {
     Up,
     Away {
         silent_for: Duration,
     },
+    /// The disk refuses writes, for whatever reason.
     DiskFull,
     /// The disk was found empty, old or damaged.
     DiskLost,

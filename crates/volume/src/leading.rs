@@ -29,7 +29,7 @@ use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::leader::{Action, Leader, TICK};
 use ledgerline_protocol::message::Reply;
 use ledgerline_protocol::rollback::Revision;
-use ledgerline_protocol::status::{Role, StorageState};
+use ledgerline_protocol::status::Role;
 use ledgerline_protocol::{codec, failover};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -502,7 +502,9 @@ impl LeaderDriver<'_> {
         let room = self.leader.room(now);
         self.room.set(room);
         // A commit is refused before it would take the last of the room, so that may never be zero.
-        if room.for_growth < SHORTAGE_BATCHES * self.leader.batch_bytes() as u64 {
+        if fleet.short_of_room
+            || room.for_growth < SHORTAGE_BATCHES * self.leader.batch_bytes() as u64
+        {
             self.leader.handle_shortage(now);
         }
         let epoch = self.leader.state().epoch;
@@ -512,8 +514,7 @@ impl LeaderDriver<'_> {
             .flat_map(|publisher| publisher.subscribers.lock().replicas.clone());
         let replicas: Vec<_> = replicas.map(|(_, replica)| replica).collect();
         self.gauges.report(epoch, &fleet, &replicas);
-        let is_any_full = fleet.storage.iter().any(|node| node.state == StorageState::DiskFull);
-        self.replica.retention.handle_disks(is_any_full, fleet.held_bytes());
+        self.replica.retention.handle_disks(fleet.has_full_disk(), fleet.held_bytes());
         let oldest_snapshot = self.oldest_snapshot(now);
         self.gauges.report_snapshot(oldest_snapshot.as_ref());
         for event in self.fleet_events.since_last(now, &fleet) {

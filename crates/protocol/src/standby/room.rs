@@ -85,11 +85,10 @@ impl<'a> SpareRoom<'a> {
 
     /// Whether the node must give up its standby of the group. If so, its room counts as free.
     pub fn evicts(&mut self, node: NodeId, group: GroupId) -> bool {
-        let Health { short_of_room, disk_full, .. } = self.health(node);
+        let Health { short_of_room, .. } = self.health(node);
         let is_removing = (self.evictions.get(&node))
             .is_some_and(|&at| at != self.now && self.now < at + REMOVAL);
-        let must =
-            short_of_room || disk_full || !is_removing && self.left(node) < self.kept_free(node);
+        let must = short_of_room || !is_removing && self.left(node) < self.kept_free(node);
         if must {
             self.evictions.insert(node, self.now);
             let freed = self.freed.entry(node).or_default();

@@ -344,7 +344,7 @@ impl StorageNode {
             copy_bytes_per_second: (store.urgent_copies.bytes_per_second())
                 .or(store.layer_writes.bytes_per_second().map(|disk| disk.min(link)))
                 .unwrap_or(0),
-            short_of_room: store.room.is_short(),
+            short_of_room: store.is_short_of_room(),
             usable_bytes: store.room.usable_bytes(),
         }
     }

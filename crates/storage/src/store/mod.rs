@@ -113,6 +113,7 @@ pub struct Store {
     pub orders_generation: AtomicU64,
     next_file: AtomicU64,
     last_refusal: Mutex<Option<Instant>>,
+    last_refusal_for_room: Mutex<Option<Instant>>,
 
     /// This is what the journal's task has yet to handle.
     pub events: Queue<Event>,
@@ -180,6 +181,7 @@ impl Store {
             next_file: AtomicU64::new(installed.first_unused_file()),
             installed: installed.into(),
             last_refusal: Mutex::default(),
+            last_refusal_for_room: Mutex::default(),
             events: Queue::default(),
             copy_bytes_per_second: AtomicU64::new(DEFAULT_COPY_BYTES_PER_SECOND),
             copied_bytes: AtomicU64::new(0),
@@ -320,11 +322,24 @@ impl Store {
                 "the disk refuses writes, and will be tried until it takes them: {error}"
             );
         }
-        *self.last_refusal.lock() = Some(self.host.now());
+        let now = Some(self.host.now());
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            *self.last_refusal_for_room.lock() = now;
+        }
+        *self.last_refusal.lock() = now;
     }
 
+    /// Whether the disk has just refused a write, for whatever reason.
     pub fn disk_full(&self) -> bool {
-        let last = *self.last_refusal.lock();
+        self.is_recent(*self.last_refusal.lock())
+    }
+
+    /// A disk may refuse for lack of room although it shows free space, as under a quota.
+    pub fn is_short_of_room(&self) -> bool {
+        self.room.is_short() || self.is_recent(*self.last_refusal_for_room.lock())
+    }
+
+    fn is_recent(&self, last: Option<Instant>) -> bool {
         last.is_some_and(|last| self.host.now().since(last) < FULL_MEMORY)
     }
 

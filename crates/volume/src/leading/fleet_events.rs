@@ -81,7 +81,8 @@ impl FleetEvents {
         const WELL: &str = "well again";
         let condition = |node: &StorageStatus| match node.state {
             StorageState::Away { silent_for } if silent_for >= QUIET_FOR => "not answering",
-            StorageState::DiskFull => "out of disk space",
+            StorageState::DiskFull if node.is_out_of_room() => "out of disk space",
+            StorageState::DiskFull => "failing to write",
             StorageState::DiskLost => "disk lost",
             _ if node.health.short_of_room => "nearly out of disk space",
             _ if node.draining => "being drained",
