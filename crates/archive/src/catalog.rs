@@ -37,6 +37,10 @@ impl Catalog {
         self.manifests.newest().map(|it| Batch { lsn: it.id.lsn, time: Some(it.time) })
     }
 
+    pub fn manifests(&self) -> &Manifests {
+        &self.manifests
+    }
+
     /// Returns about how much the archive holds.
     pub fn stored_bytes(&self) -> u64 {
         let heads = self.groups.iter().flat_map(|group| &group.listed);

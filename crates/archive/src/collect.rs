@@ -22,6 +22,7 @@ impl Catalog {
             Err(error) if error.is_of_an_object() => Lsn::ZERO,
             outcome => outcome?,
         };
+        self.archive.collect_terms().await?;
         self.collect_manifests(horizon).await?;
         let swept = self.archive.host().random() as usize % self.groups.len().max(1);
         let groups = self.groups.iter().enumerate();

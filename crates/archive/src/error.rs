@@ -1,5 +1,9 @@
 //! Why the archive could not do what was asked, sorted by what the caller does next.
 
+use ledgerline_log::Lsn;
+
+use crate::VolumeId;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The store failed several times, or refuses. The same call may succeed later.
@@ -17,6 +21,21 @@ pub enum Error {
     /// The archive does not hold what was asked for.
     #[error("{0}")]
     NotRestorable(String),
+    /// The store lacks the timeline that the volume has recorded.
+    #[error(
+        "{0} lacks this volume's archive, {1}; mount the folder, or set `archive` to a new URL if it \
+         is gone for good"
+    )]
+    Absent(String, VolumeId),
+    /// The writer's term is not the timeline's last, so the writer has to resume again.
+    #[error("the archive {0} has another writer, or has been emptied or unmounted")]
+    Displaced(VolumeId),
+    /// Nothing after this LSN can be trusted.
+    #[error(
+        "two histories of the volume have been written to this timeline, so nothing after LSN {0} \
+         can be restored from it"
+    )]
+    Mixed(Lsn),
 }
 
 impl Error {

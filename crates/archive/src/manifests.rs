@@ -70,6 +70,10 @@ impl Archive {
                 break;
             }
         }
+        if let Some(&id) = found.listed.last().filter(|id| !found.has_tried(**id)) {
+            let name = self.id().manifest(id);
+            return Err(Error::Unavailable(format!("{name} is listed, but cannot be found")));
+        }
         let mut next = found.read.last_key_value().map(|(&id, _)| id);
         while let Some(id) = next.filter(|_| found.line.len() < MOST_MANIFESTS) {
             self.fetch(vec![id], &mut found).await?;

@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! volumes/VOLUME
+//! VOLUME/terms/NUMBER
+//! VOLUME/terms/NUMBER-NONCE
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
@@ -52,6 +54,19 @@ impl FromStr for VolumeId {
 impl VolumeId {
     pub(crate) fn marker(self) -> String {
         format!("{MARKERS}/{self}")
+    }
+
+    pub(crate) fn terms(self) -> String {
+        format!("{self}/terms")
+    }
+
+    pub(crate) fn term(self, number: u64) -> String {
+        format!("{}/{number:016x}", self.terms())
+    }
+
+    /// Returns the name of a blank object by which a listing alone shows whose a term is.
+    pub(crate) fn term_tag(self, number: u64, nonce: u64) -> String {
+        format!("{}-{nonce:016x}", self.term(number))
     }
 
     pub(crate) fn manifests(self) -> String {
@@ -138,6 +153,12 @@ fn layer_id(group: GroupId, [upto, not_after, kind, nonce]: [u64; 4]) -> Option<
     };
     let stretch = Stretch { group, after: Lsn(!not_after), upto: Lsn(upto) };
     (stretch.after < stretch.upto).then_some(LayerId { stretch, kind, nonce })
+}
+
+/// Returns a term's number, and its nonce if the name is that of its tag.
+pub fn parse_term(name: &str) -> Option<(u64, Option<u64>)> {
+    let tag = numbers(name).map(|[number, nonce]| (number, Some(nonce)));
+    tag.or(numbers(name).map(|[number]| (number, None)))
 }
 
 pub fn parse_manifest(name: &str) -> Option<ManifestId> {

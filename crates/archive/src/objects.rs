@@ -1,5 +1,6 @@
 //! Calls to the object store, each with a time limit and retries.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use crate::Error;
 
 /// No step has more requests under way than this.
 pub const REQUESTS_AT_ONCE: usize = 64;
+/// The contents of an object whose name says all.
+pub const BLANK: Bytes = Bytes::from_static(b"\n");
 const ATTEMPTS: u32 = 6;
 /// The first attempt is given this long, and each later one twice as long as the last. So a lost
 /// request costs little, and a slow store is still served.
@@ -106,6 +109,7 @@ impl Objects {
     /// Lists a whole folder, in the order of the names.
     pub async fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
         let (mut all, mut page) = (Vec::new(), None::<String>);
+        let mut followed = BTreeSet::new();
         loop {
             let attempt = || self.store.list(folder, page.as_deref());
             let listing = self.call(&self.lists, folder, 0, attempt).await?;
@@ -114,6 +118,9 @@ impl Objects {
             if page.is_none() {
                 all.sort_unstable_by(|one: &Listed, other| one.name.cmp(&other.name));
                 return Ok(all);
+            }
+            if !followed.insert(page.clone()) {
+                return Err(Error::Unavailable(format!("the listing of {folder} repeats a page")));
             }
         }
     }

@@ -83,7 +83,7 @@ impl PackWriter {
     async fn put(&mut self) -> Result<(), Error> {
         let name: Arc<str> = self.archive.id().pack(self.lsn, self.nonce, self.number).into();
         let bytes = Bytes::from(std::mem::take(&mut self.bytes).into_boxed_slice());
-        self.archive.0.objects.put(&name, bytes.clone()).await?;
+        self.archive.put(&name, bytes.clone()).await?;
         // This node will soon merge these parts, and need not fetch them for that.
         self.archive.0.cache.lock().insert(&name, 0, bytes);
         self.number += 1;

@@ -7,19 +7,23 @@ use std::time::Duration;
 use ledgerline_host::ObjectStore;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Key;
+use crate::{Key, SiteId};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 #[derive(Clone)]
 pub struct Location {
-    /// The URL is only shown, and compared between nodes.
     pub url: String,
     pub store: Arc<dyn ObjectStore>,
     pub key: Option<Key>,
 }
 
 impl Location {
+    /// A folder that is not mounted looks like an empty one. A bucket is there, or gives an error.
+    pub(crate) fn is_folder(&self) -> bool {
+        self.url.starts_with("file://")
+    }
+
     /// Returns a number that is the same on nodes which have the same URL and key.
     pub fn fingerprint(&self) -> u64 {
         let key = self.key.as_ref().map_or(0, Key::fingerprint);
@@ -36,6 +40,7 @@ impl fmt::Debug for Location {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub location: Location,
+    pub site: SiteId,
     /// Every batch of this much of the past stays restorable.
     pub retention: Duration,
     pub tuning: Tuning,

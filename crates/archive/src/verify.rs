@@ -27,6 +27,7 @@ impl Catalog {
     /// and of how many.
     pub async fn verify(&self, progress: &(dyn Fn(u64, u64) + Sync)) -> Vec<Error> {
         let mut errors: Vec<Error> = self.manifests.damaged.values().cloned().collect();
+        errors.extend(self.check_one_history(Lsn::MAX).await.err());
         errors.extend(self.groups.iter().flat_map(losses));
         errors.extend(self.snapshot(Target::Latest).await.err().filter(|it| !errors.contains(it)));
 

@@ -1,4 +1,4 @@
-//! One volume's archive: finding it, checking the key, and beginning it.
+//! One volume's archive: opening it, checking the key, and its small objects.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_host::Host;
 use ledgerline_protocol::archiving::{Manifest, ManifestId};
-use ledgerline_protocol::{Geometry, History, codec};
+use ledgerline_protocol::{Geometry, codec};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,10 @@ pub struct Archive(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub objects: Objects,
     pub id: VolumeId,
-    key: Option<Key>,
+    /// The nonce of the term in which it is written. A reader has none.
+    pub term: Option<u64>,
+    pub is_folder: bool,
+    pub key: Option<Key>,
     geometry: Geometry,
     pub cache: Mutex<Cache>,
     /// Held while packs are read ahead, so that merges side by side do not fetch the same ranges.
@@ -54,6 +57,16 @@ pub async fn volumes(host: &Host, location: &Location) -> Result<Vec<VolumeId>, 
 
 impl Archive {
     pub async fn open(host: &Host, location: &Location, id: VolumeId) -> Result<Self, Error> {
+        Self::open_in_term(host, location, id, None).await
+    }
+
+    /// Opens a timeline in order to write to it, for as long as `term` is its last.
+    pub async fn open_in_term(
+        host: &Host,
+        location: &Location,
+        id: VolumeId,
+        term: Option<u64>,
+    ) -> Result<Self, Error> {
         let objects = Objects::new(host, location.store.clone());
         let Marker { geometry, key } = read_value(&objects, None, &id.marker()).await?;
         let complaint = match (key, location.key.as_ref().map(Key::fingerprint)) {
@@ -65,61 +78,26 @@ impl Archive {
         if let Some(complaint) = complaint {
             return Err(Error::Key(format!("the archive of volume {id} {complaint}")));
         }
-        let (key, cache, manifests) = (location.key.clone(), Mutex::default(), Mutex::default());
-        let reading_ahead = futures::lock::Mutex::new(());
-        Ok(Self(Arc::new(Shared { objects, id, key, geometry, cache, reading_ahead, manifests })))
+        Ok(Self::new(host, location, (id, geometry), term))
     }
 
-    /// Returns a cluster's newest manifest that can be read, from the last timeline that has one.
-    /// Recovery waits for this (R22), so it reads no other.
-    pub async fn find_end(
+    pub(crate) fn new(
         host: &Host,
         location: &Location,
-        cluster: u64,
-    ) -> Result<Option<(VolumeId, Manifest)>, Error> {
-        let ids = volumes(host, location).await?;
-        for id in ids.into_iter().rev().filter(|id| id.cluster == cluster) {
-            let archive = Self::open(host, location, id).await?;
-            for manifest in archive.list_manifests().await?.into_iter().rev() {
-                match archive.read_manifest(manifest).await {
-                    Err(error) if error.is_of_an_object() => {}
-                    outcome => return outcome.map(|manifest| Some((id, manifest))),
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// Opens the archive that a live volume is to go on with, and returns its newest manifest. It
-    /// begins a new timeline if there is none, or if the last one holds a log that the volume has
-    /// gone on without, since the two must never be mixed (R13, R19).
-    pub async fn resume(
-        host: &Host,
-        location: &Location,
-        (cluster, geometry): (u64, Geometry),
-        history: &History,
-    ) -> Result<(Self, Option<Manifest>), Error> {
-        let last = volumes(host, location).await?.into_iter().rfind(|id| id.cluster == cluster);
-        if let Some(id) = last {
-            let archive = Self::open(host, location, id).await?;
-            let newest = archive.manifests().await?.newest().cloned();
-            let Some(manifest) = &newest else { return Ok((archive, None)) };
-            if history.continues(&manifest.history, manifest.id.lsn) {
-                return Ok((archive, newest));
-            }
-            // A deposed leader finds its successor's manifests, which is no fork.
-            if manifest.history.extends(history) || manifest.history.has_outrun(history.length()) {
-                return Err(Error::NotRestorable(
-                    "a later leader writes to the archive".to_owned(),
-                ));
-            }
-            let end = manifest.id.lsn;
-            tracing::warn!(%id, %end, "the volume does not go on from its archive; beginning a new timeline");
-        }
-        let id = VolumeId { cluster, timeline: last.map_or(1, |last| last.timeline + 1) };
-        let objects = Objects::new(host, location.store.clone());
-        write_marker(&objects, id, geometry, location.key.as_ref()).await?;
-        Ok((Self::open(host, location, id).await?, None))
+        (id, geometry): (VolumeId, Geometry),
+        term: Option<u64>,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            objects: Objects::new(host, location.store.clone()),
+            id,
+            term,
+            is_folder: location.is_folder(),
+            key: location.key.clone(),
+            geometry,
+            cache: Mutex::default(),
+            reading_ahead: futures::lock::Mutex::new(()),
+            manifests: Mutex::default(),
+        }))
     }
 
     /// Puts the marker back if it has been deleted, and says whether it had. Nothing can be restored
@@ -130,7 +108,9 @@ impl Archive {
             Err(Error::Missing(_)) => {}
             outcome => return outcome.map(|_| false),
         }
-        write_marker(objects, *id, *geometry, key.as_ref()).await.map(|()| true)
+        let marker = Marker { geometry: *geometry, key: key.as_ref().map(Key::fingerprint) };
+        let sealed = seal_value(self.host(), None, &id.marker(), &marker);
+        self.put(&id.marker(), sealed).await.map(|()| true)
     }
 
     pub fn id(&self) -> VolumeId {
@@ -152,18 +132,14 @@ impl Archive {
     /// Makes a round count. All the parts that the manifest names must be in the store (R19).
     pub async fn publish(&self, manifest: &Manifest) -> Result<(), Error> {
         let name = self.id().manifest(manifest.id);
-        write_value(&self.0.objects, self.0.key.as_ref(), &name, manifest).await
+        self.put(&name, seal_value(self.host(), self.0.key.as_ref(), &name, manifest)).await?;
+        // Whoever begins a later term will now find the manifest.
+        self.check_term().await
     }
 
     /// Reads a manifest, and sorts its parts by group.
     pub(crate) async fn read_manifest(&self, id: ManifestId) -> Result<Manifest, Error> {
-        let name = self.id().manifest(id);
-        let mut manifest: Manifest =
-            read_value(&self.0.objects, self.0.key.as_ref(), &name).await?;
-        manifest.parts.retain(|part| part.stretch.after < part.stretch.upto);
-        manifest.parts.sort_unstable_by_key(|part| part.stretch.group);
-        manifest.parts.shrink_to_fit();
-        Ok(manifest)
+        read_manifest(&self.0.objects, self.0.key.as_ref(), &self.id().manifest(id)).await
     }
 
     /// Reads a range of an object through the cache, and leaves it there if `keep` is set.
@@ -190,29 +166,31 @@ impl Archive {
     }
 }
 
-async fn write_marker(
-    objects: &Objects,
-    id: VolumeId,
-    geometry: Geometry,
-    key: Option<&Key>,
-) -> Result<(), Error> {
-    let marker = Marker { geometry, key: key.map(Key::fingerprint) };
-    write_value(objects, None, &id.marker(), &marker).await
-}
-
-async fn write_value(
+pub(crate) async fn read_manifest(
     objects: &Objects,
     key: Option<&Key>,
     name: &str,
-    value: &(impl Serialize + Sync),
-) -> Result<(), Error> {
-    let (mut plain, mut sealed) = (Vec::new(), Vec::new());
-    codec::write_tagged(&mut plain, value);
-    Seal::new(key, name).put(&objects.host, 0, &plain, &mut sealed);
-    objects.put(name, sealed.into()).await
+) -> Result<Manifest, Error> {
+    let mut manifest: Manifest = read_value(objects, key, name).await?;
+    manifest.parts.retain(|part| part.stretch.after < part.stretch.upto);
+    manifest.parts.sort_unstable_by_key(|part| part.stretch.group);
+    manifest.parts.shrink_to_fit();
+    Ok(manifest)
 }
 
-async fn read_value<T: DeserializeOwned>(
+pub(crate) fn seal_value(
+    host: &Host,
+    key: Option<&Key>,
+    name: &str,
+    value: &impl Serialize,
+) -> Bytes {
+    let (mut plain, mut sealed) = (Vec::new(), Vec::new());
+    codec::write_tagged(&mut plain, value);
+    Seal::new(key, name).put(host, 0, &plain, &mut sealed);
+    sealed.into()
+}
+
+pub(crate) async fn read_value<T: DeserializeOwned>(
     objects: &Objects,
     key: Option<&Key>,
     name: &str,

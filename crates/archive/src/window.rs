@@ -10,7 +10,7 @@ use ledgerline_log::clock::{CLOCK_PAGE, time_of};
 use ledgerline_log::{Lsn, Page};
 
 use crate::chain::RELISTINGS;
-use crate::{Catalog, Error, Snapshot, snapshot};
+use crate::{Catalog, Error, Snapshot, mixture, snapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch {
@@ -82,6 +82,7 @@ impl Catalog {
             }
             Target::Time(time) => self.batch_by(time, newest).await?,
         };
+        mixture::check_before(self.manifests.fork(), batch.lsn)?;
         self.check_restorable(batch.lsn)?;
         Ok(Snapshot::new(self, batch))
     }

@@ -446,7 +446,7 @@ impl Leader {
             }
             ReplyBody::Archived { call, outcome } => {
                 if let Phase::Recovering(recovery) = &mut self.phase {
-                    recovery.veto.handle_outcome(*outcome);
+                    recovery.veto.handle_outcome(from, *outcome);
                 } else if let Some(archiving) = &mut self.archiving {
                     archiving.handle_outcome((now, self.wall_micros), (from, call), *outcome);
                 }

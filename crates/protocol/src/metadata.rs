@@ -24,6 +24,9 @@ pub const VOLUME_KEY: &str = "volume";
 pub const CLUSTER_KEY: &str = "cluster";
 /// The key of the wire version that every node reads, a `u16`. It is absent until an upgrade raises it.
 pub const WIRE_VERSION_KEY: &str = "wire-version";
+/// The key of the timeline that the volume has in an archive is this and the archive's fingerprint, in 16
+/// hex digits. The value is a `u32`, which only rises. It is written before any log goes to that timeline.
+pub const TIMELINE_PREFIX: &str = "timeline/";
 /// A storage node's key is this and its name. The value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
 /// A database node's key is this and its name. The value is a [`DatabaseNode`].

@@ -270,6 +270,8 @@ pub enum Reason {
     ArchiveAhead(ArchiveEnd),
     /// Storage has restarted, and the archive has yet to say where it ends.
     ArchiveSilent,
+    /// It still has not, and nothing else shows that the disks, which end at this cut, are not old copies.
+    ArchiveUnknown(Lsn),
 }
 
 impl Reason {
@@ -334,7 +336,14 @@ impl fmt::Display for Blockage {
                 return Ok(());
             }
             Reason::ArchiveSilent => {
-                return write!(f, "recovery waits for up to 10 s to learn where the archive ends");
+                return write!(f, "recovery waits to learn where the archive ends");
+            }
+            Reason::ArchiveUnknown(cut) => {
+                return write!(
+                    f,
+                    "the archive cannot be read, and only it can show that the disks, which end at \
+                     {cut}, are not old copies, so recovery waits"
+                );
             }
             Reason::TooFewReplies => "recovery waits for 3 of 6 copies",
             Reason::DoubtfulDisks => match self.doubt.as_ref().map(|it| (it.replies, it.needed)) {

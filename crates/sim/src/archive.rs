@@ -12,8 +12,9 @@ use ledgerline_log::{GroupId, Lsn, PageId};
 use ledgerline_protocol::status::ArchiveStatus;
 use ledgerline_simhost::{Bucket, BucketConditions, Rng, Sim, WALL_START};
 
-use crate::cluster::World;
+use crate::cluster::{Node, World};
 use crate::healing::PATIENCE;
+use crate::mount::{Mount, MountPoints};
 use crate::plan::ArchivePlan;
 
 pub const FAIR_WEATHER: BucketConditions = BucketConditions {
@@ -36,13 +37,28 @@ pub struct Site {
     pub bucket: Bucket,
     pub plan: ArchivePlan,
     is_on: AtomicBool,
+    bare: MountPoints,
 }
 
 impl Site {
     pub(crate) fn new(sim: &Sim, plan: ArchivePlan) -> Self {
         let bucket = sim.bucket();
         bucket.set_conditions(FAIR_WEATHER);
-        Self { bucket, plan, is_on: AtomicBool::new(!plan.begins_late) }
+        Self {
+            bucket,
+            plan,
+            is_on: AtomicBool::new(!plan.begins_late),
+            bare: MountPoints::default(),
+        }
+    }
+
+    /// Shows the node `bare` in place of the archive.
+    pub fn unmount(&self, node: &Node, bare: &Bucket) {
+        self.bare.lock().insert(node.configured_name(), bare.clone());
+    }
+
+    pub fn mount_everywhere(&self) {
+        self.bare.lock().clear();
     }
 
     /// Gives the archive to every node that starts from now on.
@@ -52,13 +68,21 @@ impl Site {
 
     pub fn location(&self) -> Location {
         let key = self.plan.is_encrypted.then(|| Key::new([7; 32]));
-        Location { url: "sim://bucket".to_owned(), store: Arc::new(self.bucket.clone()), key }
+        let url = if self.plan.is_folder { "file:///archive" } else { "sim://bucket" };
+        Location { url: url.to_owned(), store: Arc::new(self.bucket.clone()), key }
     }
 
-    pub(crate) fn settings(&self) -> Option<Settings> {
-        let (location, retention) = (self.location(), self.plan.retention);
+    pub(crate) fn settings(&self, node: &Node) -> Option<Settings> {
+        let (machine, server) = (node.configured_name(), self.bucket.clone());
+        let store = Arc::new(Mount { machine, server, bare: self.bare.clone() });
+        let (location, retention) = (Location { store, ..self.location() }, self.plan.retention);
         let tuning = if self.plan.is_full_size { Tuning::default() } else { Tuning::tiny() };
-        self.is_on.load(Relaxed).then_some(Settings { location, retention, tuning })
+        self.is_on.load(Relaxed).then_some(Settings {
+            location,
+            site: Default::default(),
+            retention,
+            tuning,
+        })
     }
 
     /// Counts the objects whose names have this in them.

@@ -358,7 +358,7 @@ impl World {
             own_store: None,
             machine: name::MachineId { hardware: Some(node.machine_id()), ..Default::default() },
             limits,
-            archive: self.archive.as_ref().and_then(Site::settings),
+            archive: self.archive.as_ref().and_then(|site| site.settings(node)),
             origins: None,
         };
         let (host, disk) = (process.host(), process.disk());
@@ -463,7 +463,7 @@ impl Node {
         self.0.state.lock().machine_id = Some(id);
     }
 
-    fn configured_name(&self) -> String {
+    pub(crate) fn configured_name(&self) -> String {
         self.0.state.lock().alias.clone().unwrap_or_else(|| self.name().to_owned())
     }
 

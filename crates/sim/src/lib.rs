@@ -14,6 +14,7 @@ pub mod costs;
 pub mod events;
 mod fault;
 pub mod healing;
+mod mount;
 mod old_site;
 pub mod plan;
 pub mod rebuilding;

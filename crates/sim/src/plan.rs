@@ -50,6 +50,8 @@ pub struct ArchivePlan {
     pub little_held_bytes: Option<u64>,
     /// Objects and periods are as in production, and not so small that seconds of log make merges.
     pub is_full_size: bool,
+    /// The store is a folder, which a machine can fail to mount.
+    pub is_folder: bool,
 }
 
 impl ArchivePlan {
@@ -60,6 +62,7 @@ impl ArchivePlan {
         begins_late: false,
         little_held_bytes: None,
         is_full_size: false,
+        is_folder: false,
     };
 
     fn draw(rng: &mut Rng) -> Self {
@@ -75,6 +78,7 @@ impl ArchivePlan {
             begins_late: rng.chance(0.2),
             little_held_bytes: rng.chance(0.3).then(|| *rng.pick(&[16 << 10, 128 << 10])),
             is_full_size: false,
+            is_folder: false,
         }
     }
 }

@@ -174,7 +174,8 @@ impl Volume {
         loop {
             let status = archive().ok_or("the writer has been replaced")?;
             let shortfall = match (status.published_as_of >= Some(wanted), status.has_open_gap) {
-                (true, false) => return Ok(()),
+                (true, false) if status.survey.is_some() => return Ok(()),
+                (true, false) => "it has yet to be checked for gaps".to_owned(),
                 (true, true) => "it has a gap, which new bases have yet to close".to_owned(),
                 (false, _) => status.problem.unwrap_or_else(|| "it is slow".to_owned()),
             };

@@ -106,7 +106,7 @@ impl LayerWriter {
         let (first, number) = (self.blocks[0].0, self.pieces.len());
         let piece = self.seal_piece(Some(number));
         self.pieces.push(Place { first, length: piece.len() as u64 });
-        self.archive.0.objects.put(&self.archive.id().piece(self.id, number), piece).await?;
+        self.archive.put(&self.archive.id().piece(self.id, number), piece).await?;
         self.rest_after(0).await;
         Ok(())
     }
@@ -152,7 +152,7 @@ impl LayerWriter {
         let seconds = u64::try_from(self.archive.host().runtime.wall_micros() / 1_000_000);
         let name =
             self.archive.id().head(self.id, self.put_bytes() + head_bytes, seconds.unwrap_or(0));
-        self.archive.0.objects.put(&name, head).await?;
+        self.archive.put(&name, head).await?;
         self.rest_after(head_bytes).await;
         Ok(())
     }

@@ -4,4 +4,5 @@ mod costs;
 mod formats;
 mod model;
 mod stores;
+mod timelines;
 mod upkeep;

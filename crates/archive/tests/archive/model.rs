@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, Key, Location, PackWriter, Settings, Target, Tuning};
+use ledgerline_archive::{Archive, Key, Location, Owner, PackWriter, Settings, Target, Tuning};
 use ledgerline_host::Host;
 use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
 use ledgerline_log::page::sample_change;
@@ -75,7 +75,12 @@ pub fn run(seed: u64, key: Option<Key>, script: impl AsyncFnOnce(&mut Model)) {
     let (process, bucket) = (sim.machine("node").start(), sim.bucket());
     let location = Location { url: String::new(), store: Arc::new(bucket.clone()), key };
     let tuning = Tuning { block_bytes: 256, object_bytes: 2048, ..Tuning::tiny() };
-    let settings = Settings { location, retention: Duration::from_secs(3600), tuning };
+    let settings = Settings {
+        location,
+        site: Default::default(),
+        retention: Duration::from_secs(3600),
+        tuning,
+    };
     sim.run(script(&mut Model {
         host: process.host(),
         bucket,
@@ -87,10 +92,14 @@ pub fn run(seed: u64, key: Option<Key>, script: impl AsyncFnOnce(&mut Model)) {
 }
 
 impl Model {
+    pub fn owner(&self) -> Owner {
+        Owner { cluster: CLUSTER, site: self.settings.site, timeline: None }
+    }
+
     /// Opens the archive afresh, with nothing cached.
     pub async fn archive(&self) -> Archive {
         let (location, history) = (&self.settings.location, &History::default());
-        Archive::resume(&self.host, location, (CLUSTER, GEOMETRY), history).await.unwrap().0
+        Archive::resume(&self.host, location, (self.owner(), GEOMETRY), history).await.unwrap().0
     }
 
     /// Packs the next `batches`, and returns their manifest without publishing it.

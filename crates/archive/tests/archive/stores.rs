@@ -1,8 +1,68 @@
 //! The ways in which object stores differ, and what upkeep asks of one.
 
-use ledgerline_archive::{Archive, Error, Target};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use ledgerline_archive::{Archive, Error, Location, Target};
+use ledgerline_host::{Listed, Listing, ObjectResult, ObjectStore};
+use ledgerline_simhost::Bucket;
 
 use crate::model::{GROUPS, lsn, run};
+
+/// A store that falsifies its listings of manifests.
+struct Falsifying(Bucket, fn(&str, &mut Listing));
+
+impl ObjectStore for Falsifying {
+    fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, ObjectResult<()>> {
+        self.0.put(name, bytes)
+    }
+
+    fn get<'a>(
+        &'a self,
+        name: &'a str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'a, ObjectResult<Bytes>> {
+        self.0.get(name, range)
+    }
+
+    fn list<'a>(
+        &'a self,
+        folder: &'a str,
+        _: Option<&'a str>,
+    ) -> BoxFuture<'a, ObjectResult<Listing>> {
+        Box::pin(async move {
+            let mut listing = self.0.list(folder, None).await?;
+            if folder.ends_with("/manifests") {
+                self.1(folder, &mut listing);
+            }
+            Ok(listing)
+        })
+    }
+
+    fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ObjectResult<()>> {
+        self.0.delete(name)
+    }
+}
+
+#[test]
+fn a_listing_that_never_ends_or_whose_newest_manifest_is_not_found_gives_an_error() {
+    let endless: fn(&str, &mut Listing) = |_, listing| listing.next = Some("again".to_owned());
+    let phantom: fn(&str, &mut Listing) = |folder, listing| {
+        listing.objects.push(Listed { name: format!("{folder}/{:016x}-1-1", lsn(99).0), bytes: 9 });
+    };
+    for falsify in [endless, phantom] {
+        run(0, None, async |model| {
+            model.rounds(2).await;
+            let store = Arc::new(Falsifying(model.bucket.clone(), falsify));
+            let location = Location { store, ..model.settings.location.clone() };
+            assert!(Archive::find_end(&model.host, &location, model.owner()).await.is_err());
+            let archive = Archive::open(&model.host, &location, model.archive().await.id()).await;
+            assert!(matches!(archive.unwrap().catalog().await, Err(Error::Unavailable(_))));
+        });
+    }
+}
 
 #[test]
 fn a_store_that_lists_out_of_order_and_in_short_pages_hides_nothing() {
@@ -13,8 +73,8 @@ fn a_store_that_lists_out_of_order_and_in_short_pages_hides_nothing() {
             model.merge(1).await;
         }
         model.rounds(9).await;
-        let cluster = model.archive().await.id().cluster;
-        let end = Archive::find_end(&model.host, &model.settings.location, cluster).await.unwrap();
+        let end =
+            Archive::find_end(&model.host, &model.settings.location, model.owner()).await.unwrap();
         assert_eq!(end.unwrap().1.id.lsn, lsn(model.batch));
         model.check(1..=model.batch).await;
         model.merge(1).await;

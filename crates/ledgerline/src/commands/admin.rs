@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
+use ledgerline_protocol::archiving::veto::ArchiveEnd;
 use ledgerline_protocol::layout::COPIES_PER_ZONE;
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, Registration, STORAGE_PREFIX};
 use ledgerline_protocol::status::Reason;
@@ -160,11 +161,19 @@ pub async fn accept_tear(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
 pub async fn overrule_archive(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
     let end = match observer.observe(false).await.held_up_by {
         Some(Reason::ArchiveAhead(end)) if end.lsn == at => end,
+        Some(Reason::ArchiveUnknown(cut)) if cut == at => ArchiveEnd::unknown(cut),
         _ => bail!(
             "recovery is not waiting for an archive that ends at {at}; see `ledgerline status`"
         ),
     };
     admin::overrule_archive(&*observer.meta, end).await?;
+    if end == ArchiveEnd::unknown(at) {
+        println!(
+            "The volume will open at {at}. If its archive has later commits, they stay there, and the \
+             backup goes on in a new timeline."
+        );
+        return Ok(());
+    }
     println!(
         "The volume will open without the commits that its disks lack. They stay in the archive's \
          timeline {}, from which `ledgerline restore --volume` can bring them back.",

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use jiff::{Span, SpanRelativeTo};
-use ledgerline_archive::{DEFAULT_RETENTION, Key, Location, Settings};
+use ledgerline_archive::{DEFAULT_RETENTION, Key, Location, Settings, SiteId};
 use ledgerline_host::real;
 use ledgerline_protocol::origin::Origin;
 
-use super::{Cluster, secrets};
+use super::certificates::AUTHORITY;
+use super::{Cluster, Role, secrets};
 
 /// The settings of storage nodes' continuous backup.
 #[derive(Clone, Default, clap::Args)]
@@ -83,15 +84,34 @@ impl ledgerline_storage::Origins for RealOrigins {
 }
 
 impl Cluster {
+    pub fn archive_location(&self) -> anyhow::Result<Option<Location>> {
+        self.archive.as_ref().map(|url| location(url, self.archive_key.as_deref())).transpose()
+    }
+
     pub fn archive_settings(&self) -> anyhow::Result<Option<Settings>> {
-        let Some(url) = &self.archive else { return Ok(None) };
+        let Some(location) = self.archive_location()? else { return Ok(None) };
         let retention =
             self.archive_retention.as_deref().map_or(Ok(DEFAULT_RETENTION), length_of_time);
         Ok(Some(Settings {
-            location: location(url, self.archive_key.as_deref())?,
+            location,
+            site: self.site()?,
             retention: retention.map_err(|why| anyhow!(why))?,
             tuning: Default::default(),
         }))
+    }
+
+    /// A cluster without TLS has no keys to tell it from its copy, so its embedded store does for both.
+    fn site(&self) -> anyhow::Result<SiteId> {
+        let embedded = self.with_role(Role::Meta).next().map(|it| it.advertised().to_string());
+        let keys = match self.secrets.as_ref().filter(|_| self.uses_tls()) {
+            Some(folder) => {
+                let path = folder.join(AUTHORITY);
+                std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?
+            }
+            None => embedded.unwrap_or_default().into_bytes(),
+        };
+        let metadata = self.meta.as_ref().map(ToString::to_string).or(self.etcd_prefix.clone());
+        Ok(SiteId::new(&keys, metadata.unwrap_or_default().as_bytes()))
     }
 
     /// Fails with the key that is wrong, and how.

@@ -318,7 +318,12 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
                  overrule-archive {}`.",
                 end.lsn
             ),
-            Reason::ArchiveSilent => "It goes on by itself, with or without an answer.",
+            Reason::ArchiveSilent => "It goes on by itself once the store answers.",
+            Reason::ArchiveUnknown(cut) => &format!(
+                "Mount its folder on the storage machines, or mend their access to the store, and it \
+                 goes on by itself. To go on WITHOUT any later commits that the archive has, run \
+                 `ledgerline overrule-archive {cut}`."
+            ),
             _ => "It resumes by itself once they have enough copies.",
         };
         problem(sentence(&blockage.to_string()), remedy)

@@ -20,20 +20,27 @@ pub struct ArchiveOrder {
 pub enum ArchiveTask {
     /// Find where the archive ends, and change nothing. This comes before the cut (R22).
     FindEnd,
-    /// Find where the archive ends. If it holds a log that the history contradicts, begin a new
-    /// timeline (R13).
+    /// Begin a term in the archive, and find where that ends. If it holds a log that the history
+    /// contradicts, begin a new timeline (R13, R18).
     Resume,
     /// Put these slices in the archive, and see to these groups' upkeep. `durable` is a durable
     /// point, and each stretch ends with its group's last slice there (R18).
     Pack {
         timeline: u32,
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        term: Option<u64>,
         durable: DurablePoint,
         stretches: Vec<Stretch>,
         /// Some group cannot be restored, so upkeep must look at idle ones too.
         has_gap: bool,
     },
     /// Put the manifest in the archive, and see to collection.
-    Publish { timeline: u32, manifest: Manifest },
+    Publish {
+        timeline: u32,
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        term: Option<u64>,
+        manifest: Manifest,
+    },
 }
 
 /// A group's slices in `after < lsn <= upto`. Both ends are slices of the group, or zero, so
@@ -52,6 +59,9 @@ pub enum ArchiveOutcome {
     End(Option<(u32, Manifest)>),
     Resumed {
         timeline: u32,
+        /// The nonce of the leader's term, which later orders repeat. The last release begins none.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        term: Option<u64>,
         /// The newest manifest, without its parts.
         newest: Option<Manifest>,
     },
@@ -65,6 +75,9 @@ pub enum ArchiveOutcome {
         survey: Option<Survey>,
     },
     Failed(String),
+    /// The node does not find the order's term to be the timeline's last, so the leader must resume
+    /// again. An order without a term is never answered so.
+    Displaced(String),
 }
 
 /// Names a manifest. Later ones compare greater.
@@ -100,6 +113,15 @@ pub struct Manifest {
 impl Manifest {
     pub fn tail_of(&self, group: GroupId) -> Lsn {
         self.tails.get(group.index()).copied().unwrap_or_default()
+    }
+
+    /// Says whether its LSN means the same batch under `history`. After old copies have been put back, an
+    /// LSN can be used twice, and only the cuts before it tell which is meant. A manifest whose cuts have
+    /// all been forgotten cannot be compared, and passes.
+    pub fn is_in_log_of(&self, history: &History) -> bool {
+        let is_same_log = history.has_outrun(self.history.length())
+            || history.agrees_until(&self.history, self.id.lsn.epoch());
+        is_same_log && !history.is_annulled(self.id.lsn)
     }
 
     pub fn to_tails(&self) -> Tails {

@@ -34,6 +34,9 @@ const IDLE_ROUND: Duration = Duration::from_secs(4);
 const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 /// An archive that is less far behind is not what fills the disks, and a gap would gain nothing.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(60);
+/// A node of the last release begins no term. The leader asks again this often, so that it has one
+/// soon after an upgrade.
+const ASK_FOR_TERM_EVERY: Duration = Duration::from_secs(60);
 /// Resuming and publishing go to the archiver of this group.
 const FIRST_GROUP: GroupId = GroupId(0);
 
@@ -65,6 +68,8 @@ pub struct Archiving {
     step_began: Instant,
     calls: Calls,
     timeline: u32,
+    term: Option<u64>,
+    resumed_at: Instant,
     round_began: Option<Instant>,
     /// The tails of the newest manifest, and its name.
     archived: Tails,
@@ -111,6 +116,8 @@ impl Archiving {
             step_began: now,
             calls: Calls::new(now),
             timeline: 0,
+            term: None,
+            resumed_at: now,
             round_began: None,
             archived: Tails::default(),
             previous: None,
@@ -147,6 +154,10 @@ impl Archiving {
         if is_idle {
             self.set_current_at(now);
         }
+        let wants_term = self.term.is_none() && now.since(self.resumed_at) >= ASK_FOR_TERM_EVERY;
+        if matches!(self.step, Step::Resting) && wants_term {
+            self.enter(now, Step::Resuming);
+        }
         let period = if is_idle { IDLE_ROUND } else { ROUND };
         let is_due = self.round_began.is_none_or(|began| now.since(began) >= period);
         if matches!(self.step, Step::Resting)
@@ -179,7 +190,7 @@ impl Archiving {
 
     /// Gives each piece of the step's work that nobody is counted on for to one of its copies.
     fn delegate(&mut self, now: Instant, facts: Facts<'_>) {
-        let timeline = self.timeline;
+        let (timeline, term) = (self.timeline, self.term);
         let unassigned: Vec<GroupId> = match &self.step {
             Step::Resting => return,
             Step::Packing { waiting, .. } => self.calls.unassigned(waiting.iter().copied()),
@@ -205,10 +216,16 @@ impl Archiving {
                     let stretches = groups.iter().map(|&it| stretch(&self.archived, manifest, it));
                     let stretches = stretches.collect();
                     let durable = DurablePoint::of(&manifest.to_tails());
-                    ArchiveTask::Pack { timeline, durable, stretches, has_gap: self.has_open_gap() }
+                    ArchiveTask::Pack {
+                        timeline,
+                        term,
+                        durable,
+                        stretches,
+                        has_gap: self.has_open_gap(),
+                    }
                 }
                 Step::Publishing { manifest } => {
-                    ArchiveTask::Publish { timeline, manifest: manifest.clone() }
+                    ArchiveTask::Publish { timeline, term, manifest: manifest.clone() }
                 }
                 Step::Resuming | Step::Resting => ArchiveTask::Resume,
             };
@@ -243,8 +260,12 @@ impl Archiving {
     ) {
         let Some(groups) = self.calls.end(now, from, call) else { return };
         match (outcome, &mut self.step) {
-            (ArchiveOutcome::Resumed { timeline, newest }, Step::Resuming) => {
-                self.timeline = timeline;
+            (ArchiveOutcome::Resumed { timeline, term, newest }, Step::Resuming) => {
+                if (timeline, term) != (self.timeline, self.term) {
+                    (self.survey, self.published_as_of) = (None, None);
+                }
+                (self.timeline, self.term, self.resumed_at) = (timeline, term, now);
+                (self.archived, self.previous) = (Tails::default(), None);
                 if let Some(manifest) = newest {
                     let age = u64::try_from(wall_micros.saturating_sub(manifest.time)).unwrap_or(0);
                     (self.current_at, self.inherited_lag) = (now, Duration::from_micros(age));
@@ -287,6 +308,11 @@ impl Archiving {
             (ArchiveOutcome::Failed(why), _) => {
                 self.problem = Some(why);
                 self.calls.suspect(now, from);
+            }
+            (ArchiveOutcome::Displaced(why), _) => {
+                self.problem = Some(why);
+                self.calls.suspect(now, from);
+                self.enter(now, Step::Resuming);
             }
             _ => self.calls.suspect(now, from),
         }

@@ -4,8 +4,9 @@
 //! outside the site can know better. A claimant therefore asks storage nodes where the archive ends.
 //! The archive has only durable log (R18), so sound disks always yield a cut that holds that end.
 //!
-//! The store may be away, and recovery does not depend on it. So the wait for an answer is bounded,
-//! and it is long only when the disks cannot show by themselves that none was put back.
+//! The store may be away, so the wait for an answer is bounded if the nodes can show by themselves that
+//! their disks were not put back. If they cannot, only an answer or an operator ends it. After restarts
+//! every node is asked, since some machine may lack the archive's mount.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,11 +19,13 @@ use serde::{Deserialize, Serialize};
 use super::{ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest};
 use crate::cut::Reports;
 use crate::layout::{Members, READ_QUORUM};
+use crate::message::Report;
+use crate::metadata::Mark;
 use crate::recovery::Facts;
 use crate::status::Reason;
 use crate::{History, NodeId};
 
-/// The archive is given this long after restarts, as after a power cut.
+/// The archive is given this long after restarts. Then recovery goes on, or asks for an operator.
 const PATIENCE_AFTER_RESTARTS: Duration = Duration::from_secs(10);
 /// Otherwise it is given this long from when the old writer is fenced.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -41,10 +44,19 @@ pub struct ArchiveEnd {
     pub lsn: Lsn,
 }
 
+impl ArchiveEnd {
+    /// Stands for an end that cannot be learnt, in an operator's word to open at `cut` without it.
+    pub fn unknown(cut: Lsn) -> Self {
+        Self { timeline: 0, lsn: cut }
+    }
+}
+
 /// Why the archive holds a cut up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Objection {
     Unanswered,
+    /// It has long been unanswered, and nothing else shows that this cut is not of old disks.
+    Unknown(Lsn),
     Ahead(ArchiveEnd),
 }
 
@@ -56,14 +68,18 @@ pub struct Veto {
     asked: BTreeMap<NodeId, Instant>,
     calls: u64,
     next_call_at: Instant,
-    is_answered: bool,
+    /// The nodes that have said where the archive ends, and those that have failed to find out.
+    answered: BTreeSet<NodeId>,
+    failed: BTreeSet<NodeId>,
+    /// Storage has restarted, so one node's answer is not enough.
+    asks_all: bool,
     /// The newest manifest, with its timeline. Once known it stands, whatever becomes of the store.
     newest: Option<(u32, Manifest)>,
     /// The ends without which an operator lets the volume open.
     overruled: Vec<ArchiveEnd>,
     /// When the wait for an answer ends, if no disk may have been put back.
     deadline: Option<Instant>,
-    /// When a cut was first found with no answer at hand.
+    /// When a cut was first found.
     waiting_since: Option<Instant>,
     /// What was held against the last cut that was found.
     objection: Option<Objection>,
@@ -92,13 +108,16 @@ impl Veto {
         let asked_at = |node: &NodeId| self.asked.get(node).copied();
         let is_at_work =
             |node: &NodeId| asked_at(node).is_some_and(|at| now.since(at) < GIVEN_UP_AFTER);
-        if self.is_answered
+        let has_asked_enough = !self.answered.is_empty()
             || now < self.next_call_at
-            || self.asked.keys().filter(|node| is_at_work(node)).count() >= MOST_ASKED
-        {
+            || self.asked.keys().filter(|node| is_at_work(node)).count() >= MOST_ASKED;
+        if has_asked_enough && !self.asks_all {
             return None;
         }
-        let able = self.nodes.iter().filter(|node| answers(**node) && !is_at_work(node));
+        let able = self
+            .nodes
+            .difference(&self.answered)
+            .filter(|node| answers(**node) && !is_at_work(node));
         let node = *able.min_by_key(|node| asked_at(node))?;
         self.calls += 1;
         self.next_call_at = now + ASK_ANOTHER_AFTER;
@@ -106,12 +125,14 @@ impl Veto {
         Some((node, ArchiveOrder { round: 0, call: self.calls, task: ArchiveTask::FindEnd }))
     }
 
-    pub fn handle_outcome(&mut self, outcome: ArchiveOutcome) {
-        if let ArchiveOutcome::End(newest) = outcome {
-            let position = |it: &(u32, Manifest)| (it.0, it.1.id);
-            self.is_answered = true;
-            self.newest = self.newest.take().into_iter().chain(newest).max_by_key(position);
-        }
+    pub fn handle_outcome(&mut self, from: NodeId, outcome: ArchiveOutcome) {
+        let ArchiveOutcome::End(newest) = outcome else {
+            self.failed.insert(from);
+            return;
+        };
+        let position = |it: &(u32, Manifest)| (it.0, it.1.id);
+        self.answered.insert(from);
+        self.newest = self.newest.take().into_iter().chain(newest).max_by_key(position);
     }
 
     /// Says whether `cut`, which comes of `reports`, may not be made now.
@@ -136,6 +157,7 @@ impl Veto {
         let has_waited = self.waiting_since.is_some_and(|since| now.since(since) > PATIENCE);
         match self.objection? {
             Objection::Ahead(end) => Some(Reason::ArchiveAhead(end)),
+            Objection::Unknown(cut) => Some(Reason::ArchiveUnknown(cut)),
             Objection::Unanswered => has_waited.then_some(Reason::ArchiveSilent),
         }
     }
@@ -146,15 +168,32 @@ impl Veto {
         (cut, reports): (&Tails, &Reports),
         facts: Facts<'_>,
     ) -> Option<Objection> {
-        if self.is_answered || self.nodes.is_empty() {
-            return self.end_beyond(cut, facts.history).map(Objection::Ahead);
+        let ahead = self.end_beyond(cut, facts.history);
+        if ahead.is_some() || self.nodes.is_empty() {
+            return ahead.map(Objection::Ahead);
         }
         let waited = now.since(*self.waiting_since.get_or_insert(now));
-        let is_awaited = match may_have_been_put_back(reports, facts) {
-            true => waited < PATIENCE_AFTER_RESTARTS,
-            false => self.deadline.is_some_and(|deadline| now < deadline),
+        if has_quorums(reports, facts, |mark, _| mark.checked) {
+            let is_awaited = self.answered.is_empty() && self.deadline.is_some_and(|it| now < it);
+            return is_awaited.then_some(Objection::Unanswered);
+        }
+        self.asks_all = true;
+        let others =
+            || self.nodes.difference(&self.answered).filter(|it| facts.roster.answers(now, **it));
+        // A node that finds nothing may lack the mount, so that is believed only if all say so.
+        let is_known = self.newest.is_some() || !self.answered.is_empty() && others().count() == 0;
+        if waited < PATIENCE_AFTER_RESTARTS {
+            let is_settled = is_known && others().all(|node| self.failed.contains(node));
+            return (!is_settled).then_some(Objection::Unanswered);
+        }
+        let is_proven = |mark: Mark, report: &Report| {
+            let spans = |checked| report.continuity.spans(checked, report.boot.number);
+            mark.checked || mark.latest_checked().is_some_and(spans)
         };
-        is_awaited.then_some(Objection::Unanswered)
+        let may_go_on = is_known
+            || has_quorums(reports, facts, is_proven)
+            || self.overruled.contains(&ArchiveEnd::unknown(cut.lsn));
+        (!may_go_on).then_some(Objection::Unknown(cut.lsn))
     }
 
     /// Returns the archive's end, if the log up to `cut` lacks some of it and no operator accepts that.
@@ -165,30 +204,30 @@ impl Veto {
     }
 }
 
-/// Says whether the log that `history` and `cut` describe has all that the manifest stands for. After
-/// old copies have been put back, an LSN can be used twice, and only the cuts before it tell which is meant.
+/// Says whether the log that `history` and `cut` describe has all that the manifest stands for.
 fn holds(cut: &Tails, history: &History, manifest: &Manifest) -> bool {
     let lsn = manifest.id.lsn;
-    // An archive that is so far behind cannot be compared. It is left as it is, for a new timeline.
-    let is_same_log = history.has_outrun(manifest.history.length())
-        || history.agrees_until(&manifest.history, lsn.epoch());
     let mut tails = (0..).map(GroupId).zip(&manifest.tails);
-    is_same_log
-        && !history.is_annulled(lsn)
+    manifest.is_in_log_of(history)
         && lsn <= cut.lsn
         && tails.all(|(group, &tail)| tail <= cut.of(group))
 }
 
-/// Says whether some group has fewer than three replies from processes that the last writer knew. An
-/// operator's word for a disk does not count, since it is such a word that the archive can prove wrong.
-fn may_have_been_put_back(reports: &Reports, facts: Facts<'_>) -> bool {
-    let has_run_on = |node: NodeId| {
-        reports.contains_key(&node) && facts.roster.get(node).is_some_and(|it| it.mark.checked)
+/// Says whether every group has three replies from disks that `is_current` shows not to have been put back.
+/// An operator's word for a disk does not count, since it is such a word that the archive can prove wrong.
+fn has_quorums(
+    reports: &Reports,
+    facts: Facts<'_>,
+    is_current: impl Fn(Mark, &Report) -> bool,
+) -> bool {
+    let counts = |node: NodeId| {
+        let heard = facts.roster.get(node).zip(reports.get(&node));
+        heard.is_some_and(|(contact, report)| is_current(contact.mark, report))
     };
-    let is_short = |members: &Members| {
-        members.iter().filter(|member| has_run_on(member.voter.node)).count() < READ_QUORUM
+    let has_quorum = |members: &Members| {
+        members.iter().filter(|member| counts(member.voter.node)).count() >= READ_QUORUM
     };
-    !facts.history.cuts().is_empty() && facts.layout.groups.iter().any(is_short)
+    facts.history.cuts().is_empty() || facts.layout.groups.iter().all(has_quorum)
 }
 
 #[cfg(test)]
@@ -238,7 +277,7 @@ mod tests {
             };
             let cut = Tails { lsn: lsn(tails[0]), groups: tails.map(lsn).to_vec() };
             let mut veto = Veto::default();
-            veto.handle_outcome(ArchiveOutcome::End(Some((1, manifest))));
+            veto.handle_outcome(NodeId(0), ArchiveOutcome::End(Some((1, manifest))));
             let end = ArchiveEnd { timeline: 1, lsn: lsn(end) };
             assert_eq!(veto.end_beyond(&cut, &history(own)), is_vetoed.then_some(end), "{case}");
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_archive::{Archive, Error, Key, Location, Target, volumes};
+use ledgerline_archive::{Archive, Error, Key, Location, Owner, Target, volumes};
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::ArchiveTask;
 use ledgerline_protocol::history::Cut;
@@ -12,6 +12,7 @@ use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_sim::cluster::Kind;
 use ledgerline_sim::plan::{ArchivePlan, Load, Plan};
 use ledgerline_simhost::BucketConditions;
+use ledgerline_volume::admin;
 
 use crate::rollback::lose_commits;
 use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times};
@@ -167,6 +168,8 @@ fn an_absent_store_delays_no_commit_and_loses_nothing_even_across_a_failover_and
         assert!(status.lag > 9 * SECOND && status.problem.unwrap().contains("503"));
 
         stage.stop_everything();
+        stage.restart(&stage.all());
+        admin::overrule_archive(&*stage.bystander, stage.await_unknown_end().await).await.unwrap();
         stage.heal_and_audit().await;
         stage.longest_commit(5 * SECOND).await;
         stage.site().bucket.set_conditions(FAIR_WEATHER);
@@ -473,7 +476,9 @@ fn a_volume_that_has_accepted_a_tear_begins_a_new_timeline() {
         stage.stop_everything();
         let (host, location) = (&stage.bystander_host, stage.site().location());
         let state = stage.recorded().unwrap();
-        let volume = (volumes(host, &location).await.unwrap()[0].cluster, state.layout.geometry);
+        let cluster = volumes(host, &location).await.unwrap()[0].cluster;
+        let owner = Owner { cluster, site: Default::default(), timeline: Some(1) };
+        let volume = (owner, state.layout.geometry);
         for (is_torn, timeline) in [(false, 1), (true, 2)] {
             // The writer that accepted the tear archived nothing.
             let (mut history, epoch) = (state.history.clone(), state.epoch.next());

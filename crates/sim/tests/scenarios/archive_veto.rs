@@ -1,4 +1,4 @@
-//! A reachable archive vetoes a cut that lacks what it holds, and an absent one stops no recovery (R22).
+//! A reachable archive vetoes a cut that lacks what it holds, and an absent one stops no failover (R22).
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times};
 const FROZEN: BucketConditions = BucketConditions { loss_chance: 1.0, ..FAIR_WEATHER };
 const SLOW: BucketConditions = BucketConditions { longest_delay: SECOND, ..FAIR_WEATHER };
 
-struct SiteCopy {
+pub struct SiteCopy {
     /// Every node's disk, the metadata store's too.
     disks: Vec<DiskImage>,
     history: History,
@@ -37,16 +37,28 @@ impl Stage {
         self.veto().unwrap()
     }
 
+    /// Returns the word that would let recovery go on, once it asks for one.
+    pub async fn await_unknown_end(&self) -> ArchiveEnd {
+        let word = || match self.blockage()?.reason {
+            Reason::ArchiveUnknown(cut) => Some(ArchiveEnd::unknown(cut)),
+            _ => None,
+        };
+        self.until("recovery waits for the archive or an operator", || word().is_some()).await;
+        word().unwrap()
+    }
+
     /// Commits, cuts the power of the whole site, and copies every disk.
-    async fn copy_site(&self) -> SiteCopy {
+    pub async fn copy_site(&self) -> SiteCopy {
         let last = self.commit().await;
-        self.until_archived(last).await;
+        if !self.site().plan.begins_late {
+            self.until_archived(last).await;
+        }
         self.power_off(&self.all());
         let disks = self.all().iter().map(|node| node.drive().image()).collect();
         SiteCopy { disks, history: self.recorded().unwrap().history.clone(), last }
     }
 
-    fn start_site_on(&self, copy: &SiteCopy) {
+    pub fn start_site_on(&self, copy: &SiteCopy) {
         self.power_off(&self.all());
         self.all().iter().zip(&copy.disks).for_each(|(node, image)| node.drive().restore(image));
         let mut referee = self.referee();
@@ -60,7 +72,7 @@ impl Stage {
 
     /// Copies the site, commits more until that is archived, and cuts the power. Returns the copy, and
     /// the archive's last batch.
-    async fn outrun_a_copy(&self, failovers: usize) -> (SiteCopy, Lsn) {
+    pub async fn outrun_a_copy(&self, failovers: usize) -> (SiteCopy, Lsn) {
         let copy = self.copy_site().await;
         self.heal_and_audit().await;
         for _ in 0..failovers {
@@ -118,6 +130,35 @@ fn an_archive_that_is_away_for_a_moment_after_a_power_cut_still_has_its_say() {
 }
 
 #[test]
+fn an_archive_that_is_long_away_after_a_power_cut_still_has_its_say() {
+    for store in [DOWN, FROZEN] {
+        play_times(2, archived, async |stage| {
+            let (copy, last) = stage.outrun_a_copy(0).await;
+            stage.site().bucket.set_conditions(store);
+            stage.start_site_on(&copy);
+            assert_eq!(stage.await_unknown_end().await.lsn, copy.last);
+            admin::overrule_archive(&*stage.bystander, ArchiveEnd::unknown(last)).await.unwrap();
+            stage.always("recovery waits", 60 * SECOND, || stage.writer().is_none()).await;
+            stage.site().bucket.set_conditions(FAIR_WEATHER);
+            assert_eq!(stage.await_veto().await.lsn, last);
+        });
+    }
+}
+
+#[test]
+fn processes_that_restart_on_running_machines_go_on_without_an_absent_archive() {
+    play_times(2, archived, async |stage| {
+        stage.until_archived(stage.commit().await).await;
+        stage.wait(2 * SECOND).await;
+        stage.site().bucket.set_conditions(DOWN);
+        let began = stage.sim.now();
+        stage.restart(&stage.all());
+        stage.commit().await;
+        assert!(stage.sim.now() - began < 20 * SECOND);
+    });
+}
+
+#[test]
 fn a_site_that_is_put_back_to_a_copy_with_every_commit_opens_by_itself() {
     play(archived, async |stage| {
         let copy = stage.copy_site().await;
@@ -132,14 +173,20 @@ fn a_site_that_is_put_back_to_a_copy_with_every_commit_opens_by_itself() {
 }
 
 #[test]
-fn a_store_that_is_down_frozen_or_slow_delays_a_failover_briefly_and_a_power_cut_by_ten_seconds() {
+fn a_store_that_is_down_frozen_or_slow_delays_a_failover_briefly_and_an_attended_power_cut_by_ten_seconds()
+ {
     play_times(4, archived, async |stage| {
         let time_after = async |fault: &dyn Fn()| -> Duration {
             stage.heal_and_audit().await;
             stage.wait(5 * SECOND).await;
             let began = stage.sim.now();
             fault();
-            stage.commit().await;
+            let operator = async {
+                let word = stage.await_unknown_end().await;
+                admin::overrule_archive(&*stage.bystander, word).await.unwrap();
+                std::future::pending::<()>().await;
+            };
+            futures::future::select(Box::pin(stage.commit()), Box::pin(operator)).await;
             stage.sim.now() - began
         };
         let lose_writer_and_zone =

@@ -6,6 +6,7 @@
 mod adoption;
 mod archive;
 mod archive_costs;
+mod archive_mounts;
 mod archive_veto;
 mod bulk;
 mod client;

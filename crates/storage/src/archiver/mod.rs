@@ -2,11 +2,12 @@
 //! archive of the groups that they name.
 //!
 //! Nothing here is on the commit path, and nothing is kept on disk. A node that restarts, or that
-//! takes a group over, finds all that it needs in the archive and in its own segments.
+//! takes a group over, finds all that it needs in the archive, the metadata and its own segments.
 
 mod orders;
 mod scan;
 mod snapshot;
+mod timeline;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,8 @@ use std::time::Duration;
 
 use ledgerline_archive::{Archive, Settings};
 use ledgerline_host::{Instant, Priority};
-use ledgerline_log::{GroupId, Lsn};
+use ledgerline_log::{Epoch, GroupId, Lsn};
+use ledgerline_meta as meta;
 use ledgerline_protocol::archiving::Survey;
 pub use orders::Order;
 use parking_lot::Mutex;
@@ -30,6 +32,7 @@ const DUTY_LAPSES_AFTER: Duration = Duration::from_secs(10);
 /// What the archiver's tasks share.
 struct Archiver {
     store: Arc<Store>,
+    meta: Arc<dyn meta::Store>,
     settings: Settings,
     duties: Mutex<Duties>,
     /// The orders have brought something that upkeep should not wait a whole period for.
@@ -41,8 +44,9 @@ struct Archiver {
 
 #[derive(Default)]
 struct Duties {
-    /// The archive that the last order was for.
+    /// The archive that the last order was for, and the epoch of its leader.
     archive: Option<Archive>,
+    epoch: Epoch,
     /// When an order last named each group, and the group's last slice then.
     groups: BTreeMap<GroupId, (Instant, Lsn)>,
     /// An order has told of a gap since upkeep last looked at every group.
@@ -56,9 +60,15 @@ struct Duties {
     queued: Vec<GroupId>,
 }
 
-pub fn spawn(store: &Arc<Store>, settings: &Settings, orders: Arc<Queue<Order>>) {
+pub fn spawn(
+    store: &Arc<Store>,
+    meta: &Arc<dyn meta::Store>,
+    settings: &Settings,
+    orders: Arc<Queue<Order>>,
+) {
     let archiver = Arc::new(Archiver {
         store: store.clone(),
+        meta: meta.clone(),
         settings: settings.clone(),
         duties: Mutex::default(),
         upkeep_wanted: Notify::new(),

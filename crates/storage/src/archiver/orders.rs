@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_archive::{Archive, Error, PackWriter, VolumeId};
+use ledgerline_archive::{Archive, Error, PackWriter};
 use ledgerline_host::Link;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::archiving::{
@@ -77,60 +77,43 @@ impl Archiver {
     }
 
     async fn carry_out(&self, order: Order) -> (Link, u64, ArchiveOutcome) {
-        let outcome = match &order.order.task {
+        let failed = |error: Error| {
+            tracing::debug!("an order to archive has failed: {error}");
+            let why = format!("{}: {error}", self.store.identity.name);
+            match error {
+                Error::Displaced(_) => ArchiveOutcome::Displaced(why),
+                _ => ArchiveOutcome::Failed(why),
+            }
+        };
+        let outcome = self.attempt(&order).await.unwrap_or_else(failed);
+        (order.link, order.order.call, outcome)
+    }
+
+    async fn attempt(&self, order: &Order) -> Result<ArchiveOutcome, Error> {
+        match &order.order.task {
             ArchiveTask::FindEnd => self.find_end().await,
             ArchiveTask::Resume => {
                 let geometry = order.geometry.expect("only an admitted node is passed this order");
                 self.resume(geometry, &order.history).await
             }
-            ArchiveTask::Pack { timeline, durable, stretches, has_gap } => {
+            ArchiveTask::Pack { timeline, term, durable, stretches, has_gap } => {
                 self.duties.lock().has_gap |= has_gap;
-                self.pack(*timeline, durable.lsn, stretches).await
+                let archive = self.archive(order.epoch, *timeline, *term).await?;
+                self.pack(archive, durable.lsn, stretches).await
             }
-            ArchiveTask::Publish { timeline, manifest } => self.publish(*timeline, manifest).await,
-        };
-        let failed = |error: Error| {
-            tracing::debug!("an order to archive has failed: {error}");
-            ArchiveOutcome::Failed(format!("{}: {error}", self.store.identity.name))
-        };
-        (order.link, order.order.call, outcome.unwrap_or_else(failed))
-    }
-
-    async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
-        let (host, cluster) = (&self.store.host, self.store.identity.cluster);
-        let newest = Archive::find_end(host, &self.settings.location, cluster).await?;
-        let without_parts = |(id, manifest): (VolumeId, _)| {
-            (id.timeline, Manifest { parts: Vec::new(), ..manifest })
-        };
-        Ok(ArchiveOutcome::End(newest.map(without_parts)))
-    }
-
-    async fn resume(&self, geometry: Geometry, history: &History) -> Result<ArchiveOutcome, Error> {
-        let volume = (self.store.identity.cluster, geometry);
-        let (archive, newest) =
-            Archive::resume(&self.store.host, &self.settings.location, volume, history).await?;
-        let newest = newest.map(|manifest| Manifest { parts: Vec::new(), ..manifest });
-        Ok(ArchiveOutcome::Resumed { timeline: archive.id().timeline, newest })
-    }
-
-    async fn archive(&self, timeline: u32) -> Result<Archive, Error> {
-        let id = VolumeId { cluster: self.store.identity.cluster, timeline };
-        if let Some(archive) = self.duties.lock().archive.clone().filter(|it| it.id() == id) {
-            return Ok(archive);
+            ArchiveTask::Publish { timeline, term, manifest } => {
+                self.publish(self.archive(order.epoch, *timeline, *term).await?, manifest).await
+            }
         }
-        let archive = Archive::open(&self.store.host, &self.settings.location, id).await?;
-        self.duties.lock().archive = Some(archive.clone());
-        Ok(archive)
     }
 
     async fn pack(
         &self,
-        timeline: u32,
+        archive: Archive,
         durable: Lsn,
         stretches: &[Stretch],
     ) -> Result<ArchiveOutcome, Error> {
         let (store, tuning) = (&*self.store, self.settings.tuning);
-        let archive = self.archive(timeline).await?;
         if stretches.iter().any(|it| it.after < it.upto) {
             self.check_upkeep(&archive).await?;
         }
@@ -168,8 +151,12 @@ impl Archiver {
         Ok(ArchiveOutcome::Packed { parts, folded })
     }
 
-    async fn publish(&self, timeline: u32, manifest: &Manifest) -> Result<ArchiveOutcome, Error> {
-        self.archive(timeline).await?.publish(manifest).await?;
+    async fn publish(
+        &self,
+        archive: Archive,
+        manifest: &Manifest,
+    ) -> Result<ArchiveOutcome, Error> {
+        archive.publish(manifest).await?;
         let mut duties = self.duties.lock();
         let last = duties.published.replace(self.store.host.now());
         if !last.is_some_and(|last| self.is_current(last)) {

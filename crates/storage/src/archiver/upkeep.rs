@@ -77,6 +77,10 @@ impl Archiver {
 
     /// Counts and logs a failure, and returns that the work is not done.
     fn report(&self, error: &Error) -> bool {
+        // Every failover ends a term, and the next order brings the new one.
+        if matches!(error, Error::Displaced(_)) {
+            return false;
+        }
         self.store.metrics.archive_failed_upkeep.inc();
         tracing::warn!("the archive's upkeep will be tried again, since {error}");
         false
@@ -92,8 +96,12 @@ impl Archiver {
         }
         let manifests = self.read_manifests(&archive).await?;
         let Some(newest) = manifests.newest() else { return Ok(false) };
+        let listed = archive.layers_of(&groups, &manifests).await?;
+        if !self.may_build_on(&archive, newest).await? {
+            return Ok(false);
+        }
         let mut passes = Vec::new();
-        for (group, layers) in groups.iter().zip(archive.layers_of(&groups, &manifests).await?) {
+        for (group, layers) in groups.iter().zip(listed) {
             passes.push(self.tend(&archive, newest, (*group, layers), notebook));
         }
         let mut outcomes = stream::iter(passes).buffer_unordered(GROUPS_AT_ONCE);
@@ -228,6 +236,9 @@ impl Archiver {
         let manifests = archive.manifests().await?;
         let Some(newest) = manifests.newest() else { return Ok(()) };
         let layers = archive.layers(group, &manifests).await?;
+        if !self.may_build_on(archive, newest).await? {
+            return Ok(());
+        }
         let upto = snapshot.upto.min(newest.tail_of(group));
         if layers.wants_base(newest.id.lsn, &self.settings, store.host.runtime.wall_micros())
             && layers.gains_by_base(upto, newest)
@@ -269,6 +280,10 @@ impl Archiver {
         }
         let catalog = archive.catalog().await?;
         let survey = catalog.survey().await?;
+        let Some(newest) = catalog.manifests().newest() else { return Ok(false) };
+        if !self.may_build_on(&archive, newest).await? {
+            return Ok(false);
+        }
         self.duties.lock().survey = Some(survey);
         catalog.collect(self.settings.retention).await?;
         Ok(survey.groups_without_base == 0)

@@ -162,7 +162,7 @@ impl Process {
             let (store, queues) = (node.store.clone(), node.queues.clone());
             spawn_tasks(&store, &queues, &self.meta, interrupted);
             if let Some(settings) = &self.config.archive {
-                crate::archiver::spawn(&store, settings, queues.archive_orders.clone());
+                crate::archiver::spawn(&store, &self.meta, settings, queues.archive_orders.clone());
             }
             let first = self.first_registration(store.identity.id, None);
             let own = Registration { boot: node.boot_number(), ..first };

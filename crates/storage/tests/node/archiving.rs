@@ -19,7 +19,8 @@ async fn start_with_archive(fleet: &mut Fleet) -> Location {
     let store = Arc::new(fleet.sim.bucket());
     let location = Location { url: "sim://bucket".to_owned(), store, key: None };
     let (retention, tuning) = (DEFAULT_RETENTION, Tuning::tiny());
-    fleet.archive = Some(Settings { location: location.clone(), retention, tuning });
+    fleet.archive =
+        Some(Settings { location: location.clone(), site: Default::default(), retention, tuning });
     fleet.machines[0].kill();
     fleet.start_and_admit(0).await;
     location
@@ -39,7 +40,8 @@ async fn carry_out(fleet: &Fleet, call: u64, task: ArchiveTask) -> ArchiveOutcom
 
 /// Makes one round, of the whole log.
 async fn archive_all(fleet: &Fleet) {
-    let ArchiveOutcome::Resumed { timeline, .. } = carry_out(fleet, 1, ArchiveTask::Resume).await
+    let ArchiveOutcome::Resumed { timeline, term, .. } =
+        carry_out(fleet, 1, ArchiveTask::Resume).await
     else {
         panic!("the archive has not begun")
     };
@@ -48,7 +50,7 @@ async fn archive_all(fleet: &Fleet) {
         |group| Stretch { group, after: Lsn::ZERO, upto: fleet.model.tail(group, durable.lsn) };
     let stretches = Vec::from_iter(groups().map(stretch));
     let tails = stretches.iter().map(|it| it.upto).collect();
-    let pack = ArchiveTask::Pack { timeline, durable, stretches, has_gap: false };
+    let pack = ArchiveTask::Pack { timeline, term, durable, stretches, has_gap: false };
     let ArchiveOutcome::Packed { parts, folded } = carry_out(fleet, 2, pack).await else {
         panic!("nothing was packed")
     };
@@ -61,7 +63,7 @@ async fn archive_all(fleet: &Fleet) {
         parts,
         skipped: folded,
     };
-    carry_out(fleet, 3, ArchiveTask::Publish { timeline, manifest }).await;
+    carry_out(fleet, 3, ArchiveTask::Publish { timeline, term, manifest }).await;
 }
 
 #[test]

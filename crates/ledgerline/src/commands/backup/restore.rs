@@ -177,7 +177,10 @@ async fn find(archive: &Archive, target: Target) -> anyhow::Result<Snapshot> {
             {
                 sleep(ARCHIVE_POLL).await;
             }
-            Ok(snapshot) => return Ok(snapshot),
+            Ok(snapshot) => {
+                catalog.check_one_history(snapshot.batch().lsn).await?;
+                return Ok(snapshot);
+            }
             Err(Error::NotRestorable(_))
                 if is_on_its_way(&catalog, target) && began.elapsed() < ARCHIVE_LAG =>
             {

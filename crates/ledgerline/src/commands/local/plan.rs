@@ -113,7 +113,7 @@ impl Shape {
         cluster.insecure |= self.insecure;
 
         let changes_archive = self.archive_flags.apply(&mut cluster);
-        cluster.archive_settings()?;
+        cluster.archive_location()?;
 
         // Moving the ports, the archive or TLS affects every node, so none may be running.
         let running = cluster.nodes.iter().any(|node| Process::running(dir, &node.name).is_some());

@@ -86,6 +86,7 @@ fn pin<T: Serialize + DeserializeOwned>(format: &mut Format, name: &str) {
 fn every_value_in_the_archive_is_pinned() {
     let mut format = Format::open("archive.txt", "ARCHIVE_VERSION", archive::ARCHIVE_VERSION);
     pin::<archive::Marker>(&mut format, "Marker");
+    pin::<archive::Term>(&mut format, "Term");
     pin::<ledgerline_protocol::archiving::Manifest>(&mut format, "Manifest");
     format.finish();
 }

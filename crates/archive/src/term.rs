@@ -1,0 +1,114 @@
+//! Terms, which keep two histories out of one timeline (R18).
+//!
+//! A leader begins a term before it writes, by creating the object with the next number. The store gives
+//! a name only once, so of two rivals one gets the term, and the other reads whose history it is for.
+//!
+//! A leader lists the manifests after it has begun its term. A writer lists the terms after it has put or
+//! read a manifest, and builds on that only if its term is still the last. So either the new leader sees the
+//! manifest, and goes on only if its own log has all of it, or nobody makes runs or bases from it.
+
+use bytes::Bytes;
+use ledgerline_protocol::History;
+use serde::{Deserialize, Serialize};
+
+use crate::objects::Objects;
+use crate::volume::{read_value, seal_value};
+use crate::{Archive, Error, Key, VolumeId, names};
+
+/// Tells a cluster from a copy of its disks, which has the same cluster id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteId {
+    keys: u64,
+    metadata: u64,
+}
+
+impl SiteId {
+    /// Takes what names the cluster's keys, and its metadata store.
+    pub fn new(keys: &[u8], metadata: &[u8]) -> Self {
+        let [keys, metadata] = [keys, metadata].map(xxhash_rust::xxh3::xxh3_64);
+        Self { keys, metadata }
+    }
+
+    /// A cluster may change its keys, or move. Only a copy is given both anew at once.
+    pub(crate) fn is_other_than(self, other: Self) -> bool {
+        self.keys != other.keys && self.metadata != other.metadata
+    }
+}
+
+/// Says whose log is written to a timeline, from now until the next term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Term {
+    pub(crate) history: History,
+    pub(crate) site: SiteId,
+    /// A random number, which tells this term from one with its number in another folder.
+    pub(crate) nonce: u64,
+}
+
+/// Returns the number of a timeline's last term, or zero, and the term unless it is damaged. The
+/// manifests then still say whose the timeline is.
+pub(crate) async fn last_term(
+    objects: &Objects,
+    key: Option<&Key>,
+    id: VolumeId,
+) -> Result<(u64, Option<Term>), Error> {
+    let Some((number, _)) = last_listed(objects, id).await? else { return Ok((0, None)) };
+    match read_value(objects, key, &id.term(number)).await {
+        Err(Error::Damaged(..)) => Ok((number, None)),
+        // Unless a later term has replaced it, something else has deleted it and left its tag.
+        Err(Error::Missing(_))
+            if last_listed(objects, id).await?.is_some_and(|it| it.0 == number) =>
+        {
+            Ok((number, None))
+        }
+        outcome => Ok((number, Some(outcome?))),
+    }
+}
+
+async fn last_listed(objects: &Objects, id: VolumeId) -> Result<Option<(u64, Option<u64>)>, Error> {
+    let listed = objects.list(&id.terms()).await?;
+    Ok(listed.iter().filter_map(|it| names::parse_term(&it.name)).max())
+}
+
+impl Archive {
+    pub fn term(&self) -> Option<u64> {
+        self.0.term
+    }
+
+    /// Creates the term with this number unless there is one, and returns whichever has the number.
+    pub(crate) async fn offer_term(&self, number: u64, term: &Term) -> Result<Term, Error> {
+        let (objects, key, name) = (&self.0.objects, self.0.key.as_ref(), self.id().term(number));
+        objects.put(&name, seal_value(self.host(), key, &name, term)).await?;
+        read_value(objects, key, &name).await
+    }
+
+    /// Fails unless the store shows the term in which this was opened as the timeline's last.
+    pub async fn check_term(&self) -> Result<(), Error> {
+        let Some(own) = self.term() else { return Ok(()) };
+        match last_listed(&self.0.objects, self.id()).await? {
+            Some((_, Some(nonce))) if nonce == own => Ok(()),
+            _ => Err(Error::Displaced(self.id())),
+        }
+    }
+
+    /// Creates an object of the timeline. A mount can come or go at any time, so a folder must show
+    /// the term both before and after.
+    pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        if !self.0.is_folder {
+            return self.0.objects.put(name, bytes).await;
+        }
+        self.check_term().await?;
+        self.0.objects.put(name, bytes).await?;
+        self.check_term().await
+    }
+
+    pub(crate) async fn collect_terms(&self) -> Result<(), Error> {
+        let listed = self.0.objects.list(&self.id().terms()).await?;
+        let number = |name: &str| names::parse_term(name).map(|(number, _)| number);
+        let last = listed.iter().filter_map(|it| number(&it.name)).max().unwrap_or(0);
+        let names = listed.into_iter().map(|it| it.name);
+        let ended = names.filter(|name| number(name).is_some_and(|it| it < last)).collect();
+        self.0.objects.delete_all(ended).await
+    }
+}

@@ -1,0 +1,108 @@
+//! A folder that is not mounted is never taken for an empty archive (R18, R22).
+
+use ledgerline_archive::volumes;
+use ledgerline_sim::cluster::Kind;
+use ledgerline_sim::plan::{ArchivePlan, Plan};
+use ledgerline_simhost::Bucket;
+
+use crate::stage::{SECOND, Stage, play, play_times};
+
+const FOLDER: ArchivePlan = ArchivePlan { is_folder: true, ..ArchivePlan::LASTING };
+
+fn in_a_folder(plan: &mut Plan) {
+    plan.archive = Some(FOLDER);
+}
+
+fn names_in(bucket: &Bucket) -> Vec<String> {
+    bucket.with_objects(|all| all.keys().cloned().collect())
+}
+
+impl Stage {
+    fn unmount_everywhere(&self) -> Bucket {
+        let bare = self.sim.bucket();
+        self.of_kind(Kind::Storage).iter().for_each(|node| self.site().unmount(node, &bare));
+        bare
+    }
+}
+
+#[test]
+fn a_site_that_is_put_back_and_starts_before_its_mount_is_vetoed() {
+    play_times(2, in_a_folder, async |stage| {
+        let (copy, last) = stage.outrun_a_copy(0).await;
+        let bare = stage.unmount_everywhere();
+        stage.start_site_on(&copy);
+        stage.always("recovery waits", 30 * SECOND, || stage.writer().is_none()).await;
+        stage.site().mount_everywhere();
+        assert_eq!(stage.await_veto().await.lsn, last);
+        assert_eq!(names_in(&bare), [""; 0]);
+    });
+}
+
+#[test]
+fn one_machine_that_has_the_mount_is_enough_for_a_veto() {
+    // A copy from before the archive began has no record of it.
+    for begins_late in [false, true] {
+        let plan = |plan: &mut Plan| plan.archive = Some(ArchivePlan { begins_late, ..FOLDER });
+        play_times(1, plan, async |stage| {
+            let copy = stage.copy_site().await;
+            stage.site().switch_on();
+            stage.heal_and_audit().await;
+            let last = stage.commit().await;
+            stage.until_archived(last).await;
+            for mounted in stage.of_kind(Kind::Storage) {
+                stage.power_off(&stage.all());
+                stage.unmount_everywhere();
+                stage.site().unmount(&mounted, &stage.site().bucket);
+                stage.start_site_on(&copy);
+                assert_eq!(stage.await_veto().await.lsn, last);
+            }
+        });
+    }
+}
+
+#[test]
+fn mounts_that_come_and_go_among_restarts_cost_the_archive_nothing() {
+    play(in_a_folder, async |stage| {
+        let (mut rng, bare) = (stage.sim.rng(), stage.sim.bucket());
+        let storage = stage.of_kind(Kind::Storage);
+        stage.until_archived(stage.commit().await).await;
+        for _ in 0..6 {
+            // A mount goes while no request is under way, as a busy one cannot be unmounted.
+            let share = *rng.pick(&[0.2, 0.6, 1.0]);
+            let lacking = Vec::from_iter(storage.iter().filter(|_| rng.chance(share)).cloned());
+            stage.power_off(&lacking);
+            lacking.iter().for_each(|node| stage.site().unmount(node, &bare));
+            stage.heal_and_audit().await;
+            if rng.chance(0.5) {
+                stage.wait(2 * SECOND).await;
+                stage.restart(&[stage.writer().unwrap()]);
+            }
+            stage.commit().await;
+            stage.longest_commit(rng.duration(SECOND..6 * SECOND)).await;
+            stage.site().mount_everywhere();
+            stage.longest_commit(rng.duration(SECOND..3 * SECOND)).await;
+        }
+        assert_eq!(names_in(&bare), [""; 0]);
+        stage.demand_whole_archive().await;
+        assert_eq!(
+            volumes(&stage.bystander_host, &stage.site().location()).await.unwrap().len(),
+            1
+        );
+    });
+}
+
+#[test]
+fn a_folder_that_goes_under_running_nodes_shows_as_lag_and_is_named() {
+    play_times(2, in_a_folder, async |stage| {
+        stage.until_archived(stage.commit().await).await;
+        stage.wait(10 * SECOND).await;
+        stage.unmount_everywhere();
+        let unarchived = stage.commit().await;
+        stage.longest_commit(20 * SECOND).await;
+        let status = stage.archive_status().unwrap();
+        assert!(status.archived < unarchived && status.lag > 15 * SECOND, "{status:?}");
+        assert!(status.problem.as_ref().is_some_and(|it| it.contains("mount")), "{status:?}");
+        stage.site().mount_everywhere();
+        stage.demand_whole_archive().await;
+    });
+}

@@ -1,0 +1,96 @@
+//! Finds the volume's timeline, keeps the metadata's record of it, and opens it in the leader's term.
+
+use ledgerline_archive::{Archive, Error, Owner, VolumeId};
+use ledgerline_log::Epoch;
+use ledgerline_meta as meta;
+use ledgerline_protocol::archiving::{ArchiveOutcome, Manifest};
+use ledgerline_protocol::metadata::TIMELINE_PREFIX;
+use ledgerline_protocol::{Geometry, History};
+
+use super::Archiver;
+
+impl Archiver {
+    fn timeline_key(&self) -> String {
+        format!("{TIMELINE_PREFIX}{:016x}", self.settings.location.fingerprint())
+    }
+
+    async fn owner(&self) -> Result<Owner, Error> {
+        let recorded = meta::read::<u32>(&*self.meta, &self.timeline_key()).await;
+        let timeline = recorded.map_err(without_record)?.map(|it| it.value);
+        Ok(Owner { cluster: self.store.identity.cluster, site: self.settings.site, timeline })
+    }
+
+    pub(super) async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
+        let (host, owner) = (&self.store.host, self.owner().await?);
+        let newest = Archive::find_end(host, &self.settings.location, owner).await?;
+        Ok(ArchiveOutcome::End(newest.map(|(id, it)| (id.timeline, without_parts(it)))))
+    }
+
+    pub(super) async fn resume(
+        &self,
+        geometry: Geometry,
+        history: &History,
+    ) -> Result<ArchiveOutcome, Error> {
+        let (host, owner) = (&self.store.host, self.owner().await?);
+        let (archive, newest) =
+            Archive::resume(host, &self.settings.location, (owner, geometry), history).await?;
+        let timeline = archive.id().timeline;
+        if owner.timeline != Some(timeline) {
+            let raise = |recorded| (recorded < Some(timeline)).then_some(timeline);
+            meta::update(&*self.meta, &self.timeline_key(), raise).await.map_err(without_record)?;
+            if let Some(left) = owner.timeline {
+                tracing::error!(
+                    "the backup leaves timeline {left}, and begins again in {timeline}"
+                );
+                self.store.metrics.archive_gaps.inc();
+            }
+        }
+        Ok(ArchiveOutcome::Resumed {
+            timeline,
+            term: archive.term(),
+            newest: newest.map(without_parts),
+        })
+    }
+
+    /// Returns the archive that an order is for, and makes it the one that this node keeps up.
+    pub(super) async fn archive(
+        &self,
+        epoch: Epoch,
+        timeline: u32,
+        term: Option<u64>,
+    ) -> Result<Archive, Error> {
+        let id = VolumeId { cluster: self.store.identity.cluster, timeline };
+        let is_meant = |it: &Archive| (it.id(), it.term()) == (id, term);
+        if let Some(archive) = self.duties.lock().archive.clone().filter(is_meant) {
+            return Ok(archive);
+        }
+        let (host, location) = (&self.store.host, &self.settings.location);
+        let archive = match Archive::open_in_term(host, location, id, term).await {
+            Err(Error::Missing(_)) if term.is_some() => return Err(Error::Displaced(id)),
+            opened => opened?,
+        };
+        let mut duties = self.duties.lock();
+        (duties.archive, duties.epoch) = (Some(archive.clone()), epoch);
+        (duties.published, duties.survey) = (None, None);
+        Ok(archive)
+    }
+
+    /// Says whether upkeep may build on manifests that it has just read, of which this is the newest.
+    /// One from before the term may have landed too late for the leader to have seen it (R18).
+    pub(super) async fn may_build_on(
+        &self,
+        archive: &Archive,
+        newest: &Manifest,
+    ) -> Result<bool, Error> {
+        archive.check_term().await?;
+        Ok(archive.term().is_none() || newest.id.epoch == self.duties.lock().epoch)
+    }
+}
+
+fn without_parts(manifest: Manifest) -> Manifest {
+    Manifest { parts: Vec::new(), ..manifest }
+}
+
+fn without_record(error: meta::Error) -> Error {
+    Error::Unavailable(format!("its timeline is recorded in the metadata, and {error}"))
+}
