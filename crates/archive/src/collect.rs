@@ -11,7 +11,7 @@ use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::ManifestId;
 
 use crate::layer::{Kind, LayerId};
-use crate::objects::side_by_side;
+use crate::objects::{BLANK, side_by_side};
 use crate::{Catalog, Error, GroupLayers, names};
 
 impl Catalog {
@@ -22,6 +22,7 @@ impl Catalog {
             Err(error) if error.is_of_an_object() => Lsn::ZERO,
             outcome => outcome?,
         };
+        self.record_horizon(horizon).await?;
         self.archive.collect_terms().await?;
         self.collect_manifests(horizon).await?;
         let swept = self.archive.host().random() as usize % self.groups.len().max(1);
@@ -31,6 +32,25 @@ impl Catalog {
         )
         .await?;
         Ok(())
+    }
+
+    /// Returns the records of how far expiry has come, of which the last counts.
+    pub(crate) async fn recorded_horizons(&self) -> Result<Vec<(Lsn, u64)>, Error> {
+        let listed = self.archive.0.objects.list(&self.archive.id().horizons()).await?;
+        Ok(listed.iter().filter_map(|it| names::parse_horizon(&it.name)).collect())
+    }
+
+    /// Records how far expiry is about to come, so that a loss at the old end is not taken for it. The
+    /// record is made anew each time, or whatever deletes old objects would take it first.
+    async fn record_horizon(&self, horizon: Lsn) -> Result<(), Error> {
+        let (archive, earlier) = (&self.archive, self.recorded_horizons().await?);
+        let oldest = self.spans().first().map(|span| *span.start());
+        let Some(reached) = earlier.last().map(|&(lsn, _)| lsn).or(oldest) else { return Ok(()) };
+        let seconds = u64::try_from(archive.host().runtime.wall_micros() / 1_000_000).unwrap_or(0);
+        let record = (horizon.max(reached), seconds);
+        archive.put(&archive.id().horizon(record), BLANK).await?;
+        let replaced = earlier.into_iter().filter(|&it| it < record);
+        archive.0.objects.delete_all(replaced.map(|it| archive.id().horizon(it)).collect()).await
     }
 
     /// Returns the oldest batch that must stay restorable. It is one that can be restored now, so the

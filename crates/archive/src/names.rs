@@ -5,6 +5,7 @@
 //! VOLUME/terms/NUMBER
 //! VOLUME/terms/NUMBER-NONCE
 //! VOLUME/manifests/LSN-EPOCH-ROUND
+//! VOLUME/horizons/LSN-SECONDS
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
 //! VOLUME/pieces/GROUP/UPTO-NOT_AFTER-KIND-NONCE-NUMBER
@@ -75,6 +76,15 @@ impl VolumeId {
 
     pub(crate) fn manifest(self, id: ManifestId) -> String {
         format!("{}/{:016x}-{:08x}-{:016x}", self.manifests(), id.lsn.0, id.epoch.0, id.round)
+    }
+
+    pub(crate) fn horizons(self) -> String {
+        format!("{self}/horizons")
+    }
+
+    /// Returns the name of a blank object, which says that nothing from `lsn` on had expired by then.
+    pub(crate) fn horizon(self, (lsn, seconds): (Lsn, u64)) -> String {
+        format!("{}/{:016x}-{seconds:010x}", self.horizons(), lsn.0)
     }
 
     pub(crate) fn packs(self) -> String {
@@ -159,6 +169,10 @@ fn layer_id(group: GroupId, [upto, not_after, kind, nonce]: [u64; 4]) -> Option<
 pub fn parse_term(name: &str) -> Option<(u64, Option<u64>)> {
     let tag = numbers(name).map(|[number, nonce]| (number, Some(nonce)));
     tag.or(numbers(name).map(|[number]| (number, None)))
+}
+
+pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {
+    numbers(name).map(|[lsn, seconds]| (Lsn(lsn), seconds))
 }
 
 pub fn parse_manifest(name: &str) -> Option<ManifestId> {

@@ -28,7 +28,11 @@ impl Catalog {
     pub async fn verify(&self, progress: &(dyn Fn(u64, u64) + Sync)) -> Vec<Error> {
         let mut errors: Vec<Error> = self.manifests.damaged.values().cloned().collect();
         errors.extend(self.check_one_history(Lsn::MAX).await.err());
-        errors.extend(self.groups.iter().flat_map(losses));
+        // This is listed after the layers, so it covers whatever had expired from those.
+        let horizons = self.recorded_horizons().await;
+        let horizon = horizons.iter().flatten().last().map_or(Lsn::MAX, |&(lsn, _)| lsn);
+        errors.extend(horizons.err());
+        errors.extend(self.groups.iter().flat_map(|layers| losses(layers, horizon)));
         errors.extend(self.snapshot(Target::Latest).await.err().filter(|it| !errors.contains(it)));
 
         let legs: Vec<_> = self.groups.iter().flat_map(legs).collect();
@@ -100,14 +104,19 @@ fn legs(layers: &GroupLayers) -> Vec<(Leg, Vec<Link>)> {
 }
 
 /// Finds the gaps that are due to lost objects, and not to log that was folded before it was archived.
-fn losses(layers: &GroupLayers) -> Vec<Error> {
+/// Only what is before `horizon` may have expired.
+fn losses(layers: &GroupLayers, horizon: Lsn) -> Vec<Error> {
     let group = layers.group.0;
     let of_kind = |kind| layers.listed.iter().filter(move |layer| layer.id.kind == kind);
     let is_unexplained = |end: &Lsn| {
         let is_skipped =
             |layer: &Layer| (layer.id.stretch.after..layer.id.stretch.upto).contains(end);
         let has_later_log = layers.log.last().is_some_and(|last| last.id.stretch.upto > *end);
-        *end > Lsn::ZERO && has_later_log && !of_kind(Kind::Skipped).any(is_skipped)
+        let is_gap = match *end {
+            Lsn::ZERO => layers.chains.get(1).is_some_and(|oldest| oldest.start() > horizon),
+            _ => has_later_log,
+        };
+        is_gap && !of_kind(Kind::Skipped).any(is_skipped)
     };
     let mut ends: Vec<Lsn> = layers.chains.iter().map(|it| it.end).filter(is_unexplained).collect();
     ends.extend(of_kind(Kind::Lost).map(|layer| layer.id.stretch.after));

@@ -1,6 +1,7 @@
 //! The archive by itself, written round by round without a cluster. The simulator tests it with one.
 
 mod costs;
+mod expiry;
 mod formats;
 mod model;
 mod stores;

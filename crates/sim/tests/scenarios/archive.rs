@@ -382,6 +382,28 @@ fn a_part_that_is_lost_before_it_is_merged_becomes_a_gap_and_the_archive_goes_on
 }
 
 #[test]
+fn a_pack_that_is_away_for_a_minute_at_its_merge_is_not_given_up() {
+    let full_size = |plan: &mut Plan| {
+        plan.archive = Some(ArchivePlan { is_full_size: true, ..ArchivePlan::LASTING });
+    };
+    play_times(2, full_size, async |stage| {
+        stage.longest_commit(5 * SECOND).await;
+        let last = stage.commit().await;
+        stage.until_archived(last).await;
+        // A restart brings the merge on.
+        stage.stop_everything();
+        let mut packs = stage.objects();
+        packs.retain(|(name, _)| name.contains("/packs/"));
+        packs.iter().for_each(|(name, _)| stage.set_object(name, None));
+        stage.heal_and_audit().await;
+        stage.wait(60 * SECOND).await;
+        assert!(stage.counter("archive_failed_upkeep") > 3);
+        stage.site().bucket.with_objects(|all| all.extend(packs));
+        assert_eq!(stage.windows().await, [(Lsn::ZERO, stage.referee().log.head())]);
+    });
+}
+
+#[test]
 fn an_archive_that_is_emptied_under_a_live_volume_can_be_restored_from_again() {
     play_times(2, archived, async |stage| {
         stage.longest_commit(3 * SECOND).await;

@@ -22,7 +22,8 @@ use super::snapshot::Snapshot;
 const FIRST_RETRY: Duration = Duration::from_millis(400);
 /// So many groups are seen to side by side, to hide the store's latency.
 const GROUPS_AT_ONCE: usize = 4;
-/// An input that was listed afresh, and yet could not be read, in so many merges is given up.
+/// An input that was listed afresh, and yet could not be read, in so many merges is given up, once
+/// they span a whole period. Retries come quickly, and a store may miss an object for a moment.
 const FAILURES_BEFORE_LOST: u32 = 3;
 /// A group that had nothing to do, and has had no slice since, is left alone for so many periods, or
 /// for this share of the retention if that is less. Then its base may be due, so that old log can expire.
@@ -35,8 +36,8 @@ const MOST_UNREAD_PERIODS: u32 = 3;
 /// What a task remembers of a group from one pass to the next. All of it may be forgotten.
 #[derive(Default)]
 struct Notes {
-    /// The input that the last merges failed on, and how many did.
-    bad_input: Option<(LayerId, u32)>,
+    /// The input that the last merges failed on, how many did, and when the first did.
+    bad_input: Option<(LayerId, u32, Instant)>,
     /// The group's last slice and the time, if there was nothing to do then.
     settled: Option<(Lsn, Instant)>,
 }
@@ -186,13 +187,17 @@ impl Archiver {
             return Ok(());
         };
         let Some(input) = input else { return Err(error) };
-        let failures = {
+        let now = self.store.host.now();
+        let (_, failures, since) = {
             let mut notebook = notebook.lock();
             let bad_input = &mut notebook.entry(group).or_default().bad_input;
-            let before = bad_input.filter(|&(bad, _)| bad == input).map_or(0, |(_, count)| count);
-            bad_input.insert((input, before + 1)).1
+            let (_, before, since) =
+                bad_input.filter(|it| it.0 == input).unwrap_or((input, 0, now));
+            *bad_input.insert((input, before + 1, since))
         };
-        if failures >= FAILURES_BEFORE_LOST {
+        if failures >= FAILURES_BEFORE_LOST
+            && now.since(since) >= self.settings.tuning.upkeep_period
+        {
             tracing::error!("the archive has a gap in group {}, since {error}", group.0);
             archive.declare_lost(input, self.settings.tuning).await?;
             self.store.metrics.archive_gaps.inc();
