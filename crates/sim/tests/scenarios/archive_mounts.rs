@@ -1,6 +1,7 @@
 //! A folder that is not mounted is never taken for an empty archive (R18, R22).
 
 use ledgerline_archive::volumes;
+use ledgerline_protocol::metadata::TIMELINE_PREFIX;
 use ledgerline_sim::cluster::Kind;
 use ledgerline_sim::plan::{ArchivePlan, Plan};
 use ledgerline_simhost::Bucket;
@@ -88,6 +89,25 @@ fn mounts_that_come_and_go_among_restarts_cost_the_archive_nothing() {
             volumes(&stage.bystander_host, &stage.site().location()).await.unwrap().len(),
             1
         );
+    });
+}
+
+#[test]
+fn a_volume_with_no_record_of_its_archive_does_not_move_it_to_one_machines_mount_point() {
+    play_times(2, in_a_folder, async |stage| {
+        for node in stage.storage_in(0) {
+            stage.until_archived(stage.commit().await).await;
+            stage.power_off(&stage.of_kind(Kind::Storage));
+            for (key, stored) in stage.bystander.list(TIMELINE_PREFIX).await.unwrap() {
+                stage.bystander.delete_if(&key, stored.version).await.unwrap();
+            }
+            stage.site().unmount(&node, &stage.sim.bucket());
+            stage.restart(&stage.all());
+            let last = stage.commit().await;
+            stage.until_archived(last).await;
+            assert!(stage.catalog().await.unwrap().newest().unwrap().lsn >= last);
+            stage.site().mount_everywhere();
+        }
     });
 }
 
