@@ -22,7 +22,8 @@ use super::snapshot::Snapshot;
 const FIRST_RETRY: Duration = Duration::from_millis(400);
 /// So many groups are seen to side by side, to hide the store's latency.
 const GROUPS_AT_ONCE: usize = 4;
-/// An input that was listed afresh, and yet could not be read, in so many merges is given up.
+/// An input that was listed afresh, and yet could not be read, in so many merges is given up, once
+/// they span a whole period. Retries come quickly, and a store may miss an object for a moment.
 const FAILURES_BEFORE_LOST: u32 = 3;
 /// A group that had nothing to do, and has had no slice since, is left alone for so many periods, or
 /// for this share of the retention if that is less. Then its base may be due, so that old log can expire.
@@ -35,8 +36,8 @@ const MOST_UNREAD_PERIODS: u32 = 3;
 /// What a task remembers of a group from one pass to the next. All of it may be forgotten.
 #[derive(Default)]
 struct Notes {
-    /// The input that the last merges failed on, and how many did.
-    bad_input: Option<(LayerId, u32)>,
+    /// The input that the last merges failed on, how many did, and when the first did.
+    bad_input: Option<(LayerId, u32, Instant)>,
     /// The group's last slice and the time, if there was nothing to do then.
     settled: Option<(Lsn, Instant)>,
 }
@@ -77,6 +78,10 @@ impl Archiver {
 
     /// Counts and logs a failure, and returns that the work is not done.
     fn report(&self, error: &Error) -> bool {
+        // Every failover ends a term, and the next order brings the new one.
+        if matches!(error, Error::Displaced(_)) {
+            return false;
+        }
         self.store.metrics.archive_failed_upkeep.inc();
         tracing::warn!("the archive's upkeep will be tried again, since {error}");
         false
@@ -92,8 +97,12 @@ impl Archiver {
         }
         let manifests = self.read_manifests(&archive).await?;
         let Some(newest) = manifests.newest() else { return Ok(false) };
+        let listed = archive.layers_of(&groups, &manifests).await?;
+        if !self.may_build_on(&archive, newest).await? {
+            return Ok(false);
+        }
         let mut passes = Vec::new();
-        for (group, layers) in groups.iter().zip(archive.layers_of(&groups, &manifests).await?) {
+        for (group, layers) in groups.iter().zip(listed) {
             passes.push(self.tend(&archive, newest, (*group, layers), notebook));
         }
         let mut outcomes = stream::iter(passes).buffer_unordered(GROUPS_AT_ONCE);
@@ -178,13 +187,17 @@ impl Archiver {
             return Ok(());
         };
         let Some(input) = input else { return Err(error) };
-        let failures = {
+        let now = self.store.host.now();
+        let (_, failures, since) = {
             let mut notebook = notebook.lock();
             let bad_input = &mut notebook.entry(group).or_default().bad_input;
-            let before = bad_input.filter(|&(bad, _)| bad == input).map_or(0, |(_, count)| count);
-            bad_input.insert((input, before + 1)).1
+            let (_, before, since) =
+                bad_input.filter(|it| it.0 == input).unwrap_or((input, 0, now));
+            *bad_input.insert((input, before + 1, since))
         };
-        if failures >= FAILURES_BEFORE_LOST {
+        if failures >= FAILURES_BEFORE_LOST
+            && now.since(since) >= self.settings.tuning.upkeep_period
+        {
             tracing::error!("the archive has a gap in group {}, since {error}", group.0);
             archive.declare_lost(input, self.settings.tuning).await?;
             self.store.metrics.archive_gaps.inc();
@@ -228,6 +241,9 @@ impl Archiver {
         let manifests = archive.manifests().await?;
         let Some(newest) = manifests.newest() else { return Ok(()) };
         let layers = archive.layers(group, &manifests).await?;
+        if !self.may_build_on(archive, newest).await? {
+            return Ok(());
+        }
         let upto = snapshot.upto.min(newest.tail_of(group));
         if layers.wants_base(newest.id.lsn, &self.settings, store.host.runtime.wall_micros())
             && layers.gains_by_base(upto, newest)
@@ -269,6 +285,10 @@ impl Archiver {
         }
         let catalog = archive.catalog().await?;
         let survey = catalog.survey().await?;
+        let Some(newest) = catalog.manifests().newest() else { return Ok(false) };
+        if !self.may_build_on(&archive, newest).await? {
+            return Ok(false);
+        }
         self.duties.lock().survey = Some(survey);
         catalog.collect(self.settings.retention).await?;
         Ok(survey.groups_without_base == 0)
