@@ -79,7 +79,9 @@ pub use snapshot::{Catalog, SearchPath};
 #[cfg(feature = "testing")]
 pub use store::set_oid_counter;
 pub use store::{adopt_superuser, altered_concurrently, bootstrap};
-pub use subscription::{Secret, SourcePosition, SubscribedTable, Subscription};
+pub use subscription::{
+    Landmark, Secret, SourceHistory, SourcePosition, SubscribedTable, Subscription, Timeline,
+};
 pub use transaction_ids::IdHorizon;
 
 // A plan names trees, locks and directions, but the planner has no other business with the engine.

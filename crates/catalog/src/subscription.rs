@@ -52,6 +52,36 @@ pub struct SourcePosition {
     pub position: u64,
 }
 
+/// Tells the log that a subscription has read from any other with the same positions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SourceHistory {
+    /// The stream's position when this was stored. It says nothing about another, which a release that
+    /// keeps no history may have reached during an upgrade.
+    pub position: u64,
+    /// The oldest first. It is empty if they are not known.
+    pub timelines: Vec<Timeline>,
+    /// Those with which `landmark` was found.
+    pub publications: Vec<String>,
+    pub landmark: Landmark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timeline {
+    pub id: u32,
+    pub start: u64,
+}
+
+/// The commit of the last transaction that the stream has brought, or its start if it has brought none.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Landmark {
+    pub position: u64,
+    /// By the source's clock. `None` at the start.
+    pub commit_time: Option<i64>,
+}
+
 /// Text that may hold a password, and that `Debug` therefore leaves out.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]

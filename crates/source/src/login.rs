@@ -24,7 +24,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Whatever the source's defaults are, its values must be exact and in a form that is read here, its
 /// rows must all be shown, and a long copy must not be cut short.
-const SETTINGS: [(&str, &str); 11] = [
+const SETTINGS: [(&str, &str); 12] = [
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
     ("IntervalStyle", "postgres"),
@@ -35,8 +35,16 @@ const SETTINGS: [(&str, &str); 11] = [
     ("search_path", "pg_catalog"),
     ("row_security", "off"),
     ("statement_timeout", "0"),
+    ("lock_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
 ];
+
+/// The same, for the settings that some versions lack. The session reads tables by their names, with
+/// more rights than their owners have, so it must not run a view that has taken such a name.
+const NEWER_SETTINGS: &str = "SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES
+    ('restrict_nonsystem_relation_kind', 'view, foreign-table'),
+    ('transaction_timeout', '0'),
+    ('idle_session_timeout', '0')) AS newer (name, wanted) USING (name)";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mode {
@@ -77,6 +85,7 @@ impl Connection {
         frontend::startup_message(parameters, &mut connection.output).map_err(unsendable)?;
         connection.authenticate(user, info).await?;
         connection.rows_until_ready::<0>().await?;
+        connection.query::<1>(NEWER_SETTINGS).await?;
         if info.get("target_session_attrs").is_some_and(|wanted| wanted != "any")
             && connection.query_one("SELECT pg_is_in_recovery()").await? != ["f"]
         {

@@ -12,9 +12,10 @@ pub enum Message<'a> {
         position: u64,
         wants_reply: bool,
     },
-    /// `commit` is where the transaction's commit record starts.
+    /// `commit` is where the transaction's commit record starts, and `time` is the time in that record.
     Begin {
         commit: u64,
+        time: i64,
     },
     /// `end` is where that record ends. A stream that starts there has only later transactions.
     Commit {
@@ -148,8 +149,9 @@ impl<'a> Input<'a> {
     }
 
     fn begin(&mut self) -> Option<Message<'a>> {
-        let (commit, _time_and_id) = (self.0.try_get_u64().ok()?, self.bytes(12)?);
-        Some(Message::Begin { commit })
+        let (commit, time) = (self.0.try_get_u64().ok()?, self.0.try_get_i64().ok()?);
+        let _transaction_id = self.bytes(4)?;
+        Some(Message::Begin { commit, time })
     }
 
     fn commit(&mut self) -> Option<Message<'a>> {

@@ -22,7 +22,7 @@ pub struct Postgres {
     pub dsn: String,
     command: Command,
     server: Child,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Postgres {
@@ -55,8 +55,7 @@ impl Postgres {
         let server = command.spawn().unwrap();
 
         let address = format!("postgresql://ledgerline@127.0.0.1:{port}");
-        let postgres =
-            Self { dsn: format!("{address}/ledgerline"), command, server, _folder: folder };
+        let postgres = Self { dsn: format!("{address}/ledgerline"), command, server, folder };
         let first = format!("{address}/postgres");
         let client = until("PostgreSQL starts", async || connect(&first).await.ok()).await;
         client.batch_execute("CREATE DATABASE ledgerline").await.unwrap();
@@ -66,8 +65,31 @@ impl Postgres {
 
     /// Stops it with no checkpoint, and returns once it has recovered.
     pub async fn crash_and_restart(&mut self) {
+        self.restart_after("true").await;
+    }
+
+    /// Keeps a copy of its disk, with its slots, as a crash leaves it.
+    pub async fn back_up(&mut self) {
+        self.restart_after("cp -a data copy").await;
+    }
+
+    /// Goes back to that copy.
+    pub async fn put_back(&mut self) {
+        self.restart_after("rm -r data && mv copy data").await;
+    }
+
+    /// Takes it to a new timeline, as a standby that has all of its log.
+    pub async fn promote(&mut self) {
+        self.restart_after("cp -a data/PG_VERSION data/standby.signal").await;
+        let client = connect(&self.dsn).await.unwrap();
+        assert!(client.query_one("SELECT pg_promote()", &[]).await.unwrap().get::<_, bool>(0));
+    }
+
+    /// Runs a shell's `script` in its folder between a crash and the recovery.
+    async fn restart_after(&mut self, script: &str) {
         self.crash();
         self.server.wait().await.unwrap();
+        succeed(Command::new("sh").args(["-c", script]).current_dir(self.folder.path())).await;
         self.server = self.command.spawn().unwrap();
         until("PostgreSQL recovers", async || connect(&self.dsn).await.ok()).await;
     }

@@ -116,6 +116,11 @@ fn every_catalog_object_is_pinned() {
         catalog::encoding::encode,
         catalog::encoding::decode,
     );
+    format.stored::<catalog::SourceHistory, _>(
+        "SourceHistory",
+        catalog::encoding::encode,
+        catalog::encoding::decode,
+    );
     format.stored::<catalog::IdHorizon, _>(
         "IdHorizon",
         catalog::encoding::encode,

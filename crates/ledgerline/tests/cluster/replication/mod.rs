@@ -2,13 +2,23 @@
 
 mod debezium;
 mod farepath;
+mod first_copy;
+mod forks;
 mod gaps;
 mod generated;
 mod import;
 mod like_postgresql;
 
-use ledgerline_testbed::{Cluster, query, until};
+use ledgerline_testbed::{Cluster, Postgres, connect, query, until};
 use tokio_postgres::Client;
+
+/// A cluster, a PostgreSQL that can publish, and a client of each.
+async fn servers() -> (Cluster, Postgres, [Client; 2]) {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let postgres = Postgres::start_with(&cluster.site, &["wal_level=logical"]).await;
+    let clients = [cluster.writer().await, connect(&postgres.dsn).await.unwrap()];
+    (cluster, postgres, clients)
+}
 
 /// Returns once the subscriber has copied every table, and follows the stream.
 async fn subscribe(subscriber: &Client, cluster: &Cluster, options: &str) {

@@ -95,7 +95,7 @@ impl Applier {
             (Message::Relation(theirs), _) => {
                 self.tables.insert(theirs.id, Described { theirs, ours: None });
             }
-            (Message::Begin { commit }, None) if commit >= self.position => {
+            (Message::Begin { commit, .. }, None) if commit >= self.position => {
                 self.open = Some(commit)
             }
             (Message::Begin { .. }, None) => return Err(violation("a transaction out of order")),

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::channel::mpsc;
-use ledgerline_catalog::{EngineResult, Oid, SourcePosition, altered_concurrently};
+use ledgerline_catalog::{EngineResult, Oid, SourceHistory, SourcePosition, altered_concurrently};
 use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_planner::ResultColumn;
 use ledgerline_source::{Connection, Copied, Mode};
@@ -17,6 +17,7 @@ use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{self as value, PgLsn, Result, Value};
 
+use super::continuity::SourceLog;
 use super::publisher::{self, Published};
 use super::worker::{self, Worker};
 use crate::session::{Block, Clearance, Formats, Notice, Output, Tag};
@@ -32,7 +33,12 @@ struct Copies {
 }
 
 /// Returns the position of the copies. Those that succeed are kept even if another fails.
-pub(super) async fn copy_all(leader: &mut Worker, system: &str, tables: Vec<Oid>) -> Result<u64> {
+pub(super) async fn copy_all(
+    leader: &mut Worker,
+    system: &str,
+    history: &SourceHistory,
+    tables: Vec<Oid>,
+) -> Result<u64> {
     let run = leader.run.clone();
     // The slot and its snapshot last for as long as this connection.
     let mut exporter =
@@ -41,8 +47,12 @@ pub(super) async fn copy_all(leader: &mut Worker, system: &str, tables: Vec<Oid>
         "CREATE_REPLICATION_SLOT ledgerline_copy_{:x} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
         rand::random::<u64>()
     );
+    // The next command would end the snapshot, so this comes first.
+    let log = leader.wait(SourceLog::ask(&mut exporter)).await?;
     let [_, position, snapshot, _] = leader.wait(exporter.query_one(&create)).await?;
     let position = SourcePosition { system: system.into(), position: PgLsn::parse(&position)?.0 };
+    // A failover may have brought this connection to another server than the leader's.
+    log.require_same(&position, Some(history))?;
 
     let workers = tables.len().min(MAX_WORKERS);
     let copies = Arc::new(Copies { snapshot, position, waiting: Mutex::new(tables) });

@@ -2,6 +2,7 @@
 //! source's transactions is applied exactly once.
 
 mod applier;
+mod continuity;
 mod first_copy;
 mod launcher;
 pub(crate) mod progress;

@@ -2,12 +2,14 @@
 //! rows, so no failover can part the two (R24).
 
 use ledgerline_catalog::encoding::{decode, encode};
-use ledgerline_catalog::{EngineResult, Oid, SourcePosition};
+use ledgerline_catalog::{EngineResult, Oid, SourceHistory, SourcePosition};
 use ledgerline_engine::{Error, RowLock, Transaction, TreeId, Wait};
 use ledgerline_value::Result;
 
 /// Keeps these rows apart from the others of their tree.
 const KEY_PREFIX: u8 = 1;
+/// Follows a position's key in that of its history.
+const HISTORY_SUFFIX: u8 = 0;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Progress {
@@ -20,6 +22,20 @@ impl Progress {
     fn key(self) -> Vec<u8> {
         let oids = [self.subscription].into_iter().chain(self.table);
         [KEY_PREFIX].into_iter().chain(oids.flat_map(Oid::to_be_bytes)).collect()
+    }
+
+    fn history_key(self) -> Vec<u8> {
+        [self.key(), vec![HISTORY_SUFFIX]].concat()
+    }
+
+    pub async fn read_history(self, txn: &mut Transaction) -> Result<Option<SourceHistory>> {
+        let latest = txn.latest().sql()?;
+        let stored = txn.get(&latest, TreeId::SLOTS, &self.history_key()).await.sql()?;
+        stored.as_deref().map(decode).transpose()
+    }
+
+    pub async fn store_history(self, txn: &mut Transaction, history: &SourceHistory) -> Result<()> {
+        txn.put(TreeId::SLOTS, &self.history_key(), &encode(history)).await.sql()
     }
 
     pub async fn read(self, txn: &mut Transaction) -> Result<Option<SourcePosition>> {
@@ -47,6 +63,9 @@ impl Progress {
     }
 
     pub async fn erase(self, txn: &mut Transaction) -> Result<()> {
+        if self.read_history(txn).await?.is_some() {
+            txn.delete(TreeId::SLOTS, &self.history_key()).await.sql()?;
+        }
         match self.read(txn).await? {
             Some(_) => txn.delete(TreeId::SLOTS, &self.key()).await.sql(),
             None => Ok(()),

@@ -10,6 +10,12 @@ use ledgerline_value::{Result, SqlError, bail, error};
 
 /// The first `server_version_num` with row filters and column lists.
 const FILTERS_SINCE: u32 = 150_000;
+/// The first that can publish a generated column. Earlier ones may list it, and do not send it.
+const GENERATED_SINCE: u32 = 180_000;
+
+/// The publications' tables, each with its row `c` of `pg_class`.
+const PUBLISHED: &str = "pg_publication_tables JOIN pg_namespace n ON nspname = schemaname
+    JOIN pg_class c ON relnamespace = n.oid AND relname = tablename";
 
 /// What the publications bring of one table.
 pub(super) struct Published {
@@ -24,7 +30,8 @@ pub(crate) async fn connect(subscription: &Subscription, mode: Mode) -> Result<C
     Connection::open(&info.or_default("application_name", &subscription.name), mode).await
 }
 
-/// Returns the schemas and names of the published tables.
+/// Returns the schemas and names of the published tables. A partition's rows come under the name of its
+/// highest ancestor that any of the publications lists, and so only that one is returned.
 pub(crate) async fn tables(
     source: &mut Connection,
     publications: &[String],
@@ -36,7 +43,11 @@ pub(crate) async fn tables(
     }
     let names = literals(publications);
     let sql = format!(
-        "SELECT DISTINCT schemaname, tablename FROM pg_publication_tables WHERE pubname IN ({names})"
+        "WITH listed AS (
+             SELECT DISTINCT c.oid, schemaname, tablename FROM {PUBLISHED} WHERE pubname IN ({names}))
+         SELECT schemaname, tablename FROM listed
+         EXCEPT SELECT schemaname, tablename FROM listed, pg_partition_ancestors(oid) AS above (relid)
+             WHERE relid::oid <> oid AND relid::oid IN (SELECT oid FROM listed)"
     );
     source.query(&sql).await
 }
@@ -65,18 +76,19 @@ pub(super) async fn published(
     [schema, name]: [&str; 2],
 ) -> Result<Published> {
     let [version] = source.query_one("SHOW server_version_num").await?;
-    let (is_listed, filter) = match version.parse().is_ok_and(|it: u32| it >= FILTERS_SINCE) {
-        true => ("coalesce(attname = ANY (attnames), true)", "coalesce(rowfilter, 'true')"),
-        false => ("true", "'true'"),
+    let version: u32 = version.parse().unwrap_or_default();
+    let is_sent = match version {
+        GENERATED_SINCE.. => "attname = ANY (attnames)",
+        FILTERS_SINCE.. => "attgenerated = '' AND coalesce(attname = ANY (attnames), true)",
+        _ => "attgenerated = ''",
     };
+    let filter = if version >= FILTERS_SINCE { "coalesce(rowfilter, 'true')" } else { "'true'" };
     let table = qualified(schema, name);
     let sql = format!(
-        "SELECT pubname, {filter}, relkind, attname
-         FROM pg_publication_tables JOIN pg_class c ON c.oid = {}::regclass
+        "SELECT pubname, {filter}, relkind, attname FROM {PUBLISHED}
          LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-             AND attgenerated = '' AND {is_listed}
+             AND {is_sent}
          WHERE pubname IN ({}) AND schemaname = {} AND tablename = {} ORDER BY attnum",
-        quote_literal(&table),
         literals(publications),
         quote_literal(schema),
         quote_literal(name),
@@ -101,22 +113,40 @@ pub(super) async fn published(
     let columns = columns.join(", ");
     let query = format!("SELECT {columns} FROM {only} {table} WHERE {}", filters.join(" OR "));
     source.execute(&format!("{query} LIMIT 0")).await?;
+    confirm_not_renamed(source, [schema, name]).await?;
     confirm_not_rewritten(source, &table).await?;
     Ok(Published { columns, query })
 }
 
+/// A name is looked up as it is now, while `pg_class` is read as the snapshot has it.
+async fn confirm_not_renamed(source: &mut Connection, [schema, name]: [&str; 2]) -> Result<()> {
+    let table = qualified(schema, name);
+    let sql = format!(
+        "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE c.oid = {}::regclass",
+        quote_literal(&table)
+    );
+    if source.query::<2>(&sql).await? != [[schema, name]] {
+        bail!(SERIALIZATION_FAILURE, "the source has replaced {table} since the copy's snapshot");
+    }
+    Ok(())
+}
+
+/// Otherwise it is Ledgerline, which has no such function.
+pub(super) async fn is_postgresql(source: &mut Connection) -> Result<bool> {
+    let function = "SELECT FROM pg_proc WHERE proname = 'pg_relation_filenode'
+        AND pronamespace = 'pg_catalog'::regnamespace";
+    Ok(!source.query::<0>(function).await?.is_empty())
+}
+
 /// PostgreSQL shows a table as empty to a snapshot from before it was truncated or rewritten.
 async fn confirm_not_rewritten(source: &mut Connection, table: &str) -> Result<()> {
-    // Ledgerline has no such function, and its snapshots keep their rows.
-    let function = "SELECT FROM pg_proc WHERE proname = 'pg_relation_filenode'";
     let rewritten = format!(
         "SELECT FROM pg_class WHERE relfilenode <> pg_relation_filenode(oid)
          AND oid IN (SELECT {0}::regclass UNION SELECT relid FROM pg_partition_tree({0}))",
         quote_literal(table)
     );
-    if !source.query::<0>(function).await?.is_empty()
-        && !source.query::<0>(&rewritten).await?.is_empty()
-    {
+    if is_postgresql(source).await? && !source.query::<0>(&rewritten).await?.is_empty() {
         bail!(SERIALIZATION_FAILURE, "the source has rewritten {table} since the copy's snapshot");
     }
     Ok(())

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use ledgerline_catalog::{EngineResult, Oid, SourcePosition, Subscription};
+use ledgerline_catalog::{
+    EngineResult, Landmark, Oid, SourceHistory, SourcePosition, Subscription,
+};
 use ledgerline_engine::Ticket;
 use ledgerline_source::pgoutput::{Message, status_update};
 use ledgerline_source::{Connection, Copied, Mode};
@@ -14,6 +16,7 @@ use ledgerline_value::{PgLsn, Result, bail, datetime, error};
 use rustc_hash::FxHashMap;
 
 use super::applier::Applier;
+use super::continuity::{self, Replay, Replayed, SourceLog};
 use super::worker::Worker;
 use super::{first_copy, publisher};
 use crate::exec::ROWS_AHEAD;
@@ -39,6 +42,8 @@ struct Receiver<'w> {
     applier: Applier,
     /// The position of the last commit, which may not be durable yet.
     stored: SourcePosition,
+    history: SourceHistory,
+    replay: Option<Replay>,
     /// The commits that are not known to be durable, oldest first. R3 bounds them.
     in_flight: VecDeque<(Ticket, u64)>,
     /// The only position that the source may be told, since it then forgets all before it (R24).
@@ -47,38 +52,36 @@ struct Receiver<'w> {
     reported_at: Instant,
 }
 
+/// What the subscription has durably.
+struct Resumption {
+    stream: Option<SourcePosition>,
+    history: Option<SourceHistory>,
+    /// Where each table's changes start.
+    starts: FxHashMap<Oid, u64>,
+    uncopied: Vec<Oid>,
+}
+
 /// Returns only with an error.
 pub(super) async fn run(worker: &mut Worker) -> Result<()> {
     let run = worker.run.clone();
-    let (subscription, slot) =
-        (&run.subscription, run.subscription.slot.as_deref().unwrap_or_default());
-    let (stored, mut starts, uncopied) = read_progress(worker).await?;
-    if let Some(stored) = &stored {
+    let subscription = &run.subscription;
+    let resumption = read_progress(worker).await?;
+    if let Some(stored) = &resumption.stream {
         check_stop(subscription, stored.position)?;
     }
     let mut source = worker.wait(publisher::connect(subscription, Mode::Replication)).await?;
-    let start = worker.wait(find_start(&mut source, slot, stored.as_ref())).await?;
-    if stored.is_none() {
-        worker.begin().await?;
-        let ticket = worker.commit(None, None, &start).await?;
-        worker.wait(async { ticket.wait().await.sql() }).await?;
-    }
-    // The slot exists by now and stands still, so it has all that the copies lack.
+    let (start, history) = find_start(worker, &mut source, &resumption).await?;
+    // The slot exists by now, so unless it is moved it has all that the copies lack.
+    let Resumption { mut starts, uncopied, .. } = resumption;
     if !uncopied.is_empty() {
         run.state.lock().is_copying = true;
-        let position = first_copy::copy_all(worker, &start.system, uncopied.clone()).await?;
+        let position =
+            first_copy::copy_all(worker, &start.system, &history, uncopied.clone()).await?;
         run.state.lock().is_copying = false;
         starts.extend(uncopied.into_iter().map(|table| (table, position)));
     }
 
-    let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\"").replace('\'', "''"));
-    let names: Vec<_> = subscription.publications.iter().map(quoted).collect();
-    let command = format!(
-        "START_REPLICATION SLOT \"{slot}\" LOGICAL {} (proto_version '1', publication_names '{}')",
-        PgLsn(start.position),
-        names.join(",")
-    );
-    worker.wait(source.start_copy(&command)).await?;
+    let replay = worker.wait(continuity::start_stream(&mut source, subscription, &history)).await?;
     let mut receiver = Receiver {
         worker,
         source,
@@ -86,6 +89,8 @@ pub(super) async fn run(worker: &mut Worker) -> Result<()> {
         in_flight: VecDeque::new(),
         durable: start.position,
         stored: start,
+        history,
+        replay,
         committed_at: Instant::now(),
         reported_at: Instant::now(),
     };
@@ -94,10 +99,7 @@ pub(super) async fn run(worker: &mut Worker) -> Result<()> {
     ended
 }
 
-/// Returns the stream's durable position, where each table's changes start, and the tables to copy.
-async fn read_progress(
-    worker: &mut Worker,
-) -> Result<(Option<SourcePosition>, FxHashMap<Oid, u64>, Vec<Oid>)> {
+async fn read_progress(worker: &mut Worker) -> Result<Resumption> {
     let (mut starts, mut uncopied) = (FxHashMap::default(), Vec::new());
     worker.begin().await?;
     worker.hold_definition().await?;
@@ -114,44 +116,39 @@ async fn read_progress(
             copy => _ = starts.insert(oid, copy.map_or(0, |it| it.position)),
         }
     }
-    let stored = worker.progress(None).read(&mut worker.session.cx.txn).await?;
+    let stream = worker.progress(None).read(&mut worker.session.cx.txn).await?;
+    let history = worker.progress(None).read_history(&mut worker.session.cx.txn).await?;
+    let history = history.filter(|it| stream.as_ref().is_some_and(|at| at.position == it.position));
     let ticket = worker.end().await?;
     worker.wait(async { ticket.wait().await.sql() }).await?;
-    Ok((stored, starts, uncopied))
+    Ok(Resumption { stream, history, starts, uncopied })
 }
 
-/// A source starts a stream wherever its slot stands, if that is later than it was asked to. So whatever
-/// would leave a gap is an error here.
+/// Checks that the source can go on, and stores which log it has before anything is taken from that.
 async fn find_start(
+    worker: &mut Worker,
     source: &mut Connection,
-    slot: &str,
-    stored: Option<&SourcePosition>,
-) -> Result<SourcePosition> {
-    let [system, _, end, _] = source.query_one("IDENTIFY_SYSTEM").await?;
-    let sql = format!(
-        "SELECT confirmed_flush_lsn FROM pg_replication_slots
-         WHERE slot_name = '{slot}' AND confirmed_flush_lsn IS NOT NULL"
-    );
-    let Some([confirmed]) = source.query(&sql).await?.pop() else {
-        bail!(UNDEFINED_OBJECT, "replication slot \"{slot}\" does not exist on the publisher");
-    };
-    let (confirmed, end) = (PgLsn::parse(&confirmed)?, PgLsn::parse(&end)?);
-    let Some(stored) = stored else { return Ok(SourcePosition { system, position: confirmed.0 }) };
-    let ours = PgLsn(stored.position);
-    let fault = if stored.system != system {
-        format!("it is system {system}, and the subscription has followed {}", stored.system)
-    } else if confirmed > ours {
-        format!("slot \"{slot}\" is at {confirmed}, ahead of the subscription at {ours}")
-    } else if end < ours {
-        format!("its log ends at {end}, behind the subscription at {ours}")
-    } else {
-        return Ok(stored.clone());
-    };
-    Err(error!(
-        OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "the publisher cannot continue the stream: {fault}"
-    )
-    .with_hint("Drop the subscription, empty its tables, and create it again."))
+    resumption: &Resumption,
+) -> Result<(SourcePosition, SourceHistory)> {
+    let subscription = worker.run.subscription.clone();
+    let (stored, former) = (resumption.stream.as_ref(), resumption.history.as_ref());
+    let log = worker.wait(SourceLog::ask(source)).await?;
+    if let Some(stored) = stored {
+        // A table's copy may be ahead of the stream.
+        let position = resumption.starts.values().copied().fold(stored.position, u64::max);
+        log.require_continuation(&SourcePosition { position, ..stored.clone() }, former)?;
+    }
+    let (slot, ours) = (subscription.slot.as_deref(), stored.map(|it| it.position));
+    let (confirmed, _) =
+        worker.wait(continuity::find_slot(source, slot.unwrap_or_default(), ours)).await?;
+    let history = log.history(ours.unwrap_or(confirmed), &subscription.publications, former);
+    let start = SourcePosition { system: log.system, position: history.position };
+    if former != Some(&history) {
+        worker.begin().await?;
+        let ticket = worker.commit_stream(stored, &start, &history).await?;
+        worker.wait(async { ticket.wait().await.sql() }).await?;
+    }
+    Ok((start, history))
 }
 
 /// It counts as an error, since the source keeps its log for as long as the subscription stands still.
@@ -195,10 +192,16 @@ impl Receiver<'_> {
         }
         self.applier.foresee(&mut self.worker.session.cx, received);
         for data in received {
+            self.worker.session.cx.maybe_yield().await?;
             let message = Message::parse(data).map_err(|error| self.applier.place(error))?;
+            match self.replay.as_mut().map(|replay| replay.take(&message)).transpose()? {
+                Some(Replayed::Known) => continue,
+                Some(Replayed::Past) => self.replay = None,
+                Some(Replayed::Harmless) | None => {}
+            }
             let wants_reply = matches!(message, Message::Keepalive { wants_reply: true, .. });
             let is_commit = matches!(message, Message::Commit { .. });
-            if let Message::Begin { commit: position } | Message::Keepalive { position, .. } =
+            if let Message::Begin { commit: position, .. } | Message::Keepalive { position, .. } =
                 message
                 && self.applier.is_between_transactions()
                 && let Err(stop) = check_stop(&self.worker.run.subscription, position)
@@ -208,13 +211,15 @@ impl Receiver<'_> {
                 let (last, _) = self.in_flight.back().expect("it has just committed");
                 return self.worker.wait(async { last.wait().await.sql() }).await.and(Err(stop));
             }
+            if let Message::Begin { commit, time } = message {
+                self.history.landmark = Landmark { position: commit, commit_time: Some(time) };
+            }
             self.applier.take(self.worker, message).await.map_err(|it| self.applier.place(it))?;
             if is_commit && self.is_commit_due() {
                 self.commit().await?;
             } else if wants_reply {
                 self.report(false).await?;
             }
-            self.worker.session.cx.maybe_yield().await?;
         }
         self.worker.show(|status| status.received = Some((self.applier.position, datetime::now())));
         Ok(())
@@ -231,7 +236,8 @@ impl Receiver<'_> {
             self.worker.begin().await?;
         }
         let reached = SourcePosition { position: self.applier.position, ..self.stored.clone() };
-        let ticket = self.worker.commit(None, Some(&self.stored), &reached).await?;
+        self.history.position = reached.position;
+        let ticket = self.worker.commit_stream(Some(&self.stored), &reached, &self.history).await?;
         self.applier.note_commit();
         if self.worker.run.failed_after.is_some_and(|position| position < reached.position) {
             self.worker.run.forget_failure();
@@ -251,7 +257,7 @@ impl Receiver<'_> {
         while since.elapsed() < SILENCE_LIMIT {
             let is_worth_it = self.worker.session.in_transaction()
                 || self.committed_at.elapsed() >= IDLE_COMMIT_INTERVAL;
-            if self.applier.is_between_transactions() {
+            if self.applier.is_between_transactions() && self.replay.is_none() {
                 if self.applier.position > self.stored.position && is_worth_it {
                     self.commit().await?;
                 } else if self.committed_at.elapsed() >= REPORT_INTERVAL {
@@ -288,7 +294,10 @@ impl Receiver<'_> {
     }
 
     async fn report(&mut self, wants_reply: bool) -> Result<()> {
-        let update = status_update(self.applier.position, self.durable, wants_reply);
+        let update = match self.replay {
+            Some(_) => status_update(0, 0, wants_reply),
+            None => status_update(self.applier.position, self.durable, wants_reply),
+        };
         self.worker.wait(self.source.send_copy_data(&update)).await?;
         self.worker.show(|status| status.reported = Some((self.durable, datetime::now())));
         self.reported_at = Instant::now();

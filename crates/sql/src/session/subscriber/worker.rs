@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 
 use futures::future::BoxFuture;
-use ledgerline_catalog::{Claim, EngineResult, Oid, SourcePosition};
+use ledgerline_catalog::{Claim, EngineResult, Oid, SourceHistory, SourcePosition};
 use ledgerline_engine::{LockMode, Ticket, Wait};
 use ledgerline_value::{Result, bail, panics};
 
@@ -130,6 +130,18 @@ impl Worker {
         self.hold_definition().await?;
         self.progress(table).advance(&mut self.session.cx.txn, from, to).await?;
         self.end().await
+    }
+
+    /// As [`Worker::commit`], for the stream.
+    pub async fn commit_stream(
+        &mut self,
+        from: Option<&SourcePosition>,
+        to: &SourcePosition,
+        history: &SourceHistory,
+    ) -> Result<Ticket> {
+        self.hold_definition().await?;
+        self.progress(None).store_history(&mut self.session.cx.txn, history).await?;
+        self.commit(None, from, to).await
     }
 
     /// Commits, and gives the ticket for all that the transaction wrote or read.
