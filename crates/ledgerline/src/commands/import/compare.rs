@@ -13,8 +13,9 @@ use ledgerline_source::{Connection, Mode};
 use ledgerline_value::builtin::quote_literal;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::Import;
+use super::inventory::Table;
 use super::sides::{Side, explain};
-use super::{Import, schema};
 
 const TABLES_AT_ONCE: usize = 8;
 const BUCKETS: usize = 1 << 16;
@@ -23,7 +24,7 @@ const SHOWN: usize = 10;
 const SHOWN_LETTERS: usize = 200;
 
 /// Leaves the subscription stopped.
-pub async fn run(import: &mut Import) -> anyhow::Result<()> {
+pub async fn run(import: &mut Import, tables: &[Table]) -> anyhow::Result<()> {
     // It must not pass the snapshot's position before that is known.
     import.alter_subscription("SET (stop_lsn = '0/0')").await?;
     let create = format!(
@@ -38,15 +39,14 @@ pub async fn run(import: &mut Import) -> anyhow::Result<()> {
     import.alter_subscription(&format!("SET (stop_lsn = '{position}')")).await?;
     import.reach(&position).await?;
 
-    let tables = schema::tables(&mut import.source).await?;
-    let compare = async |[name, columns]: &[String; 2]| {
+    let compare = async |Table { name, columns }: &Table| {
         let copy = format!("COPY (SELECT {columns} FROM ONLY {name}) TO STDOUT");
         let theirs =
             Reader { side: import.source.another(), snapshot: Some(&snapshot), copy: &copy };
         let ours = Reader { side: import.target.another(), snapshot: None, copy: &copy };
         compare_table(name, theirs, ours).await.with_context(|| format!("table {name}"))
     };
-    let counts = stream::iter(&tables).map(compare).buffer_unordered(TABLES_AT_ONCE);
+    let counts = stream::iter(tables).map(compare).buffer_unordered(TABLES_AT_ONCE);
     let counts: Vec<Option<u64>> = counts.try_collect().await?;
     let Some(rows) = counts.iter().copied().sum() else {
         let differing = counts.iter().filter(|count| count.is_none()).count();

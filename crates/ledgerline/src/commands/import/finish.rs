@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 
+use super::inventory::Inventory;
 use super::schema::{self, RELATIONS};
-use super::{Import, compare};
+use super::{Import, compare, way_back};
 use crate::node::Signals;
 
 /// The source is given back to its clients if the pause lasts this long.
@@ -15,12 +16,17 @@ const PAUSE_LIMIT: Duration = Duration::from_secs(60);
 const RESUME: &str = "SET (stop_lsn = NONE)";
 
 pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()> {
+    let way_back = if keeps_way_back { Some(way_back::choose_slot(import).await?) } else { None };
+    let way_back = way_back.as_deref();
     let mut signals = Signals::watch()?;
-    if let Err(error) = unless_signalled(&mut signals, prepare(import)).await {
-        let resumed = import.alter_subscription(RESUME).await;
-        resumed.context(format!("{error:#}, and the subscription may stand still"))?;
-        return Err(error);
-    }
+    let compared = match unless_signalled(&mut signals, prepare(import)).await {
+        Ok(compared) => compared,
+        Err(error) => {
+            let resumed = import.alter_subscription(RESUME).await;
+            resumed.context(format!("{error:#}, and the subscription may stand still"))?;
+            return Err(error);
+        }
+    };
 
     let sql = "SELECT 'ALTER DATABASE ' || quote_ident(datname), datconnlimit
         FROM pg_database WHERE datname = current_database()";
@@ -36,7 +42,7 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
 
     let paused = Instant::now();
     let handed_over = tokio::select! {
-        outcome = unless_signalled(&mut signals, hand_over(import, &close, keeps_way_back)) => outcome,
+        outcome = unless_signalled(&mut signals, hand_over(import, &close, &compared, way_back)) => outcome,
         () = tokio::time::sleep(PAUSE_LIMIT) => Err(anyhow!("the last changes took too long")),
     };
     if let Err(error) = handed_over {
@@ -51,13 +57,16 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
     println!(
         "Ledgerline has every commit, after a pause of {seconds:.2} s. Send the clients to it."
     );
+    if let Some(slot) = way_back {
+        way_back::explain(slot);
+    }
     import.clean_up().await.context("the move is done, but --abort must still tidy up")
 }
 
-async fn unless_signalled(
+async fn unless_signalled<T>(
     signals: &mut Signals,
-    work: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<()> {
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
     tokio::select! {
         biased;
         _ = signals.next() => Err(anyhow!("interrupted")),
@@ -65,31 +74,17 @@ async fn unless_signalled(
     }
 }
 
-/// Does all that needs no pause.
-async fn prepare(import: &mut Import) -> anyhow::Result<()> {
-    require_all_published(import).await?;
+/// Does all that needs no pause, and returns the tables that were found equal.
+async fn prepare(import: &mut Import) -> anyhow::Result<Inventory> {
+    schema::report(&schema::unpublishable(&mut import.source).await?)?;
     import.alter_subscription(RESUME).await?;
     import.catch_up().await?;
-    compare::run(import).await?;
+    let inventory = Inventory::take(import).await?;
+    compare::run(import, &inventory.tables).await?;
     import.alter_subscription(RESUME).await?;
     refresh_views(import).await?;
-    import.catch_up().await
-}
-
-async fn require_all_published(import: &mut Import) -> anyhow::Result<()> {
-    schema::report(&schema::unpublishable(&mut import.source).await?)?;
-    let sql = format!(
-        "SELECT name FROM {RELATIONS} WHERE relkind = 'r' AND c.oid NOT IN (
-             SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-             WHERE pubname = '{}')",
-        import.slot
-    );
-    let missing = import.source.column(&sql).await?.join(", ");
-    ensure!(
-        missing.is_empty(),
-        "the import lacks {missing}; create that in Ledgerline, and run it without --finish"
-    );
-    Ok(())
+    import.catch_up().await?;
+    Ok(inventory)
 }
 
 /// Replication brings no materialized view's rows. One view may read another, so this goes round until
@@ -101,8 +96,11 @@ async fn refresh_views(import: &mut Import) -> anyhow::Result<()> {
     while !waiting.is_empty() {
         let (count, mut failure) = (waiting.len(), Ok(()));
         for name in std::mem::take(&mut waiting) {
-            let refresh =
-                format!("SET LOCAL search_path = public; REFRESH MATERIALIZED VIEW {name}");
+            // Its query runs as its owner, so it may read views.
+            let refresh = format!(
+                "SET LOCAL search_path = public; SET LOCAL restrict_nonsystem_relation_kind = '';
+                 REFRESH MATERIALIZED VIEW {name}"
+            );
             if let Err(error) = import.target.execute(&refresh).await {
                 failure = Err(error.context(name.clone()));
                 waiting.push(name);
@@ -115,7 +113,12 @@ async fn refresh_views(import: &mut Import) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn hand_over(import: &mut Import, close: &str, keeps_way_back: bool) -> anyhow::Result<()> {
+async fn hand_over(
+    import: &mut Import,
+    close: &str,
+    compared: &Inventory,
+    way_back: Option<&str>,
+) -> anyhow::Result<()> {
     import.source.execute(close).await?;
     let closed = import.source.value("SELECT clock_timestamp()").await?;
     // A role that may not see a session's start may not end it either, and so fails here.
@@ -143,12 +146,16 @@ async fn hand_over(import: &mut Import, close: &str, keeps_way_back: bool) -> an
             has_all = true;
         }
     }
-    require_all_published(import).await?;
+    schema::report(&schema::unpublishable(&mut import.source).await?)?;
+    compared.require_unchanged(import).await?;
     copy_sequences(import).await?;
     // An outbox's poller has passed the source's ids, and would never see a row that has a lower one.
     let id = import.source.value("SELECT txid_current()").await?;
     import.target.value(&format!("SELECT ledgerline_skip_xact_ids('{id}')")).await?;
-    if keeps_way_back { open_way_back(import).await } else { Ok(()) }
+    match way_back {
+        Some(slot) => way_back::open(import, slot).await,
+        None => Ok(()),
+    }
 }
 
 async fn copy_sequences(import: &mut Import) -> anyhow::Result<()> {
@@ -162,13 +169,4 @@ async fn copy_sequences(import: &mut Import) -> anyhow::Result<()> {
     };
     let script: String = import.source.query(&read).await?.into_iter().map(set).collect();
     import.target.column(&script).await.map(drop)
-}
-
-/// A slot that an earlier attempt has left would send the source its own changes.
-async fn open_way_back(import: &mut Import) -> anyhow::Result<()> {
-    let publish = "DROP PUBLICATION IF EXISTS way_back; CREATE PUBLICATION way_back FOR ALL TABLES";
-    import.target.execute(publish).await?;
-    let create = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'way_back';
-        SELECT lsn FROM pg_create_logical_replication_slot('way_back', 'pgoutput')";
-    import.target.column(create).await.map(drop)
 }

@@ -3,9 +3,13 @@
 //! A subscription does the copying. The command keeps no state of its own, so it can be stopped and run again.
 
 mod compare;
+mod database;
 mod finish;
+mod inventory;
+mod roles;
 mod schema;
 mod sides;
+mod way_back;
 
 use std::time::{Duration, Instant};
 
@@ -14,6 +18,8 @@ use indicatif::HumanBytes;
 use ledgerline_source::ConnInfo;
 use ledgerline_value::builtin::quote_literal;
 
+use self::inventory::Inventory;
+use self::schema::RELATIONS;
 use self::sides::{Side, explain};
 use super::clients::own_conninfo;
 use crate::config::Locate;
@@ -42,7 +48,7 @@ pub struct Args {
     /// Compare every row, stop the source's writes for good, set the sequences, and end the import
     #[arg(long, group = "step")]
     finish: bool,
-    /// With --finish: keep all later changes in the slot `way_back`, for PostgreSQL to subscribe to
+    /// With --finish: keep all later changes in a slot, for PostgreSQL to subscribe to
     #[arg(long, requires = "finish")]
     way_back: bool,
     /// End the import without moving, and free the source's log. What has been copied stays
@@ -92,6 +98,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if !args.check {
         import.subscribe().await?;
         import.catch_up().await?;
+        Inventory::take(&mut import).await?;
         println!("Ledgerline has every table, and follows the source. To move, add --finish.");
     }
     Ok(())
@@ -131,18 +138,30 @@ impl Import {
     /// Does whatever an earlier run has not, and takes in the tables that have been made since.
     async fn subscribe(&mut self) -> anyhow::Result<()> {
         schema::report(&schema::unpublishable(&mut self.source).await?)?;
-        let tables = schema::tables(&mut self.source).await?;
+        let sql = format!("SELECT 'ONLY ' || name FROM {RELATIONS} WHERE relkind = 'r'");
+        let list = self.source.column(&sql).await?;
         if !self.is_published().await? {
             self.source.execute(&format!("CREATE PUBLICATION {}", self.slot)).await?;
         }
         let (source, slot) = (&mut self.source, &self.slot);
-        let list: Vec<_> = tables.iter().map(|[name, _]| format!("ONLY {name}")).collect();
         if !list.is_empty() {
-            source
-                .execute(&format!("ALTER PUBLICATION {slot} SET TABLE {}", list.join(", ")))
-                .await?;
+            let publish = format!(
+                "ALTER PUBLICATION {slot} SET TABLE {};
+                 ALTER PUBLICATION {slot} SET (publish = 'insert, update, delete, truncate')",
+                list.join(", ")
+            );
+            source.execute(&publish).await?;
         }
         if !source.exists(&format!("pg_replication_slots WHERE slot_name = '{slot}'")).await? {
+            let position = format!(
+                "pg_replication_origin_status JOIN pg_subscription s ON s.oid = local_id
+                 WHERE subname = '{SUBSCRIPTION}'"
+            );
+            ensure!(
+                !self.target.exists(&position).await?,
+                "the source has lost the slot {slot} with the changes that it kept; \
+                 use --abort, and import into an empty database"
+            );
             source
                 .execute(&format!(
                     "SELECT FROM pg_create_logical_replication_slot('{slot}', 'pgoutput')"
@@ -180,6 +199,12 @@ impl Import {
     async fn reach(&mut self, position: &str) -> anyhow::Result<()> {
         let (mut reported, mut worked) = (Instant::now(), Instant::now());
         while let Some(progress) = self.way_to(position).await? {
+            let enabled =
+                format!("pg_subscription WHERE subname = '{SUBSCRIPTION}' AND subenabled");
+            ensure!(
+                self.target.exists(&enabled).await?,
+                "the subscription is disabled; run the import again without --finish"
+            );
             let error = self.last_error().await?;
             if error.is_empty() {
                 worked = Instant::now();

@@ -7,29 +7,48 @@ use std::process::Stdio;
 
 use anyhow::{Context, ensure};
 use ledgerline_source::{ConnInfo, Connection, is_passing};
+use ledgerline_value::builtin::{quote_ident, quote_literal};
 use ledgerline_value::{SqlError, state};
 use tokio::process::Command;
 
-use super::Import;
 use super::sides::Side;
+use super::{Import, database, roles};
 
 /// The users' relations, as `c`, each with its quoted `name`.
 pub const RELATIONS: &str = "(
-    SELECT c.*, format('%I.%I', nspname, relname) AS name
+    SELECT c.*, nspname, format('%I.%I', nspname, relname) AS name
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE nspname !~ '^pg_' AND nspname <> 'information_schema') c";
 
 /// So much of a refused statement is shown.
 const SHOWN_LETTERS: usize = 100;
 
-/// Returns each table that holds rows, the largest first, with the list of its columns.
-pub async fn tables(source: &mut Side) -> anyhow::Result<Vec<[String; 2]>> {
-    let sql = format!(
-        "SELECT name, (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum)
-             FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)
-         FROM {RELATIONS} WHERE relkind = 'r' ORDER BY relpages DESC, name"
-    );
-    source.query(&sql).await
+/// What is to be run on Ledgerline, and what is already known to stand in the way.
+pub struct Script {
+    pub statements: Vec<String>,
+    pub problems: Vec<String>,
+}
+
+impl Script {
+    /// `object` is what follows `COMMENT ON`.
+    pub fn comment(&mut self, object: &str, text: &str) {
+        if !text.is_empty() {
+            self.statements.push(format!("COMMENT ON {object} IS {}", quote_literal(text)));
+        }
+    }
+
+    /// `holder` is what follows `ALTER`.
+    pub fn store_setting(&mut self, holder: &str, name: &str, value: &str) {
+        let value = quote_literal(value);
+        self.statements.push(match name {
+            // `SET` would take the whole list for one schema's name.
+            "search_path" => format!(
+                "SELECT set_config('search_path', {value}, true);
+                 ALTER {holder} SET search_path FROM CURRENT; RESET search_path"
+            ),
+            _ => format!("ALTER {holder} SET {} = {value}", quote_ident(name)),
+        });
+    }
 }
 
 /// Lists what logical replication would leave behind, or would break on the source.
@@ -67,8 +86,10 @@ pub fn report(problems: &[String]) -> anyhow::Result<()> {
 pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<()> {
     let subscription = import.create_subscription();
     let Import { source, target, .. } = import;
-    let mut problems = unpublishable(source).await?;
-    let mut statements = roles(source, target).await?;
+    let mut script = Script { statements: Vec::new(), problems: unpublishable(source).await? };
+    roles::plan(source, target, &mut script).await?;
+    database::plan(source, target, &mut script).await?;
+    let Script { mut statements, mut problems } = script;
     statements.extend(dump(&source.info).await?);
     let ending = match problems.is_empty() && !only_checks {
         true => format!("{subscription}; COMMIT"),
@@ -117,46 +138,6 @@ async fn restore(
     Ok(refusals)
 }
 
-/// Returns the statements that make the roles which Ledgerline lacks, and the stored settings.
-async fn roles(source: &mut Side, target: &mut Side) -> anyhow::Result<Vec<String>> {
-    let known =
-        target.value("SELECT quote_literal(array_agg(rolname)::text) FROM pg_roles").await?;
-    let database = target.value("SELECT quote_literal(current_database())").await?;
-    let new = format!(
-        "WITH new AS (SELECT *, coalesce(rolpassword LIKE 'SCRAM-%', false) AS has_password
-         FROM pg_authid WHERE rolname !~ '^pg_' AND rolname <> ALL ({known}))"
-    );
-    for role in source
-        .column(&format!("{new} SELECT rolname FROM new WHERE rolcanlogin AND NOT has_password"))
-        .await?
-    {
-        println!("Role {role} will need a password: the source shows none for SCRAM.");
-    }
-    let sql = format!(
-        "{new} SELECT statement FROM (
-         SELECT 1, concat_ws(' ', 'CREATE ROLE', quote_ident(rolname),
-             CASE WHEN rolcanlogin THEN 'LOGIN' END, CASE WHEN rolsuper THEN 'SUPERUSER' END,
-             CASE WHEN NOT rolinherit THEN 'NOINHERIT' END, CASE WHEN rolcreatedb THEN 'CREATEDB' END,
-             CASE WHEN rolcreaterole THEN 'CREATEROLE' END, CASE WHEN rolreplication THEN 'REPLICATION' END,
-             'CONNECTION LIMIT ' || nullif(rolconnlimit, -1),
-             'VALID UNTIL ' || quote_literal(nullif(rolvaliduntil, 'infinity')),
-             CASE WHEN has_password THEN 'PASSWORD ' || quote_literal(rolpassword) END) FROM new
-         UNION ALL SELECT 2, format('GRANT %s TO %s', roleid::regrole, member::regrole)
-                 || CASE WHEN admin_option THEN ' WITH ADMIN OPTION' ELSE '' END
-             FROM pg_auth_members WHERE member IN (SELECT oid FROM new)
-         UNION ALL SELECT CASE WHEN setdatabase = 0 THEN 3 ELSE 4 END, format('ALTER %s SET %s = %s',
-                 CASE WHEN setrole = 0 THEN 'DATABASE ' || quote_ident({database}) ELSE 'ROLE ' || setrole::regrole END,
-                 option_name,
-                 CASE WHEN option_name = 'search_path' THEN replace(option_value, '\"\"', '''''')
-                     ELSE quote_literal(option_value) END)
-             FROM pg_db_role_setting, pg_options_to_table(setconfig)
-             WHERE (setrole = 0 OR setrole IN (SELECT oid FROM new))
-                 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-         ) AS steps (step, statement) ORDER BY step, statement"
-    );
-    source.column(&sql).await
-}
-
 async fn dump(source: &ConnInfo) -> anyhow::Result<Vec<String>> {
     let mut command = Command::new("pg_dump");
     command.args(["--schema-only", "--no-publications", "--no-subscriptions", "--no-tablespaces"]);
@@ -171,13 +152,34 @@ async fn dump(source: &ConnInfo) -> anyhow::Result<Vec<String>> {
     let output = output.context("cannot run pg_dump; Debian has it in postgresql-client")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     let script = String::from_utf8(output.stdout).context("the schema is not valid UTF-8")?;
+    split(&script)
+}
 
-    // Two lines are for psql. They share a random key, so nothing in the schema can look like them.
-    let key = script.lines().find_map(|line| line.strip_prefix("\\restrict ")).unwrap_or_default();
-    let script = script
-        .replace(&format!("\\restrict {key}\n"), "")
-        .replace(&format!("\\unrestrict {key}\n"), "");
+fn split(script: &str) -> anyhow::Result<Vec<String>> {
+    // A newer `pg_dump` begins and ends with a line for psql. The two share a random key, so nothing in
+    // the schema can look like them.
+    let first = script.lines().find(|line| !line.is_empty() && !line.starts_with("--"));
+    let script = match first.and_then(|line| line.strip_prefix("\\restrict ")) {
+        Some(key) => script
+            .replace(&format!("\\restrict {key}\n"), "")
+            .replace(&format!("\\unrestrict {key}\n"), ""),
+        None => script.to_owned(),
+    };
     let statements =
         pg_query::split_with_parser(&script).context("pg_dump's output cannot be read")?;
     Ok(statements.into_iter().map(str::to_owned).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_literal_that_looks_like_a_line_for_psql_stays_a_literal() {
+        let comments = [
+            "COMMENT ON TABLE a IS '\n\\restrict '",
+            "\nCOMMENT ON TABLE b IS '; DROP TABLE c --'",
+        ];
+        assert_eq!(split(&(comments.join(";") + ";\n")).unwrap(), comments);
+    }
 }

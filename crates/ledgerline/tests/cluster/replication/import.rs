@@ -23,7 +23,7 @@ const BESIDE_FAREPATH: &str = "
     INSERT INTO notes (account) VALUES (1), (2);
     CREATE MATERIALIZED VIEW kinds AS SELECT DISTINCT kind FROM accounts";
 
-fn import(cluster: &Cluster, postgres: &Postgres, flags: &str) -> Command {
+pub(super) fn import(cluster: &Cluster, postgres: &Postgres, flags: &str) -> Command {
     let mut command = cluster.command(&format!("import --from {} {flags}", postgres.dsn));
     command.env("PGPASSWORD", "source-secret");
     command
@@ -39,7 +39,7 @@ fn payment(id: u64) -> String {
 }
 
 /// Runs a command that must fail, and returns all that it printed.
-async fn failure(mut command: Command) -> String {
+pub(super) async fn failure(mut command: Command) -> String {
     let output = run(&mut command).await;
     let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(!output.status.success(), "{printed}");

@@ -189,5 +189,11 @@ async fn value(cx: &mut Context, parent: &Relation, part: &IndexKey, node: &Node
             "specified value cannot be cast to type {ty} for column \"{name}\""
         );
     };
-    scalar.eval(cx, &[]).await
+    match node.node {
+        // All that a constant runs is the checks of the key's domain, which the table's owner chose.
+        Some(NodeEnum::AConst(_)) => {
+            cx.as_owner(parent.owner, async |cx| scalar.eval(cx, &[]).await).await
+        }
+        _ => scalar.eval(cx, &[]).await,
+    }
 }

@@ -1,0 +1,161 @@
+//! Giving each of the source's roles the rights that it had there, and no others.
+//!
+//! Both sides' roles are read as data, by the same queries, and every name and value is quoted here.
+//! `pg_dumpall` would not serve: its script takes over any role of the same name.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_value::builtin::{quote_ident, quote_literal};
+
+use super::schema::Script;
+use super::sides::Side;
+
+/// The first `server_version_num` in which a membership has options of its own, and `CREATEROLE` gives
+/// power only over the roles that its holder administers.
+const OPTIONS_SINCE: u32 = 160_000;
+
+/// By their names.
+type Roles = BTreeMap<String, Role>;
+
+struct Role {
+    is_superuser: bool,
+    can_log_in: bool,
+    /// As `CREATE ROLE` takes them.
+    attributes: String,
+    /// Empty unless it is for SCRAM. Its salt is random, so only copies of one role have the same.
+    verifier: String,
+    comment: String,
+    /// Each with whether it has the admin option.
+    member_of: BTreeMap<String, bool>,
+    members: BTreeSet<String>,
+    /// Those for all databases.
+    settings: BTreeMap<String, String>,
+}
+
+pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> anyhow::Result<()> {
+    let (theirs, ours) = (read(source).await?, read(target).await?);
+    script.problems.extend(inexpressible(source).await?);
+    let mut grants = Vec::new();
+    for (name, role) in &theirs {
+        let quoted = quote_ident(name);
+        match ours.get(name).map(|namesake| role.difference(namesake)) {
+            None => role.create(&quoted, script),
+            Some(None) => {}
+            Some(Some(what)) => script.problems.push(format!(
+                "role {quoted}: Ledgerline has a role of that name with {what}; \
+                 rename either, or make them alike"
+            )),
+        }
+        for (group, &is_admin) in &role.member_of {
+            let option = if is_admin { " WITH ADMIN OPTION" } else { "" };
+            grants.push(format!("GRANT {} TO {quoted}{option}", quote_ident(group)));
+        }
+    }
+    script.statements.extend(grants);
+    Ok(())
+}
+
+impl Role {
+    /// Says why Ledgerline's role `ours` cannot stand for this one. If it does, whoever can act as either
+    /// gets the rights of both.
+    fn difference(&self, ours: &Role) -> Option<&'static str> {
+        // A group may have gained members since an earlier import, if something shows that it is that group.
+        let is_recognised = !ours.members.is_empty() || !ours.verifier.is_empty();
+        let has_same_members = match is_recognised {
+            true => ours.members.is_subset(&self.members),
+            false => self.members.is_empty(),
+        };
+        let differences = [
+            (self.attributes != ours.attributes, "other attributes"),
+            (self.verifier != ours.verifier, "another password verifier"),
+            (self.member_of != ours.member_of, "other memberships"),
+            (!has_same_members, "other members"),
+            (self.settings != ours.settings, "other settings"),
+        ];
+        let (_, what) = differences.into_iter().find(|(differs, _)| *differs)?;
+        // A superuser has no right left to gain.
+        (!(self.is_superuser && ours.is_superuser)).then_some(what)
+    }
+
+    fn create(&self, quoted: &str, script: &mut Script) {
+        let role = format!("ROLE {quoted}");
+        let password =
+            if self.verifier.is_empty() { "NULL".into() } else { quote_literal(&self.verifier) };
+        if self.can_log_in && self.verifier.is_empty() {
+            println!("Role {quoted} will need a password: the source shows none for SCRAM.");
+        }
+        script.statements.push(format!("CREATE {role} {} PASSWORD {password}", self.attributes));
+        script.comment(&role, &self.comment);
+        for (name, value) in &self.settings {
+            script.store_setting(&role, name, value);
+        }
+    }
+}
+
+/// Leaves the predefined roles out.
+async fn read(side: &mut Side) -> anyhow::Result<Roles> {
+    let attributes = "SELECT rolname, rolsuper, rolcanlogin, concat_ws(' ',
+             CASE WHEN rolcanlogin THEN 'LOGIN' END, CASE WHEN rolsuper THEN 'SUPERUSER' END,
+             CASE WHEN NOT rolinherit THEN 'NOINHERIT' END, CASE WHEN rolcreatedb THEN 'CREATEDB' END,
+             CASE WHEN rolcreaterole THEN 'CREATEROLE' END, CASE WHEN rolreplication THEN 'REPLICATION' END,
+             CASE WHEN rolbypassrls THEN 'BYPASSRLS' END, 'CONNECTION LIMIT ' || nullif(rolconnlimit, -1),
+             'VALID UNTIL ' || quote_literal(nullif(rolvaliduntil, 'infinity')::text)),
+             CASE WHEN rolpassword LIKE 'SCRAM-%' THEN rolpassword END, shobj_description(oid, 'pg_authid')
+         FROM pg_authid WHERE rolname !~ '^pg_'";
+    let mut roles = Roles::new();
+    for [name, superuser, login, attributes, verifier, comment] in side.query(attributes).await? {
+        let (member_of, members, settings) = Default::default();
+        let (is_superuser, can_log_in) = (superuser == "t", login == "t");
+        let role = Role {
+            is_superuser,
+            can_log_in,
+            attributes,
+            verifier,
+            comment,
+            member_of,
+            members,
+            settings,
+        };
+        roles.insert(name, role);
+    }
+    let memberships =
+        "SELECT pg_get_userbyid(member), pg_get_userbyid(roleid), bool_or(admin_option)
+         FROM pg_auth_members GROUP BY member, roleid";
+    for [member, group, is_admin] in side.query(memberships).await? {
+        if let Some(role) = roles.get_mut(&member) {
+            role.member_of.insert(group.clone(), is_admin == "t");
+        }
+        if let Some(role) = roles.get_mut(&group) {
+            role.members.insert(member);
+        }
+    }
+    let settings = "SELECT pg_get_userbyid(setrole), option_name, option_value
+         FROM pg_db_role_setting, pg_options_to_table(setconfig) WHERE setdatabase = 0 AND setrole <> 0";
+    for [role, name, value] in side.query(settings).await? {
+        if let Some(role) = roles.get_mut(&role) {
+            role.settings.insert(name, value);
+        }
+    }
+    Ok(roles)
+}
+
+/// Lists the rights that would be others in Ledgerline, whose roles are those of PostgreSQL 15.
+async fn inexpressible(source: &mut Side) -> anyhow::Result<Vec<String>> {
+    let mut sql = "SELECT format('role %s: a predefined role cannot be a member of %s',
+             member::regrole, roleid::regrole)
+         FROM pg_auth_members WHERE pg_get_userbyid(member) ~ '^pg_' AND NOT (
+             pg_get_userbyid(member) = 'pg_monitor' AND pg_get_userbyid(roleid)
+                 IN ('pg_read_all_settings', 'pg_read_all_stats', 'pg_stat_scan_tables'))"
+        .to_owned();
+    if source.value("SHOW server_version_num").await?.parse::<u32>()? >= OPTIONS_SINCE {
+        sql += "
+         UNION ALL SELECT format('role %s: its membership in %s can only be WITH INHERIT %s, SET TRUE; '
+                 'grant it so, or revoke it', member::regrole, roleid::regrole, upper(rolinherit::text))
+             FROM pg_auth_members JOIN pg_roles r ON r.oid = member GROUP BY member, roleid, rolinherit
+             HAVING NOT bool_or(set_option) OR bool_or(inherit_option) <> rolinherit
+         UNION ALL SELECT format('role %I: CREATEROLE would give it power over every role but superusers; '
+                 'make it NOCREATEROLE', rolname)
+             FROM pg_roles WHERE rolcreaterole AND NOT rolsuper";
+    }
+    source.column(&sql).await
+}
