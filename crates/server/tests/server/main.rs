@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod balancing;
+mod barrier_upserts;
 mod catalog_size;
 mod cold_keys;
 mod commutative;
@@ -51,6 +52,7 @@ mod stable_deferred_triggers;
 mod stale_catalogs;
 mod starved;
 mod statistics;
+mod stored_meanings;
 mod subscriptions;
 mod temporary;
 mod transaction_ids;
