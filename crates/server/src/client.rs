@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::BytesMut;
 use ledgerline_log::prefetch::WorkingSet;
@@ -38,7 +38,6 @@ pub struct Client<'a> {
     /// This charge covers the largest piece of a result since the client last fell silent. The
     /// outbox holds no more than one, for as long as the client does not read it.
     output_memory: Charge,
-    pub statement_timeout: Option<Duration>,
     /// This counts the requests since the task last had to wait for the client.
     pub requests_this_turn: u32,
     /// Bytes have been read that the engine has yet to admit.
@@ -65,7 +64,6 @@ impl<'a> Client<'a> {
             has_grown: false,
             backlog,
             replies,
-            statement_timeout: None,
             requests_this_turn: 0,
             has_new_input: true,
             is_broken: false,
@@ -132,7 +130,7 @@ impl<'a> Client<'a> {
 
     #[inline]
     pub fn queue_replies(&mut self, clearance: Clearance) {
-        self.socket.lock().outbox.push(&mut self.replies, clearance, self.statement_timeout);
+        self.socket.lock().outbox.push(&mut self.replies, clearance);
     }
 
     #[inline]

@@ -5,7 +5,7 @@
 
 use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
@@ -13,14 +13,14 @@ use std::time::Duration;
 
 use ledgerline_engine::usage::Usage;
 use ledgerline_host::real::PendingSlot;
-use ledgerline_sql::session::{Block, Formats, Interrupt, Session};
+use ledgerline_sql::session::{Backend, Block, Formats, Interrupt, Session};
 use ledgerline_value::panics::Panic;
 use ledgerline_value::{Result, SqlError, panics, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{Sleep, sleep_until, timeout};
 
 use crate::balancer::LoopAssignment;
 use crate::client::Client;
@@ -121,7 +121,7 @@ async fn converse(
         };
         let mut requests = pin!(connection.run());
         let mut interrupts = backend.interrupt_watch();
-        let mut usage = Usage::default();
+        let (mut usage, mut grace) = (Usage::default(), None);
         // Each poll runs requests until they have to wait, and then sends the replies that may leave.
         poll_fn(|task| {
             backend.watch(task.waker());
@@ -133,6 +133,7 @@ async fn converse(
             backend.show_wait(None);
             let (polled, wait) =
                 usage.during(|| interrupts.during(|| requests.as_mut().poll(task)));
+            watch_grace(&backend, &mut grace, task);
             let mut socket = socket.lock();
             socket.send(task);
             backend.show_wait(wait.or_else(|| socket.outbox.wait_event()));
@@ -145,6 +146,15 @@ async fn converse(
         .await;
     }
     Box::pin(close(socket.into_inner())).await;
+}
+
+/// Has the task woken when an interrupt that a commit has put off is due, and then raises it.
+#[inline]
+fn watch_grace(backend: &Backend, timer: &mut Option<Pin<Box<Sleep>>>, task: &mut Context) {
+    *timer = backend.raise_overdue().map(|due| Box::pin(sleep_until(due.into())));
+    if timer.as_mut().is_some_and(|timer| timer.as_mut().poll(task).is_ready()) {
+        task.waker().wake_by_ref();
+    }
 }
 
 /// Sends the last replies, and closes the socket in a way that lets the client read them.
@@ -271,7 +281,6 @@ impl Connection<'_> {
         let session = &mut self.session;
         let client = &mut self.client;
         let fields = Fields(&frame.body);
-        client.statement_timeout = session.statement_timeout();
         // An overloaded server refuses new transactions, but still prepares named statements. An
         // unnamed one, whose name is just the terminating zero, is about to be run.
         let starts_work = matches!(frame.kind, kind::QUERY | kind::BIND)
@@ -281,6 +290,7 @@ impl Connection<'_> {
             && !session.in_transaction()
             && !frame.message().is_some_and(|message| session.changes_settings(message))
         {
+            session.backend().move_past_commit();
             return Err(overload::refusal());
         }
         match frame.kind {
@@ -397,6 +407,7 @@ impl Connection<'_> {
         self.session.become_idle(|name, value| replies.setting(name, value));
         replies.ready(self.session.block());
         self.queue_replies();
+        self.session.backend().end_request();
         self.client.requests_this_turn += 1;
         self.assignment.note_request(self.session.in_transaction());
         self.request_count.increment();

@@ -64,6 +64,23 @@ struct Hold {
     is_timed: bool,
 }
 
+impl Hold {
+    fn give_up_soon(&mut self) {
+        let soon = Instant::now() + CANCEL_GRACE;
+        self.give_up = Some(self.give_up.map_or(soon, |at| at.min(soon)));
+    }
+}
+
+/// When the statement's timeout ends a wait that begins `now`. Only a commit that is found waiting at
+/// its deadline is given up at once: storage has had no time at all for a reply that is already late.
+fn give_up_time(clearance: &Clearance, now: Instant) -> Option<Instant> {
+    let deadline = clearance.deadline?;
+    let awaits_commit =
+        || clearance.has_commit && clearance.ticket.for_durability().check().is_none();
+    let is_firm = deadline >= now + CANCEL_GRACE || deadline > now && awaits_commit();
+    Some(if is_firm { deadline } else { now + CANCEL_GRACE })
+}
+
 impl Outbox {
     pub fn new(
         backend: Arc<Backend>,
@@ -89,10 +106,9 @@ impl Outbox {
     }
 
     /// Takes all of `replies`. They will leave after those before them, once `clearance`'s ticket
-    /// is ready. If that takes the statement past its `timeout`, the connection is ended instead.
-    pub fn push(&mut self, replies: &mut Replies, clearance: Clearance, timeout: Option<Duration>) {
+    /// is ready. If that takes the statement past its deadline, the connection is ended instead.
+    pub fn push(&mut self, replies: &mut Replies, clearance: Clearance) {
         let length = replies.0.len();
-        let deadline = timeout.and_then(|_| self.backend.take_last_deadline());
         if self.is_sealed {
             return replies.0.clear();
         } else if self.bytes.is_empty() {
@@ -111,16 +127,19 @@ impl Outbox {
             if let Some(began) = began {
                 self.stages.execution.observe(began.elapsed());
             }
-            let least = if clearance.has_commit { Duration::ZERO } else { CANCEL_GRACE };
+            let (give_up, is_canceled) = (give_up_time(&clearance, since), clearance.is_canceled);
             self.holds.push_back(Hold {
                 length,
                 clearance,
                 since,
-                give_up: timeout.map(|limit| {
-                    deadline.map_or(since + limit, Instant::from_std).max(since + least)
-                }),
+                give_up,
                 is_timed: began.is_some(),
             });
+            if is_canceled {
+                for hold in &mut self.holds {
+                    hold.give_up_soon();
+                }
+            }
         }
     }
 
@@ -195,8 +214,7 @@ impl Outbox {
             });
         }
         if self.backend.check_interrupt().is_err() {
-            let soon = Instant::now() + CANCEL_GRACE;
-            first.give_up = Some(first.give_up.map_or(soon, |at| at.min(soon)));
+            first.give_up_soon();
         }
         let Some(at) = first.give_up else { return Poll::Pending };
         self.timer.take_if(|timer| timer.deadline() != at);
@@ -234,15 +252,9 @@ impl Outbox {
     /// The held replies can never be sent. Later requests have run on the strength of them, so the
     /// session no longer matches what its client knows, and the connection must end.
     #[cold]
-    fn abandon(&mut self, mut error: SqlError) {
-        if self.backend.is_committing() || self.holds.iter().any(|hold| hold.clearance.has_commit) {
-            error = error!(
-                TRANSACTION_RESOLUTION_UNKNOWN,
-                "the transaction may or may not have committed"
-            )
-            .with_detail(error.message.clone())
-            .with_hint("Connect again and look, or retry with the same idempotency key.");
-        }
+    fn abandon(&mut self, cause: SqlError) {
+        let drops_commit = self.holds.iter().any(|hold| hold.clearance.follows_commit);
+        let error = self.backend.last_error(cause, drops_commit);
         let mut last = Replies::default();
         last.error(&error, true);
         self.bytes.truncate(self.cleared);

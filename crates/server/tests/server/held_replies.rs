@@ -322,7 +322,7 @@ async fn a_deposed_writer_shows_nothing_of_what_was_lost() {
     stalled.node.volume.promote(&successor.engine);
     stalled.node.volume.set_stalled(false);
     assert_eq!(stalled.committer.replies().await, "FATAL 08007, closed");
-    assert_eq!(stalled.clients[0].replies().await, "FATAL 40001, closed");
+    assert_eq!(stalled.clients[0].replies().await, "FATAL 57P01, closed");
     assert_eq!(stalled.clients[1].replies().await, "FATAL 08007, closed");
     assert_eq!(
         successor.raw().await.query("SELECT sum(n) FROM t").await,
@@ -495,7 +495,7 @@ async fn a_transaction_whose_early_results_were_lost_cannot_end_well() {
         stalled.node.volume.promote(&successor.engine);
         stalled.node.volume.set_stalled(false);
         assert_eq!(stalled.committer.replies().await, "FATAL 08007, closed");
-        assert_eq!(client.query(end).await, "FATAL 40001, closed", "{end}");
+        assert_eq!(client.query(end).await, "FATAL 57P01, closed", "{end}");
         let kept = successor.raw().await.query("SELECT n FROM t WHERE id = 1").await;
         assert_eq!(kept, "T, (10), SELECT 1, ready I");
     }

@@ -33,6 +33,7 @@ mod moving_rows;
 mod node;
 mod notify;
 mod oids;
+mod outcomes;
 mod panics;
 mod parallel;
 mod parallel_maintenance;

@@ -25,7 +25,7 @@ pub(crate) struct Attempt {
     overtaken_by: FxHashMap<LockName, LockMode>,
     /// Set with the error that ends an attempt which should be made again.
     must_repeat: bool,
-    /// False once the statement has committed a transaction of its own.
+    /// False once the statement has done what no rollback undoes.
     is_repeatable: bool,
 }
 
@@ -62,6 +62,9 @@ pub(super) async fn run<'a, S: Sync + ?Sized, T>(
             Err(error) => Err(error),
         };
         let attempt = std::mem::replace(&mut cx.session.ddl_attempt, outer);
+        if attempt.as_ref().is_some_and(|it| !it.is_repeatable) {
+            cx.forbid_repeating();
+        }
         let (Err(error), Some(attempt)) = (&result, attempt) else { return result };
 
         // Temporary objects are dropped a moment after their session ends, which must not show.
@@ -135,8 +138,8 @@ impl Context {
         Ok(())
     }
 
-    /// Call before the statement commits a part of its work.
-    pub(super) fn forbid_repeating(&mut self) {
+    /// Call when the statement does what no rollback undoes, such as to commit a part of its work.
+    pub(crate) fn forbid_repeating(&mut self) {
         if let Some(attempt) = &mut self.session.ddl_attempt {
             attempt.is_repeatable = false;
         }

@@ -181,9 +181,11 @@ pub(super) async fn next_transaction(cx: &mut Context) -> Result<()> {
     cx.forbid_repeating();
     cx.close_unstarted_portals();
     cx.commit().await?;
+    // The statement is not done, and its failure is known to leave its steps so far.
+    cx.session.backend.move_past_commit();
     cx.begin();
     cx.txn.set_isolation(Isolation::ReadCommitted);
-    cx.session.owed.ticket.wait().await.sql()
+    cx.session.backend.interruptible(cx.session.owed.ticket.wait()).await?.sql()
 }
 
 /// Commits, and waits for the transactions that are then writing the table, but for no later one.

@@ -17,6 +17,7 @@ use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
 use super::exported::Exports;
 use super::notify;
+use super::outcome::Request;
 use crate::ddl::temporary::Tidying;
 
 /// The last connections are kept for superusers, so that one can log in to end the others.
@@ -59,11 +60,8 @@ pub struct Backend {
     /// When the running statement times out. A timeout is raised only under this lock, so that it
     /// cannot strike a later statement.
     pub(super) deadline: Mutex<Option<Instant>>,
-    /// The same, but it outlasts its statement, whose replies may still have to wait for storage.
-    pub(super) last_deadline: Mutex<Option<Instant>>,
-    /// True from the start of a commit that writes until a [`super::Clearance`] records that
-    /// commit. An error in between must be reported as an unknown outcome.
-    pub(super) committing: AtomicBool,
+    /// Interrupts are raised under this lock, which is taken after `deadline`.
+    pub(super) request: Mutex<Request>,
     /// Set when a request has run long, to make the connection check that its client is still
     /// there.
     doubts_client: AtomicBool,
@@ -112,7 +110,7 @@ impl ApplicationName {
 }
 
 /// Why a session is told to stop. If several are raised, the one with the highest number counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Interrupt {
     Cancel = 1,
     Timeout = 2,
@@ -164,6 +162,7 @@ impl SharedState {
         let now = Instant::now();
         for backend in self.backends() {
             backend.time_out_if_due(now);
+            backend.raise_overdue();
         }
     }
 
@@ -243,8 +242,7 @@ impl Backend {
             progress: Mutex::default(),
             interrupt: Arc::default(),
             deadline: Mutex::default(),
-            last_deadline: Mutex::default(),
-            committing: AtomicBool::new(false),
+            request: Mutex::default(),
             doubts_client: AtomicBool::new(false),
             has_old_transaction: AtomicBool::new(false),
             wait_event: AtomicU8::new(0),
@@ -256,7 +254,8 @@ impl Backend {
         self.activity.lock().database
     }
 
-    pub fn interrupt(&self, why: Interrupt) {
+    /// Only [`Backend::interrupt`] and its file may call this.
+    pub(super) fn raise(&self, why: Interrupt) {
         // In this order, so that whoever clears the reason also clears the engine's flag.
         self.client.cancel();
         self.interrupt.fetch_max(why as u8, Ordering::SeqCst);
@@ -267,11 +266,6 @@ impl Backend {
     pub fn add_working_set(self: &Arc<Self>, set: &mut WorkingSet) {
         set.add_arc(self);
         set.add_arc(&self.interrupt);
-    }
-
-    /// When the last statement's timeout expires, if one has begun since the last call.
-    pub fn take_last_deadline(&self) -> Option<Instant> {
-        self.last_deadline.lock().take()
     }
 
     pub(super) fn time_out_if_due(&self, now: Instant) {
@@ -295,23 +289,16 @@ impl Backend {
         }
     }
 
-    /// Clears a cancel or a timeout, which concerns one statement only. An order to terminate
-    /// stays.
+    /// Clears a cancel or a timeout, which concerns one statement only, and returns it. An order to
+    /// terminate stays.
     #[inline]
-    pub(crate) fn forget_cancel(&self) {
-        let why = self.interrupt.load(Ordering::SeqCst);
-        if why != 0
-            && why < Interrupt::Terminate as u8
-            && self.interrupt.compare_exchange(why, 0, Ordering::SeqCst, Ordering::SeqCst).is_ok()
-        {
-            self.client.clear_cancel();
-        }
-    }
-
-    /// Whether a commit may have its place in the order though no clearance says so yet. Only the
-    /// session's own task may ask.
-    pub fn is_committing(&self) -> bool {
-        self.committing.load(Ordering::Relaxed)
+    pub(crate) fn forget_cancel(&self) -> Option<Interrupt> {
+        let raised = self.interrupt.load(Ordering::SeqCst);
+        let why =
+            [Interrupt::Cancel, Interrupt::Timeout].into_iter().find(|it| *it as u8 == raised)?;
+        self.interrupt.compare_exchange(raised, 0, Ordering::SeqCst, Ordering::SeqCst).ok()?;
+        self.client.clear_cancel();
+        Some(why)
     }
 
     /// The name of this session's temporary schema. No other session's has it, on any node at any

@@ -1,9 +1,8 @@
 //! Deciding what the replies that have been written down must wait for (R2).
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use ledgerline_engine::Ticket;
 
+use super::timeout::ReplyTimeout;
 use super::{Block, Clearance, Session};
 use crate::Context;
 
@@ -35,7 +34,9 @@ impl Session {
             Reveals::Rows | Reveals::Anything => clearance.ticket.merge(self.cx.txn.ticket()),
         }
         self.cx.session.earlier_replies.cover_durability_of(&clearance.ticket);
-        self.cx.session.backend.committing.store(false, Relaxed);
+        clearance.follows_commit = self.cx.session.backend.has_committed();
+        clearance.deadline =
+            self.cx.session.reply_timeout.as_mut().map(ReplyTimeout::next_deadline);
         clearance
     }
 

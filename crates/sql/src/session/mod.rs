@@ -13,6 +13,7 @@ mod login;
 mod monitor;
 mod notice;
 mod notify;
+mod outcome;
 mod output;
 mod plan_cache;
 mod portal;
@@ -32,7 +33,6 @@ mod verbs;
 mod views;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use backend::{Backend, Interrupt, SUPERUSER_RESERVED_CONNECTIONS, SharedState};
@@ -122,7 +122,7 @@ impl Session {
         self.cx.session.in_transaction || self.block != Block::None
     }
 
-    pub fn statement_timeout(&self) -> Option<Duration> {
+    fn statement_timeout(&self) -> Option<Duration> {
         self.cx.session.settings.statement_timeout
     }
 
@@ -205,10 +205,8 @@ impl Session {
         self.cx.resolve_path();
         let message = format!("internal error at {}", panic.location);
         // A commit that has its place in the order must never be reported as failed (R2).
-        if self.cx.session.backend.committing.load(Relaxed) {
+        if self.cx.session.backend.has_committed() {
             self.cx.session.backend.interrupt(Interrupt::Terminate);
-            return SqlError::new(code::TRANSACTION_RESOLUTION_UNKNOWN, message)
-                .with_detail("The request had begun a commit, which may have succeeded.");
         }
         SqlError::new(code::INTERNAL_ERROR, message)
             .with_detail("The transaction was rolled back, with all its savepoints.")
@@ -236,12 +234,14 @@ impl Session {
             error.state = why.state;
             error.message = why.message.clone();
         }
-        backend.forget_cancel();
+        self.cx.session.owed.is_canceled |= backend.forget_cancel().is_some();
         // A pool that wants the writer would keep this connection for good. Closing it sends the
         // client back to its list of hosts.
         let demoted =
             error.state == code::READ_ONLY_SQL_TRANSACTION && self.cx.is_on_former_writer();
         let is_fatal = demoted || backend.is_terminated() || self.cx.catalogs.is_dropped();
+        let Failure { mut error, is_fatal } =
+            backend.judge(Failure { error, is_fatal }, self.cx.is_on_former_writer());
         backend.activity.lock().has_failed = true;
         self.note_failure(&error);
 

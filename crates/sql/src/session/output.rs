@@ -6,6 +6,7 @@ use ledgerline_engine::Ticket;
 use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{self as value, Result, Value};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use super::Notice;
 
@@ -42,9 +43,15 @@ pub trait Output: Send {
 #[derive(Default)]
 pub struct Clearance {
     pub ticket: Ticket,
-    /// Whether the replies follow a commit that has been ordered. If they then cannot be sent, the
-    /// only error that may take their place is that the outcome is unknown.
+    /// Whether `ticket` is that of a commit, which no earlier clearance has.
     pub has_commit: bool,
+    /// Whether their request has ordered a commit. If they then cannot be sent, the only error that
+    /// may take their place is that the outcome is unknown.
+    pub follows_commit: bool,
+    /// When their statement's timeout ends the wait.
+    pub deadline: Option<Instant>,
+    /// Whether a cancel or a timeout has ended their statement, so that the client waits no longer.
+    pub is_canceled: bool,
 }
 
 /// Which values are in binary. As on the wire, no flag means all text, one flag applies to all, and

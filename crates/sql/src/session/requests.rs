@@ -50,6 +50,13 @@ fn begins_pipeline(statement: &Statement) -> bool {
     }
 }
 
+/// Whether a client that sends this just after a commit would take its error for the commit's.
+#[inline]
+fn belongs_to_commit(node: Option<&NodeEnum>) -> bool {
+    use NodeEnum::{TransactionStmt, VariableSetStmt, VariableShowStmt};
+    matches!(node, Some(TransactionStmt(_) | VariableSetStmt(_) | VariableShowStmt(_)))
+}
+
 impl Session {
     /// Runs a query string, and commits unless it leaves a block open.
     pub async fn query(&mut self, text: &str, out: &mut impl Output) -> Result<()> {
@@ -62,7 +69,7 @@ impl Session {
         }
         if let Some(statement) = Statement::cached(text, &[]) {
             self.enter(&statement.text, statement.node.as_deref())?;
-            let deadline = Deadline::of(&self.cx);
+            let deadline = Deadline::of(&mut self.cx);
             let statement = self.renew(statement).await?;
             return self.run_simple(statement, true, deadline, out).await;
         }
@@ -85,7 +92,8 @@ impl Session {
             };
             self.cx.session.in_block |= count > 1;
             done += 1;
-            self.run_simple(statement, done == count, Deadline::of(&self.cx), out).await?;
+            let deadline = Deadline::of(&mut self.cx);
+            self.run_simple(statement, done == count, deadline, out).await?;
             if done == count {
                 return Ok(());
             }
@@ -93,7 +101,7 @@ impl Session {
 
         // Otherwise parse the string, and run the statements that are left. The time for parsing
         // counts against the first one's timeout.
-        let mut first_deadline = Some(Deadline::of(&self.cx));
+        let mut first_deadline = Some(Deadline::of(&mut self.cx));
         let statements = parse(&text)?;
         let count = statements.len();
         if count == 0 {
@@ -109,7 +117,7 @@ impl Session {
         for (index, parsed) in statements.into_iter().enumerate().skip(done) {
             self.enter(&text, Some(&parsed.node))?;
             self.cx.session.in_block |= count > 1;
-            let deadline = first_deadline.take().unwrap_or_else(|| Deadline::of(&self.cx));
+            let deadline = first_deadline.take().unwrap_or_else(|| Deadline::of(&mut self.cx));
             let tree = Some((parsed.node, parsed.footprint));
             let statement =
                 self.compile((text.clone(), parsed.range), count == 1, tree, &[]).await?;
@@ -169,7 +177,7 @@ impl Session {
     /// parameter whose OID in `types` is 0 has its type inferred.
     pub async fn parse(&mut self, name: &str, text: &str, types: &[Oid]) -> Result<()> {
         self.start_request();
-        let deadline = Deadline::of(&self.cx);
+        let deadline = Deadline::of(&mut self.cx);
         if name.is_empty() {
             self.cx.session.prepared.remove(name);
         }
@@ -344,7 +352,7 @@ impl Session {
         param_formats: &Formats,
         formats: Formats,
     ) -> Result<()> {
-        let deadline = Deadline::of(&self.cx);
+        let deadline = Deadline::of(&mut self.cx);
         let statement = self.enter_prepared(name).await?;
         self.note_intent(&statement);
         let given = params.len();
@@ -410,7 +418,7 @@ impl Session {
         if let Some(statement) = &portal.statement {
             self.show_activity(&statement.text);
         }
-        let deadline = Deadline::of(&self.cx);
+        let deadline = Deadline::of(&mut self.cx);
         deadline.bound(Box::pin(self.start_without_reading(&mut portal)).as_mut()).await?;
         self.cx.session.portals.put("", portal);
         Ok(())
@@ -421,6 +429,7 @@ impl Session {
         &mut self,
         name: &str,
     ) -> Result<(Vec<Type>, Option<Vec<ResultColumn>>)> {
+        let _deadline = Deadline::of(&mut self.cx);
         let statement = self.enter_prepared(name).await?;
         let columns =
             self.utility_columns(&statement).or_else(|| statement.columns().map(<[_]>::to_vec));
@@ -449,7 +458,7 @@ impl Session {
             }
         }
         let begins_pipeline = portal.statement.as_deref().is_some_and(begins_pipeline);
-        let deadline = Deadline::of(&self.cx);
+        let deadline = Deadline::of(&mut self.cx);
         let closings = self.cx.session.portals.closings;
         let stopwatch = self.before_run(&portal);
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;
@@ -483,13 +492,19 @@ impl Session {
             return Ok(());
         }
         self.cx.session.in_block = false;
-        let deadline = Deadline::of(&self.cx);
+        let deadline = Deadline::of(&mut self.cx);
         deadline.bound(pin!(self.commit())).await
     }
 
     /// Opens a transaction for the statement if none is open, unless the block has failed.
     #[inline]
     pub(super) fn enter(&mut self, text: &Arc<str>, node: Option<&NodeEnum>) -> Result<()> {
+        if self.backend().has_committed() {
+            self.backend().forget_put_off_timeout();
+            if !belongs_to_commit(node) {
+                self.backend().move_past_commit();
+            }
+        }
         if self.block == Block::Failed {
             if !ends_failure(node) {
                 return Err(error!(

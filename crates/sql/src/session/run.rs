@@ -372,6 +372,7 @@ pub(crate) fn run_utility<'a>(
 ) -> BoxFuture<'a, Result<Tag>> {
     Box::pin(async move {
         cx.note_side_effect();
+        cx.session.backend.note_work();
         match node {
             NodeEnum::VariableSetStmt(set) => return cx.set(set).await.map(Tag::Plain),
             NodeEnum::ListenStmt(listen) => {

@@ -59,6 +59,8 @@ pub struct State {
     pub(super) has_fresh_unnamed: bool,
     /// What the next replies must wait for on behalf of transactions that have ended.
     pub(crate) owed: Clearance,
+    /// The last statement's timeout, if it had one.
+    pub(super) reply_timeout: Option<super::timeout::ReplyTimeout>,
     /// For the last commit whose reply the connection has taken, and may not have looked at yet.
     pub(super) handed_over: Ticket,
     /// What earlier replies have waited on, or still do while a pipelining client's requests run.
@@ -176,6 +178,7 @@ impl State {
             is_subscriber: false,
             has_fresh_unnamed: false,
             owed: Clearance::default(),
+            reply_timeout: None,
             handed_over: Default::default(),
             earlier_replies: Ticket::default(),
             had_side_effects: false,
@@ -214,6 +217,7 @@ impl State {
         self.listener = old.listener;
         self.replication = old.replication;
         self.owed = old.owed;
+        self.reply_timeout = old.reply_timeout;
         self.temporaries = old.temporaries;
         self.handed_over = old.handed_over;
         self.earlier_replies = old.earlier_replies;

@@ -55,6 +55,7 @@ impl Stream {
         params: &[Value],
         first: usize,
     ) -> Result<bool> {
+        cx.session.backend.note_work();
         self.position = 0;
         self.rest = None;
         self.count = 0;

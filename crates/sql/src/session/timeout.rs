@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use ledgerline_value::Result;
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
@@ -16,14 +17,29 @@ use crate::Context;
 /// has to wait.
 pub(super) struct Deadline(Option<(Instant, Arc<Backend>)>);
 
+/// A timeout that outlasts its statement, whose replies may still have to wait for storage. The
+/// setting will not do for that, since the statement may have changed it.
+pub(super) struct ReplyTimeout {
+    limit: Duration,
+    /// The statement's own deadline, until its first replies have taken it.
+    first: Option<Instant>,
+}
+
+impl ReplyTimeout {
+    pub fn next_deadline(&mut self) -> Instant {
+        self.first.take().unwrap_or_else(|| Instant::now() + self.limit)
+    }
+}
+
 impl Deadline {
     #[inline]
-    pub fn of(cx: &Context) -> Deadline {
+    pub fn of(cx: &mut Context) -> Deadline {
+        cx.session.reply_timeout = None;
         let Some(limit) = cx.session.settings.statement_timeout else { return Deadline(None) };
         let at = Instant::now() + limit;
         let backend = cx.session.backend.clone();
         *backend.deadline.lock() = Some(at.into_std());
-        *backend.last_deadline.lock() = Some(at.into_std());
+        cx.session.reply_timeout = Some(ReplyTimeout { limit, first: Some(at) });
         Deadline(Some((at, backend)))
     }
 

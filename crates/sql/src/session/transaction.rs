@@ -1,17 +1,16 @@
 //! Beginning and ending transactions, and the statements that ask for it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_catalog::{Catalog, EngineResult};
-use ledgerline_engine::{self as engine, Isolation};
+use ledgerline_engine::{self as engine, Isolation, Ticket, Transaction};
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
 use super::backend::Interrupt;
 use super::settings::{Mark, Modes};
-use super::{Reveals, Session, Severity, Tag};
+use super::{OpenId, Reveals, Session, Severity, Tag};
 use crate::exec::modify::DeferredMark;
 use crate::{Context, ddl};
 
@@ -126,7 +125,11 @@ impl Context {
         if let Some(id) = id.as_ref().filter(|_| checked.is_ok() && self.txn.has_writes()) {
             checked = Box::pin(id.mark(&mut self.txn)).await;
         }
-        if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
+        let notifies = self.session.pending_notify.as_ref().is_some_and(|it| it.notifies());
+        let wrote = self.txn.has_writes() || id.is_some() || notifies;
+        let backend = &self.session.backend;
+        let begin = || if wrote { backend.begin_commit() } else { backend.check_interrupt() };
+        if let Err(error) = checked.and_then(|()| begin()) {
             self.roll_back();
             return Err(error);
         }
@@ -134,16 +137,13 @@ impl Context {
         let new_oids = self.catalog.objects_undone(None);
         self.end();
         let unmarked = id.as_ref().filter(|_| !self.txn.has_writes());
-        let wrote = self.txn.has_writes() || id.is_some();
-        if wrote {
-            self.session.backend.committing.store(true, Relaxed);
-        }
-        let mut committed = match self.session.pending_notify.take() {
-            None => self.txn.commit_in_place().await.sql(),
-            Some(pending) => Box::pin(self.commit_and_notify(pending)).await,
+        let committed = match self.session.pending_notify.take() {
+            None if unmarked.is_none() => self.txn.commit_in_place().await.sql(),
+            None => Box::pin(self.commit_and_mark(unmarked)).await,
+            Some(pending) => Box::pin(self.commit_and_notify(pending, unmarked)).await,
         };
-        if let (Some(id), Ok(ticket)) = (unmarked, &committed) {
-            committed = Box::pin(id.mark_aside(ticket.clone())).await;
+        if wrote {
+            self.session.backend.end_commit(committed.is_ok());
         }
         let session = &mut self.session;
         session.count_transaction(committed.is_ok());
@@ -165,6 +165,32 @@ impl Context {
         };
         self.apply_settings();
         result
+    }
+
+    /// Has the engine order the commit, which must have no seniors to wait for. `unmarked` is the id
+    /// of a transaction that has only read, whose mark the ticket then covers.
+    pub(super) async fn commit_and_mark(&mut self, unmarked: Option<&OpenId>) -> Result<Ticket> {
+        let ticket = self.txn.commit_past_seniors().await.sql()?;
+        match unmarked {
+            Some(id) => id.mark_aside(ticket).await,
+            None => Ok(ticket),
+        }
+    }
+
+    /// Commits what the client has asked for outside its own transaction, so that no rollback undoes
+    /// it. As with [`Context::commit`], it is the next replies that wait for it to be durable.
+    pub(super) async fn commit_aside(&mut self, txn: Transaction) -> Result<()> {
+        self.session.backend.begin_commit()?;
+        let committed = txn.commit().await.sql();
+        self.end_commit_aside(committed)
+    }
+
+    pub(super) fn end_commit_aside(&mut self, committed: Result<Ticket>) -> Result<()> {
+        self.session.backend.end_commit(committed.is_ok());
+        self.session.owed.ticket.merge(committed?);
+        self.session.owed.has_commit = true;
+        self.forbid_repeating();
+        Ok(())
     }
 
     pub(crate) fn roll_back(&mut self) {

@@ -163,8 +163,9 @@ impl Context {
             bail!(NUMERIC_VALUE_OUT_OF_RANGE, "cannot skip transaction IDs beyond {MAX_SKIP}");
         }
         self.txn.check_writable().sql()?;
-        let (_, ticket) = prepare(&node, &mut self.txn, first).await?;
-        self.session.backend.interruptible(ticket.wait()).await?.sql()?;
+        self.session.backend.begin_commit()?;
+        let prepared = prepare(&node, &mut self.txn, first).await.map(|(_, ticket)| ticket);
+        self.end_commit_aside(prepared)?;
         Ok(Value::VOID)
     }
 

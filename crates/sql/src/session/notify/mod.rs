@@ -8,7 +8,6 @@ mod queue;
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_catalog::EngineResult;
 use ledgerline_engine::{Client, Error, LockMode, LockName, Ticket, Wait};
@@ -17,6 +16,7 @@ use ledgerline_value::{Result, bail, error};
 pub(super) use listener::Listener;
 pub(super) use queue::Queue;
 
+use super::OpenId;
 use crate::Context;
 use crate::system_object::function::text;
 use crate::system_object::{Function, builtins};
@@ -76,6 +76,11 @@ impl Action {
 }
 
 impl Pending {
+    /// Others may then hear of the commit even if it wrote nothing.
+    pub(super) fn notifies(&self) -> bool {
+        !self.distinct.is_empty()
+    }
+
     pub(super) fn mark(&self) -> usize {
         self.actions.len()
     }
@@ -166,7 +171,11 @@ impl Context {
 
     /// Has the engine order the commit, and then carries out what the transaction asked for. An
     /// error means that it was rolled back.
-    pub(super) async fn commit_and_notify(&mut self, pending: Box<Pending>) -> Result<Ticket> {
+    pub(super) async fn commit_and_notify(
+        &mut self,
+        pending: Box<Pending>,
+        unmarked: Option<&OpenId>,
+    ) -> Result<Ticket> {
         let Pending { actions, distinct, memory, .. } = *pending;
         let notifies = !distinct.is_empty();
         drop(distinct);
@@ -177,7 +186,7 @@ impl Context {
                 return Err(error);
             }
         };
-        let ticket = self.txn.commit_past_seniors().await.sql()?;
+        let ticket = self.commit_and_mark(unmarked).await?;
 
         // The channels change first, so that a transaction hears itself whichever it asked for first.
         let mut notifications = Vec::new();
@@ -197,9 +206,6 @@ impl Context {
         session.listener.take_if(|listener| !listener.has_channels());
         drop(memory);
         if notifies {
-            // Others may hear of it even if it wrote nothing, so it must not be reported as failed.
-            session.owed.has_commit = true;
-            session.backend.committing.store(true, Relaxed);
             let ticket = ticket.for_observer();
             session.node.notifications.publish(&session.backend, notifications, ticket);
         }
