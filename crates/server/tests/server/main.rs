@@ -47,6 +47,7 @@ mod schedules;
 mod scripts;
 mod security;
 mod short_of_room;
+mod slot_moves;
 mod spills;
 mod stable_deferred_triggers;
 mod stale_catalogs;

@@ -154,6 +154,7 @@ async fn acquire(
     end_if_on_former_writer(cx)?;
     let taken = match span {
         Span::Session => {
+            cx.forbid_repeating();
             cx.session.backend.client.lock_for_session(lock_name(args), mode, wait).await
         }
         Span::Transaction => cx.txn.lock(lock_name(args), mode, wait).await,
@@ -176,6 +177,7 @@ fn end_if_on_former_writer(cx: &Context) -> Result<()> {
 }
 
 fn unlock(cx: &mut Context, args: &[Value], mode: LockMode) -> bool {
+    cx.forbid_repeating();
     let held = cx.session.backend.client.unlock_for_session(lock_name(args), mode);
     if !held {
         cx.session.notice(

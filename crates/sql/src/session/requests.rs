@@ -164,6 +164,9 @@ impl Session {
         portal.close();
         self.cx.session.portals.put("", portal);
         let tag = tag?;
+        if self.has_slot_moves_due() {
+            Box::pin(self.cx.commit_slot_moves()).await?;
+        }
         // The commit comes first, so that a client gets either the tag or the commit's error.
         if last {
             self.sync().await?;
@@ -473,8 +476,18 @@ impl Session {
         }
         self.cx.session.portals.put(name, portal);
         self.send_notices(out);
-        out.complete(&tag?);
+        let tag = tag?;
+        if tag != Tag::Suspended && self.has_slot_moves_due() {
+            Box::pin(self.cx.commit_slot_moves()).await?;
+        }
+        out.complete(&tag);
         Ok(())
+    }
+
+    /// Whether a statement that has succeeded has moves of slots to store, which no commit will.
+    #[inline]
+    fn has_slot_moves_due(&self) -> bool {
+        !self.cx.session.replication.moves.is_empty() && self.block == Block::Open
     }
 
     pub fn close_statement(&mut self, name: &str) {

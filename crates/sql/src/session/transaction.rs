@@ -43,6 +43,7 @@ pub struct Savepoint {
     paused_queries: u64,
     /// How many times the transaction had asked to listen, to stop or to notify.
     pending_notify: usize,
+    slot_moves: usize,
 }
 
 pub(crate) struct RetryPoint {
@@ -160,11 +161,16 @@ impl Context {
                 self.exec.drawn.forget(&new_oids);
                 session.owed.ticket.merge(self.txn.ticket());
                 session.settings.roll_back();
+                session.replication.moves = Default::default();
                 Err(error)
             }
         };
         self.apply_settings();
-        result
+        match self.session.replication.moves.is_empty() {
+            true => result,
+            false if wrote => Box::pin(self.follow_commit_with_slot_moves()).await,
+            false => Box::pin(self.commit_slot_moves()).await,
+        }
     }
 
     /// Has the engine order the commit, which must have no seniors to wait for. `unmarked` is the id
@@ -197,6 +203,7 @@ impl Context {
         self.exec.drawn.forget(&self.catalog.objects_undone(None));
         self.end();
         self.session.pending_notify = None;
+        self.session.replication.moves = Default::default();
         let ticket = self.txn.rollback_in_place();
         self.session.count_transaction(false);
         self.session.owed.ticket.merge(ticket);
@@ -245,6 +252,7 @@ impl Context {
             modes,
             deferred: self.exec.deferred.mark(),
             pending_notify: self.session.pending_notify.as_ref().map_or(0, |it| it.mark()),
+            slot_moves: self.session.replication.moves.mark(),
         }
     }
 
@@ -258,7 +266,9 @@ impl Context {
             deferred,
             paused_queries,
             pending_notify,
+            slot_moves,
         } = savepoint;
+        self.session.replication.moves.return_to(*slot_moves);
         self.txn.rollback_to(*writes);
         self.exec.paused_queries.undo_since(*paused_queries);
         self.exec.new_labels.truncate(*new_labels);
@@ -423,6 +433,7 @@ impl Session {
     /// keep its locks.
     pub(super) fn undo_innermost(&mut self) {
         self.cx.reset_identity();
+        self.cx.session.replication.moves = Default::default();
         match self.savepoints.last() {
             Some(innermost) => {
                 self.cx.session.portals.close_since(innermost.portals);

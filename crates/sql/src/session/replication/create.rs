@@ -65,7 +65,7 @@ impl Context {
         self.outwait_all_writers().await?;
         let (position, snapshot) = backend.interruptible(position_with_snapshot(&node)).await??;
 
-        self.edit_slots(|_, slots| {
+        self.commit_to_slots(|slots| {
             let slot = hold.find_in(slots)?;
             require_whole(slot)?;
             (slot.state, slot.confirmed) = (SlotState::Ready, position);

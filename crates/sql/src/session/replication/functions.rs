@@ -9,6 +9,7 @@ use ledgerline_value::{Field, PgLsn, Result, SqlError, Type, Value, bail, dateti
 use super::create::NewSlot;
 use super::decoder::Decoder;
 use super::plugin::{Messages, Options};
+use super::slots::require_whole;
 use crate::Context;
 use crate::system_object::function::text;
 use crate::system_object::{Function, builtins, row};
@@ -125,8 +126,9 @@ async fn advance(cx: &mut Context, args: &[Value]) -> Result<Value> {
             "cannot advance replication slot to {target}, minimum is {least}"
         );
     }
-    let reached = PgLsn(cx.confirm_slot(&hold, target).await?);
-    Ok(Value::array([Value::record(slot_fields("end_lsn"), row![slot.name, reached])]))
+    require_whole(&slot)?;
+    cx.move_slot(hold, &slot, target)?;
+    Ok(Value::array([Value::record(slot_fields("end_lsn"), row![slot.name, PgLsn(target)])]))
 }
 
 async fn changes(cx: &mut Context, args: &[Value], reading: Reading, data: Type) -> Result<Value> {
@@ -165,7 +167,7 @@ async fn changes(cx: &mut Context, args: &[Value], reading: Reading, data: Type)
         cx.spend(messages.count()).await?;
     }
     if reading == Reading::Consume {
-        cx.confirm_slot(&hold, decoder.position).await?;
+        cx.move_slot(hold, &slot, decoder.position)?;
     }
     Ok(Value::array(rows))
 }

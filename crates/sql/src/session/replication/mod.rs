@@ -4,6 +4,7 @@ mod command;
 mod create;
 mod decoder;
 mod functions;
+mod moves;
 mod pgoutput;
 mod plugin;
 mod requests;
@@ -33,6 +34,7 @@ pub(super) struct Replication {
     pub takes_commands: bool,
     /// Its temporary slots, which end with it.
     temporary: Vec<Arc<slots::Hold>>,
+    pub moves: moves::Moves,
     /// The snapshot of the slot that its last request made.
     export: Option<Export>,
 }

@@ -12,6 +12,7 @@ use ledgerline_engine::{Isolation, RowLock, Snapshot, Transaction, TreeId, Wait}
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, bail, error};
 
+use super::Replication;
 use crate::Context;
 use crate::session::SharedState;
 
@@ -73,7 +74,8 @@ impl Holders {
 
 impl Hold {
     pub fn take(cx: &Context, slot: &Slot) -> Result<Arc<Hold>> {
-        if let Some(own) = cx.session.replication.temporary.iter().find(|it| it.id == slot.id) {
+        let Replication { temporary, moves, .. } = &cx.session.replication;
+        if let Some(own) = temporary.iter().find(|it| it.id == slot.id).or(moves.hold_of(slot)) {
             return Ok(own.clone());
         }
         let (node, name) = (cx.session.node.clone(), slot.name.clone());
@@ -163,7 +165,8 @@ impl Locked {
 }
 
 impl Context {
-    /// Changes the list, and returns once that and all that `edit` saw are durable (R2).
+    /// Changes the list, and returns once that and all that `edit` saw are durable (R2). It may
+    /// fail after the change, so it is only for one that the client need not learn of.
     pub(super) async fn edit_slots<T>(
         &mut self,
         edit: impl FnOnce(&Context, &mut Vec<Slot>) -> Result<T>,
@@ -179,16 +182,29 @@ impl Context {
         outcome
     }
 
+    /// Makes the change to the list that the client has asked for, as a commit of its request.
+    pub(super) async fn commit_to_slots(
+        &mut self,
+        edit: impl FnOnce(&mut Vec<Slot>) -> Result<()>,
+    ) -> Result<()> {
+        let mut txn = begin_aside(&self.session.node);
+        let mut locked = Locked::take(&self.session.node, &mut txn).await?;
+        edit(&mut locked.slots).inspect_err(|_| self.session.owed.ticket.merge(txn.ticket()))?;
+        locked.save(&mut txn).await?;
+        self.commit_aside(txn).await
+    }
+
     pub(super) async fn hold_slot(&mut self, name: &str) -> Result<(Arc<Hold>, Slot)> {
         self.require_slots().await?;
         self.edit_slots(|cx, slots| {
             let slot = slots.iter().find(|slot| slot.name == name).ok_or_else(|| missing(name))?;
-            Ok((Hold::take(cx, slot)?, slot.clone()))
+            let confirmed = cx.session.replication.moves.position_of(slot);
+            Ok((Hold::take(cx, slot)?, Slot { confirmed, ..slot.clone() }))
         })
         .await
     }
 
-    /// Gives up the changes that `position` includes, and returns where the slot then stands.
+    /// Gives up the changes that a stream's consumer has confirmed, and returns where the slot then stands.
     pub(super) async fn confirm_slot(&mut self, hold: &Hold, position: u64) -> Result<u64> {
         self.edit_slots(|_, slots| {
             let slot = hold.find_in(slots)?;
@@ -211,11 +227,12 @@ impl Context {
 
     pub(super) async fn drop_slot(&mut self, name: &str) -> Result<()> {
         let (hold, _) = self.hold_slot(name).await?;
-        self.session.replication.temporary.retain(|own| own.id != hold.id);
-        self.edit_slots(|_, slots| {
+        self.commit_to_slots(|slots| {
             slots.retain(|slot| slot.id != hold.id);
             Ok(())
         })
-        .await
+        .await?;
+        self.session.replication.temporary.retain(|own| own.id != hold.id);
+        Ok(())
     }
 }

@@ -43,7 +43,8 @@ pub fn relations() -> Vec<SystemRelation> {
 async fn slot_rows(cx: &mut Context) -> Result<Vec<Row>> {
     let (node, latest) = (cx.session.node.clone(), cx.txn.latest().sql()?);
     let mut rows = Vec::new();
-    for slot in slots::read(&node, &mut cx.txn, &latest).await? {
+    for mut slot in slots::read(&node, &mut cx.txn, &latest).await? {
+        slot.confirmed = cx.session.replication.moves.position_of(&slot);
         let holder = node.slot_holders.of(&slot);
         let reported = holder.and_then(|holder| holder.progress).map_or(0, |it| it.flushed);
         let is_whole = slot.state != SlotState::Lost;
