@@ -19,6 +19,7 @@ mod handshakes;
 mod held_columns;
 mod held_replies;
 mod hidden_rows;
+mod immediate_commits;
 mod imported_snapshots;
 mod interrupts;
 mod isolation;

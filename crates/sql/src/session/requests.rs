@@ -12,7 +12,6 @@ use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::ResultColumn;
 use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
-use pg_query::protobuf::DiscardMode;
 
 use super::monitor::Label;
 use super::plan_cache::statement::{Kind, ends_failure};
@@ -35,15 +34,12 @@ pub(super) struct Prepared {
     memory: Option<Charge>,
 }
 
-/// False for any statement after which PostgreSQL may commit without waiting for a Sync.
+/// False for a statement that leaves its transaction open here, where PostgreSQL may commit it
+/// without waiting for a Sync.
 #[inline]
 fn begins_pipeline(statement: &Statement) -> bool {
     match statement.node.as_deref() {
         _ if matches!(statement.kind, Kind::Plan(_)) => true,
-        Some(NodeEnum::DiscardStmt(discard)) => discard.target() != DiscardMode::DiscardAll,
-        // It commits after these if they find nothing to do.
-        Some(NodeEnum::IndexStmt(index)) => !(index.concurrent && index.if_not_exists),
-        Some(NodeEnum::DropStmt(drop)) => !(drop.concurrent && drop.missing_ok),
         Some(NodeEnum::ReindexStmt(_)) => false,
         None | Some(NodeEnum::TransactionStmt(_)) => false,
         Some(_) => true,

@@ -238,7 +238,11 @@ impl Session {
                 if matches!(discard.target(), DiscardMode::DiscardAll | DiscardMode::DiscardTemp) {
                     ddl::temporary::discard(&mut self.cx).await?;
                 }
-                self.discard(discard.target())?
+                let tag = self.discard(discard.target())?;
+                if discard.target() == DiscardMode::DiscardAll {
+                    self.commit().await?;
+                }
+                tag
             }
             _ => {
                 return run_utility(&mut self.cx, node, Arguments::default(), may_commit).await;
@@ -426,9 +430,9 @@ pub(crate) fn run_utility<'a>(
         super::monitor::log_nested_change_of_rights(cx, node);
         let tag = ddl::execute(cx, node, arguments).await;
         cx.resolve_path();
-        // In PostgreSQL each of these commits, which ends the portals. Here only some do.
-        if exclusive.is_some() {
-            cx.close_unstarted_portals();
+        // As in PostgreSQL, the rest of a pipeline must neither undo it nor run in its transaction.
+        if exclusive.is_some() && tag.is_ok() {
+            cx.commit_with_portals().await?;
         }
         tag
     })

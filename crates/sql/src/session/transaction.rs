@@ -173,6 +173,18 @@ impl Context {
         }
     }
 
+    /// Commits as [`Context::commit`] does, and deals with the portals: a `WITH HOLD` cursor is
+    /// read to its end and kept, and the others are closed.
+    pub(super) async fn commit_with_portals(&mut self) -> Result<()> {
+        if self.session.portals.first_unread_held().is_some() {
+            Box::pin(self.read_held_cursors()).await?;
+        }
+        self.session.portals.close_unheld();
+        self.commit().await?;
+        self.session.portals.keep_held();
+        Ok(())
+    }
+
     /// Has the engine order the commit, which must have no seniors to wait for. `unmarked` is the id
     /// of a transaction that has only read, whose mark the ticket then covers.
     pub(super) async fn commit_and_mark(&mut self, unmarked: Option<&OpenId>) -> Result<Ticket> {
@@ -407,17 +419,9 @@ impl Session {
         Ok(Tag::Plain(word))
     }
 
-    /// Commits as [`Context::commit`] does, and deals with the portals: a `WITH HOLD` cursor is
-    /// read to its end and kept, and the others are closed.
-    pub(super) async fn commit(&mut self) -> Result<()> {
+    pub(super) fn commit(&mut self) -> impl Future<Output = Result<()>> {
         self.savepoints.clear();
-        if self.cx.session.portals.first_unread_held().is_some() {
-            Box::pin(self.cx.read_held_cursors()).await?;
-        }
-        self.cx.session.portals.close_unheld();
-        self.cx.commit().await?;
-        self.cx.session.portals.keep_held();
-        Ok(())
+        self.cx.commit_with_portals()
     }
 
     pub(super) fn roll_back(&mut self) {
