@@ -1,17 +1,16 @@
 //! Beginning and ending transactions, and the statements that ask for it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_catalog::{Catalog, EngineResult};
-use ledgerline_engine::{self as engine, Isolation};
+use ledgerline_engine::{self as engine, Isolation, Ticket, Transaction};
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
 use super::backend::Interrupt;
 use super::settings::{Mark, Modes};
-use super::{Reveals, Session, Severity, Tag};
+use super::{OpenId, Reveals, Session, Severity, Tag};
 use crate::exec::modify::DeferredMark;
 use crate::{Context, ddl};
 
@@ -44,6 +43,7 @@ pub struct Savepoint {
     paused_queries: u64,
     /// How many times the transaction had asked to listen, to stop or to notify.
     pending_notify: usize,
+    slot_moves: usize,
 }
 
 pub(crate) struct RetryPoint {
@@ -126,7 +126,11 @@ impl Context {
         if let Some(id) = id.as_ref().filter(|_| checked.is_ok() && self.txn.has_writes()) {
             checked = Box::pin(id.mark(&mut self.txn)).await;
         }
-        if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
+        let notifies = self.session.pending_notify.as_ref().is_some_and(|it| it.notifies());
+        let wrote = self.txn.has_writes() || id.is_some() || notifies;
+        let backend = &self.session.backend;
+        let begin = || if wrote { backend.begin_commit() } else { backend.check_interrupt() };
+        if let Err(error) = checked.and_then(|()| begin()) {
             self.roll_back();
             return Err(error);
         }
@@ -134,16 +138,13 @@ impl Context {
         let new_oids = self.catalog.objects_undone(None);
         self.end();
         let unmarked = id.as_ref().filter(|_| !self.txn.has_writes());
-        let wrote = self.txn.has_writes() || id.is_some();
-        if wrote {
-            self.session.backend.committing.store(true, Relaxed);
-        }
-        let mut committed = match self.session.pending_notify.take() {
-            None => self.txn.commit_in_place().await.sql(),
-            Some(pending) => Box::pin(self.commit_and_notify(pending)).await,
+        let committed = match self.session.pending_notify.take() {
+            None if unmarked.is_none() => self.txn.commit_in_place().await.sql(),
+            None => Box::pin(self.commit_and_mark(unmarked)).await,
+            Some(pending) => Box::pin(self.commit_and_notify(pending, unmarked)).await,
         };
-        if let (Some(id), Ok(ticket)) = (unmarked, &committed) {
-            committed = Box::pin(id.mark_aside(ticket.clone())).await;
+        if wrote {
+            self.session.backend.end_commit(committed.is_ok());
         }
         let session = &mut self.session;
         session.count_transaction(committed.is_ok());
@@ -160,17 +161,61 @@ impl Context {
                 self.exec.drawn.forget(&new_oids);
                 session.owed.ticket.merge(self.txn.ticket());
                 session.settings.roll_back();
+                session.replication.moves = Default::default();
                 Err(error)
             }
         };
         self.apply_settings();
-        result
+        match self.session.replication.moves.is_empty() {
+            true => result,
+            false if wrote => Box::pin(self.follow_commit_with_slot_moves()).await,
+            false => Box::pin(self.commit_slot_moves()).await,
+        }
+    }
+
+    /// Commits as [`Context::commit`] does, and deals with the portals: a `WITH HOLD` cursor is
+    /// read to its end and kept, and the others are closed.
+    pub(super) async fn commit_with_portals(&mut self) -> Result<()> {
+        if self.session.portals.first_unread_held().is_some() {
+            Box::pin(self.read_held_cursors()).await?;
+        }
+        self.session.portals.close_unheld();
+        self.commit().await?;
+        self.session.portals.keep_held();
+        Ok(())
+    }
+
+    /// Has the engine order the commit, which must have no seniors to wait for. `unmarked` is the id
+    /// of a transaction that has only read, whose mark the ticket then covers.
+    pub(super) async fn commit_and_mark(&mut self, unmarked: Option<&OpenId>) -> Result<Ticket> {
+        let ticket = self.txn.commit_past_seniors().await.sql()?;
+        match unmarked {
+            Some(id) => id.mark_aside(ticket).await,
+            None => Ok(ticket),
+        }
+    }
+
+    /// Commits what the client has asked for outside its own transaction, so that no rollback undoes
+    /// it. As with [`Context::commit`], it is the next replies that wait for it to be durable.
+    pub(super) async fn commit_aside(&mut self, txn: Transaction) -> Result<()> {
+        self.session.backend.begin_commit()?;
+        let committed = txn.commit().await.sql();
+        self.end_commit_aside(committed)
+    }
+
+    pub(super) fn end_commit_aside(&mut self, committed: Result<Ticket>) -> Result<()> {
+        self.session.backend.end_commit(committed.is_ok());
+        self.session.owed.ticket.merge(committed?);
+        self.session.owed.has_commit = true;
+        self.forbid_repeating();
+        Ok(())
     }
 
     pub(crate) fn roll_back(&mut self) {
         self.exec.drawn.forget(&self.catalog.objects_undone(None));
         self.end();
         self.session.pending_notify = None;
+        self.session.replication.moves = Default::default();
         let ticket = self.txn.rollback_in_place();
         self.session.count_transaction(false);
         self.session.owed.ticket.merge(ticket);
@@ -219,6 +264,7 @@ impl Context {
             modes,
             deferred: self.exec.deferred.mark(),
             pending_notify: self.session.pending_notify.as_ref().map_or(0, |it| it.mark()),
+            slot_moves: self.session.replication.moves.mark(),
         }
     }
 
@@ -232,7 +278,9 @@ impl Context {
             deferred,
             paused_queries,
             pending_notify,
+            slot_moves,
         } = savepoint;
+        self.session.replication.moves.return_to(*slot_moves);
         self.txn.rollback_to(*writes);
         self.exec.paused_queries.undo_since(*paused_queries);
         self.exec.new_labels.truncate(*new_labels);
@@ -371,17 +419,9 @@ impl Session {
         Ok(Tag::Plain(word))
     }
 
-    /// Commits as [`Context::commit`] does, and deals with the portals: a `WITH HOLD` cursor is
-    /// read to its end and kept, and the others are closed.
-    pub(super) async fn commit(&mut self) -> Result<()> {
+    pub(super) fn commit(&mut self) -> impl Future<Output = Result<()>> {
         self.savepoints.clear();
-        if self.cx.session.portals.first_unread_held().is_some() {
-            Box::pin(self.cx.read_held_cursors()).await?;
-        }
-        self.cx.session.portals.close_unheld();
-        self.cx.commit().await?;
-        self.cx.session.portals.keep_held();
-        Ok(())
+        self.cx.commit_with_portals()
     }
 
     pub(super) fn roll_back(&mut self) {
@@ -397,6 +437,7 @@ impl Session {
     /// keep its locks.
     pub(super) fn undo_innermost(&mut self) {
         self.cx.reset_identity();
+        self.cx.session.replication.moves = Default::default();
         match self.savepoints.last() {
             Some(innermost) => {
                 self.cx.session.portals.close_since(innermost.portals);
