@@ -76,6 +76,17 @@ impl OldMetadata {
         (stored.join(seen) != stored).then_some(Self { stored, seen })
     }
 
+    /// Says whether a store without a volume is from before the one in which a disk has served. Until there
+    /// is a volume, only a restore gives a disk a cut: one, at the origin's batch, and no later epoch.
+    pub fn find_without_volume(seen: Revision, history: &History) -> Option<Self> {
+        let has_served = match history.cuts() {
+            [] => false,
+            [cut] => cut.at == Lsn::ZERO || seen.epoch > cut.epoch,
+            _ => true,
+        };
+        has_served.then_some(Self { stored: Revision::default(), seen })
+    }
+
     /// Whether a node was assigned a layout that the store has forgotten, however far recoveries
     /// have counted the version up since.
     pub fn find_forgotten(assigned: AssignmentId, stored: &VolumeState) -> Option<Self> {

@@ -106,7 +106,12 @@ pub async fn claim(
     for _ in 0..ATTEMPTS {
         // Read the state, and refuse a store that is an old copy.
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
-        if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {
+        let old = match &current {
+            Some(current) => OldMetadata::find(seen, &current.value),
+            // Without a layout no storage node has been asked, but one that refused to start has said why.
+            None => registrations.values().find_map(|entry| entry.old_metadata),
+        };
+        if let Some(old) = old {
             node.set_old_metadata(Some(old));
             return Ok(None);
         }

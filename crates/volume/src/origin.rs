@@ -10,6 +10,7 @@ use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::origin::{
     FETCHED_PREFIX, Fetched, Origin, RESTORE_KEY, RestorePlan, Standing,
 };
+use ledgerline_protocol::rollback::OldMetadata;
 
 use crate::claim::read_registrations;
 use crate::volume_key;
@@ -29,6 +30,8 @@ pub enum Error {
     TooFewNodes,
     #[error("{0} cannot restore its segments: {1}")]
     Failed(String, String),
+    #[error("the restored volume has already opened, and {0}; see OldMetadata in the runbook")]
+    OldMetadata(OldMetadata),
 }
 
 impl From<meta::Unavailable> for Error {
@@ -80,6 +83,9 @@ pub async fn advance(
 ) -> Result<Stage, Error> {
     while !is_recorded(store, origin).await? {
         let registrations = read_registrations(store).await?;
+        if let Some(old) = registrations.values().find_map(|entry| entry.old_metadata) {
+            return Err(Error::OldMetadata(old));
+        }
         let absent = nodes.iter().filter(|name| !registrations.contains_key(*name));
         let absent: Vec<_> = absent.cloned().collect();
         if !absent.is_empty() {

@@ -91,7 +91,10 @@ pub fn judge(facts: Facts<'_>) -> Verdict {
 
 /// The metadata is judged before the disk, as only current metadata may condemn one (R13).
 fn hold_against_volume(facts: Facts<'_>, contents: Contents<'_>) -> Verdict {
-    let (disk, Some(volume)) = (facts.disk, facts.volume) else { return Verdict::Sound };
+    let (disk, Some(volume)) = (facts.disk, facts.volume) else {
+        let old = OldMetadata::find_without_volume(contents.revision, contents.history);
+        return old.map_or(Verdict::Sound, Verdict::OldMetadata);
+    };
     let Contents { reach: Reach { author, position, .. }, assignment, .. } = contents;
     // The last boot may have been told a higher durable point than it had time to journal.
     let durable =

@@ -19,7 +19,7 @@ use ledgerline_protocol::origin::Origin;
 use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_sim::plan::{ArchivePlan, Plan};
 use ledgerline_simhost::{BucketConditions, Machine, Sim};
-use ledgerline_storage::{Limits, Origins};
+use ledgerline_storage::{Limits, Origins, StartError};
 use ledgerline_volume::origin::{self, Error, Stage};
 use ledgerline_volume::{Creation, FanOut, Volume};
 use parking_lot::Mutex;
@@ -134,13 +134,17 @@ fn boot(machine: &Machine, location: &Location) {
     };
     let store = Arc::new(embedded::Client::new(&host, META));
     process.host().spawn(async move {
-        ledgerline_storage::start(host, disk, store, config).await.unwrap();
+        match ledgerline_storage::start(host, disk, store, config).await {
+            // The node's registration says so, which fails a restore.
+            Err(StartError::OldMetadata(_)) => {}
+            started => started.unwrap(),
+        }
     });
 }
 
 /// Starts a database node, which would make an empty volume as soon as it could.
-fn start_database(sim: &Sim) -> (Volume, Arc<Opening>) {
-    let host = sim.machine("db").start().host();
+fn start_database(machine: &Machine) -> (Volume, Arc<Opening>) {
+    let host = machine.start().host();
     let config = ledgerline_volume::Config {
         name: "db".to_owned(),
         zone: "a".to_owned(),
@@ -196,7 +200,7 @@ async fn restore_under_faults(sim: &Sim, backup: &Backup) -> bool {
     let meta = (sim.machine("meta"), backup.location.clone(), Duration::ZERO);
     let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
     boot(&meta.0, &meta.1);
-    let (volume, opening) = start_database(sim);
+    let (volume, opening) = start_database(&sim.machine("db"));
     while origin::begin(&store, &backup.origin).await.is_err() {}
     nodes.iter().for_each(|(machine, location, _)| boot(machine, location));
 
@@ -251,7 +255,7 @@ fn a_restore_that_goes_on_without_a_zone_opens_with_no_operators_word() {
         let names = ["a1", "a2", "b1", "b2", "c1", "c2"].map(str::to_owned);
         let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
         boot(&sim.machine("meta"), &backup.location);
-        let (_volume, opening) = start_database(&sim);
+        let (_volume, opening) = start_database(&sim.machine("db"));
         while origin::begin(&store, &backup.origin).await.is_err() {}
         let machines = names.each_ref().map(|name| sim.machine(name));
         for machine in &machines {
@@ -287,4 +291,48 @@ fn a_restore_that_is_hit_at_any_step_opens_on_exactly_its_batch() {
         had_stragglers
     });
     assert!(with_stragglers.count() > 0);
+}
+
+#[test]
+fn metadata_from_any_step_of_a_restore_is_reported_as_old_once_the_volume_has_opened() {
+    let backup = back_up();
+    // Before the layout, while the nodes fetch, and when they have.
+    for copied_after in [None, Some(SECOND), Some(100 * SECOND)] {
+        let sim = Sim::new(0);
+        sim.run(async {
+            let names = ["a1", "a2", "b1", "b2", "c1", "c2"].map(str::to_owned);
+            let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
+            let (meta, location) = (sim.machine("meta"), reach_archive(&sim, &backup, 9 * SECOND));
+            let advance =
+                async || origin::advance(&store, (&backup.origin, &names), false, 1).await;
+            boot(&meta, &location);
+            while origin::begin(&store, &backup.origin).await.is_err() {}
+            let machines = names.each_ref().map(|name| sim.machine(name));
+            machines.iter().for_each(|machine| boot(machine, &location));
+            sim.sleep(5 * SECOND).await;
+            if let Some(time) = copied_after {
+                advance().await.unwrap();
+                sim.sleep(time).await;
+            }
+            let copy = meta.drive().image();
+            let database = sim.machine("db");
+            let (_volume, opening) = start_database(&database);
+            while opening.first.lock().is_none() {
+                assert!(sim.now() < 600 * SECOND, "the volume does not open");
+                advance().await.unwrap();
+                sim.sleep(SECOND).await;
+            }
+            sim.sleep(SECOND).await;
+
+            machines.iter().chain([&meta, &database]).for_each(Machine::power_off);
+            meta.drive().restore(&copy);
+            machines.iter().chain([&meta]).for_each(|machine| boot(machine, &location));
+            let (volume, _) = start_database(&database);
+            sim.sleep(20 * SECOND).await;
+            let refusal = advance().await.unwrap_err().to_string();
+            assert!(refusal.contains("is an old copy"), "{refusal}");
+            assert!(volume.status().old_metadata.is_some());
+        });
+        sim.shut_down();
+    }
 }

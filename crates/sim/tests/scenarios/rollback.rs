@@ -21,9 +21,11 @@ use ledgerline_simhost::{DiskImage, Fate};
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes, spare_nodes};
+use crate::stage::{
+    MILLISECOND, SECOND, Stage, play, play_from_the_start, play_times, six_nodes, spare_nodes,
+};
 
-async fn registration(stage: &Stage, node: &Node) -> Registration {
+pub async fn registration(stage: &Stage, node: &Node) -> Registration {
     let key = format!("{STORAGE_PREFIX}{}", node.name());
     meta::read(&*stage.bystander, &key).await.unwrap().unwrap().value
 }
@@ -173,6 +175,28 @@ fn metadata_from_an_earlier_epoch_stops_no_commit_and_is_never_claimed_on() {
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged);
         assert!(!stage.of_kind(Kind::Database).iter().any(knows));
+    });
+}
+
+#[test]
+fn no_volume_is_made_on_metadata_from_before_the_first() {
+    play_from_the_start(3, six_nodes, async |stage| {
+        let (meta, databases) = (stage.named("meta"), stage.of_kind(Kind::Database));
+        stage.power_off(&databases);
+        stage.wait(2 * SECOND).await;
+        let old_image = meta.drive().image();
+        stage.heal_and_audit().await;
+
+        stage.power_off(&stage.all());
+        meta.drive().restore(&old_image);
+        stage.referee().forget_metadata();
+        let storage = stage.of_kind(Kind::Storage);
+        stage.restart(&[&storage[..], &[meta]].concat());
+        stage.until("they refuse", || storage.iter().all(|it| it.halted().is_some())).await;
+        stage.restart(&databases);
+        stage.wait(5 * SECOND).await;
+        assert!(databases.iter().all(|it| it.status().unwrap().old_metadata.is_some()));
+        assert!(stage.bystander.get(VOLUME_KEY).await.unwrap().is_none());
     });
 }
 
