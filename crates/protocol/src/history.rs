@@ -168,6 +168,24 @@ impl History {
         self.beside(other).find(|(own, theirs)| own != theirs).map(|(_, theirs)| *theirs)
     }
 
+    /// Our last cut, if `other` has all those before it, and one of a later epoch in its place.
+    pub fn last_cut_superseded_by(&self, other: &Self) -> Option<Cut> {
+        let (own, theirs) = self.beside(other).find(|(own, theirs)| own != theirs)?;
+        (Some(own) == self.0.last() && own.epoch < theirs.epoch).then_some(*own)
+    }
+
+    /// This history without a last cut that `volume` has superseded, if the log under it, which goes up to
+    /// `end`, has no batch of that cut's epoch. Such a fork is no sign of a commit.
+    pub fn without_unused_cut(&self, end: Lsn, volume: &Self) -> Option<Self> {
+        let cut = self.last_cut_superseded_by(volume)?;
+        (end.epoch() < cut.epoch).then(|| Self(self.0[..self.0.len() - 1].to_vec()))
+    }
+
+    /// Whether `cut` is known to be none of ours, not even a forgotten one.
+    pub fn lacks(&self, cut: Cut) -> bool {
+        !self.0.contains(&cut) && (self.forgotten() == 0 || self.count_until(cut.epoch) > 0)
+    }
+
     pub fn last_cut(&self) -> Lsn {
         self.durable_point().lsn
     }

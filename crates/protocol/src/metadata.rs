@@ -208,7 +208,13 @@ impl Registration {
     }
 
     pub fn unacknowledged_loss(&self) -> Option<LostCommits> {
-        self.lost_commits.filter(|lost| !lost.acknowledged)
+        self.lost_commits.filter(|lost| !lost.acknowledged).or(self.disputed_loss())
+    }
+
+    /// A loss that may yet prove to be old metadata. No acknowledgment counts until that is settled.
+    pub fn disputed_loss(&self) -> Option<LostCommits> {
+        // The report of a disk that has been given up may stand beside its successor's refusal to start.
+        self.lost_commits.filter(|lost| lost.disk == self.id && self.old_metadata.is_some())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Noticing that the metadata store, perhaps with some disks, has been put back to an old copy (R13).
 //!
-//! Both signs rest on something that never happens otherwise, so neither can be a false alarm: the
-//! store never goes backwards, and a cut is never below a durable point.
+//! The signs rest on what never happens otherwise: the store never goes backwards, a cut is never below a
+//! durable point, and histories never fork. [`crate::trust::dispute`] has the one fork that need be no loss.
 
 use std::fmt;
 

@@ -1,6 +1,7 @@
 //! What may be believed of disks and of metadata, either of which can have gone back in time.
 
 pub mod disk;
+pub mod dispute;
 pub mod fence;
 pub mod generation;
 pub mod lapse;

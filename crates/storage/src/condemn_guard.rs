@@ -8,20 +8,19 @@
 //! which it lacks, shows that the volume has anything.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{BadFrames, Host, Inbox, Link, jitter};
+use ledgerline_host::{Host, jitter};
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::history::View;
 use ledgerline_protocol::layout::READ_QUORUM;
-use ledgerline_protocol::message::{Progress, Reply, ReplyBody, Request, RequestBody};
+use ledgerline_protocol::message::Progress;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::LostCommits;
-use ledgerline_protocol::{Layout, NodeId, codec};
-use parking_lot::Mutex;
+use ledgerline_protocol::{History, Layout, NodeId};
 
+use crate::canvass::Canvass;
 use crate::holdings::Prefix;
 
 /// The pause between two rounds of questions doubles between these.
@@ -36,37 +35,30 @@ const ROUNDS_PER_POLL: u64 = 8;
 type Answers = BTreeMap<NodeId, (View, Vec<Progress>)>;
 
 /// Returns once each group in which `disk` votes has three other sound voters, and some voter of
-/// every group has the disk's `log`. Fails if the volume has gone on without those.
+/// every group has the disk's `log`, and gives the history under which that is so. Fails if the volume has
+/// gone on without those.
 pub async fn wait(
     host: &Host,
     store: &dyn meta::Store,
     disk: NodeId,
     log: &Prefix,
     reason: &str,
-) -> Result<(), LostCommits> {
-    let answers = Arc::<Mutex<Answers>>::default();
-    let heard = answers.clone();
-    let bad_frames = BadFrames::new(host);
-    let inbox: Inbox = Arc::new(move |_, frame| {
-        let reply = bad_frames.check(codec::decode(&frame));
-        if let Some(Reply { from, view, body: ReplyBody::Description(description) }) = reply {
-            heard.lock().insert(from, (view, description.segments));
-        }
-    });
-    let (mut links, mut pause) = (BTreeMap::<String, Link>::new(), PAUSES[0]);
+) -> Result<History, LostCommits> {
+    let mut canvass = Canvass::new(host, |view, description| (view, description.segments));
+    let mut pause = PAUSES[0];
     let (mut fleet_pause, mut round) = (Duration::ZERO, 0);
     loop {
         round += 1;
         if round % ROUNDS_PER_POLL == 0 {
-            answers.lock().clear();
+            canvass.answers.lock().clear();
         }
         // Taken first, so that the history has any cut by which a complete point has leapt over ours.
-        let mut sound = answers.lock().clone();
+        let mut sound = canvass.answers.lock().clone();
         // Find the voters that have yet to answer, and ask each of them again.
         let volume = meta::read::<VolumeState>(store, VOLUME_KEY).await;
         let registrations = meta::read_all::<Registration>(store, STORAGE_PREFIX).await;
         if matches!(volume, Ok(None)) && log.end == Lsn::ZERO {
-            return Ok(());
+            return Ok(History::default());
         }
         if let (Ok(Some(volume)), Ok(registrations)) = (volume, registrations) {
             fleet_pause = PAUSE_PER_NODE * registrations.len() as u32;
@@ -85,14 +77,11 @@ pub async fn wait(
             });
             let wanted = voters_to_ask(&layout, disk, log, &sound);
             if wanted.is_empty() {
-                return Ok(());
+                return Ok(history);
             }
             let entries = registrations.into_iter().map(|(_, entry)| entry.value);
             for Registration { id, address, .. } in entries.filter(|it| wanted.contains(&it.id)) {
-                let request =
-                    Request { to: id, view: Default::default(), body: RequestBody::Describe };
-                let dial = |address: &String| host.network.dial(address, inbox.clone());
-                links.entry(address).or_insert_with_key(dial).send(codec::encode(&request));
+                canvass.ask(id, address);
             }
         }
         // Back off, and tell the operator once, when the pause is about to reach its limit.

@@ -148,6 +148,12 @@ impl Holdings {
         let is_empty = !has_layers && (is_journal_empty || !names.contains(&name));
         let is_certain =
             !has_failed && (is_empty || is_all_read && !is_outrun && end.epoch() <= known_epoch);
+        // The fork stays in `all`, so that the files are set aside: another disk may have had such a batch.
+        if let Some(volume) = volume.filter(|_| is_certain)
+            && let Some(shortened) = all.history.without_unused_cut(end, &volume.history)
+        {
+            durable.history = shortened;
+        }
         Self { durable, all, bounds_layers, is_certain }
     }
 }

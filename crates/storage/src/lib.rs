@@ -10,6 +10,7 @@
 
 mod archiver;
 mod background;
+mod canvass;
 mod condemn_guard;
 mod config;
 mod format;

@@ -13,6 +13,7 @@ use ledgerline_protocol::feed::{Call, Map, MapVersion, Notice, Probe, ReplicaLoc
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
+use ledgerline_protocol::trust::dispute::{Dispute, Ruling, Sides};
 use ledgerline_protocol::{History, NodeId, codec};
 use tokio::sync::mpsc;
 
@@ -104,6 +105,8 @@ struct Follower<'a> {
     next_list: Instant,
     /// The most that any storage node has said that it knows of the metadata.
     seen_by_fleet: Revision,
+    /// A history in the store whose last cut the voters have shown to be abandoned.
+    abandoned: Option<History>,
     has_new_evidence: bool,
     uneasy_since: Option<Instant>,
     next_look: Instant,
@@ -128,6 +131,7 @@ pub async fn follow(node: &Arc<VolumeNode>, replica: Box<Replica>) -> (Box<Repli
         next_claim: Instant::default(),
         next_list: Instant::default(),
         seen_by_fleet: node.status().old_metadata.map(|old| old.seen).unwrap_or_default(),
+        abandoned: None,
         has_new_evidence: false,
         uneasy_since: None,
         next_look: Instant::default(),
@@ -198,6 +202,9 @@ impl Follower<'_> {
                 match outcome {
                     Ok(_) if self.is_successor => {}
                     Ok(Some(state)) => {
+                        if let Some(old) = self.find_abandoned_cut(&state).await {
+                            return self.node.set_old_metadata(Some(old));
+                        }
                         let known = self.old_metadata().map(|old| old.seen).unwrap_or_default();
                         let old = OldMetadata::find(seen.join(known), &state);
                         self.node.set_old_metadata(old);
@@ -319,26 +326,48 @@ impl Follower<'_> {
         self.replica.refresh();
     }
 
+    /// Says whether the store is an old copy, whose history forks from ours by a cut that never served.
+    async fn find_abandoned_cut(&mut self, state: &VolumeState) -> Option<OldMetadata> {
+        let map = self.node.reader.map()?;
+        let dispute = Dispute::find(&map.history, state)?;
+        if self.abandoned.as_ref() != Some(&state.history) {
+            // A storage node that has the store's cut does not answer one who has another.
+            let (against, _) = reach::call_roll(self.node).await?;
+            let entries = claim::read_registrations(&*self.node.meta).await.unwrap_or_default();
+            if dispute.rule(&Sides { against, ..Sides::default() }, &entries) != Ruling::Abandoned {
+                return None;
+            }
+            self.abandoned = Some(state.history.clone());
+        }
+        let old = dispute.objection();
+        let known = self.old_metadata().map(|it| it.seen).unwrap_or_default();
+        Some(OldMetadata { seen: old.seen.join(known).join(self.node.reader.revision()), ..old })
+    }
+
     /// A replica is given only durable batches, so a history that annuls one has lost commits. One
     /// that forks from ours gives the same LSNs to other batches. The cache and the sessions have seen
     /// ours, and the process ends to be rid of them (R13).
     async fn halt_if_contradicted(&mut self, history: &History) {
-        let annulled = self.replica.freshness.applied().and_then(|it| history.annulled_by(it));
-        let forked = self.node.reader.map().and_then(|known| known.history.fork(history));
-        if let Some(cut) = forked.or(annulled) {
-            self.node.host.runtime.halt(&format!(
+        let applied = self.replica.freshness.applied().unwrap_or_default();
+        let (map, none) = (self.node.reader.map(), History::default());
+        let known = map.as_ref().map_or(&none, |map| &map.history);
+        let is_unused = known.without_unused_cut(applied, history).is_some();
+        let forked = known.fork(history).filter(|_| !is_unused);
+        let why = if let Some(cut) = forked.or(history.annulled_by(applied)) {
+            &format!(
                 "ACKNOWLEDGED COMMITS WERE LOST: epoch {} went on from {}, which leaves out some of \
                  the log that this node has followed; see CommitsLost in the runbook",
                 cut.epoch.0, cut.at
-            ));
-            std::future::pending::<()>().await;
-        }
-        if self.node.reader.map().is_some_and(|known| history.has_outrun(known.history.length())) {
-            let why =
-                "this node has missed more failovers than the volume remembers; start it again";
-            self.node.host.runtime.halt(why);
-            std::future::pending::<()>().await;
-        }
+            )
+        } else if is_unused {
+            "this node has followed a cut that the volume lacks; start it again"
+        } else if history.has_outrun(known.length()) {
+            "this node has missed more failovers than the volume remembers; start it again"
+        } else {
+            return;
+        };
+        self.node.host.runtime.halt(why);
+        std::future::pending().await
     }
 
     async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {

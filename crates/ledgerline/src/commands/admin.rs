@@ -176,7 +176,7 @@ pub async fn overrule_archive(observer: &Observer, at: Lsn) -> anyhow::Result<()
 pub async fn acknowledge_loss(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
     for name in names {
         let lost = admin::acknowledge_loss(&*observer.meta, name).await?;
-        println!("{name} will start afresh, though {lost}");
+        println!("{name} will start afresh once the other copies confirm that {lost}");
     }
     Ok(())
 }

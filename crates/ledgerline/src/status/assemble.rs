@@ -104,7 +104,7 @@ pub(super) fn status(
     };
     let registrations = records.iter().flat_map(|records| records.storage.values());
     let old_metadata = (databases.iter().map(|db| db.volume.old_metadata))
-        .chain(registrations.map(|entry| entry.old_metadata))
+        .chain(registrations.filter(|it| it.disputed_loss().is_none()).map(|it| it.old_metadata))
         .find_map(|old| old);
     let is_local = !seen.is_empty() && seen.iter().all(|it| it.is_local);
     let findings = diagnose::Findings { leader, blockage, old_metadata, is_local };

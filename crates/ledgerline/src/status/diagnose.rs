@@ -61,7 +61,9 @@ pub(super) fn problems(
     let losses: BTreeMap<_, _> = registrations
         .filter_map(|(name, entry)| Some((name.as_str(), entry.unacknowledged_loss()?)))
         .collect();
-    let mut problems = Vec::from_iter(lost_commits(&losses));
+    let is_disputed =
+        records.is_ok_and(|it| it.storage.values().any(|entry| entry.disputed_loss().is_some()));
+    let mut problems = Vec::from_iter(lost_commits(&losses, is_disputed));
     problems.extend(records.ok().and_then(accepted_tear));
     if let Some(old) = findings.old_metadata {
         // Nothing will mend itself, so the usual explanations and their remedies would mislead.
@@ -257,8 +259,15 @@ fn sentence(text: &str) -> String {
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
 }
 
-fn lost_commits(losses: &BTreeMap<&str, LostCommits>) -> Option<Problem> {
+fn lost_commits(losses: &BTreeMap<&str, LostCommits>, is_disputed: bool) -> Option<Problem> {
     let worst = losses.values().max_by_key(|lost| lost.durable)?;
+    if is_disputed {
+        return Some(problem(
+            format!("ACKNOWLEDGED COMMITS WERE LOST, unless the metadata is an old copy: {worst}."),
+            "Too few storage nodes answer to show which, so no disk will be erased. Start the others, \
+             or put the current metadata back. See CommitsLost in the runbook.",
+        ));
+    }
     let names = Vec::from_iter(losses.keys().copied()).join(" ");
     Some(problem(
         format!("ACKNOWLEDGED COMMITS WERE LOST: {worst}."),

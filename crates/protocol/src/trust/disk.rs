@@ -43,6 +43,8 @@ pub struct Contents<'a> {
     /// The disk's own, and the highest durable point that it was told under that history.
     pub history: &'a History,
     pub told_durable: Lsn,
+    /// The highest of its slices, durable or not.
+    pub last_slice: Lsn,
     /// How far it has seen the metadata come.
     pub revision: Revision,
     pub assignment: Option<AssignmentId>,
@@ -72,6 +74,7 @@ pub enum Flaw {
     OtherCopy { author: BootNumber, marked_boot: BootNumber },
     LossAccepted,
     Outrun,
+    AbandonedCut,
 }
 
 pub fn judge(facts: Facts<'_>) -> Verdict {
@@ -99,7 +102,10 @@ fn hold_against_volume(facts: Facts<'_>, contents: Contents<'_>) -> Verdict {
     // The last boot may have been told a higher durable point than it had time to journal.
     let durable =
         contents.told_durable.max(facts.suspected_loss.map_or(Lsn::ZERO, |it| it.durable));
-    if let Some(lost) = LostCommits::find(disk, durable, contents.history, &volume.history) {
+    let end = durable.max(contents.last_slice);
+    let shortened = contents.history.without_unused_cut(end, &volume.history);
+    let history = shortened.as_ref().unwrap_or(contents.history);
+    if let Some(lost) = LostCommits::find(disk, durable, history, &volume.history) {
         return Verdict::Contradicted(lost);
     }
     let forgotten = assignment.and_then(|id| OldMetadata::find_forgotten(id, volume));
@@ -111,6 +117,9 @@ fn hold_against_volume(facts: Facts<'_>, contents: Contents<'_>) -> Verdict {
     }
     if volume.history.has_outrun(contents.history.length()) {
         return Verdict::Condemned(Flaw::Outrun);
+    }
+    if shortened.is_some() {
+        return Verdict::Condemned(Flaw::AbandonedCut);
     }
     match volume.marks.get(&disk) {
         Some(mark) if position < mark.position => {
@@ -167,6 +176,7 @@ impl fmt::Display for Flaw {
             Self::NoIdentity => f.write_str("its identity is missing or damaged"),
             Self::Accused => f.write_str("the writer remembers more of it than it has"),
             Self::Outrun => f.write_str("it has missed more failovers than the volume remembers"),
+            Self::AbandonedCut => f.write_str("it has stored a cut that the volume lacks"),
             Self::CondemnedBefore => f.write_str("it was condemned before"),
             Self::Damaged(reason) => f.write_str(reason),
             Self::BelowMark { position, marked } => write!(

@@ -155,6 +155,7 @@ struct DiskCase {
     reach: Reach,
     history: History,
     told_durable: Lsn,
+    last_slice: Lsn,
     revision: Revision,
     assignment: Option<AssignmentId>,
     registered: Registration,
@@ -200,6 +201,7 @@ impl DiskCase {
             revision: Revision::new(Epoch(1), &history, 0),
             history,
             told_durable: lsn("1/5"),
+            last_slice: lsn("1/5"),
             assignment: None,
             registered: registration(),
             volume: Some(volume),
@@ -211,8 +213,14 @@ impl DiskCase {
     fn judge(&self) -> disk::Verdict {
         let Self { reach, told_durable, revision, assignment, is_accused, suspected_loss, .. } =
             *self;
-        let contents =
-            Contents { reach, history: &self.history, told_durable, revision, assignment };
+        let contents = Contents {
+            reach,
+            history: &self.history,
+            told_durable,
+            last_slice: self.last_slice,
+            revision,
+            assignment,
+        };
         disk::judge(disk::Facts {
             disk: DISK,
             found: self.found.unwrap_or(Found::Whole(contents)),
@@ -293,6 +301,25 @@ fn each_disk_gets_its_verdict() {
         let mut case = DiskCase::new();
         changes.iter().for_each(|change| change(&mut case));
         assert_eq!(case.judge(), verdict, "{name}");
+    }
+}
+
+#[test]
+fn a_superseded_cut_is_a_loss_only_on_a_disk_that_knows_of_a_batch_which_the_volume_lacks() {
+    let table =
+        [("1/5", "1/5", false), ("1/5", "2/1", true), ("2/1", "1/5", true), ("1/6", "1/6", true)];
+    for (told_durable, last_slice, is_lost) in table {
+        let mut case = DiskCase::new();
+        let volume = case.volume.as_mut().unwrap();
+        (volume.epoch, volume.history) = (Epoch(3), case.history.clone());
+        volume.history.push(Cut { epoch: Epoch(3), ..second_cut() });
+        case.history.push(second_cut());
+        (case.told_durable, case.last_slice) = (lsn(told_durable), lsn(last_slice));
+        match case.judge() {
+            disk::Verdict::Contradicted(_) if is_lost => {}
+            disk::Verdict::Condemned(Flaw::AbandonedCut) if !is_lost => {}
+            verdict => panic!("{verdict:?}, when told {told_durable} and holding {last_slice}"),
+        }
     }
 }
 

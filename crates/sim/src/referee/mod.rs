@@ -117,6 +117,11 @@ impl Referee {
     pub fn lose_commits_after(&mut self, kept: Lsn) {
         self.forget_metadata();
         self.log.unsettle_after(kept);
+        self.expect_reports_of_loss();
+    }
+
+    /// For a script that shows some node all the signs of a loss.
+    pub fn expect_reports_of_loss(&mut self) {
         self.commits_are_lost = true;
     }
 

@@ -3,6 +3,7 @@
 //! Time here is simulated and work takes none, so a bound on it tests the protocol's waits and
 //! timeouts, and says nothing of any machine's speed.
 
+mod abandoned_cuts;
 mod adoption;
 mod archive;
 mod archive_costs;

@@ -15,7 +15,6 @@ use ledgerline_protocol::metadata::{
 use ledgerline_protocol::rollback::{LostCommits, Revision};
 use ledgerline_protocol::{BootNumber, codec};
 use ledgerline_sim::cluster::{Kind, Node};
-use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_sim::wire::Sent;
 use ledgerline_simhost::{DiskImage, Fate};
 use ledgerline_volume::admin;
@@ -30,7 +29,7 @@ pub async fn registration(stage: &Stage, node: &Node) -> Registration {
     meta::read(&*stage.bystander, &key).await.unwrap().unwrap().value
 }
 
-async fn loss_reported_by(stage: &Stage, node: &Node) -> Option<LostCommits> {
+pub async fn loss_reported_by(stage: &Stage, node: &Node) -> Option<LostCommits> {
     registration(stage, node).await.unacknowledged_loss()
 }
 
@@ -283,52 +282,7 @@ fn a_writer_sends_no_layout_to_a_store_that_it_has_found_old() {
     });
 }
 
-/// A known limit: a deposed claimant's cut lands on a copy of the store that still names it (W504).
-#[test]
-#[should_panic(expected = "NoFalseAlarm: a1 says that the log was durable")]
-fn a_deposed_claimants_cut_on_old_metadata_raises_no_alarm() {
-    play(six_nodes, async |stage| {
-        let (meta, writer) = (stage.named("meta"), stage.writer().unwrap());
-        let deposed = stage.replicas().remove(0);
-        stage.commit().await;
-        stage.power_off(&stage.replicas()[1..]);
-        let (victim, mut writes) = (deposed.clone(), 0);
-        *stage.write_fault.lock() = Some(Box::new(move |machine, key| {
-            if machine != victim.id() || key != VOLUME_KEY {
-                return None;
-            }
-            // The first is its claim, and the second its cut.
-            writes += 1;
-            (writes == 2).then(|| {
-                victim.pause();
-                Unsure::ArrivesAfter(15 * SECOND)
-            })
-        }));
-        writer.power_off();
-        stage.until("it is paused", || deposed.is_paused()).await;
-        let old_image = meta.drive().image();
-        *stage.write_fault.lock() = None;
-        stage.restart(&stage.of_kind(Kind::Database));
-        stage.heal_and_audit().await;
-
-        meta.power_off();
-        let current_image = meta.drive().image();
-        meta.drive().restore(&old_image);
-        stage.referee().metadata_is_old = true;
-        stage.referee().forget_versions();
-        stage.boot(&meta);
-        stage.longest_commit(20 * SECOND).await;
-        assert_eq!(stored_volume(stage).await.history.cuts().len(), 2, "the cut has landed");
-        stage.restart(&stage.nodes("a1"));
-        stage.wait(5 * SECOND).await;
-
-        meta.power_off();
-        meta.drive().restore(&current_image);
-        stage.heal_and_audit().await;
-    });
-}
-
-/// The witnesses find what those of the last test do: a fork with a lower epoch than theirs, and no commit on it.
+/// The witnesses find what those of an abandoned cut do: a fork with a lower epoch than theirs, and no commit on it.
 /// But this one is open (W504).
 #[test]
 fn a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_earlier_epoch() {
@@ -360,9 +314,13 @@ fn a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_earlier_epoch() {
         assert!(stage.epoch() < witnessed);
 
         stage.restart(&witnesses);
-        stage.wait(5 * SECOND).await;
+        stage.wait(200 * MILLISECOND).await;
         for node in &witnesses {
             assert!(loss_reported_by(stage, node).await.is_some(), "{node:?} reports no loss");
+            assert_eq!(registration(stage, node).await.old_metadata, None);
+            let disk = stage.disk_of(node);
+            admin::acknowledge_loss(&*stage.bystander, node.name()).await.unwrap();
+            stage.until("it starts afresh", || stage.disk_of(node) != disk).await;
         }
     });
 }

@@ -76,8 +76,8 @@ pub struct StorageNode {
     admitted: bool,
     ending: Option<Ending>,
     /// A cut that ended the last boot by contradicting the disk, and that the metadata store did not
-    /// confirm. Its sender is the one astray, and may go on sending it (R13).
-    pub(crate) refuted: Option<Cut>,
+    /// confirm, and when. Its sender or the store is astray, and it may be sent again and again (R13).
+    pub(crate) refuted: Option<(Cut, Instant)>,
     intake: Intake,
     holes: Holes,
     trials: TrialSchedule,

@@ -30,6 +30,8 @@ use crate::store::Known;
 const ROOM_PATIENCE: Duration = Duration::from_millis(250);
 /// Bounds the orders that wait for the archiver. The leader repeats one that is dropped.
 const MAX_ARCHIVE_ORDERS: usize = 64;
+/// The store that refuted a cut may have been an old copy, so a leader that insists has it asked again.
+const REFUTATION_LIFE: Duration = Duration::from_secs(20);
 
 impl StorageNode {
     /// Handles one request on the journal's task. The sender's view is reconciled with ours first,
@@ -146,7 +148,8 @@ impl StorageNode {
         let disk = self.store.identity.id;
         let durable = self.store.known().durable;
         let lost = LostCommits::find(disk, durable, &self.hard_state.history, history);
-        let is_news = |lost: &LostCommits| Some(lost.cut) != self.refuted;
+        let refuted = self.refuted.filter(|(_, at)| self.store.host.now() < *at + REFUTATION_LIFE);
+        let is_news = |lost: &LostCommits| refuted.is_none_or(|(cut, _)| cut != lost.cut);
         self.ending = lost.filter(is_news).map(Ending::Contradicted).or(self.ending);
         lost.is_some()
     }

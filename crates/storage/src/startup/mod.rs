@@ -22,7 +22,7 @@ use ledgerline_protocol::metadata::{
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use ledgerline_protocol::trust::disk::{Contents, Flaw, Found, Verdict};
 use ledgerline_protocol::trust::{disk, name};
-use ledgerline_protocol::{BootNumber, NodeId};
+use ledgerline_protocol::{BootNumber, History, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -40,6 +40,7 @@ use crate::node::{Dispatcher, Ending, Queues, StorageNode};
 use crate::peer::{copy, donor};
 use crate::relay::Relay;
 use crate::startup::load::{Loaded, load};
+use crate::startup::quarantine::{Outcome, Quarantine};
 use crate::store::{Known, Store, WRITE_RETRY};
 use crate::{Config, Limits, condemn_guard, local_mark, metrics, namesake, read};
 
@@ -105,6 +106,15 @@ struct Former {
     flaw: Flaw,
     /// An operator knows that it has commits which the volume has lost, and lets it go.
     is_loss_accepted: bool,
+}
+
+/// What a boot makes of its folder.
+enum Examined {
+    Empty,
+    Sound(Box<(Identity, Loaded)>),
+    GivenUp(Former),
+    /// The verdict rested on a cut that the store no longer has, and the disk is as it was.
+    Undecided,
 }
 
 struct Process {
@@ -187,13 +197,20 @@ impl Process {
     /// `last` is the disk of this process's last boot, and how that ended.
     async fn boot(&self, last: Option<(NodeId, Ending)>) -> Result<Booted, StartError> {
         let Self { host, disk, config, .. } = self;
-        let records = self.claim_name(last.is_none()).await?;
         let suspected_loss = match last {
             Some((_, Ending::Contradicted(lost))) => Some(lost),
             _ => None,
         };
         let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
-        let (sound, former) = self.examine(&records, accused, suspected_loss).await?;
+        let (records, sound, former) = loop {
+            let records = self.claim_name(last.is_none()).await?;
+            match self.examine(&records, accused, suspected_loss).await? {
+                Examined::Empty => break (records, None, None),
+                Examined::Sound(sound) => break (records, Some(*sound), None),
+                Examined::GivenUp(former) => break (records, None, Some(former)),
+                Examined::Undecided => {}
+            }
+        };
         let Records { cluster, registered, volume, .. } = records;
 
         let is_new = sound.is_none();
@@ -231,7 +248,8 @@ impl Process {
             loaded.hard_state.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let mut booted = self.assemble(identity, loaded, local_mark).await?;
         booted.node.copied_after = copied_after;
-        booted.node.refuted = suspected_loss.filter(|_| former.is_none()).map(|lost| lost.cut);
+        booted.node.refuted =
+            suspected_loss.filter(|_| former.is_none()).map(|lost| (lost.cut, host.now()));
         if let Some(Former { identity: Identity { id, .. }, flaw, .. }) = former {
             tracing::warn!(
                 "starting as a new, empty node: disk {:x} is condemned, as {flaw}",
@@ -284,13 +302,13 @@ impl Process {
         }
     }
 
-    /// Gives the folder's disk if it is sound, or else the one that has been given up, if there was any.
+    /// Judges the folder's disk, and obeys the verdict.
     async fn examine(
         &self,
         records: &Records,
         accused: Option<NodeId>,
         suspected_loss: Option<LostCommits>,
-    ) -> Result<(Option<(Identity, Loaded)>, Option<Former>), StartError> {
+    ) -> Result<Examined, StartError> {
         let (registered, volume) = (records.registered.as_ref(), records.volume.as_ref());
         let (identity, loaded) = match (&records.identity, registered) {
             (Some(identity), _) => {
@@ -300,7 +318,7 @@ impl Process {
             (None, Some(entry)) if self.has_files_of(entry.id).await? => {
                 (self.identity_for(records.cluster, entry.id), None)
             }
-            (None, _) => return Ok((None, None)),
+            (None, _) => return Ok(Examined::Empty),
         };
         let found = match &loaded {
             None => Found::NoIdentity,
@@ -311,6 +329,7 @@ impl Process {
         let (disk, is_accused) = (identity.id, accused == Some(identity.id));
         let facts = disk::Facts { disk, found, registered, volume, is_accused, suspected_loss };
         let verdict = disk::judge(facts);
+        let own_history = loaded.iter().flatten().next().map(|it| it.own_history.clone());
         // A disk that is given up may wait for hours, and need not be held in memory meanwhile.
         let loaded = loaded.filter(|_| matches!(verdict, Verdict::Sound | Verdict::Unreadable));
         let flaw = match verdict {
@@ -321,7 +340,7 @@ impl Process {
                         "a message implied that {lost}, which the metadata does not confirm"
                     );
                 }
-                return Ok((Some((identity, loaded)), None));
+                return Ok(Examined::Sound(Box::new((identity, loaded))));
             }
             Verdict::OldMetadata(old) => {
                 // `status` reads this, and could not otherwise tell why the node is down.
@@ -330,12 +349,18 @@ impl Process {
             }
             Verdict::Misdescribed => return Err(StartError::Misdescribed),
             Verdict::Contradicted(lost) => {
-                self.quarantine(lost, volume).await;
+                let history = match own_history {
+                    Some(history) => history,
+                    None => Holdings::read(&*self.disk, &identity, volume).await.all.history,
+                };
+                if !self.quarantine(lost, &history, volume).await? {
+                    return Ok(Examined::Undecided);
+                }
                 Flaw::LossAccepted
             }
             Verdict::Condemned(flaw) => flaw,
         };
-        Ok((None, Some(self.give_up(records, identity, flaw, is_accused).await?)))
+        self.give_up(records, identity, flaw, is_accused).await
     }
 
     async fn has_files_of(&self, disk: NodeId) -> Result<bool, LoadError> {
@@ -350,7 +375,7 @@ impl Process {
         identity: Identity,
         flaw: Flaw,
         is_accused: bool,
-    ) -> Result<Former, StartError> {
+    ) -> Result<Examined, StartError> {
         let (host, id, volume) = (&self.host, identity.id, records.volume.as_ref());
         let known_loss = records.registered.as_ref().and_then(|it| it.lost_commits);
         let mut is_loss_accepted = flaw == Flaw::LossAccepted
@@ -358,26 +383,47 @@ impl Process {
         if is_accused {
             self.sentence(&identity).await?;
         }
-        let durable = match is_loss_accepted {
+        let mut durable = match is_loss_accepted {
             true => Prefix::default(),
             false => Holdings::read(&*self.disk, &identity, volume).await.durable,
         };
         let reason = flaw.to_string();
-        if let Err(lost) = condemn_guard::wait(host, &*self.meta, id, &durable, &reason).await {
-            self.quarantine(lost, volume).await;
-            is_loss_accepted = true;
-            condemn_guard::wait(host, &*self.meta, id, &Prefix::default(), &reason).await.ok();
+        let mut judged_by = volume.and_then(|it| it.history.cuts().last().copied());
+        let history = loop {
+            match condemn_guard::wait(host, &*self.meta, id, &durable, &reason).await {
+                Ok(history) => break history,
+                Err(lost) if self.quarantine(lost, &durable.history, volume).await? => {
+                    (is_loss_accepted, durable, judged_by) =
+                        (true, Prefix::default(), Some(lost.cut));
+                }
+                Err(_) => return Ok(Examined::Undecided),
+            }
+        };
+        // An operator's word is for the loss that one cut made, and not for any metadata put back since.
+        if is_loss_accepted && judged_by.is_some_and(|cut| history.lacks(cut)) {
+            return Ok(Examined::Undecided);
         }
         // That may have taken hours, and have ended because the original's cluster started.
         let namesakes = records.known.find_namesakes(host, records.cluster, false).await;
         records.known.may_use_name(name::Facts { namesakes: &namesakes, ..Default::default() })?;
         self.sentence(&identity).await?;
-        Ok(Former { identity, flaw, is_loss_accepted })
+        Ok(Examined::GivenUp(Former { identity, flaw, is_loss_accepted }))
     }
 
-    async fn quarantine(&self, lost: LostCommits, volume: Option<&VolumeState>) {
+    /// Returns true once an operator has let the disk go, or false if it is to be judged again.
+    async fn quarantine(
+        &self,
+        lost: LostCommits,
+        history: &History,
+        volume: Option<&VolumeState>,
+    ) -> Result<bool, StartError> {
+        let (host, store, key) = (&self.host, &*self.meta, self.key());
         let unregistered = self.first_registration(lost.disk, volume);
-        quarantine::wait(&self.host, &*self.meta, &self.key(), unregistered, lost).await;
+        match (Quarantine { host, store, key, unregistered, lost, history }).wait().await {
+            Outcome::Acknowledged => Ok(true),
+            Outcome::Withdrawn => Ok(false),
+            Outcome::OldMetadata(old) => Err(StartError::OldMetadata(old)),
+        }
     }
 
     /// Records that the disk is condemned for good.
@@ -644,6 +690,7 @@ fn contents(loaded: &Loaded) -> Contents<'_> {
         reach: loaded.hard_state.reach(loaded.replayed.ring.position()),
         history: &loaded.own_history,
         told_durable: loaded.told_durable,
+        last_slice: loaded.segments.iter().map(|it| it.end()).max().unwrap_or_default(),
         revision: loaded.hard_state.revision(),
         assignment: loaded.hard_state.assignment.as_ref().map(|it| it.id),
     }
