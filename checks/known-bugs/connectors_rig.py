@@ -12,7 +12,7 @@ from typing import Any, Self
 from psycopg.conninfo import conninfo_to_dict
 
 from operator_rig import Fleet, until
-from rig import args
+from rig import Option, args
 
 FOLLOW = """
 import io.debezium.engine.DebeziumEngine;
@@ -80,7 +80,7 @@ class Debezium:
 class NewFleet(Fleet):
     """A fleet on the ports from --port + 45 of which only etcd runs, until `restore` starts the rest."""
 
-    def __init__(self, **settings: object) -> None:
+    def __init__(self, **settings: Option) -> None:
         super().__init__(**settings)
         for node in self.nodes.values():
             node["port"] += 45
