@@ -45,6 +45,8 @@ pub async fn psql(observer: &Observer, arguments: &[String]) -> anyhow::Result<(
         answering.map(|it| (it.host.trim_matches(['[', ']']), it.port.to_string())).unzip();
     ensure!(!hosts.is_empty(), "no database node answers; see `ledgerline status`");
     let mut psql = std::process::Command::new("psql");
+    // These outrank the variables below, and would lead to another server.
+    psql.env_remove("PGSERVICE").env_remove("PGHOSTADDR");
     psql.args(arguments).envs([
         ("PGHOST", &*hosts.join(",")),
         ("PGPORT", &ports.join(",")),

@@ -378,3 +378,15 @@ async fn tools_do_not_give_the_password_to_an_impostor() {
         impostor.abort();
     }
 }
+
+#[tokio::test]
+async fn psql_reaches_the_cluster_from_a_shell_that_is_set_up_for_another_server() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 4").await;
+    let services = cluster.site.path("services");
+    std::fs::write(&services, "[old]\nhost=127.0.0.1\nuser=nobody\ndbname=other\n").unwrap();
+    for (name, value) in [("PGSERVICE", "old"), ("PGHOSTADDR", "no address")] {
+        let mut psql = cluster.command("psql");
+        psql.args(["--", "-XAtc", "SELECT 2"]).env("PGSERVICEFILE", &services).env(name, value);
+        assert_eq!(succeed(&mut psql).await, "2\n");
+    }
+}

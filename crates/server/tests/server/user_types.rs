@@ -155,3 +155,16 @@ async fn a_subscriber_tests_its_own_domains_and_gets_no_unlogged_rows() {
         "SELECT count(*) FROM pg_stat_subscription_stats WHERE last_error ~ 'cents_check'";
     until_answer(&ours, is_refused, "1").await;
 }
+
+#[tokio::test]
+async fn a_label_is_not_renamed_while_a_writer_may_still_stream_its_old_name() {
+    let node = Node::writer();
+    let [writer, owner] = [node.client().await, node.client().await];
+    ask(&owner, "CREATE TYPE state AS ENUM ('done'); CREATE TABLE rides (s state)").await;
+    ask(&writer, "BEGIN; INSERT INTO rides VALUES ('done')").await;
+    let rename = "ALTER TYPE state RENAME VALUE 'done' TO 'paid'";
+    let impatient = format!("SET lock_timeout = 1; {rename}");
+    assert_eq!(crate::node::code(owner.batch_execute(&impatient).await), "55P03");
+    ask(&writer, "COMMIT").await;
+    ask(&owner, rename).await;
+}

@@ -129,15 +129,14 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
         };
         insert(cx, &mut ty, at, label)?;
         cx.exec.new_labels.push((ty.oid, ty.labels[at].rank.clone()));
-        // A statement that locks a row reads its newest version, which must not have a label that
-        // the statement's plan has never heard of.
-        let tables = cx
-            .catalog
-            .user_relations()
-            .filter(|it| it.table().is_some() && it.stores(|ty| ty.oid() == oid));
-        for table in tables.map(|it| it.oid).collect::<Vec<_>>() {
-            cx.lock_object(table, LockMode::Exclusive).await?;
-        }
+    }
+    // A statement that locks a row reads its newest version, and streams it, by the labels in its plan.
+    let tables = cx
+        .catalog
+        .user_relations()
+        .filter(|it| it.table().is_some() && it.stores(|ty| ty.oid() == oid));
+    for table in tables.map(|it| it.oid).collect::<Vec<_>>() {
+        cx.lock_object(table, LockMode::Exclusive).await?;
     }
     cx.save(ty).await
 }

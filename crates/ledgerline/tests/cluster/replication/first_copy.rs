@@ -150,3 +150,18 @@ async fn a_copy_outlasts_the_sources_timeouts() {
     query(&theirs, "COMMIT").await.unwrap();
     until_true(&ours, "SELECT count(*) = 1 FROM t").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_row_is_shown_to_superusers_and_not_logged() {
+    let (cluster, postgres, [ours, theirs]) = servers().await;
+    let table = "CREATE TABLE cards (number text, credit int)";
+    let fill = "INSERT INTO cards VALUES ('4111-1111', -1); CREATE PUBLICATION p FOR ALL TABLES";
+    query(&theirs, &format!("{table}; {fill}")).await.unwrap();
+    query(&ours, &format!("{table}; ALTER TABLE cards ADD CHECK (credit > 0)")).await.unwrap();
+    let create = format!("CREATE SUBSCRIPTION s CONNECTION $${}$$ PUBLICATION p", postgres.dsn);
+    query(&ours, &create).await.unwrap();
+    until_true(&ours, "SELECT last_error LIKE '%4111-1111%' FROM pg_stat_subscription_stats").await;
+    let names = cluster.names(|node| node.dsn.is_some()).await;
+    let log: String = names.iter().map(|name| cluster.log(name)).collect();
+    assert!(log.contains("23514") && !log.contains("4111-1111"), "{log}");
+}

@@ -13,7 +13,6 @@ use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError};
 
 use super::receiver;
-use super::views::spell_out;
 use super::worker::{self, Status, Worker};
 use crate::ddl;
 use crate::session::{Interrupt, Session, SharedState};
@@ -185,7 +184,7 @@ impl Launcher {
             if run.state.lock().is_stopped {
                 return;
             }
-            report(&run.subscription.name, &spell_out(&error));
+            report(&run.subscription.name, &for_log(&error));
             if run.subscription.disables_on_error && !is_passing(&error) {
                 let cx = &mut Session::in_background(&run.node, run.database.id).cx;
                 // If this fails, the next run meets the same error and tries again.
@@ -195,4 +194,10 @@ impl Launcher {
         }));
         started
     }
+}
+
+/// An error about a row may quote its values, which only superusers may see.
+fn for_log(error: &SqlError) -> String {
+    let hint = "see last_error in pg_stat_subscription_stats";
+    format!("{}: {}", error.state, if is_passing(error) { &error.message } else { hint })
 }

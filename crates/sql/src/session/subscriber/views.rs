@@ -146,7 +146,7 @@ fn errors_row(cx: &Context, subscription: &Subscription) -> Row {
     ]
 }
 
-pub(super) fn spell_out(error: &SqlError) -> String {
+fn spell_out(error: &SqlError) -> String {
     let mut text = format!("{}: {}", error.state, error.message);
     for (label, part) in
         [("DETAIL", &error.detail), ("HINT", &error.hint), ("CONTEXT", &error.context)]
