@@ -27,7 +27,7 @@ with Networked() as c:
     answers: Counter[str] = Counter()
     deadline = time.monotonic() + 30
     while time.monotonic() < deadline and set(answers) <= {"57P03", "40001"}:
-        answers[client("INSERT INTO paid VALUES (1)")] += 1
+        answers[str(client("INSERT INTO paid VALUES (1)"))] += 1
         time.sleep(0.2)
     verdict(
         set(answers) <= {"57P03", "40001"},
