@@ -11,6 +11,7 @@ pub mod plan;
 mod statement;
 mod statistics;
 mod variables;
+mod write_effects;
 pub mod write_rules;
 mod writing_calls;
 
@@ -21,3 +22,4 @@ pub use statement::{
 };
 pub use statistics::{ColumnStatistics, TableStatistics};
 pub use variables::{Variable, Variables};
+pub use write_effects::WriteEffects;

@@ -95,8 +95,9 @@ impl BoundStatement {
     fn plan_with(self, planner: &mut Planner<'_>) -> Result<Operators> {
         let (other_writes, routines) = (!self.writes.is_empty(), self.calls_routines);
         let plan_write = |planner: &mut Planner<'_>, write: Write| {
+            let (catalog, written) = (planner.env.catalog, write.table.relation.oid);
             let mentions =
-                self.tables.iter().filter(|table| table.relation.oid == write.table.relation.oid);
+                self.tables.iter().filter(|table| catalog.share_rows(table.relation.oid, written));
             let other_mentions = mentions.count() > 1;
             let other_reads = self.tables.len() > 1;
             planner
@@ -171,7 +172,7 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
         Body::Query(_) => None,
     };
     let mut all_writes = writes.iter().map(|(_, write)| &**write).chain(main_write);
-    let runs_routines = found.calls_routines || all_writes.any(WritePlan::may_fire_triggers);
+    let runs_routines = found.calls_routines || all_writes.any(|it| it.effects.runs_routines);
     Ok(PlannedStatement {
         command,
         param_types,

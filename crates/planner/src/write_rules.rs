@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Layout, split_leaf_key};
 use ledgerline_catalog::{
-    ColumnId, ColumnMap, Description, ForeignKey, Relation, RowLock, TreeId, Trigger,
+    ColumnId, ColumnMap, Description, ForeignKey, Oid, Relation, RowLock, TreeId, Trigger,
 };
 use ledgerline_value::key::Order;
-use ledgerline_value::{Type, Value};
+use ledgerline_value::{SqlError, Type, Value};
 
 use crate::Command;
 use crate::expr::Expr;
@@ -25,6 +25,8 @@ pub const PARTITION_CHECK: &str = "";
 #[derive(Clone)]
 pub struct Target {
     pub relation: Arc<Relation>,
+    /// The role that follows these rules in a write that no client makes, as a subscription's.
+    pub runs_as: Oid,
     pub layout: Layout,
     pub event: Command,
     /// False for a view, whose `INSTEAD OF` triggers are in `before_row`, and where a rule does nothing instead.
@@ -53,6 +55,8 @@ pub struct Target {
     pub lock: RowLock,
     /// Set if the rows go to the change log.
     pub capture: Option<Capture>,
+    /// What the write of any row fails with. Only a leaf has one, since the statement may not reach it.
+    pub refusal: Option<SqlError>,
     /// Set if the table is partitioned. No row is then written by these rules, and `parents` and
     /// `children` only tell which other tables the leaves' rules involve.
     pub routes: Option<Box<Routes>>,
@@ -190,10 +194,16 @@ impl Target {
         }
     }
 
+    /// Whether every row goes to the table's own tree, and nothing follows from it.
+    pub fn writes_one_tree(&self) -> bool {
+        self.routes.is_none() && !self.has_dependents()
+    }
+
     /// Whether writing a row involves more than the table's own tree.
     #[inline]
     pub fn has_dependents(&self) -> bool {
         self.indexes.len() + self.parents.len() + self.children.len() + self.after_row.len() > 0
             || self.capture.is_some()
+            || self.refusal.is_some()
     }
 }

@@ -2,6 +2,7 @@
 
 use ledgerline_catalog::{ColumnId, EngineResult, Oid, Relation};
 use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::WriteEffects;
 use ledgerline_planner::bind::{Binder, Choices, Found};
 use ledgerline_planner::expr::{Expr, Kind, Scope, lower_over_table};
 use ledgerline_value::panics::metered;
@@ -74,14 +75,13 @@ impl Scalar {
     }
 
     pub(crate) fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
-        let is_stable_call = |expr: &Expr| matches!(&expr.kind, Kind::Routine(function) if function.volatility != Volatility::Volatile);
         Scalar {
             ty: expr.ty.clone(),
             uses,
             columns: expr.columns().iter().map(|id| id.0).collect(),
             volatility: expr.volatility(),
             choices: None,
-            needs_snapshot: expr.find(&is_stable_call).is_some(),
+            needs_snapshot: WriteEffects::of(expr).reads_snapshot,
             footprint: Footprint::default(),
             expr: lower_over_table(cx.plan_env(), expr),
         }
@@ -96,6 +96,11 @@ impl Scalar {
             }
         }
         names(&self.expr, id)
+    }
+
+    /// For a caller that evaluates it as a part of its own statement.
+    pub(crate) fn into_expr(self) -> Expr {
+        self.expr
     }
 
     pub(crate) fn needs_session(&self) -> bool {

@@ -5,6 +5,7 @@
 
 mod bounds;
 mod columns;
+mod owners;
 
 use std::sync::{Arc, OnceLock};
 
@@ -160,6 +161,15 @@ impl Catalog {
     pub fn ancestors(&self, table: Oid) -> impl Iterator<Item = &Arc<Relation>> {
         let parent = self.relation(table).and_then(|it| self.parent_of(it));
         std::iter::successors(parent, |it| self.parent_of(it))
+    }
+
+    /// Whether a row can be in both tables: they are the same, or one is above the other.
+    pub fn share_rows(&self, a: Oid, b: Oid) -> bool {
+        a == b || self.is_above(a, b) || self.is_above(b, a)
+    }
+
+    pub fn is_above(&self, table: Oid, partition: Oid) -> bool {
+        self.ancestors(partition).any(|it| it.oid == table)
     }
 
     pub fn partition_map(&self, table: &Relation) -> Result<Arc<PartitionMap>> {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::row_format::Layout;
 use ledgerline_catalog::{ColumnId, ColumnMap, Oid, PartitionMap, Relation, RowSecurity};
 use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Comparison, Result, Type};
@@ -146,7 +145,8 @@ impl Target {
     }
 }
 
-/// Compiles a leaf's rules over the row of `root`.
+/// Compiles a leaf's rules as for a write that names it, and then points them at the row of `root`. So
+/// a rule means the same, and sees a whole row of the same shape, through whichever table it is reached.
 fn leaf_target(
     env: PlanEnv<'_>,
     root: &Relation,
@@ -154,6 +154,16 @@ fn leaf_target(
     event: Command,
     assigned: &[ColumnId],
 ) -> Result<Target> {
+    let mut assigned = assigned.to_vec();
+    ColumnMap::new(root, leaf).apply(&mut assigned);
+    let mut target = Target::for_rows(env, leaf, event, &assigned)?;
+    // A row that was routed here belongs here, unless a trigger changes it afterwards.
+    if event != Command::Insert || target.before_row.is_empty() {
+        target.checks.retain(|(name, _)| name != PARTITION_CHECK);
+    }
+    let columns = ColumnMap::new(leaf, root);
+    target.renumber_rules(&columns, root.columns.len());
+
     // The rights on the table that the statement names decide what an error may show.
     let mut renumbered =
         Relation { owner: root.owner, acl: root.acl.clone(), ..leaf.numbered_like(root) };
@@ -161,17 +171,82 @@ fn leaf_target(
     if let Some(table) = renumbered.table_mut() {
         table.row_security = RowSecurity { policies: Vec::new(), ..*root.row_security() };
     }
-    let columns = ColumnMap::new(leaf, root);
-    let layout = Layout::of(leaf)?.renumbered(&columns, root.columns.len());
-    let mut target = Target::with_layout(env, &Arc::new(renumbered), layout, event, assigned)?;
-    // A row that was routed here belongs here, unless a trigger changes it afterwards.
-    if event != Command::Insert || target.before_row.is_empty() {
-        target.checks.retain(|(name, _)| name != PARTITION_CHECK);
+    let layout = target.layout.renumbered(&columns, root.columns.len());
+    Ok(Target { relation: Arc::new(renumbered), layout, ..target })
+}
+
+impl Target {
+    /// Makes the rules read a row of `width` columns, in which the table's own lie where `columns` says.
+    fn renumber_rules(&mut self, columns: &ColumnMap, width: usize) {
+        let Target {
+            layout,
+            generated,
+            not_null,
+            checks,
+            indexes,
+            parents,
+            children,
+            before_row,
+            after_row,
+            per_statement,
+            capture,
+            // These name no columns, or are set afterwards.
+            relation: _,
+            runs_as: _,
+            event: _,
+            stores_rows: _,
+            policies: _,
+            has_statement_triggers: _,
+            moves_rows: _,
+            assigns_key: _,
+            lock: _,
+            refusal: _,
+            routes: _,
+            leaf: _,
+            moves: _,
+        } = self;
+        // A trigger's condition reads two rows, one after the other.
+        let place = |at: usize| at / layout.width * width + columns.get(at % layout.width);
+
+        for (id, value) in generated {
+            *id = columns.get(*id);
+            move_slots(value, &place);
+        }
+        columns.apply(not_null);
+        for (_, condition) in checks {
+            move_slots(condition, &place);
+        }
+        for index in indexes {
+            for part in index.keys.iter_mut().map(|(key, _)| key).chain(&mut index.predicate) {
+                move_slots(part, &place);
+            }
+        }
+        for key in parents {
+            columns.apply(&mut key.columns);
+        }
+        for key in children {
+            columns.apply(&mut key.parent_columns);
+        }
+        for rule in before_row.iter_mut().chain(after_row) {
+            let rule = Arc::get_mut(rule).expect("it has just been made");
+            rule.columns = Some(columns.clone());
+            if let Some(condition) = &mut rule.condition {
+                move_slots(condition, &place);
+            }
+        }
+        // Only the statement triggers of the table that is named fire.
+        per_statement.clear();
+        if let Some(identity) = capture.as_mut().and_then(|it| it.identity.as_mut()) {
+            columns.apply(identity);
+        }
     }
-    for rule in target.before_row.iter_mut().chain(&mut target.after_row) {
-        let rule = Arc::get_mut(rule).expect("it has just been made");
-        (rule.relation, rule.row_type) = (leaf.clone(), leaf.row_type());
-        rule.columns = Some(columns.clone());
+}
+
+fn move_slots(expr: &mut Expr, place: &impl Fn(usize) -> usize) {
+    if let Kind::Slot(at) = &mut expr.kind {
+        *at = place(*at);
     }
-    Ok(target)
+    for arg in &mut expr.args {
+        with_stack(|| move_slots(arg, place));
+    }
 }

@@ -23,7 +23,11 @@ impl Target {
         event: Command,
         assigned: &[ColumnId],
     ) -> Result<Target> {
-        Target::with_layout(env, relation, Layout::of(relation)?, event, assigned)
+        let mut target = Target::for_rows(env, relation, event, assigned)?;
+        match target.refusal.take() {
+            Some(refusal) if !relation.is_partitioned() => Err(refusal),
+            _ => Ok(target),
+        }
     }
 
     /// Compiles a write that stores nothing. It fires the triggers of a view, and none of a table's.
@@ -38,6 +42,7 @@ impl Target {
             trigger_rules(env, relation, triggers, event, assigned)?;
         Ok(Target {
             relation: relation.clone(),
+            runs_as: relation.owner,
             layout: Layout::unstored(relation)?,
             event,
             stores_rows: false,
@@ -55,6 +60,7 @@ impl Target {
             assigns_key: false,
             lock: RowLock::NoKeyUpdate,
             capture: None,
+            refusal: None,
             policies: None,
             routes: None,
             leaf: None,
@@ -62,13 +68,14 @@ impl Target {
         })
     }
 
-    pub(super) fn with_layout(
+    /// Does what [`Target::compile`] does, but leaves a [`Target::refusal`] until a row is written.
+    pub(super) fn for_rows(
         env: PlanEnv<'_>,
         relation: &Arc<Relation>,
-        layout: Layout,
         event: Command,
         assigned: &[ColumnId],
     ) -> Result<Target> {
+        let layout = Layout::of(relation)?;
         let table = relation.table().expect("it has a layout");
         let lower = |stored: &StoredSql| -> Result<Expr> {
             Ok(lower_over_table(env, &bind_stored(env, relation, stored)?))
@@ -155,6 +162,7 @@ impl Target {
         let may_remove_key = event == Command::Delete || assigns_key && !before_row.is_empty();
         Ok(Target {
             relation: relation.clone(),
+            runs_as: env.catalog.role_for_rules(relation),
             layout,
             event,
             stores_rows: true,
@@ -172,7 +180,8 @@ impl Target {
             moves_rows,
             assigns_key,
             lock: if may_remove_key { RowLock::Update } else { RowLock::NoKeyUpdate },
-            capture: capture(env.catalog, relation, event)?,
+            capture: capture(env.catalog, relation),
+            refusal: require_identity(env.catalog, relation, event).err(),
             policies: None,
             routes: None,
             leaf: None,
@@ -226,8 +235,8 @@ pub(super) fn is_ruled_out(table: &Relation, event: Command) -> bool {
     })
 }
 
-/// Also refuses a write that is published, and whose rows a subscriber could not find.
-fn capture(catalog: &Catalog, table: &Relation, event: Command) -> Result<Option<Capture>> {
+/// Refuses a write that is published, and whose rows a subscriber could not find.
+fn require_identity(catalog: &Catalog, table: &Relation, event: Command) -> Result<()> {
     let identity = table.identity_columns();
     let needs_identity = match event {
         Command::Update => Some((Actions::UPDATE, "update", "updates", "updating")),
@@ -244,11 +253,15 @@ fn capture(catalog: &Catalog, table: &Relation, event: Command) -> Result<Option
         )
         .with_hint(format!("To enable {doing} the table, set REPLICA IDENTITY using ALTER TABLE.")));
     }
-    let is_full = table.replica_identity() == ReplicaIdentity::Full;
-    // Here a partition may have the column ids of a table above it, but its rows are stored by its own.
-    let own = table.partition_of().and(catalog.relation(table.oid));
-    let description = catalog.describe_if_captured(own.map_or(table, |it| it));
-    Ok(description.map(|description| Capture { description, identity, is_full }))
+    Ok(())
+}
+
+fn capture(catalog: &Catalog, table: &Relation) -> Option<Capture> {
+    Some(Capture {
+        description: catalog.describe_if_captured(table)?,
+        identity: table.identity_columns(),
+        is_full: table.replica_identity() == ReplicaIdentity::Full,
+    })
 }
 
 /// The generated columns that an update must compute: those that read an `assigned` one, or all if the

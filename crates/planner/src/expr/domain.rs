@@ -3,6 +3,7 @@
 use ledgerline_value::{Context, Result, SqlError, Value, Volatility};
 
 use super::{Expr, Scope};
+use crate::WriteEffects;
 
 /// What a value, and each value inside it, must satisfy.
 #[derive(Default, PartialEq)]
@@ -47,16 +48,24 @@ impl DomainRules {
         })
     }
 
+    fn inner(&self) -> impl Iterator<Item = &DomainRules> {
+        self.items.as_deref().into_iter().chain(self.fields.iter().map(|it| &it.1))
+    }
+
     /// The greatest measure of any condition.
     fn max<T: Ord>(&self, measure: fn(&Expr) -> T) -> Option<T> {
-        let inner = self.items.as_deref().into_iter().chain(self.fields.iter().map(|it| &it.1));
         let own = self.own.iter().map(|rule| measure(&rule.condition));
-        inner.filter_map(|rules| rules.max(measure)).chain(own).max()
+        self.inner().filter_map(|rules| rules.max(measure)).chain(own).max()
     }
 
     /// Whether a rule calls a function that needs the session.
     pub(crate) fn waits(&self) -> bool {
         self.max(|it| it.waits) == Some(true)
+    }
+
+    pub(crate) fn effects(&self) -> WriteEffects {
+        let own = self.own.iter().map(|rule| WriteEffects::of(&rule.condition));
+        self.inner().map(DomainRules::effects).chain(own).collect()
     }
 
     pub(super) fn depth(&self) -> usize {

@@ -102,6 +102,7 @@ fn needs_new_row(target: &Target, assigned: &[ColumnId]) -> bool {
     let generated = target.relation.live_columns().filter(|(_, column)| column.generated);
     !target.before_row.is_empty()
         || target.moves.is_some()
+        || target.refusal.is_some()
         || !target.after_row.is_empty()
         || target.capture.as_ref().is_some_and(|capture| capture.is_full)
         || target.relation.indexes().any(|index| assigned.iter().any(|&id| index.reads(id)))

@@ -76,7 +76,7 @@ const MAX_PLANNED_NODES: usize = 10_000_000;
 const MAX_COPIED_NODES: usize = 100;
 
 pub(crate) struct Planner<'c> {
-    env: PlanEnv<'c>,
+    pub(crate) env: PlanEnv<'c>,
     estimator: Estimator<'c>,
     /// The parameters' values if the plan is for one run, and otherwise empty.
     values: &'c [Value],

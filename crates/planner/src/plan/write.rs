@@ -1,17 +1,17 @@
 //! Planning `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
 
-use ledgerline_catalog::{ColumnId, ReferentialAction, TreeId};
+use ledgerline_catalog::{ColumnId, TreeId};
+use ledgerline_value::Result;
 use ledgerline_value::key::Order;
-use ledgerline_value::{Result, Volatility};
 
 use super::{Increments, KeyRange, KeyTerm, Need, Op, PlanNode, Planner, late, passed_on};
+use crate::WriteEffects;
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{
     Action, Assignments, ConflictUpdate, Logical, Merge, MergeClause, MergeStep, Table, ViewCheck,
     Write,
 };
 use crate::write_rules::Target;
-use ledgerline_catalog::{FIRST_USER_OID, Relation};
 
 /// The plan of an `INSERT`, `UPDATE`, `DELETE` or `MERGE`. Except in [`Insert::rows`], its
 /// expressions are over the table's row, followed by the other tables' columns or by the proposed
@@ -23,21 +23,11 @@ pub struct WritePlan {
     /// Whether `returning` reads `xmax`, which then follows the table's columns.
     pub returns_xmax: bool,
     pub view_checks: Vec<ViewCheck>,
+    /// Those of the rules of all its targets. The statement's own expressions do not count.
+    pub effects: WriteEffects,
 }
 
 impl WritePlan {
-    /// Whether it may fire its table's triggers or, by a foreign key's action, another table's.
-    pub(crate) fn may_fire_triggers(&self) -> bool {
-        let acts =
-            |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
-        let named = [&self.target].into_iter().chain(self.other_targets());
-        named.flat_map(|it| it.leaves().iter().chain([it])).any(|target| {
-            target.moves.is_some()
-                || !target.relation.triggers().is_empty()
-                || target.children.iter().any(|key| acts(key.on_delete) || acts(key.on_update))
-        })
-    }
-
     pub fn has_statement_triggers(&self) -> bool {
         let has = |target: &Target| target.has_statement_triggers;
         has(&self.target) || self.other_targets().iter().any(has)
@@ -166,7 +156,7 @@ pub struct Company {
     pub routines: bool,
     /// Of any table.
     pub other_reads: bool,
-    /// Whether the statement mentions the written table anywhere else.
+    /// Whether the statement mentions the written table anywhere else, or one above or below it.
     pub other_mentions: bool,
 }
 
@@ -190,25 +180,19 @@ impl Write {
 }
 
 impl Planner<'_> {
-    /// Whether a check, an index, a generated column, a trigger or its condition calls a function that
-    /// would read with the statement's snapshot. A volatile one takes its own.
-    fn rules_may_read(&self, relation: &Relation) -> bool {
-        let Some(table) = relation.table() else { return false };
-        let generated = relation.columns.iter().filter(|column| column.generated);
-        let rules = (table.checks.iter().map(|check| &check.expression))
-            .chain(relation.indexes().flat_map(|index| index.expressions()))
-            .chain(generated.flat_map(|column| &column.default))
-            .chain(table.triggers.iter().flat_map(|trigger| &trigger.when));
-        let triggers = table.triggers.iter().filter(|trigger| trigger.on_insert);
-        let mut functions = (rules.flat_map(|rule| &rule.uses))
-            .chain(triggers.map(|trigger| &trigger.function))
-            .filter_map(|&oid| self.env.catalog.function(oid));
-        functions.any(|it| it.oid >= FIRST_USER_OID && it.volatility != Volatility::Volatile)
-    }
-
     pub(crate) fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
         let Write { table, mut target, action, mut returning, xmax, mut view_checks } = write;
         self.lower_policy_checks(&table, &mut target)?;
+        let others = match &action {
+            Action::Insert { on_conflict, .. } => {
+                let update = on_conflict.as_ref().and_then(|it| it.update.as_ref());
+                update.map_or(&[][..], |update| std::slice::from_ref(&update.target))
+            }
+            Action::Change { .. } => &[],
+            Action::Merge(merge) => &merge.targets,
+        };
+        let effects: WriteEffects =
+            others.iter().chain([&target]).map(|it| it.effects(self.env.catalog)).collect();
         // The row that expressions will be evaluated over. Other tables may add their columns to it.
         let mut layout = table.columns.clone();
         let action = match action {
@@ -235,7 +219,7 @@ impl Planner<'_> {
                         && arbiters.is_empty()
                         && target.routes.is_none()
                         && target.before_row.is_empty()
-                        && !self.rules_may_read(&table.relation);
+                        && !effects.reads_snapshot;
                 WriteAction::Insert(Box::new(Insert {
                     source,
                     rows,
@@ -284,8 +268,10 @@ impl Planner<'_> {
                     self.lower_assignments(assignments, &layout)?;
                 }
                 let recheck = self.lower_guarded(policies, &recheck, &layout)?;
-                let is_alone =
-                    !(company.other_reads || company.routines || target.has_statement_triggers);
+                let is_alone = !(company.other_reads
+                    || company.routines
+                    || effects.reads_snapshot
+                    || target.has_statement_triggers);
                 let mut change = Change {
                     victims,
                     recheck,
@@ -312,7 +298,14 @@ impl Planner<'_> {
         }
         layout.extend(xmax);
         let returning = returning.map(|exprs| self.lower_once(&exprs, &layout)).transpose()?;
-        Ok(WritePlan { target, action, returning, returns_xmax: xmax.is_some(), view_checks })
+        Ok(WritePlan {
+            target,
+            action,
+            returning,
+            returns_xmax: xmax.is_some(),
+            view_checks,
+            effects,
+        })
     }
 
     fn plan_merge(

@@ -12,6 +12,7 @@ use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{ColumnId, EngineResult, Privileges, Relation};
 use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_planner::bind::Binder;
+use ledgerline_planner::expr::Expr;
 use ledgerline_value::{
     Coercion, NO_TYPMOD, Result, SqlError, Type, Value, apply_typmod, bail, error, wire,
 };
@@ -214,8 +215,7 @@ async fn from_client(
     let format = options.format;
     let header = options.header;
     let condition = condition(&session.cx, copy, &table)?;
-    let mut writer = TableWriter::new(&mut session.cx, &table, &ids).await?;
-    writer.condition = condition.clone();
+    let mut writer = TableWriter::new(&mut session.cx, &table, &ids, condition.clone()).await?;
     let mut moves_at = Some(large_load::first_try(&session.cx));
     session.cx.exec.unread_load = Some(table.oid);
     let _shown = progress::show(&session.cx, Task::Copy, "COPY FROM", table.oid);
@@ -291,8 +291,7 @@ async fn from_client(
             if large_load::prepare(cx, &table, snapshot.is_some()).await? {
                 writer.finish(cx).await?;
                 let moved = Box::pin(large_load::move_table(cx, table.clone())).await?;
-                writer = TableWriter::new(cx, &moved, &ids).await?;
-                writer.condition = condition.clone();
+                writer = TableWriter::new(cx, &moved, &ids, condition.clone()).await?;
                 if let Some(snapshot) = snapshot {
                     writer.inherit(cx, snapshot, !Arc::ptr_eq(&moved, &table));
                 }
@@ -304,7 +303,7 @@ async fn from_client(
     writer.finish(cx).await.map(|()| count)
 }
 
-fn condition(cx: &Context, copy: &CopyStmt, table: &Relation) -> Result<Option<Arc<Scalar>>> {
+fn condition(cx: &Context, copy: &CopyStmt, table: &Relation) -> Result<Option<Expr>> {
     const PLACE: &str = "COPY FROM WHERE conditions";
     let Some(node) = &copy.where_clause else { return Ok(None) };
     let binder = Binder::new(cx.plan_env(), &[], None);
@@ -315,7 +314,7 @@ fn condition(cx: &Context, copy: &CopyStmt, table: &Relation) -> Result<Option<A
     let ty = condition.ty.clone();
     match condition.cast(cx, &Type::Bool, NO_TYPMOD, Coercion::Assignment)? {
         None => bail!(DATATYPE_MISMATCH, "argument of WHERE must be type boolean, not type {ty}"),
-        condition => Ok(condition.map(Arc::new)),
+        condition => Ok(condition.map(Scalar::into_expr)),
     }
 }
 

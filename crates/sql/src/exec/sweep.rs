@@ -27,7 +27,7 @@ pub(super) enum Swept {
 /// Whether this is an insert that writes only its rows, and never waits but for them.
 pub(super) fn can_sweep_inserts(plan: &WritePlan, insert: &Insert) -> bool {
     !plan.reads_written_rows()
-        && can_insert_at_once(&plan.target)
+        && can_insert_at_once(&plan.target, plan.effects)
         && !insert.rows[0].iter().any(|expr| expr.waits)
 }
 
@@ -39,16 +39,12 @@ pub(super) fn sweepable_assignments<'a>(
 ) -> Option<&'a Assignments> {
     let target = &plan.target;
     let assignments = change.assignments.as_ref()?;
-    let mut exprs = (assignments.iter().chain(&target.generated).map(|(_, expr)| expr))
-        .chain(target.checks.iter().map(|(_, condition)| condition))
-        .chain(&change.recheck);
-    let is_plain = target.before_row.is_empty()
+    let mut exprs = assignments.iter().map(|(_, expr)| expr).chain(&change.recheck);
+    let is_plain = !plan.effects.waits
         && !plan.reads_written_rows()
-        && target.policies.is_none()
         && change.increments.is_none()
         && !target.moves_rows
-        && target.routes.is_none()
-        && !target.has_dependents()
+        && target.writes_one_tree()
         && !exprs.any(|expr: &Expr| expr.waits);
     is_plain.then_some(assignments)
 }

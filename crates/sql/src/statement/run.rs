@@ -151,7 +151,9 @@ impl Plan {
             state.open = Some(cx.exec.open_statement());
             state.snapshot = cx.exec.pinned.clone();
             if state.snapshot.is_some() {
-                cx.exec.unread_load.take_if(|table| self.tables.contains(table));
+                let reads =
+                    |loaded| self.tables.iter().any(|&it| cx.catalog.share_rows(it, loaded));
+                cx.exec.unread_load.take_if(|loaded| reads(*loaded));
             }
             if let Some(pinned) = &state.snapshot
                 && (cx.catalog.is_changed() || !cx.catalog.is_current(pinned))
@@ -201,7 +203,7 @@ impl Plan {
     /// overtaken since, or not reached yet.
     async fn confirm_readable_in(&self, cx: &mut Context, pinned: &Snapshot) -> Result<()> {
         cx.refresh_catalog().await?;
-        if self.is_current(cx) {
+        if self.is_current(cx) && !self.tables.is_empty() {
             let emptied = &cx.exec.emptied_trees;
             cx.catalog.confirm_readable_in(&mut cx.txn, pinned, &self.tables, emptied).await?;
         }

@@ -4,12 +4,12 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Layout, Rows};
-use ledgerline_catalog::{ColumnId, EngineResult, ForeignKey, Function, Relation};
+use ledgerline_catalog::{ColumnId, EngineResult, ForeignKey, Relation};
 use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Snapshot, TreeId, Wait};
-use ledgerline_planner::expr::{Expr, Kind, lower_over_table};
+use ledgerline_planner::expr::{Expr, lower_over_table};
 use ledgerline_planner::write_rules::Target;
-use ledgerline_planner::{Command, bind};
-use ledgerline_value::{Result, Value, Volatility, apply_typmod};
+use ledgerline_planner::{Command, WriteEffects, bind};
+use ledgerline_value::{Result, Value, apply_typmod};
 
 use super::row::{
     can_insert_at_once, draw_hidden_key, encode_new_key, fire_before_statement, insert_row,
@@ -20,14 +20,13 @@ use crate::Context;
 use crate::exec::foresight::foresee_insert;
 use crate::exec::spill::append_record;
 use crate::exec::{BATCH_ROWS, Run, RunState};
-use crate::parallel::{Pass, Visit, Visitor, needs_session};
-use crate::scalar::Scalar;
+use crate::parallel::{Pass, Visit, Visitor};
 
 /// Inserts rows as `INSERT` does. The caller holds the table's lock and has checked privileges.
 /// The relation need not be in the catalog.
 pub struct TableWriter {
     /// Rows that do not pass it, once they have their defaults, are left out.
-    pub condition: Option<Arc<Scalar>>,
+    condition: Option<Expr>,
     target: Target,
     given: Vec<ColumnId>,
     /// What tests the domains in the given columns, if their values come from outside.
@@ -44,10 +43,16 @@ pub struct TableWriter {
 }
 
 impl TableWriter {
-    /// Rows will give `columns`; the others take their defaults.
-    pub async fn new(cx: &mut Context, table: &Relation, columns: &[ColumnId]) -> Result<Self> {
+    /// Rows will give `columns`; the others take their defaults. `condition` is over the table's row.
+    pub async fn new(
+        cx: &mut Context,
+        table: &Relation,
+        columns: &[ColumnId],
+        condition: Option<Expr>,
+    ) -> Result<Self> {
         let mut writer = TableWriter::compile(cx, table, columns)?;
         writer.in_catalog = true;
+        writer.condition = condition;
         writer.domain_tests = bind::input_domain_tests(cx.plan_env(), table, columns)?;
         for key in &writer.target.parents {
             let name = LockName::Object(key.parent.into());
@@ -60,18 +65,8 @@ impl TableWriter {
             .parents
             .iter()
             .try_for_each(|key| cx.catalog.confirm_unaltered(key.parent))?;
-        // Only stable functions read with it, and a long load should keep none needlessly.
-        let is_stable_call = |expr: &Expr| matches!(&expr.kind, Kind::Routine(it) if it.volatility == Volatility::Stable);
-        let targets = || writer.target.leaves().iter().chain(std::slice::from_ref(&writer.target));
-        let checks = targets().flat_map(|it| &it.checks).map(|(_, check)| check);
-        let mut expressions = writer.defaults.iter().map(|(_, default)| default).chain(checks);
-        let mut triggers =
-            targets().filter_map(|it| it.relation.table()).flat_map(|table| &table.triggers);
-        let is_stable = |function: &Arc<Function>| function.volatility != Volatility::Volatile;
-        if expressions.any(|expr| expr.find(&is_stable_call).is_some())
-            || triggers
-                .any(|it| it.on_insert && cx.catalog.function(it.function).is_some_and(is_stable))
-        {
+        // A long load should keep no snapshot needlessly.
+        if writer.effects(cx).reads_snapshot {
             writer.state.snapshot = Some(cx.txn.statement().sql()?);
             writer.state.open = Some(cx.exec.open_statement());
         }
@@ -98,7 +93,8 @@ impl TableWriter {
         // Rows that only move are no changes. Those of a table that is not in the catalog yet are new.
         if cx.catalog.relation(table.oid).is_some() {
             writer.target.capture = None;
-            writer.can_insert_at_once = can_insert_at_once(&writer.target);
+            writer.can_insert_at_once =
+                can_insert_at_once(&writer.target, writer.target.effects(&cx.catalog));
         }
         Ok(writer)
     }
@@ -118,7 +114,7 @@ impl TableWriter {
         }
         Ok(TableWriter {
             condition: None,
-            can_insert_at_once: can_insert_at_once(&target),
+            can_insert_at_once: can_insert_at_once(&target, target.effects(&cx.catalog)),
             target,
             given: columns.to_vec(),
             domain_tests: Vec::new(),
@@ -130,6 +126,13 @@ impl TableWriter {
             has_older_snapshot: false,
             _in_use: cx.exec.tables_in_use.hold(&[table.oid]),
         })
+    }
+
+    /// Sums up all that [`TableWriter::insert`] and [`TableWriter::finish`] may run.
+    fn effects(&self, cx: &Context) -> WriteEffects {
+        let defaults = self.defaults.iter().map(|(_, default)| default);
+        let own = defaults.chain(&self.domain_tests).chain(&self.condition);
+        self.target.effects(&cx.catalog) | own.map(WriteEffects::of).collect()
     }
 
     /// What its stable functions read with, if it has any.
@@ -158,7 +161,7 @@ impl TableWriter {
             row[*id] = run.eval(default, &[]).await?;
         }
         if let Some(condition) = &self.condition
-            && Box::pin(condition.eval(run.cx, row)).await?.as_bool() != Some(true)
+            && run.truth(condition, row).await? != Some(true)
         {
             return Ok(false);
         }
@@ -182,14 +185,8 @@ impl TableWriter {
 
     /// Returns what lets workers do the first half of [`TableWriter::insert`], unless a row needs the session.
     pub fn encoder(&self, cx: &mut Context) -> Result<Option<RowEncoder>> {
-        let target = &self.target;
-        let computed = self.defaults.iter().chain(&target.generated).map(|(_, expr)| expr);
-        if self.condition.is_some()
-            || !target.before_row.is_empty()
-            || target.routes.is_some()
-            || target.has_dependents()
-            || self.domain_tests.iter().any(needs_session)
-            || computed.chain(target.checks.iter().map(|(_, check)| check)).any(needs_session)
+        let (target, effects) = (&self.target, self.effects(cx));
+        if effects.waits || effects.varies || self.condition.is_some() || !target.writes_one_tree()
         {
             return Ok(None);
         }

@@ -12,6 +12,7 @@ use ledgerline_catalog::{Catalog, EngineResult, ForeignKey};
 use ledgerline_engine::{
     Blob, Columns, Isolation, MAX_KEY_BYTES, RowLock, Transaction, TreeId, Wait,
 };
+use ledgerline_planner::WriteEffects;
 use ledgerline_planner::expr::{Expr, identical};
 use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
 use ledgerline_value::key::{self, Order};
@@ -242,15 +243,8 @@ pub(super) async fn draw_hidden_key(cx: &mut crate::Context, out: &mut Vec<u8>) 
 }
 
 /// Whether rows can go through [`prepare_row_at_once`] and [`insert_row_at_once`].
-pub fn can_insert_at_once(target: &Target) -> bool {
-    let mut exprs = (target.generated.iter().map(|(_, expr)| expr))
-        .chain(target.checks.iter().map(|(_, condition)| condition));
-    target.before_row.is_empty()
-        && target.policies.is_none()
-        && !target.layout.key.is_empty()
-        && target.routes.is_none()
-        && !target.has_dependents()
-        && !exprs.any(|expr| expr.waits)
+pub fn can_insert_at_once(target: &Target, effects: WriteEffects) -> bool {
+    !effects.waits && !target.layout.key.is_empty() && target.writes_one_tree()
 }
 
 /// Does what [`insert_row`] does for the next row of a load, without waiting. Returns false if it
@@ -422,6 +416,9 @@ async fn propagate(
     new: Option<&[Value]>,
     done: &[TreeId],
 ) -> Result<()> {
+    if let Some(refusal) = &target.refusal {
+        return Err(refusal.clone());
+    }
     let Writing { key: old_key, moved_key, value, old_entry, new_entry, after } = writing;
     let moved = old.is_some() && new.is_some() && !moved_key.is_empty();
     let new_key = if moved { &*moved_key } else { &*old_key };
