@@ -35,7 +35,7 @@ enum Method {
     Text,
     Items(Box<Cast>),
     Fields(Arc<CompositeType>, Coercion),
-    /// For each field of a row type, where an earlier version has it, and how its value changes.
+    /// For each field of a row type, where another row type has it, and how its value changes.
     Columns(Arc<CompositeType>, Vec<Option<(usize, Cast)>>),
     /// The result is fitted to the modifier of a domain.
     Fit {
@@ -77,6 +77,22 @@ impl Cast {
             _ => Method::Identity,
         };
         Cast { from: from.clone(), to: to.clone(), method }
+    }
+
+    /// Makes the cast between two row types that have the same fields, in any order.
+    pub fn by_field_names(from: &Type, to: &Type) -> Option<Cast> {
+        let (Type::Composite(given), Type::Composite(wanted)) = (from, to) else { return None };
+        let sources = wanted.fields.iter().map(|field| {
+            let at = given.fields.iter().position(|it| it == field)?;
+            Some((
+                at,
+                Cast { from: field.ty.clone(), to: field.ty.clone(), method: Method::Identity },
+            ))
+        });
+        let sources = sources.map(|source| source.map(Some)).collect::<Option<_>>()?;
+        let method = Method::Columns(wanted.clone(), sources);
+        let cast = Cast { from: from.clone(), to: to.clone(), method };
+        (given.fields.len() == wanted.fields.len()).then_some(cast)
     }
 
     /// Whether values pass unchanged, as from `integer` to `bigint`.

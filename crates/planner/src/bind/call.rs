@@ -355,7 +355,7 @@ impl Binder<'_> {
         let shown = if schema.is_empty() { name.to_owned() } else { format!("{schema}.{name}") };
         let numbered = candidates.iter().enumerate().map(|(at, (_, signature))| (at, &**signature));
         let numbered = numbered.filter(|(at, _)| !self.is_hidden(*at, &candidates, types.len()));
-        let chosen = match resolve_function(&shown, numbered, &types) {
+        let chosen = match self.resolve_call(&shown, numbered, &types) {
             Ok(chosen) => chosen,
             Err(error) => return self.cast_by_name(schema, name, args)?.ok_or(error),
         };

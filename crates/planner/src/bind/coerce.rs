@@ -51,7 +51,13 @@ impl Binder<'_> {
             return Ok(None);
         }
         let location = expr.location;
-        if let (Kind::Row(_), Type::Composite(target)) = (&expr.kind, ty) {
+        if let Some(cast) = self.cast_to_ancestor(&expr.ty, ty) {
+            return Ok(Some(Expr::new(Kind::Cast(cast), vec![expr], ty.clone()).at(location)));
+        }
+        // Only a row that has no other type yet takes one by position.
+        if let (Kind::Row(_), Type::Composite(target)) = (&expr.kind, ty)
+            && [Type::Record.oid(), target.oid].contains(&expr.ty.oid())
+        {
             if target.fields.len() != expr.args.len() {
                 return Ok(None);
             }
@@ -69,6 +75,7 @@ impl Binder<'_> {
         if matches!(ty, Type::Domain(_)) && !is_inferred {
             return self.try_coerce_to_domain(expr, ty, how);
         }
+        let expr = Binder::in_order_of(expr, ty);
         let from = expr.ty.clone();
         self.try_cast(expr, ty, how)?.map(|it| self.with_domain_tests(it, &from, ty)).transpose()
     }
@@ -269,7 +276,8 @@ impl Binder<'_> {
         construct: &str,
         exprs: Vec<Expr>,
     ) -> Result<(Vec<Expr>, Type, i32)> {
-        let types: Vec<_> = exprs.iter().map(|expr| expr.ty.clone()).collect();
+        let mut types: Vec<_> = exprs.iter().map(|expr| expr.ty.clone()).collect();
+        self.raise_to_common_ancestor(&mut types);
         let last = exprs.last().map_or(-1, |expr| expr.location);
         let ty = common_type(construct, &types).map_err(|error| error.at(last))?;
         let exprs = exprs.into_iter().map(|expr| self.coerce(expr, &ty, Coercion::Implicit));

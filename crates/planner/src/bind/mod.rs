@@ -20,6 +20,7 @@ mod merged_keys;
 mod naming;
 mod operator;
 mod parameterize;
+mod partition_rows;
 mod partitions;
 mod pulled_up;
 mod row_security;

@@ -400,6 +400,11 @@ impl Binder<'_> {
         if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax") {
             return SqlError::unsupported(format!("the system column \"{name}\""));
         }
+        let is_triggers_row = matches!(qualifier, ["new" | "old"]) && self.variables.is_some();
+        if name == "tableoid" && (is_triggers_row || self.in_stored_sql) {
+            return SqlError::unsupported("tableoid in a trigger or in a table's definition")
+                .with_hint("A trigger's function has it in TG_RELID.");
+        }
         let Some(table) = qualifier.last() else {
             return error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
         };

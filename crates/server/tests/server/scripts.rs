@@ -115,7 +115,7 @@ scripts!(removed_parents);
 scripts!(lateral_batches);
 scripts!(volatile_exists);
 scripts!(null_guards);
-scripts!(partitions);
+scripts!(partitions partition_rows copy_snapshots);
 scripts!(domains);
 scripts!(unlogged);
 scripts!(composite_columns);

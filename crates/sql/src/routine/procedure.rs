@@ -7,9 +7,7 @@ use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::Variables;
 use ledgerline_planner::bind::Binder;
 use ledgerline_value::panics::metered;
-use ledgerline_value::{
-    Coercion, Field, Result, Signature, SqlError, Type, Value, bail, resolve_function,
-};
+use ledgerline_value::{Coercion, Field, Result, Signature, SqlError, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CallStmt, Node};
 
@@ -151,7 +149,8 @@ fn choose(
         }
     }
     let signatures = candidates.iter().map(|candidate| (candidate, &candidate.2));
-    let (function, order, _) = resolve_function(&name, signatures, types)
+    let (function, order, _) = Binder::new(cx.plan_env(), &[], None)
+        .resolve_call(&name, signatures, types)
         .map_err(|mut error| {
             error.message = error.message.replacen("function", "procedure", 1);
             error

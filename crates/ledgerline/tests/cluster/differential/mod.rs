@@ -9,6 +9,7 @@ mod isolation;
 mod literal;
 mod migration;
 mod migrations;
+mod partitions;
 mod pattern;
 mod plans;
 mod query;

@@ -1,0 +1,77 @@
+//! Converting a partition's row to the type of a table above it. Their columns correspond by name.
+
+use ledgerline_value::{Cast, Resolved, Result, Signature, Type, resolve_function};
+
+use super::Binder;
+use crate::expr::{Expr, Kind};
+
+impl Binder<'_> {
+    /// Returns `None` unless `from` is the row type of a partition, and `to` that of one of its ancestors.
+    pub(super) fn cast_to_ancestor(&self, from: &Type, to: &Type) -> Option<Cast> {
+        let (catalog, from) = (self.env.catalog, from.base());
+        let table = |ty: &Type| match ty {
+            Type::Composite(row) => catalog.type_definition(row.oid).map(|it| it.oid()),
+            _ => None,
+        };
+        let (partition, above) = (table(from)?, table(to)?);
+        // Stored SQL was allowed its casts when it was stored, and keeps them once the partition is detached.
+        let was_allowed = self.stored_uses.is_some() && partition != above;
+        if was_allowed || catalog.is_above(above, partition) {
+            Cast::by_field_names(from, to)
+        } else {
+            None
+        }
+    }
+
+    /// Chooses among overloads. If none takes the arguments as they are, each partition's row counts as one
+    /// of the nearest ancestor that an overload takes.
+    pub fn resolve_call<'s, T>(
+        &self,
+        name: &str,
+        candidates: impl Iterator<Item = (T, &'s Signature)> + Clone,
+        types: &[Type],
+    ) -> Result<Resolved<T>> {
+        resolve_function(name, candidates.clone(), types).or_else(|error| {
+            let raise = |(at, ty): (usize, &Type)| {
+                let wanted =
+                    candidates.clone().filter_map(|(_, it)| it.params.get(at).or(it.params.last()));
+                let above = wanted.filter(|it| self.cast_to_ancestor(ty, it).is_some());
+                above.max_by_key(|it| self.partition_depth(it)).unwrap_or(ty).clone()
+            };
+            let raised: Vec<_> = types.iter().enumerate().map(raise).collect();
+            resolve_function(name, candidates, &raised).map_err(|_| error)
+        })
+    }
+
+    /// A `record` variable may hold a partition's row, and does not tell. So if its fields are those of `to`
+    /// in another order, this puts them in that of `to`.
+    pub(super) fn in_order_of(record: Expr, to: &Type) -> Expr {
+        if let (Kind::Param(_), Type::Composite(given), Type::Composite(wanted)) =
+            (&record.kind, &record.ty, to)
+            && given.oid == Type::Record.oid()
+            && wanted.oid != given.oid
+            && given.fields != wanted.fields
+            && let ordered = Type::record_of(wanted.fields.clone())
+            && let Some(cast) = Cast::by_field_names(&record.ty, &ordered)
+        {
+            let location = record.location;
+            return Expr::new(Kind::Cast(cast), vec![record], ordered).at(location);
+        }
+        record
+    }
+
+    /// Gives the rows of one partition tree the type of the highest table among them.
+    pub(super) fn raise_to_common_ancestor(&self, types: &mut [Type]) {
+        let rows = types.iter().filter(|it| matches!(it, Type::Composite(_)));
+        let Some(top) = rows.min_by_key(|it| self.partition_depth(it)).cloned() else { return };
+        for ty in types.iter_mut().filter(|it| self.cast_to_ancestor(it, &top).is_some()) {
+            *ty = top.clone();
+        }
+    }
+
+    fn partition_depth(&self, ty: &Type) -> usize {
+        let catalog = self.env.catalog;
+        let table = catalog.type_definition(ty.oid());
+        table.map_or(usize::MAX, |it| catalog.ancestors(it.oid()).count())
+    }
+}

@@ -1,0 +1,16 @@
+# A partition's row was not accepted as its parent's type
+
+## How it showed
+Found by a model testing partitions. A trigger that passed `NEW` to a function of the parent's row failed every write
+with `42883`.
+
+## Cause
+The binder had no such conversion.
+
+## Fix
+The cast of I3 is implicit. A call that finds no function is tried again with its rows as their ancestors', and
+`UNION`, `CASE` and the like take the highest table. Types do not know their tables' ancestors, so this is the
+binder's work and not the resolver's.
+
+## Test
+`crates/sql/tests/scripts/partition_rows.sql`, and the generated `differential::partitions`.
