@@ -156,7 +156,8 @@ impl Context {
     ) -> Result<(Option<Snapshot>, Option<Arc<()>>)> {
         let pinned = match statement.or(self.exec.pinned.as_ref()) {
             _ if function.volatility == Volatility::Volatile => None,
-            Some(snapshot) => Some(snapshot.clone()),
+            // A foreign key's action reads the newest rows under a lock, which guards no function's reads.
+            Some(snapshot) => Some(self.txn.for_unguarded_reads(snapshot).sql()?),
             None => Some(self.txn.statement().sql()?),
         };
         let open = pinned.as_ref().map(|_| self.exec.open_statement());

@@ -358,11 +358,14 @@ impl Transaction {
     }
 
     /// Notes a cursor's reads. `range` is all that it has read so far, and `entry` is where that
-    /// was noted before.
+    /// was noted before. That entry may have taken in other reads since, so it is only ever widened.
     pub(super) fn note_range(&mut self, tree: TreeId, range: KeyRange, entry: &mut Option<usize>) {
         let Some(reads) = self.reads(tree) else { return };
-        if let Some(noted) = entry.and_then(|entry| reads.ranges.get_mut(entry)) {
-            *noted = (tree, range);
+        if let Some((noted_tree, noted)) = entry.and_then(|entry| reads.ranges.get_mut(entry))
+            && *noted_tree == tree
+            && range.covers(noted)
+        {
+            *noted = range;
         } else if reads.ranges.len() < MAX_READ_RANGES {
             *entry = Some(reads.ranges.len());
             reads.ranges.push((tree, range));

@@ -1,14 +1,14 @@
 //! What a SERIALIZABLE transaction has learnt under a lock, and not from its snapshot.
 //!
-//! A foreign key's check reads the newest rows, and an insert finds its key free. Neither counts as a
-//! read, because a lock keeps the answer true until the commit. A rollback to a savepoint frees that
-//! lock, but the client keeps the answer, so from then on it counts.
+//! A foreign key's check reads the newest rows, an insert finds its key free, and an increment finds that
+//! its row allows it. None counts as a read, because a lock keeps the answer true until the commit. A
+//! rollback to a savepoint frees that lock, but the client keeps the answer, so from then on it counts.
 
 use super::Transaction;
 use crate::commit::RowKey;
 use crate::spill::Spill;
 use crate::tree::KeyRange;
-use crate::{Result, TreeId};
+use crate::{Result, Snapshot, TreeId};
 
 /// Bounds their memory. Further ones count as reads at once.
 const MAX_GUARDED_READS: usize = 1 << 16;
@@ -19,6 +19,15 @@ pub(super) enum GuardedRead {
 }
 
 impl Transaction {
+    /// Returns a snapshot with the same own writes as `snapshot`, for reads that no lock guards. Under
+    /// SERIALIZABLE that is the transaction's own, since only reads of that one are checked at the commit.
+    pub fn for_unguarded_reads(&mut self, snapshot: &Snapshot) -> Result<Snapshot> {
+        if snapshot.fixed || self.isolation != super::Isolation::Serializable {
+            return Ok(snapshot.clone());
+        }
+        Ok(Snapshot { stamp: snapshot.stamp, ..self.statement()? })
+    }
+
     #[inline]
     pub(super) fn note_guarded_row(&mut self, row: RowKey<'_>) {
         if self.guarded.is_some() && self.notes_reads_of(row.tree) {

@@ -163,9 +163,10 @@ impl Pending {
 }
 
 impl Transaction {
-    /// Like [`Transaction::get`], for the basis of an increment. SERIALIZABLE does not count it as a
-    /// read, so the caller must use none of the row's numbers, and must `get` the row before it acts
-    /// on anything but [`Incremented::Reserved`].
+    /// Like [`Transaction::get`], for the basis of an increment. SERIALIZABLE counts it as a read
+    /// only after a rollback to a savepoint, which is also the only way to go on after an error. So the
+    /// caller must use none of the row's numbers, and must get or lock the row before it succeeds with
+    /// anything but [`Incremented::Reserved`].
     pub async fn read_to_increment(
         &mut self,
         snapshot: &Snapshot,
@@ -179,6 +180,7 @@ impl Transaction {
         if snapshot.fixed {
             Box::pin(self.check_tree_is_in(snapshot, tree)).await?;
         }
+        self.note_guarded_row(row);
         self.read_committed(snapshot, row).await
     }
 

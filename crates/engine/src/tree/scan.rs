@@ -53,6 +53,15 @@ impl KeyRange {
         !RangeBounds::<[u8]>::contains(&(self.bounds().0, Unbounded), key)
     }
 
+    /// Whether every key of `other` is in this range.
+    pub fn covers(&self, other: &Self) -> bool {
+        let reaches = |own: &Bound<Key>, end: &Bound<Key>, misses: fn(&Self, &[u8]) -> bool| {
+            own == end || matches!(end, Included(key) | Excluded(key) if !misses(self, key))
+        };
+        reaches(&self.low, &other.low, Self::is_above)
+            && reaches(&self.high, &other.high, Self::is_below)
+    }
+
     /// Whether `next` starts just where this range ends.
     pub fn is_continued_by(&self, next: &Self) -> bool {
         matches!((&self.high, &next.low), (Excluded(end), Included(start)) if end == start)

@@ -7,6 +7,7 @@ mod concurrency;
 mod damage;
 mod durability;
 mod erasing;
+mod forks;
 mod isolation;
 mod large;
 mod loader;
