@@ -113,12 +113,14 @@ pub(super) async fn store(
             function = Function { oid, owner, acl, comment, ..function };
         }
     }
-    let is_overload = cx.catalog.function(function.oid).is_none()
-        && cx.catalog.functions_in(function.schema, &function.name).next().is_some();
-    let before = is_overload.then(|| cx.catalog.clone());
+    let may_change_calls = match cx.catalog.function(function.oid) {
+        Some(old) => !super::meaning::binds_alike(old, &function),
+        // A stored `'f'::regproc` needs the name to mean one function.
+        None => cx.catalog.functions_in(function.schema, &function.name).next().is_some(),
+    };
+    let before = may_change_calls.then(|| cx.catalog.clone());
     cx.save(function.clone()).await?;
     if let Some(before) = before {
-        // A stored `'f'::regproc` needs the name to mean one function.
         super::meaning::confirm_kept(cx, &before).await?;
     }
     Ok(function)

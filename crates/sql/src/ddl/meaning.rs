@@ -27,6 +27,8 @@ struct Changes {
     names: Vec<String>,
     /// Whether any object or column has a new name.
     renames: bool,
+    /// The functions that were replaced by ones which are called, or name their result, in another way.
+    replaced: BTreeSet<Oid>,
 }
 
 impl Changes {
@@ -41,6 +43,10 @@ impl Changes {
                     changes.renames |= pairs.any(|(old, new)| old.name != new.name && !new.dropped);
                     let columns = old.columns.iter().map(|it| (&it.name, &it.ty));
                     !columns.eq(new.columns.iter().map(|it| (&it.name, &it.ty)))
+                }
+                (Object::Function(old), Object::Function(new)) if !binds_alike(old, new) => {
+                    changes.replaced.insert(old.oid);
+                    true
                 }
                 (Object::Function(_), _) => old.types() != new.types(),
                 _ => false,
@@ -67,11 +73,22 @@ impl Changes {
         self.names.extend(name(object).1.split(['"', '\'', '\\']).next().map(Into::into));
     }
 
+    fn replaces_any(&self, uses: &[Oid]) -> bool {
+        uses.iter().any(|oid| self.replaced.contains(oid))
+    }
+
     fn touch(&self, sql: &str, uses: &[Oid]) -> bool {
         let mut literals = sql.split('\'').skip(1);
         uses.iter().any(|oid| self.objects.contains(oid))
             || literals.any(|text| self.names.iter().any(|name| text.contains(name)))
     }
+}
+
+/// Whether two versions of a function have the same parameters as a caller's text sees them, types apart.
+pub(super) fn binds_alike(old: &Function, new: &Function) -> bool {
+    let [was, is] = [old, new]
+        .map(|it| it.parameters.iter().map(|it| (&it.name, it.mode, it.default.is_some())));
+    old.variadic == new.variadic && was.eq(is)
 }
 
 /// With the schema, for what lives in one.
@@ -126,6 +143,15 @@ struct Sense {
     reads: Vec<Read>,
     /// The types of a query's outputs.
     outputs: Vec<Oid>,
+}
+
+/// What a text reads, and which of its calls gather their arguments. Replacing a function gives no column
+/// another id, so these can be compared exactly.
+type Bindings = (Vec<Read>, Vec<bool>);
+
+fn bindings(cx: &Context, choices: Choices) -> Bindings {
+    let called = choices.calls.values().filter_map(|call| cx.catalog.function(call.function));
+    (choices.reads, called.map(|function| function.variadic).collect())
 }
 
 fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
@@ -212,19 +238,27 @@ struct BodySense {
 }
 
 fn body_sense(cx: &Context, oid: Oid) -> Result<BodySense> {
+    let mut sense = BodySense::default();
+    for choices in bind_body(cx, oid)? {
+        sense.reads.extend(choices.traced_reads());
+        sense.stars.extend(choices.stars.into_values());
+    }
+    Ok(sense)
+}
+
+/// Returns the binder's choices for each statement of a body.
+fn bind_body(cx: &Context, oid: Oid) -> Result<Vec<Choices>> {
     let function = *required(&cx.catalog.function(oid))?;
     let (parameters, uses) = (Parameters(function), &required(&function.bound)?.uses);
     let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
-    let mut sense = BodySense::default();
+    let mut all = Vec::new();
     for statement in parse(&function.body)? {
         let binder =
             Binder::new(cx.plan_env(), &types, Some(&parameters)).describing().calling_anything();
         let plan = compile_bound(cx, binder.for_stored_sql(uses), &statement.node)?;
-        let choices = required(&plan.choices)?;
-        sense.reads.extend(choices.traced_reads());
-        sense.stars.extend(choices.stars.values().cloned());
+        all.extend(plan.choices.map(|choices| *choices));
     }
-    Ok(sense)
+    Ok(all)
 }
 
 /// Whether the error speaks of the moment, as a cancel does, and not of the text.
@@ -252,6 +286,10 @@ pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Res
                 continue;
             }
             cx.maybe_yield().await?;
+            if changes.replaces_any(&new.uses) && old.sql == new.sql {
+                let bind = |cx: &Context| Ok(bindings(cx, *bind_text(cx, item, new)?.0));
+                compare(before, item, cx.with_catalog(before.clone(), bind), false, || bind(cx))?;
+            }
             // Only `SET DEFAULT` and a column's new type change an expression's text otherwise.
             let is_redefined = !changes.renames && !is_query && old.sql != new.sql;
             let was = cx.with_catalog(before.clone(), |cx| sense(cx, item, old));
@@ -260,9 +298,17 @@ pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Res
         if let Object::Function(function) = object
             && let Function { body, bound: Some(bound), .. } = &**function
             && before.function(oid).is_some_and(|old| old.body == *body)
+            && !changes.replaced.contains(&oid)
             && (changes.objects.contains(&oid) || changes.touch(body, &bound.uses))
         {
             cx.maybe_yield().await?;
+            if changes.replaces_any(&bound.uses) {
+                let bind = |cx: &Context| -> Result<Vec<_>> {
+                    Ok(bind_body(cx, oid)?.into_iter().map(|it| bindings(cx, it)).collect())
+                };
+                let was = cx.with_catalog(before.clone(), bind);
+                compare(before, Item::Function(oid), was, false, || bind(cx))?;
+            }
             let was = cx.with_catalog(before.clone(), |cx| body_sense(cx, oid));
             compare(before, Item::Function(oid), was, false, || body_sense(cx, oid))?;
         }
