@@ -51,6 +51,7 @@ mod stable_deferred_triggers;
 mod stale_catalogs;
 mod starved;
 mod statistics;
+mod subscription_workers;
 mod subscriptions;
 mod temporary;
 mod transaction_ids;

@@ -256,8 +256,8 @@ async fn apply(
             trigger.enabled = command.subtype() == AtEnableTrig;
         }
         kind @ (AtEnableTrigUser | AtEnableTrigAll | AtDisableTrigUser | AtDisableTrigAll) => {
-            let has_foreign_keys = !table_of(&table)?.foreign_keys.is_empty()
-                || !cx.catalog.references_to(oid).is_empty();
+            let has_foreign_keys =
+                !table_of(&table)?.foreign_keys.is_empty() || !cx.catalog.keys_into(oid).is_empty();
             refuse(kind == AtDisableTrigAll && has_foreign_keys, "disabling foreign keys")?;
             let enabled = matches!(kind, AtEnableTrigUser | AtEnableTrigAll);
             table_mut(&mut table)?

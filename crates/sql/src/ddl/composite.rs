@@ -110,7 +110,7 @@ impl Reshaping {
                 cx.lock_object(old.oid, LockMode::AccessExclusive).await?;
                 cx.require_idle(old, "ALTER TYPE")?;
                 let mut new = cx.draft(old.oid)?;
-                cx.as_owner(new.owner, async |cx| confirm_expressions_fit(cx, &new)).await?;
+                cx.as_owner_of_rules(&new, async |cx| confirm_expressions_fit(cx, &new)).await?;
                 let mut conversions = Vec::new();
                 for (id, column) in old.live_columns().filter(|(_, it)| it.ty.holds(self.row_type))
                 {

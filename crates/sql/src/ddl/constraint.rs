@@ -385,7 +385,8 @@ pub(super) async fn validate(cx: &mut Context, relation: &mut Relation, name: &s
     if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
         if !std::mem::replace(&mut check.validated, true) {
             // The owner may have written the check, for a more powerful role to validate.
-            cx.as_owner(before.owner, async |cx| validate_check(cx, &before, check).await).await?;
+            cx.as_owner_of_rules(&before, async |cx| validate_check(cx, &before, check).await)
+                .await?;
         }
     } else if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.name == name) {
         if !std::mem::replace(&mut key.validated, true) {

@@ -195,7 +195,9 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterDomainStmt) -> Resu
         }
         ("V", _) => {
             let at = check_named(&domain, &statement.name)?;
-            validate(cx, &domain, Some(&domain.checks[at])).await?;
+            // The owner may have written the check, for a more powerful role to validate.
+            let check = Some(&domain.checks[at]);
+            cx.as_owner(domain.owner, async |cx| validate(cx, &domain, check).await).await?;
             domain.checks[at].validated = true;
         }
         ("X", _) => {

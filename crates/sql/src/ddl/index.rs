@@ -308,7 +308,7 @@ pub(super) async fn add(
         index.tree = cx.txn.create_tree().await.sql()?;
         table_mut(table)?.indexes.push(index.clone());
         if contents == Contents::Unknown {
-            cx.as_owner(table.owner, async |cx| build_index(cx, table, &index).await).await?;
+            cx.as_owner_of_rules(table, async |cx| build_index(cx, table, &index).await).await?;
         }
     }
     cx.save(table.clone()).await

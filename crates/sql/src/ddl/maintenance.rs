@@ -30,9 +30,9 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
         RowExclusive => strongest.with(Privileges::INSERT),
         _ => strongest,
     };
-    // A name may come to mean another table before that is locked, so there are passes until one finds
+    // A name may come to mean other tables before those are locked, so there are passes until one finds
     // nothing new. Looking at the catalog may take a round trip, so a pass does that only after a wait.
-    let (mut locked, mut is_settled) = (vec![None; statement.relations.len()], false);
+    let (mut locked, mut is_settled) = (vec![Vec::new(); statement.relations.len()], false);
     while !std::mem::replace(&mut is_settled, true) {
         cx.peek_at_catalog().await?;
         for (name, locked) in each!(statement.relations, RangeVar).zip(&mut locked) {
@@ -41,19 +41,22 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
                 bail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{}\"", relation.name);
             }
             // This checks the rights, on the last pass too: they may be revoked during the wait.
-            let mut oids = Vec::new();
+            let mut wanted = Vec::new();
             for oid in relations_to_lock(cx, &relation, sufficient)? {
-                // A statement locks only the table that it names, which may be above or below this one.
+                wanted.push((oid, mode));
+                if name.inh || oid != relation.oid {
+                    wanted.extend(cx.catalog.descendants(oid).into_iter().map(|it| (it, mode)));
+                }
+                // A statement locks only the table that it names, so writers are kept out of those above too.
                 let above = cx.catalog.ancestors(oid).filter(|_| mode >= Share);
-                oids.extend(
-                    cx.catalog.partition_tree(oid).into_iter().chain(above).map(|it| it.oid),
-                );
+                wanted.extend(above.map(|it| (it.oid, mode.min(Exclusive))));
             }
-            if locked.replace(relation.oid) == Some(relation.oid) {
+            if *locked == wanted {
                 continue;
             }
+            locked.clone_from(&wanted);
             is_settled = false;
-            for oid in oids {
+            for (oid, mode) in wanted {
                 let name = LockName::Object(oid.into());
                 match cx.txn.lock(name, mode, Wait::No).await {
                     Err(Error::LockNotAvailable) if !statement.nowait => {
@@ -177,7 +180,7 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
         cx.txn.drop_tree(index.tree).await.sql()?;
         index.tree = cx.txn.create_tree().await.sql()?;
         index.mark_valid();
-        cx.as_owner(old.owner, async |cx| build_index(cx, &old, index).await).await?;
+        cx.as_owner_of_rules(&old, async |cx| build_index(cx, &old, index).await).await?;
     } else {
         for index in indexes.iter_mut() {
             index.mark_valid();

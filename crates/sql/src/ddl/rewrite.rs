@@ -155,7 +155,7 @@ async fn copy_rows(
         }
     }
     if computed.is_empty() && tested.is_empty() && keeps_rows_as_they_are(old, new)? {
-        cx.as_owner(old.owner, async |cx| move_rows(cx, old, new).await).await?;
+        cx.as_owner_of_rules(old, async |cx| move_rows(cx, old, new).await).await?;
         return drop_trees(cx, old).await;
     }
     table_mut(&mut checked)?.checks = tested;
@@ -164,7 +164,7 @@ async fn copy_rows(
     let copied: Vec<ColumnId> = copied.map(|(id, _)| id).collect();
 
     let open = async |cx: &mut Context| TableWriter::for_rewrite(cx, &checked, &copied).await;
-    let mut writer = cx.as_owner(old.owner, open).await?;
+    let mut writer = cx.as_owner_of_rules(old, open).await?;
     let mut reader = TableReader::new(cx, old)?;
     let states = computed.iter().map(|(_, it)| it.start_rows(cx));
     let (mut states, mut values) = (states.collect::<Result<Vec<_>>>()?, Vec::new());
@@ -183,12 +183,12 @@ async fn copy_rows(
                 std::mem::take(at.map_or_else(|| &mut row[*id], |at| &mut values[at]))
             }));
             if !new_rows.has_room(BATCH_ROWS) {
-                insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
+                insert_as_owner(cx, old, &mut writer, &mut new_rows).await?;
             }
         }
         cx.maybe_yield().await?;
     }
-    insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
+    insert_as_owner(cx, old, &mut writer, &mut new_rows).await?;
     writer.finish(cx).await?;
     drop_trees(cx, old).await
 }
@@ -204,11 +204,11 @@ fn keeps_rows_as_they_are(old: &Relation, new: &Relation) -> Result<bool> {
 /// Takes a whole batch, because changing roles costs more than inserting a row. Leaves it empty.
 async fn insert_as_owner(
     cx: &mut Context,
-    owner: Oid,
+    table: &Relation,
     writer: &mut TableWriter,
     rows: &mut Rows,
 ) -> Result<()> {
-    cx.as_owner(owner, async |cx| {
+    cx.as_owner_of_rules(table, async |cx| {
         for row in 0..rows.len() {
             writer.insert(cx, rows.row_mut(row)).await?;
         }

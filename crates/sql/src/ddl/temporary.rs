@@ -200,7 +200,7 @@ pub(crate) async fn before_commit(cx: &mut Context) -> Result<()> {
     for table in with(OnCommit::DeleteRows) {
         let mut rows = Rows::default();
         if TableReader::new(cx, table)?.next(cx, &mut rows).await? {
-            let mut children = catalog.references_to(table.oid).into_iter();
+            let mut children = catalog.keys_into(table.oid).into_iter();
             let is_kept =
                 children.any(|key| with(OnCommit::DeleteRows).all(|it| it.oid != key.child));
             refuse(is_kept, "this combination of ON COMMIT and a foreign key")?;

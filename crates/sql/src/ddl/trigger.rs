@@ -31,6 +31,11 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     let instead = has(statement.timing, TriggerType::Instead);
     check_kind(&table, statement, instead, on_truncate)?;
     cx.catalog.require(cx.path.role, &table, Privileges::TRIGGER)?;
+    if statement.row {
+        for partition in cx.catalog.partition_tree(table.oid) {
+            cx.catalog.require(cx.path.role, &**partition, Privileges::TRIGGER)?;
+        }
+    }
     cx.lock_object(table.oid, LockMode::ShareRowExclusive).await?;
 
     // Define the trigger. The second oid is for its constraint, if it has one.
@@ -87,7 +92,26 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     }
     let oid = table.oid;
     cx.save(table).await?;
-    super::partition::pass_down(cx, oid).await
+    super::partition::pass_down(cx, oid).await?;
+    if statement.replace && statement.row {
+        enable_copies(cx, oid, &statement.trigname).await
+    } else {
+        Ok(())
+    }
+}
+
+/// A replaced trigger is enabled, and so must its copies in the partitions be.
+async fn enable_copies(cx: &mut Context, table: Oid, name: &str) -> Result<()> {
+    for oid in cx.catalog.descendants(table) {
+        let mut partition = cx.draft(oid)?;
+        let mut copies =
+            triggers_mut(&mut partition)?.iter_mut().filter(|it| it.inherits.is_some());
+        if let Some(copy) = copies.find(|it| it.name == name && !it.enabled) {
+            copy.enabled = true;
+            cx.save(partition).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Checks that the relation can have this kind of trigger.

@@ -64,9 +64,11 @@ pub(super) async fn set(cx: &mut Context, relation: Relation, unlogged: bool) ->
         cx.save(relation).await?;
     }
     let table = cx.draft(oid)?;
-    let outgoing = table.table().into_iter().flat_map(|it| &it.foreign_keys);
-    for key in outgoing.chain(cx.catalog.references_to(oid)) {
-        check_foreign_key(&cx.draft(key.child)?, &cx.draft(key.parent)?)?;
+    for key in table.table().into_iter().flat_map(|it| &it.foreign_keys) {
+        check_foreign_key(&table, &cx.draft(key.parent)?)?;
+    }
+    for key in cx.catalog.keys_into(oid) {
+        check_foreign_key(&cx.draft(key.child)?, &table)?;
     }
     Ok(())
 }

@@ -4,14 +4,45 @@
 //! the rights of a superuser who only came to maintain the table, the owner would have those rights.
 //! `docs/security.md` lists each place that switches, and the attacks that this prevents.
 
-use ledgerline_catalog::Oid;
+use ledgerline_catalog::{Oid, Relation};
+use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Result, bail};
 
 use super::Interrupt;
 use crate::Context;
 
 impl Context {
-    /// Runs `work` as a relation's owner, in what PostgreSQL calls a security-restricted operation.
+    /// [`Context::as_owner`] for work that follows a table's rules, which in a partition may be others' too.
+    pub(crate) async fn as_owner_of_rules<T>(
+        &mut self,
+        table: &Relation,
+        work: impl AsyncFnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        self.as_owner(self.catalog.role_for_rules(table), work).await
+    }
+
+    /// Call before following any of `target`'s rules. A client's session keeps its own role, but a
+    /// subscription's worker has none that a table's owner could be trusted with.
+    #[inline]
+    pub(crate) fn take_role_for(&mut self, target: &Target) -> Result<()> {
+        if self.session.is_subscriber { self.act_as(target.runs_as) } else { Ok(()) }
+    }
+
+    /// Gives a subscription's worker another role, which the code that it runs cannot leave. No setting of
+    /// the last role's stays behind.
+    pub(super) fn act_as(&mut self, role: Oid) -> Result<()> {
+        if self.session.definer != Some(role) {
+            self.session.settings.reset_all()?;
+            self.session.settings.set_roles(role, None, false)?;
+            self.session.login_role = role;
+            self.session.definer = Some(role);
+            self.apply_settings();
+            self.resolve_path();
+        }
+        Ok(())
+    }
+
+    /// Runs `work` as an object's owner, in what PostgreSQL calls a security-restricted operation.
     ///
     /// Switching the role is not enough, because the owner's code could leave something in the
     /// session for the caller to run later. So it may not defer a trigger or create a temporary

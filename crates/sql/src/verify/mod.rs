@@ -158,7 +158,7 @@ async fn with_checker(
         return Ok(());
     }
     let was_read_only = std::mem::replace(&mut cx.exec.read_only, true);
-    let as_owner = cx.as_owner(table.owner, async |cx| {
+    let as_owner = cx.as_owner_of_rules(table, async |cx| {
         let mut checker = Checker::new(cx, table, snapshot)?;
         work(cx, &mut checker).await
     });

@@ -53,8 +53,14 @@ async fn run(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<()
     let mut relation = find(cx, parent, command)?;
     cx.lock_object(relation.oid, LockMode::AccessExclusive).await?;
     let catalog = cx.catalog.clone();
+    let above = cx.draft(parent)?;
     for table in catalog.partition_tree(relation.oid) {
         cx.require_idle(table, "ALTER TABLE")?;
+        // Its copies of these become its own, and would run with all of its owner's rights.
+        let inherited = (table_of(&above)?.checks.iter().map(|check| &check.expression))
+            .chain(above.indexes().flat_map(|index| index.expressions()))
+            .chain(above.columns.iter().flat_map(|column| &column.default));
+        super::rules::check_code_for(cx, table, inherited)?;
     }
     // A pending check of the partitioned table's foreign key would no longer read these rows.
     for key in table_of(&relation)?.foreign_keys.iter().filter(|key| key.inherits.is_some()) {

@@ -120,7 +120,8 @@ async fn columns(cx: &mut Context, table: &mut Relation, model: &Relation) -> Re
             table.columns.push(copy_of_column(wanted));
             cx.save(table.clone()).await?;
             column::fill_new_column(cx, &old, table, id).await?;
-        } else if wanted.not_null {
+        } else if wanted.not_null && !table.columns[id].not_null {
+            cx.require_owner(table)?;
             column::set_not_null(cx, table, &wanted.name).await?;
         }
     }
@@ -193,6 +194,7 @@ async fn inherit_index(cx: &mut Context, oid: Oid, model: &Relation, wanted: &In
         return change_index(cx, own, |index| index.inherits = inherits).await;
     }
     wanted.expressions().try_for_each(|stored| refuse_whole_row(cx, model, stored))?;
+    super::rules::check_code_for(cx, &table, wanted.expressions())?;
     let (name, comment, constraint_comment) = Default::default();
     let copy = Index { name, comment, constraint_comment, inherits, valid: true, ..wanted.clone() };
     index::add(cx, &mut table, copy, wanted.tree == table_of(model)?.tree, Contents::Unknown).await

@@ -1,6 +1,6 @@
 //! Which changes reach a table's partitions, and which are refused because they would not.
 
-use ledgerline_catalog::{Index, Oid, Relation};
+use ledgerline_catalog::{Index, Object, Oid, Relation, StoredSql};
 use ledgerline_value::{Result, bail, error};
 use pg_query::protobuf::{AlterTableCmd, AlterTableType, ConstrType};
 
@@ -81,6 +81,18 @@ pub(in crate::ddl) fn partitions_to_alter(
         }
         _ => false,
     };
+    let switches_triggers = matches!(
+        kind,
+        AtEnableTrig
+            | AtEnableTrigUser
+            | AtEnableTrigAll
+            | AtDisableTrig
+            | AtDisableTrigUser
+            | AtDisableTrigAll
+    );
+    if recurses && (must_recurse || is_repeated) && !switches_triggers {
+        partitions.iter().try_for_each(|partition| cx.require_owner(&***partition))?;
+    }
     Ok(partitions.iter().rev().filter(|_| is_repeated && recurses).map(|it| it.oid).collect())
 }
 
@@ -146,7 +158,23 @@ pub(in crate::ddl) fn check_rename(
             "inherited {noun} \"{name}\" must be renamed in child tables too"
         );
     }
+    tree[1..].iter().try_for_each(|partition| cx.require_owner(&***partition))?;
     tree[1..].iter().map(|partition| find(partition, name)).collect()
+}
+
+/// Fails if the current role would leave users' code in the rules of a partition that it does not own.
+/// That code would then run for the partition's owner, who never chose it.
+pub(super) fn check_code_for<'a>(
+    cx: &Context,
+    partition: &Relation,
+    rules: impl Iterator<Item = &'a StoredSql>,
+) -> Result<()> {
+    let is_code = |&oid: &Oid| match cx.catalog.object(oid).or(cx.catalog.type_definition(oid)) {
+        Some(Object::Function(_) | Object::Domain(_)) => true,
+        Some(other) => other.types().iter().any(|ty| ty.holds_domain()),
+        None => false,
+    };
+    if rules.flat_map(|it| &it.uses).any(is_code) { cx.require_owner(partition) } else { Ok(()) }
 }
 
 /// Each partition keeps a key unique by itself, so equal keys must lie in the same one.

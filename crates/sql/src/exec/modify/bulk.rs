@@ -151,8 +151,14 @@ impl TableWriter {
     /// Takes values of the columns' types, leaves others in their place, and applies their
     /// modifiers. False if a trigger or the condition skipped the row.
     pub async fn insert(&mut self, cx: &mut Context, values: &mut [Value]) -> Result<bool> {
-        let TableWriter { target, row, .. } = self;
+        let (target, row) = (&self.target, &mut self.row);
         let run = &mut Run::new(cx, &[], &mut self.state);
+        // A rewrite has chosen its role already.
+        let take_role_for = |cx: &mut Context, target| match self.in_catalog {
+            true => cx.take_role_for(target),
+            false => Ok(()),
+        };
+        take_role_for(run.cx, target)?;
         place_values(target, &self.given, values, row)?;
         for test in &self.domain_tests {
             run.eval(test, row).await?;
@@ -166,6 +172,7 @@ impl TableWriter {
             return Ok(false);
         }
         let target = route(target, run, row)?;
+        take_role_for(run.cx, target)?;
         if self.can_insert_at_once && run.cx.txn.is_loading(target.layout.tree) {
             prepare_row_at_once(target, run, row)?;
             if !insert_row_at_once(target, run, &mut self.writing, row)? {

@@ -99,10 +99,6 @@ impl ReplicatedTable {
         })
     }
 
-    pub fn relation(&self) -> &Relation {
-        &self.columns.table
-    }
-
     /// Tells the engine of the keys of a change that will soon be applied.
     pub fn foresee(&mut self, cx: &mut Context, change: Change<'_>) {
         let Some(tuple) = change.old.or(change.new) else { return };
@@ -124,6 +120,7 @@ impl ReplicatedTable {
     pub async fn apply(&mut self, cx: &mut Context, change: Change<'_>) -> Result<()> {
         let ReplicatedTable { columns, insert, writing, sought, old, new, .. } = self;
         let run = &mut Run::new(cx, &[], &mut self.state);
+        run.cx.take_role_for(insert)?;
         // First find the row that goes, if one does.
         let mut from = None;
         if let Some(tuple) = change.old {
@@ -156,15 +153,18 @@ impl ReplicatedTable {
 
         if let Some(store) = from.filter(|from| to.is_some_and(|to| to.leaf == from.leaf)) {
             let target = columns.compiled(run.cx, &mut self.update, Command::Update)?.beside(store);
+            run.cx.take_role_for(target)?;
             prepare_row(target, run, Some(old), new).await?;
             return update_row(target, run, writing, old, new, ledgerline_engine::Columns::ALL)
                 .await;
         }
         if let Some(store) = from {
             let target = columns.compiled(run.cx, &mut self.delete, Command::Delete)?.beside(store);
+            run.cx.take_role_for(target)?;
             delete_row(target, run, writing, old).await?;
         }
         if let Some(target) = to {
+            run.cx.take_role_for(target)?;
             prepare_row(target, run, None, new).await?;
             insert_row(target, run, writing, new, &[], false).await?;
         }

@@ -121,7 +121,6 @@ impl Applier {
         let Some(ours) = described.ours.as_mut() else {
             return Ok(());
         };
-        worker.act_as(ours.table.relation().owner)?;
         ours.table.apply(&mut worker.session.cx, change).await.map_err(|error| {
             let pgoutput::Relation { schema, name, .. } = &described.theirs;
             error.with_context(format!("applying a change of table {}", qualified(schema, name)))

@@ -39,7 +39,10 @@ pub(super) async fn work(
     let mut worker = Worker::new(run)?;
     let mut interrupts = worker.session.backend().interrupt_watch();
     let outcome = {
-        let job = pin!(job(&mut worker));
+        let job = pin!(async {
+            worker.enter_database().await?;
+            job(&mut worker).await
+        });
         let mut contained = pin!(panics::contain(job));
         poll_fn(|task| interrupts.during(|| contained.as_mut().poll(task))).await
     };
@@ -51,7 +54,6 @@ impl Worker {
         let mut session = Session::in_background(&run.node, run.database.id);
         (session.cx.session.is_subscriber, session.cx.session.restricted) = (true, true);
         let backend = session.backend().clone();
-        run.node.admit(&backend, &run.owner, &run.database)?;
         let mut state = run.state.lock();
         if state.is_stopped {
             backend.interrupt(Interrupt::Terminate);
@@ -67,6 +69,18 @@ impl Worker {
             },
         );
         Ok(Worker { session, run: run.clone() })
+    }
+
+    /// As a login does, it waits while its database is being copied, renamed or dropped, and keeps that from
+    /// beginning until its session can be seen.
+    async fn enter_database(&mut self) -> Result<()> {
+        let cx = &mut self.session.cx;
+        cx.begin();
+        cx.txn.check_writable().sql()?;
+        cx.hold_database().await?;
+        self.run.node.admit(&cx.session.backend, &self.run.owner, &self.run.database)?;
+        cx.roll_back();
+        Ok(())
     }
 
     pub fn show(&self, change: impl FnOnce(&mut Status)) {
@@ -90,15 +104,7 @@ impl Worker {
     /// A table's checks, defaults and indexes may call its owner's functions, which must not get the
     /// rights of the subscription's owner, nor leave settings behind for another owner's.
     pub fn act_as(&mut self, role: Oid) -> Result<()> {
-        let cx = &mut self.session.cx;
-        if cx.session.role() != role {
-            cx.session.settings.reset_all()?;
-            cx.session.settings.set_roles(role, None, false)?;
-            cx.session.login_role = role;
-            cx.apply_settings();
-            cx.resolve_path();
-        }
-        Ok(())
+        self.session.cx.act_as(role)
     }
 
     /// Fails if the subscription has been altered or dropped, and keeps it from that until the
