@@ -88,7 +88,7 @@ async fn mend(
         };
         let start = cx.savepoint();
         let step = async |cx: &mut Context| backfill.step(cx, table, index).await;
-        match cx.as_owner_of_rules(&table, step).await {
+        match cx.as_owner_of_rules(table, step).await {
             Ok(true) => {}
             Ok(false) => return Ok(()),
             Err(error) if error.state == state::DEADLOCK_DETECTED => cx.return_to(&start),
