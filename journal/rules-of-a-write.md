@@ -29,4 +29,5 @@ weaker role could not run.
 ## The generated comparison
 `differential::partitions` makes 40 trees whose five tables each have another order of columns. It adds indexes,
 checks and triggers that take whole rows or read the tree, and sends 25 inserts, copies, updates, deletes and merges
-to each, on both servers.
+to each, on both servers. On 0.2.0 all 40 trees differ. A tree stops at its first difference, and those were not
+sorted by bug.
