@@ -24,6 +24,9 @@ pub const VOLUME_KEY: &str = "volume";
 pub const CLUSTER_KEY: &str = "cluster";
 /// The key of the wire version that every node reads, a `u16`. It is absent until an upgrade raises it.
 pub const WIRE_VERSION_KEY: &str = "wire-version";
+/// The key of the timeline that the volume has in an archive is this and the archive's fingerprint, in 16
+/// hex digits. The value is a `u32`, which only rises. It is written before any log goes to that timeline.
+pub const TIMELINE_PREFIX: &str = "timeline/";
 /// A storage node's key is this and its name. The value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
 /// A database node's key is this and its name. The value is a [`DatabaseNode`].
@@ -208,7 +211,13 @@ impl Registration {
     }
 
     pub fn unacknowledged_loss(&self) -> Option<LostCommits> {
-        self.lost_commits.filter(|lost| !lost.acknowledged)
+        self.lost_commits.filter(|lost| !lost.acknowledged).or(self.disputed_loss())
+    }
+
+    /// A loss that may yet prove to be old metadata. No acknowledgment counts until that is settled.
+    pub fn disputed_loss(&self) -> Option<LostCommits> {
+        // The report of a disk that has been given up may stand beside its successor's refusal to start.
+        self.lost_commits.filter(|lost| lost.disk == self.id && self.old_metadata.is_some())
     }
 }
 

@@ -86,6 +86,7 @@ fn pin<T: Serialize + DeserializeOwned>(format: &mut Format, name: &str) {
 fn every_value_in_the_archive_is_pinned() {
     let mut format = Format::open("archive.txt", "ARCHIVE_VERSION", archive::ARCHIVE_VERSION);
     pin::<archive::Marker>(&mut format, "Marker");
+    pin::<archive::Term>(&mut format, "Term");
     pin::<ledgerline_protocol::archiving::Manifest>(&mut format, "Manifest");
     format.finish();
 }
@@ -113,6 +114,11 @@ fn every_catalog_object_is_pinned() {
     format.stored::<catalog::Slot, _>("Slot", catalog::encoding::encode, catalog::encoding::decode);
     format.stored::<catalog::SourcePosition, _>(
         "SourcePosition",
+        catalog::encoding::encode,
+        catalog::encoding::decode,
+    );
+    format.stored::<catalog::SourceHistory, _>(
+        "SourceHistory",
         catalog::encoding::encode,
         catalog::encoding::decode,
     );
