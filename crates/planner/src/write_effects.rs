@@ -77,8 +77,8 @@ impl WriteEffects {
     }
 
     fn of_policies(policies: &PolicyChecks) -> WriteEffects {
-        let PolicyChecks { table: _, conflicting_row, old_row, new_row } = policies;
-        let checks = conflicting_row.iter().chain(old_row).chain(new_row);
+        let PolicyChecks { table: _, conflicting_row, old_row, new_row, shown_row } = policies;
+        let checks = conflicting_row.iter().chain(old_row).chain(new_row).chain(shown_row);
         WriteEffects { waits: true, ..checks.map(|it| WriteEffects::of(&it.condition)).collect() }
     }
 }
