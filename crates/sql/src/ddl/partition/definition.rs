@@ -192,7 +192,7 @@ async fn value(cx: &mut Context, parent: &Relation, part: &IndexKey, node: &Node
     match node.node {
         // All that a constant runs is the checks of the key's domain, which the table's owner chose.
         Some(NodeEnum::AConst(_)) => {
-            cx.as_owner(parent.owner, async |cx| scalar.eval(cx, &[]).await).await
+            cx.as_owner_of_rules(parent, async |cx| scalar.eval(cx, &[]).await).await
         }
         _ => scalar.eval(cx, &[]).await,
     }
