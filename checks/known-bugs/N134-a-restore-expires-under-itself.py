@@ -17,7 +17,7 @@ with Scratch() as scratch:
     lsn = sql.must("SHOW ledgerline.lsn")[0][0]
     assert live.archived(sql)
     needed = [it for it in Path(scratch.archive).rglob("*") if it.is_file()]
-    assert past.restore(scratch.url, f"--to-lsn={lsn}", read_only=True).returncode == 0
+    assert past.call("restore", "--from", scratch.url, f"--port={past.port}", "--read-only", "--cache-mb=2", f"--to-lsn={lsn}").returncode == 0
     reader = past.session()
     sql.must(f"DROP TABLE t; CREATE TABLE filler AS SELECT {noise('-g', 16)} FROM generate_series(1, 90000) g")
     until(lambda: sql.must("INSERT INTO filler VALUES ('')") and sum(not it.exists() for it in needed) > len(needed) / 2, 700, 5)
