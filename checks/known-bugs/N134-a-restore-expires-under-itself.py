@@ -3,8 +3,6 @@
 Nothing holds its objects, so the live cluster deletes them once they pass the retention. The control has a longer retention.
 It takes up to 1100 s, as the first base and the first collection come on fixed timers.
 """
-from pathlib import Path
-
 from backups_rig import Scratch
 from rig import args, until, verdict
 from storage_rig import noise
@@ -16,10 +14,16 @@ with Scratch() as scratch:
     sql.must(f"CREATE TABLE t AS SELECT {noise('g', 16)} FROM generate_series(1, 20000) g")
     lsn = sql.must("SHOW ledgerline.lsn")[0][0]
     assert live.archived(sql)
-    needed = [it for it in Path(scratch.archive).rglob("*") if it.is_file()]
     assert past.call("restore", "--from", scratch.url, f"--port={past.port}", "--read-only", "--cache-mb=2", f"--to-lsn={lsn}").returncode == 0
     reader = past.session()
     sql.must(f"DROP TABLE t; CREATE TABLE filler AS SELECT {noise('-g', 16)} FROM generate_series(1, 90000) g")
-    until(lambda: sql.must("INSERT INTO filler VALUES ('')") and sum(not it.exists() for it in needed) > len(needed) / 2, 700, 5)
+    probe = scratch.site("probe")
+
+    def has_expired() -> bool:
+        sql.must("INSERT INTO filler VALUES ('')")
+        probe.delete()
+        return probe.restore(scratch.url, f"--to-lsn={lsn}", read_only=True).returncode != 0
+
+    is_gone = until(has_expired, 800, 15)
     answer = reader("SELECT count(*) FROM t")
-    verdict(answer != [(20000,)], f"{sum(not it.exists() for it in needed)} of its {len(needed)} objects are gone, and it gives {answer}")
+    verdict(answer != [(20000,)], f"its moment has expired: {is_gone}; it gives {answer}")

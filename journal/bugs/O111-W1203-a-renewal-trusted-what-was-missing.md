@@ -9,7 +9,7 @@ Found by two models testing the operator's tools.
 Each missing file was taken to mean that there had been nothing before.
 
 ## Fix
-A new authority is refused in a folder that has either key. The hosts are read from the last certificate itself, and the file `hosts` is no longer written.
+A new authority is refused in a folder that has either key. The hosts are read from the last certificate itself. W1304 covers a folder that lacks that too.
 
 ## Test
 `a_renewal_in_a_partial_copy_keeps_the_authority_and_the_hosts`.

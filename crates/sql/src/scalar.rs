@@ -128,6 +128,18 @@ impl Scalar {
         self.expr
     }
 
+    /// Whether it reads a field of a parameter, by itself or as a part of the whole row.
+    pub(crate) fn reads_field(&self, parameter: usize, field: usize) -> bool {
+        fn reads(expr: &Expr, wanted: (usize, usize)) -> bool {
+            match (&expr.kind, &expr.args[..]) {
+                (Kind::Field(at), [Expr { kind: Kind::Param(slot), .. }]) => (*slot, *at) == wanted,
+                (Kind::Param(slot), _) => *slot == wanted.0,
+                (_, args) => args.iter().any(|arg| reads(arg, wanted)),
+            }
+        }
+        reads(&self.expr, (parameter, field))
+    }
+
     pub(crate) fn needs_session(&self) -> bool {
         crate::parallel::needs_session(&self.expr)
     }

@@ -113,7 +113,7 @@ async fn a_near_end_and_a_half_copied_renewal_are_reported_until_they_are_mended
     assert_eq!(days_left().await.round(), 10.0);
 
     fs::create_dir(&office).unwrap();
-    copy(&secrets, &office, &["ca.pem", "ca.key"]);
+    copy(&secrets, &office, &["ca.pem", "ca.key", "node.pem"]);
     succeed(ledgerline("certs --out").arg(&office)).await;
     copy(&office, &secrets, &["node.pem"]);
     let mut from_office = ledgerline(&format!("status --meta {}", status.node("meta").address));
@@ -193,7 +193,10 @@ async fn a_renewal_in_a_partial_copy_keeps_the_authority_and_the_hosts() {
     let [kept, first] = [office, original].map(|it| fs::read(it.join("ca.key")).unwrap());
     assert_eq!(kept, first);
 
-    copy(original, office, &["ca.pem", "node.pem", "node.key"]);
+    copy(original, office, &["ca.pem"]);
+    assert!(complaint(ledgerline("certs --out").arg(office)).await.contains("--hosts"));
+
+    copy(original, office, &["node.pem", "node.key"]);
     succeed(ledgerline("certs --out").arg(office)).await;
     let mut show = tokio::process::Command::new("openssl");
     show.args(["x509", "-noout", "-ext", "subjectAltName", "-in"]).arg(office.join("node.pem"));

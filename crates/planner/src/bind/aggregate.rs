@@ -60,14 +60,19 @@ impl Binder<'_> {
             // As in PostgreSQL, a key that is written like an argument is converted with it.
             let is_alike = |it: &Expr| it.is_written_like(&value) && it.typmod == value.typmod;
             let argument = written.iter().position(is_alike);
+            // The text that JSON is given in its place would sort otherwise.
+            let stays = argument.is_some()
+                && function.user().is_none()
+                && value.ty.is_json_string_of_digits();
             if let Some(input) = argument.and_then(|at| inputs.get(at))
                 && call.agg_distinct
+                && !stays
                 && uncast(input) != uncast(&value)
             {
                 value = input.clone();
             }
             let is_value = |input| uncast(input) == uncast(&value);
-            if call.agg_distinct && !inputs[..arguments].iter().any(is_value) {
+            if call.agg_distinct && !stays && !inputs[..arguments].iter().any(is_value) {
                 bail!(
                     INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"

@@ -85,6 +85,11 @@ impl Binder<'_> {
     fn try_cast(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Option<Expr>> {
         let location = expr.location;
         let Some(cast) = Cast::find(&expr.ty, ty, how) else { return Ok(None) };
+        if let Type::Composite(target) = ty.innermost()
+            && expr.ty.innermost().oid() == Type::Record.oid()
+        {
+            self.note_filled(&target.fields);
+        }
         let retyped = |expr: Expr| expr.with_type(ty.clone());
         match &expr.kind {
             Kind::Param(at) if expr.ty == Type::Unknown && *at < self.found.params.len() => {

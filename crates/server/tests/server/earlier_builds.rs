@@ -21,6 +21,15 @@ async fn upgraded(schema: &str) -> Node {
 
 /// A server on `schema`, with `part` replaced in each of its definitions behind SQL's back.
 async fn rewritten((part, by): (&str, &str), schema: &str) -> Node {
+    altered((part, by), schema, |_| {}).await
+}
+
+/// The same, and each table is changed by `alter`.
+async fn altered(
+    (part, by): (&str, &str),
+    schema: &str,
+    alter: fn(&mut ledgerline_catalog::Table),
+) -> Node {
     let node = Node::writer();
     node.client().await.batch_execute(schema).await.unwrap();
     let mut transaction = node.engine.connect(0).begin(Isolation::ReadCommitted);
@@ -43,6 +52,7 @@ async fn rewritten((part, by): (&str, &str), schema: &str) -> Node {
         match &mut relation.kind {
             RelationKind::View(view) => texts.extend([&mut view.query.sql, &mut view.original]),
             RelationKind::Table(table) => {
+                alter(table);
                 texts.extend(table.checks.iter_mut().map(|check| &mut check.expression.sql));
                 for key in table.indexes.iter_mut().flat_map(|index| &mut index.keys) {
                     if let KeySource::Expression(stored) = &mut key.source {
@@ -287,4 +297,21 @@ async fn a_default_that_each_session_reads_in_its_own_zone_is_named_until_it_is_
     let mend = "ALTER TABLE t ALTER p SET DEFAULT ROW('2030-01-01 00:00', 1)";
     node.client().await.batch_execute(mend).await.unwrap();
     assert_eq!(problems(&node, "t").await, [""; 0]);
+}
+
+#[tokio::test]
+async fn constraints_and_triggers_that_are_now_refused_are_named() {
+    let schema = "CREATE TABLE t (a int, b int, UNIQUE (a, b), FOREIGN KEY (a, b) REFERENCES t (a, b),
+            g int GENERATED ALWAYS AS (a) STORED);
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER late AFTER UPDATE ON t FOR EACH ROW WHEN (NEW.g > 0) EXECUTE FUNCTION pass()";
+    let node = altered(("", ""), schema, |table| {
+        table.triggers[0].before = true;
+        table.indexes[0].keys[1] = table.indexes[0].keys[0].clone();
+        table.foreign_keys[0].name = table.indexes[0].name.clone();
+    });
+    let found = problems(&node.await, "t").await;
+    for (words, count) in [("NEW generated", 1), ("a column twice", 2), ("rename one", 1)] {
+        assert_eq!(found.iter().filter(|it| it.contains(words)).count(), count, "{found:?}");
+    }
 }

@@ -80,6 +80,7 @@ async fn fields_cannot_be_replaced_under_stored_sql_that_lists_them() {
         "CREATE VIEW v AS SELECT p FROM t; ALTER VIEW v ALTER p SET DEFAULT VALUE",
         "CREATE FUNCTION f(p c DEFAULT VALUE) RETURNS c LANGUAGE sql AS 'SELECT p'",
         "CREATE VIEW v AS SELECT to_jsonb(VALUE::c)",
+        "CREATE TABLE u (p c DEFAULT coalesce(ROW(1, 200), NULL))",
         "CREATE VIEW v AS SELECT same(VALUE)::text",
         "CREATE FUNCTION f() RETURNS text RETURN same(VALUE)::text",
         "CREATE TABLE u (j jsonb DEFAULT to_jsonb(VALUE::c))",
@@ -132,4 +133,16 @@ async fn a_new_table_is_not_kept_if_its_query_alters_one_of_its_types() {
         );
         assert_eq!(code(client.batch_execute(&script).await), "0A000", "{change}");
     }
+}
+
+#[tokio::test]
+async fn a_dump_casts_a_distinct_aggregates_sort_key_with_its_argument() {
+    let node = Node::writer();
+    let schema = "CREATE TABLE t AS VALUES ('b'), ('a'), ('b');
+        CREATE FUNCTION step(text, code) RETURNS text RETURN concat($1, $2, '.');
+        CREATE AGGREGATE list(code) (sfunc = step, stype = text);
+        CREATE VIEW v AS SELECT list(DISTINCT column1 ORDER BY column1) FROM t;
+        CREATE AGGREGATE list(text) (sfunc = textcat, stype = text)";
+    ask(&node.client().await, &format!("{TYPES}; {schema}")).await;
+    assert_eq!(ask(&restored(&node).await.client().await, "TABLE v").await, "a.b.");
 }

@@ -158,11 +158,7 @@ async fn add_key(
     }
     cx.require_create_in(table.schema)?;
     let columns = column_ids(table, &constraint.keys, "named in key")?;
-    if let Some(at) = (1..columns.len()).find(|at| columns[..*at].contains(&columns[*at])) {
-        let kind = if primary { "primary key" } else { "unique" };
-        let name = &table.columns[columns[at]].name;
-        bail!(DUPLICATE_COLUMN, "column \"{name}\" appears twice in {kind} constraint");
-    }
+    require_distinct_columns(table, &columns, primary)?;
     let keys = columns.iter().map(|id| index::column_key(table, *id)).collect();
     let index = Index {
         include: column_ids(table, &constraint.including, "named in key")?,
@@ -195,6 +191,7 @@ async fn adopt_index(
     if !(is_key(&index) && ascending) {
         bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a valid, unique index on plain columns");
     }
+    require_distinct_columns(table, &index.key_columns().unwrap_or_default(), primary)?;
     if !constraint.conname.is_empty() && constraint.conname != *name {
         cx.require_free(table.schema, &constraint.conname)?;
         index.name = constraint.conname.clone();
@@ -208,6 +205,43 @@ async fn adopt_index(
     table_mut(table)?.indexes.remove(at);
     index::set_primary_key(table, index)?;
     rewrite::rewrite(cx, &old, table, &[]).await
+}
+
+fn repeated_column(columns: &[ColumnId]) -> Option<ColumnId> {
+    (1..columns.len()).find(|at| columns[..*at].contains(&columns[*at])).map(|at| columns[at])
+}
+
+fn require_distinct_columns(table: &Relation, columns: &[ColumnId], primary: bool) -> Result<()> {
+    let Some(id) = repeated_column(columns) else { return Ok(()) };
+    let (name, kind) = (&table.columns[id].name, if primary { "primary key" } else { "unique" });
+    bail!(DUPLICATE_COLUMN, "column \"{name}\" appears twice in {kind} constraint")
+}
+
+/// Names each constraint that could not be created as it stands, with its fault and the remedy.
+pub(super) fn faults(cx: &Context, relation: &Relation) -> Vec<(String, String)> {
+    let repeats =
+        |index: &Index| index.key_columns().is_some_and(|it| repeated_column(&it).is_some());
+    let keys = relation.indexes().filter(|it| it.constraint.is_some() && repeats(it));
+    let foreign_keys = relation.table().into_iter().flat_map(|table| &table.foreign_keys);
+    let foreign_keys = foreign_keys
+        .filter(|key| cx.catalog.index(key.parent_index).is_some_and(|it| repeats(it.1)));
+    let names = keys.map(|it| &*it.name).chain(foreign_keys.map(|it| &*it.name));
+    let with_repeats =
+        names.map(|name| (name, "its index has a column twice; drop both, and add it again"));
+    let namesakes = repeated_names(relation).into_iter();
+    with_repeats
+        .chain(namesakes.map(|name| (name, "another constraint has its name; rename one")))
+        .map(|(name, fault)| {
+            (format!("constraint {name} on table {}", relation.name), fault.into())
+        })
+        .collect()
+}
+
+fn repeated_names(relation: &Relation) -> Vec<&str> {
+    let mut seen = BTreeSet::new();
+    let triggers = relation.triggers().iter().filter(|it| it.constraint.is_some());
+    let names = relation.table().into_iter().flat_map(|table| table.constraint_names());
+    names.chain(triggers.map(|it| &*it.name)).filter(|name| !seen.insert(*name)).collect()
 }
 
 /// Whether no two rows can agree on this index's columns.
@@ -320,7 +354,7 @@ fn referenced_key(parent: &Relation, columns: Vec<ColumnId>) -> Result<(&Index, 
         };
         return Ok((key, key.key_columns().unwrap_or_default()));
     }
-    if (1..columns.len()).any(|at| columns[..at].contains(&columns[at])) {
+    if repeated_column(&columns).is_some() {
         bail!(
             INVALID_FOREIGN_KEY,
             "foreign key referenced-columns list must not contain duplicates"
@@ -381,13 +415,8 @@ fn action(code: &str) -> ReferentialAction {
 /// Fails if saving `new` would give two of its constraints one name. A pair that `old` has passes, so
 /// that the table can be mended.
 pub(super) fn require_distinct_names(old: Option<&Relation>, new: &Relation) -> Result<()> {
-    fn repeated(relation: &Relation) -> Vec<&str> {
-        let mut seen = BTreeSet::new();
-        let names = relation.table().into_iter().flat_map(|table| table.constraint_names());
-        names.filter(|name| !seen.insert(*name)).collect()
-    }
-    let is_new = |name: &&str| old.is_none_or(|old| !repeated(old).contains(name));
-    repeated(new).into_iter().find(is_new).map_or(Ok(()), |name| Err(duplicate(new, name)))
+    let is_new = |name: &&str| old.is_none_or(|old| !repeated_names(old).contains(name));
+    repeated_names(new).into_iter().find(is_new).map_or(Ok(()), |name| Err(duplicate(new, name)))
 }
 
 fn duplicate(table: &Relation, name: &str) -> SqlError {

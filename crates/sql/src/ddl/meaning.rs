@@ -265,6 +265,17 @@ pub(crate) fn bad_definitions(
     }
     // An index may have several expressions.
     found.dedup();
+    for trigger in relation.triggers() {
+        if let Some(when) = &trigger.when
+            && let Err(error) = super::trigger::refuse_new_generated(cx, relation, trigger, when)
+            && error.state == state::INVALID_OBJECT_DEFINITION
+        {
+            let what =
+                Item::Trigger(relation.oid, trigger.oid).describe(&Namer::qualifying(&cx.catalog));
+            found.push((what, format!("{}; have it name the other columns", error.message)));
+        }
+    }
+    found.extend(super::constraint::faults(cx, relation));
     Ok(found)
 }
 

@@ -10,7 +10,7 @@ use ledgerline_value::{NO_TYPMOD, Result, SqlError, Type};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self, Alias, FuncCall, Node, TypeCast, a_const};
 
-use super::deparse::deparse;
+use super::deparse::{deparse, deparse_expression};
 use super::syntax::{refuse, required};
 use crate::Context;
 
@@ -145,6 +145,15 @@ impl Pinner<'_> {
             if let (Some(value), Some(ty)) =
                 (value, ty.as_ref().filter(|ty| (self.writes_cast)(ty)))
             {
+                // Under `DISTINCT` a sort key must still be one of the arguments.
+                for key in call.agg_order.iter_mut().filter(|_| call.agg_distinct) {
+                    if let Some(NodeEnum::SortBy(key)) = &mut key.node
+                        && let Some(key) = key.node.as_mut().and_then(|it| it.node.as_mut())
+                        && text_of(key)? == text_of(value)?
+                    {
+                        self.cast(key, ty)?;
+                    }
+                }
                 self.cast(value, ty)?;
             }
         }
@@ -161,6 +170,10 @@ impl Pinner<'_> {
         *value = NodeEnum::TypeCast(Box::new(TypeCast { arg, ..*model }));
         Ok(())
     }
+}
+
+fn text_of(expression: &NodeEnum) -> Result<String> {
+    deparse_expression(&Node { node: Some(expression.clone()) })
 }
 
 /// Plain `character` would be read back as `character(1)`.

@@ -159,23 +159,27 @@ fn prepare(
         );
         return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
     };
-    // A `ROW` was written for the old type's fields, and would fill the new type's by position.
-    let old = &table.columns[id];
-    if let (Type::Composite(_), Some(default)) = (&old.ty, &old.default)
-        && matches!(&ty, Type::Composite(new) if new.oid != old.ty.oid())
-        && stored_sql::rebind(cx, default, (Some(table), None))?.ty.oid() == Type::Record.oid()
-    {
-        return Err(default_cannot_be_cast(name, &ty));
-    }
-    let collation = collation_of(definition, &ty)?;
-    Ok((id, Column { ty, typmod, collation, ..table.columns[id].clone() }, conversion))
+    let (collation, default) = (collation_of(definition, &ty)?, typed_default(cx, table, id)?);
+    Ok((id, Column { ty, typmod, collation, default, ..table.columns[id].clone() }, conversion))
 }
 
-fn default_cannot_be_cast(name: &str, ty: &Type) -> SqlError {
-    error!(
-        DATATYPE_MISMATCH,
-        "default for column \"{name}\" cannot be cast automatically to type {ty}"
-    )
+/// Returns a column's default or generation. One that gets its type only from the column, as a `ROW`
+/// or a string does, is given a cast to it, or it would be read anew as the next type.
+fn typed_default(cx: &Context, table: &Relation, id: ColumnId) -> Result<Option<StoredSql>> {
+    let column = &table.columns[id];
+    let Some(stored) = &column.default else { return Ok(None) };
+    let own = stored_sql::rebind(cx, stored, (Some(table), None))?.ty;
+    if own != Type::Unknown && own.innermost().oid() != Type::Record.oid() {
+        return Ok(Some(stored.clone()));
+    }
+    let ty = match column.ty.base_with(column.typmod) {
+        // Its modifier says how a literal is read.
+        (ty @ Type::Interval, typmod) => cx.namer().ty(ty, typmod),
+        (ty, _) => super::pin::type_for_cast(&cx.namer(), ty),
+    };
+    let sql = format!("({})::{ty}", stored.sql);
+    let typed = stored_sql::freeze(cx, &sql, Mode::Expression, &stored.uses, 1)?;
+    Ok(Some(StoredSql { columns: stored.columns.clone(), ..typed }))
 }
 
 /// PostgreSQL keeps the casts that a check or an index was given for the column's old type. Ours are
@@ -231,7 +235,10 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, changed: &[ColumnId]) 
         if let Some(default) = default.as_ref().filter(|_| identity.is_none())
             && rebind(default)?.cast(cx, ty, -1, Coercion::Assignment)?.is_none()
         {
-            return Err(default_cannot_be_cast(name, ty));
+            bail!(
+                DATATYPE_MISMATCH,
+                "default for column \"{name}\" cannot be cast automatically to type {ty}"
+            );
         }
     }
     let table = table_mut(table)?;

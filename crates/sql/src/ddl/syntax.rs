@@ -183,6 +183,11 @@ pub(super) fn apply_setting(
         (None, Some(_)) => settings::table::check_custom_name(name)?,
         _ => {}
     }
+    if name == "transaction_isolation"
+        && value.as_ref().is_some_and(|it| !it.eq_ignore_ascii_case("read committed"))
+    {
+        return Err(settings::isolation_set_too_late());
+    }
     // RESET ALL leaves the settings that the current role could not reset one by one.
     settings.retain(|(known, _)| match name {
         "" => cx.require_settable(known).is_err(),

@@ -190,23 +190,32 @@ fn condition(cx: &Context, node: &Node, table: &Relation, trigger: &Trigger) -> 
             "old" if trigger.on_insert => "INSERT trigger's WHEN condition cannot reference OLD",
             "new" if trigger.on_delete => "DELETE trigger's WHEN condition cannot reference NEW",
             _ => {
-                let column = mention.parts.get(1).and_then(|name| table.column_id(name));
-                // They are computed only after these triggers have run.
-                let mut generated = table.live_columns().filter(|(_, it)| it.generated);
-                if trigger.before
-                    && mention.parts[0] == "new"
-                    && generated.any(|(id, _)| column.is_none_or(|column| column == id))
-                {
-                    bail!(
-                        INVALID_OBJECT_DEFINITION,
-                        "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
-                    );
-                }
-                when.columns.extend(column);
+                when.columns.extend(mention.parts.get(1).and_then(|name| table.column_id(name)));
                 continue;
             }
         };
         bail!(INVALID_OBJECT_DEFINITION, "{problem} values");
     }
+    refuse_new_generated(cx, table, trigger, &when)?;
     Ok(when)
+}
+
+/// Generated columns are computed only after the `BEFORE` triggers have run.
+pub(super) fn refuse_new_generated(
+    cx: &Context,
+    table: &Relation,
+    trigger: &Trigger,
+    when: &StoredSql,
+) -> Result<()> {
+    const NEW: usize = 1;
+    let condition = stored_sql::rebind(cx, when, (None, Some(&Versions(table.row_type()))))?;
+    let mut fields = table.live_columns().enumerate();
+    if trigger.before && fields.any(|(at, (_, it))| it.generated && condition.reads_field(NEW, at))
+    {
+        bail!(
+            INVALID_OBJECT_DEFINITION,
+            "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
+        );
+    }
+    Ok(())
 }

@@ -144,9 +144,7 @@ impl Session {
         if settings.iter().any(|(name, _)| name.eq_ignore_ascii_case("transaction_isolation"))
             && cx.session.modes.isolation != cx.session.settings.default_modes.isolation
         {
-            let refusal = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
-            return Err(ledgerline_value::error!(ACTIVE_SQL_TRANSACTION, "{refusal}")
-                .with_hint("Set default_transaction_isolation instead."));
+            return Err(super::settings::isolation_set_too_late());
         }
         cx.commit().await?;
         // A lock from before this node became the writer keeps nobody out.

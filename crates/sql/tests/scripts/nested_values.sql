@@ -50,3 +50,4 @@ SELECT DISTINCT f FROM offer;
 -- JSON shows oids and transaction ids as strings, wherever they are.
 CREATE DOMAIN handle AS oid;
 SELECT to_jsonb(r), json_build_array(a, b, c, d) FROM (SELECT '7'::xid8 a, '{8,NULL}'::xid8[] b, 9::handle c, '{1}'::oid[] d) r;
+SELECT jsonb_agg(DISTINCT x ORDER BY x) FROM unnest('{10,5,10}'::xid8[]) x;

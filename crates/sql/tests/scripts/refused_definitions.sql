@@ -24,3 +24,13 @@ CREATE TABLE both_ (LIKE t INCLUDING CONSTRAINTS, LIKE u INCLUDING CONSTRAINTS);
 SELECT conname FROM pg_constraint WHERE conrelid = 't'::regclass ORDER BY 1;
 -- An oid of another kind of object has no privileges of this kind.
 SELECT has_schema_privilege('t'::regclass::oid, 'usage'), has_table_privilege('public'::regnamespace::oid, 'select');
+-- A key cannot take over an index that has a column twice.
+ALTER TABLE parent ADD PRIMARY KEY USING INDEX parent_a_a1_idx;
+-- A plain field of the new row is not the whole row.
+CREATE TRIGGER e BEFORE UPDATE ON fare FOR EACH ROW WHEN ((NEW).base > 1) EXECUTE FUNCTION pass();
+-- A constraint trigger is a constraint.
+DO 'BEGIN CREATE CONSTRAINT TRIGGER sane AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION pass(); EXCEPTION WHEN unique_violation OR duplicate_object THEN END';
+SELECT count(*) FROM pg_trigger WHERE tgname = 'sane';
+-- A level that no transaction would get is refused.
+CREATE ROLE guest;
+ALTER ROLE guest SET transaction_isolation = 'serializable';

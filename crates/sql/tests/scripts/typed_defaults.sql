@@ -28,3 +28,8 @@ CREATE TYPE span AS (ends timestamptz, paid date);
 ALTER TABLE begun ALTER p TYPE span USING ROW(NULL, NULL);
 ALTER TABLE begun ALTER p DROP DEFAULT, ALTER p TYPE span USING ROW(NULL, NULL), ALTER p SET DEFAULT ROW(NULL, '2030-01-01');
 INSERT INTO begun (id) VALUES (3) RETURNING p;
+-- Nor is a literal read anew as the column's next type.
+CREATE TYPE fare AS (amount numeric(5, 2), zone int);
+CREATE TABLE loan (term interval day GENERATED ALWAYS AS ('30') STORED, f fare DEFAULT ROW(1.234, '007'));
+ALTER TABLE loan ALTER term TYPE interval, ALTER f TYPE text;
+INSERT INTO loan DEFAULT VALUES RETURNING *;

@@ -17,6 +17,8 @@ use crate::config::secrets::{read, read_secret, replace};
 
 /// Needed only to issue certificates, so it stays off the nodes.
 const AUTHORITY_KEY: &str = "ca.key";
+/// The names in the certificate, one a line, for a folder out of which that has been moved.
+const HOSTS: &str = "hosts";
 /// The life that was last asked for, which a renewal gives again.
 const VALID_FOR: &str = "valid-for";
 const DEFAULT_LIFE: Life = Life::Limited(Duration::from_secs(365 * 24 * 3600));
@@ -91,14 +93,18 @@ pub fn issue(
     life: Option<Life>,
 ) -> anyhow::Result<Option<Timestamp>> {
     let life = life.map_or_else(|| Life::last(folder), Ok)?;
+    let earlier = earlier_hosts(folder)?;
+    ensure!(
+        !(earlier.is_empty() && hosts.is_empty() && folder.join(AUTHORITY).exists()),
+        "a renewal keeps the hosts of {CERTIFICATE}: copy that from any node, or give them all to --hosts"
+    );
     let (authority, authority_key) = authority(folder)?;
 
-    let earlier = earlier_hosts(folder)?;
     let always = [NODE_NAME, "localhost", "127.0.0.1"];
     let names = always.into_iter().chain(earlier.iter().chain(hosts).map(String::as_str));
     let names = Vec::from_iter(BTreeSet::from_iter(names.map(str::to_owned)));
     // Its beginning stays decades in the past, so that a peer whose clock is behind accepts it.
-    let mut params = CertificateParams::new(names)?;
+    let mut params = CertificateParams::new(names.clone())?;
     params.not_after =
         (SystemTime::UNIX_EPOCH + Duration::from_secs(life.end().as_second().try_into()?)).into();
     params.distinguished_name.push(DnType::CommonName, NODE_NAME);
@@ -117,7 +123,8 @@ pub fn issue(
         format!("nothing was changed, as nodes would refuse what {AUTHORITY_KEY} signs")
     })?;
     let files = [
-        (VALID_FOR, &*format!("{life}\n")),
+        (HOSTS, &*(names.join("\n") + "\n")),
+        (VALID_FOR, &format!("{life}\n")),
         (CERTIFICATE, &loaded.pem.certificate),
         (KEY, &loaded.pem.key),
     ];
@@ -127,16 +134,19 @@ pub fn issue(
 
 /// Returns the names in the folder's certificate. A renewal that forgot etcd's would cut every node off.
 fn earlier_hosts(folder: &Path) -> anyhow::Result<Vec<String>> {
+    let listed = read(folder, HOSTS).unwrap_or_default();
+    let mut hosts: Vec<_> = listed.lines().map(str::to_owned).collect();
     let path = folder.join(CERTIFICATE);
-    if !path.try_exists()? {
-        return Ok(Vec::new());
+    if path.try_exists()? {
+        let named = read(folder, CERTIFICATE).and_then(|pem| parse(&pem)?[0].hosts());
+        hosts.extend(named.with_context(|| {
+            format!(
+                "cannot read the hosts of {}; copy it from any node, or delete it",
+                path.display()
+            )
+        })?);
     }
-    read(folder, CERTIFICATE).and_then(|pem| parse(&pem)?[0].hosts()).with_context(|| {
-        format!(
-            "cannot read the hosts of {}; delete it, and give them all to --hosts",
-            path.display()
-        )
-    })
+    Ok(hosts)
 }
 
 /// Makes the authority, or reuses the key of the one that exists. It does not expire, because every

@@ -180,6 +180,13 @@ impl Modes {
     }
 }
 
+/// For `transaction_isolation` among the settings of a login, a role, a database or a function.
+pub(crate) fn isolation_set_too_late() -> ledgerline_value::SqlError {
+    let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
+    ledgerline_value::error!(ACTIVE_SQL_TRANSACTION, "{message}")
+        .with_hint("Set default_transaction_isolation instead.")
+}
+
 impl Settings {
     pub fn add_working_set(&self, set: &mut WorkingSet) {
         set.add::<Values>(self);
