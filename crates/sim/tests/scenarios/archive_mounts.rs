@@ -99,7 +99,7 @@ fn a_volume_with_no_record_of_its_archive_does_not_move_it_to_one_machines_mount
             stage.until_archived(stage.commit().await).await;
             stage.power_off(&stage.of_kind(Kind::Storage));
             for (key, stored) in stage.bystander.list(TIMELINE_PREFIX).await.unwrap() {
-                stage.bystander.delete_if(&key, stored.version).await.unwrap();
+                _ = stage.bystander.delete_if(&key, stored.version).await.unwrap();
             }
             stage.site().unmount(&node, &stage.sim.bucket());
             stage.restart(&stage.all());
