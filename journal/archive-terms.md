@@ -24,7 +24,7 @@ listing meant that there was no archive. So a late mount, or a copy of the disks
 ## Costs
 - **Availability.** After a power cut, a volume whose archive cannot be read stays shut until `overrule-archive`. It opened after 10 s before.
   After any restart of most storage, one node whose requests to the store hang delays recovery by 10 s.
-- A round takes one more request, and a collection four. Finding the archive's end, and resuming, need the metadata store.
+- A round takes one more request (an idle one, every fourth time), and a collection four. Finding the archive's end, and resuming, need the metadata store.
 - A folder that has been deleted needs a new URL.
 - No version rises. The archive gains `terms` and `horizons`, and orders gain a field that 0.2.0 skips. The guard is whole once every node runs this release.
 

@@ -18,7 +18,10 @@ use crate::objects::Objects;
 use crate::seal::Seal;
 use crate::{Error, Key, Location, VolumeId};
 
-/// The first object of a volume's archive. It is never encrypted, so that a wrong key can be told
+/// An idle round adds no log, so it checks its term only to notice a bucket that has been emptied.
+const IDLE_ROUNDS_PER_CHECK: u64 = 4;
+
+/// The object by which a timeline is found. It is never encrypted, so that a wrong key can be told
 /// from damage.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -133,6 +136,10 @@ impl Archive {
     pub async fn publish(&self, manifest: &Manifest) -> Result<(), Error> {
         let name = self.id().manifest(manifest.id);
         self.put(&name, seal_value(self.host(), self.0.key.as_ref(), &name, manifest)).await?;
+        let is_idle = manifest.previous.is_some_and(|previous| previous.lsn == manifest.id.lsn);
+        if is_idle && !manifest.id.round.is_multiple_of(IDLE_ROUNDS_PER_CHECK) {
+            return Ok(());
+        }
         // Whoever begins a later term will now find the manifest.
         self.check_term().await
     }
