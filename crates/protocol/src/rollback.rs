@@ -1,7 +1,7 @@
 //! Noticing that the metadata store, perhaps with some disks, has been put back to an old copy (R13).
 //!
-//! Both signs rest on something that never happens otherwise, so neither can be a false alarm: the
-//! store never goes backwards, and a cut is never below a durable point.
+//! The signs rest on what never happens otherwise: the store never goes backwards, a cut is never below a
+//! durable point, and histories never fork. [`crate::trust::dispute`] has the one fork that need be no loss.
 
 use std::fmt;
 
@@ -74,6 +74,17 @@ impl OldMetadata {
     pub fn find(seen: Revision, stored: &VolumeState) -> Option<Self> {
         let stored = Revision::of(stored);
         (stored.join(seen) != stored).then_some(Self { stored, seen })
+    }
+
+    /// Says whether a store without a volume is from before the one in which a disk has served. Until there
+    /// is a volume, only a restore gives a disk a cut: one, at the origin's batch, and no later epoch.
+    pub fn find_without_volume(seen: Revision, history: &History) -> Option<Self> {
+        let has_served = match history.cuts() {
+            [] => false,
+            [cut] => cut.at == Lsn::ZERO || seen.epoch > cut.epoch,
+            _ => true,
+        };
+        has_served.then_some(Self { stored: Revision::default(), seen })
     }
 
     /// Whether a node was assigned a layout that the store has forgotten, however far recoveries
