@@ -14,6 +14,9 @@ listing meant that there was no archive. So a late mount, or a copy of the disks
 | Is this the original or a copy? | A term has fingerprints of the cluster's authority and of its metadata store. Only a copy has both anew. |
 | May the volume open unasked? | Only if running processes or local marks show that three disks of each group were not put back (`protocol/src/archiving/veto.rs`). |
 
+A node resumes by as many cuts as its leader keeps. Seed 1000000115 showed two nodes that remembered different numbers of them,
+and so chose different timelines for one leader.
+
 ## What was dropped
 - **A field in the volume's state.** Nodes of 0.2.0 would refuse it, so it could be written only after the wire version had
   risen, which takes a new cluster up to ten seconds. They ignore a key of its own, and the new objects too.

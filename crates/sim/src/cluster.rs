@@ -346,6 +346,7 @@ impl World {
 
     fn boot_storage(self: &Arc<Self>, node: &Node, process: &Process) {
         let mut limits = self.plan.limits.clone();
+        limits.kept_cuts = self.plan.kept_cuts;
         if self.plan.uneven_journals && node.id().0.is_multiple_of(3) {
             limits.journal_bytes *= 16;
         }

@@ -31,6 +31,8 @@ pub struct Config {
 /// Bounds on memory and disk. The default suits a node with 1 GB of memory.
 #[derive(Clone, Debug)]
 pub struct Limits {
+    /// How many cuts a leader's history keeps.
+    pub kept_cuts: usize,
     /// Size of the journal's ring, fixed when the disk is formatted. It also bounds the slices in
     /// memory, and must be well above what a writer may have in flight (R3).
     pub journal_bytes: u64,
@@ -86,6 +88,7 @@ const MIB: u64 = 1 << 20;
 impl Default for Limits {
     fn default() -> Self {
         Self {
+            kept_cuts: ledgerline_protocol::history::KEPT_CUTS,
             journal_bytes: 256 * MIB,
             journal_block: 4 * KIB,
             flush_bytes: 80 * MIB,
@@ -120,6 +123,7 @@ impl Limits {
     /// copies.
     pub fn tiny() -> Self {
         Self {
+            kept_cuts: ledgerline_protocol::history::KEPT_CUTS,
             journal_bytes: MIB,
             journal_block: 512,
             flush_bytes: 16 * KIB,

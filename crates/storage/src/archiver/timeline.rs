@@ -32,8 +32,11 @@ impl Archiver {
         history: &History,
     ) -> Result<ArchiveOutcome, Error> {
         let (host, owner) = (&self.store.host, self.owner().await?);
+        // A node may remember more cuts than its leader. All that are asked must choose one timeline.
+        let mut history = history.clone();
+        history.forget_old(self.store.limits.kept_cuts, []);
         let (archive, newest) =
-            Archive::resume(host, &self.settings.location, (owner, geometry), history).await?;
+            Archive::resume(host, &self.settings.location, (owner, geometry), &history).await?;
         let timeline = archive.id().timeline;
         if owner.timeline != Some(timeline) {
             let raise = |recorded| (recorded < Some(timeline)).then_some(timeline);
