@@ -230,6 +230,13 @@ pub fn rebuild_on(
         return Err(Unsafe::Missing(name));
     }
 
+    // The warning of a tear is for good (R17), and the disks have it in the cut that accepted it.
+    if let Some(torn) = history.cuts().iter().rfind(|cut| cut.is_torn) {
+        for entry in registrations.values_mut() {
+            (entry.accepted_tear, entry.accepted_digest) = (Some(torn.at), torn.digest);
+        }
+    }
+
     // Groups are added a stripe at a time.
     let (last, any) = groups.last_key_value().ok_or(Unsafe::NoVolume)?;
     let stripe = layout.geometry.stripe_groups;

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::JournalPosition;
 use ledgerline_protocol::failover::could_repair_unaided;
+use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
+use ledgerline_protocol::metadata::Registration;
 use ledgerline_protocol::rebuild::{
     Grounds, LostNode, Rebuilt, Unsafe, Witness, check_fleet, rebuild, rebuild_on,
 };
@@ -91,6 +93,22 @@ fn a_rebuild_starts_above_the_generation_of_every_disk() {
     witnesses[2].description.generation.number = 1_000_000;
     let rebuilt = rebuild(&witnesses, &[]).unwrap().state;
     assert!(!rebuilt.generation.misses(witnesses[2].description.generation));
+}
+
+#[test]
+fn a_rebuild_keeps_the_warning_of_a_torn_volume_and_gives_no_other_one() {
+    for is_torn in [true, false] {
+        let (layout, mut history) = (layout(6, 1), History::default());
+        history.push(Cut { epoch: Epoch(2), at: lsn("1/5"), is_torn, ..Cut::default() });
+        history.push(Cut { epoch: Epoch(3), at: lsn("2/5"), ..Cut::default() });
+        let mut witnesses = Vec::from_iter(layout.nodes.keys().map(|&id| witness(&layout, id)));
+        for witness in &mut witnesses {
+            (witness.epoch, witness.description.history) = (Epoch(3), history.clone());
+        }
+        let registrations = rebuild(&witnesses, &[]).unwrap().registrations;
+        let tear = Registration::accepted_tear(registrations.values());
+        assert_eq!(tear.map(|it| it.at), is_torn.then(|| lsn("1/5")));
+    }
 }
 
 #[test]
