@@ -208,10 +208,10 @@ impl Registration {
     }
 
     pub fn unacknowledged_loss(&self) -> Option<LostCommits> {
-        self.lost_commits.filter(|lost| !lost.acknowledged).or(self.disputed_loss())
+        self.lost_commits.filter(|lost| !lost.acknowledged)
     }
 
-    /// A loss that may yet prove to be old metadata. No acknowledgment counts until that is settled.
+    /// A loss that may yet prove to be old metadata. Its disk is kept until that is settled.
     pub fn disputed_loss(&self) -> Option<LostCommits> {
         // The report of a disk that has been given up may stand beside its successor's refusal to start.
         self.lost_commits.filter(|lost| lost.disk == self.id && self.old_metadata.is_some())

@@ -61,8 +61,8 @@ pub(super) fn problems(
     let losses: BTreeMap<_, _> = registrations
         .filter_map(|(name, entry)| Some((name.as_str(), entry.unacknowledged_loss()?)))
         .collect();
-    let is_disputed =
-        records.is_ok_and(|it| it.storage.values().any(|entry| entry.disputed_loss().is_some()));
+    let is_disputed = records
+        .is_ok_and(|it| losses.keys().all(|&name| it.storage[name].disputed_loss().is_some()));
     let mut problems = Vec::from_iter(lost_commits(&losses, is_disputed));
     problems.extend(records.ok().and_then(accepted_tear));
     if let Some(old) = findings.old_metadata {
