@@ -11,9 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use ledgerline_meta::etcd::{Client, Config, Tls};
-use ledgerline_meta::{Error, Put, Store, read, update};
+use ledgerline_meta::{CALL_TIMEOUT, Error, Put, Store, read, update};
 use tempfile::TempDir;
-use tokio::time::{sleep, timeout};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::contract;
 use crate::contract::{AppendCheck, contract_tests, put};
@@ -261,6 +263,51 @@ async fn tls_admits_only_a_client_with_a_certificate() {
     let tls =
         etcd.config.tls.clone().map(|tls| Tls { identity: None, ..Tls::clone(&tls.get()) }.into());
     assert!(Client::new(Config { tls, ..etcd.config.clone() }).get("key").await.is_err());
+}
+
+/// Returns an endpoint that passes all on to `endpoint`, and holds each answer back for `delay`.
+async fn delayed(endpoint: &str, delay: Duration) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (near, far) = (listener.local_addr().unwrap(), endpoint.replace("http://", ""));
+    tokio::spawn(async move {
+        loop {
+            let (mut asks, mut to_client) = listener.accept().await.unwrap().0.into_split();
+            let (mut answers, mut to_etcd) = TcpStream::connect(&far).await.unwrap().into_split();
+            let (hold, mut held) = tokio::sync::mpsc::unbounded_channel();
+            tokio::spawn(async move { tokio::io::copy(&mut asks, &mut to_etcd).await });
+            tokio::spawn(async move {
+                let mut buffer = [0; 4096];
+                while let Ok(read @ 1..) = answers.read(&mut buffer).await {
+                    _ = hold.send((Instant::now() + delay, buffer[..read].to_vec()));
+                }
+            });
+            tokio::spawn(async move {
+                while let Some((due, bytes)) = held.recv().await {
+                    sleep_until(due).await;
+                    _ = to_client.write_all(&bytes).await;
+                }
+            });
+        }
+    });
+    format!("http://{near}")
+}
+
+/// A known limit: a database node gives each call a second, so it can then claim no epoch (W577).
+#[tokio::test]
+#[should_panic(expected = "every call is given up")]
+async fn a_client_in_a_hurry_reads_and_writes_though_every_answer_is_late() {
+    let etcd = Etcd::start(false).await;
+    let slow = etcd.config.endpoints.iter().map(|it| delayed(it, 2 * CALL_TIMEOUT));
+    let client = Client::new(Config { endpoints: join_all(slow).await, ..etcd.config.clone() });
+    for _ in 0..10 {
+        if let Ok(stored) = client.get("key").await
+            && let Ok(Put::Written(_)) =
+                client.put_if("key", stored.map(|it| it.version), "value".into()).await
+        {
+            return;
+        }
+    }
+    panic!("every call is given up");
 }
 
 #[tokio::test]

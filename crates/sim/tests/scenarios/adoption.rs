@@ -4,7 +4,7 @@ use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_volume::admin;
 
-use crate::namesakes::{clone_of, is_seated};
+use crate::namesakes::{clone_of, copy_of, is_seated};
 use crate::stage::{SECOND, Stage, play, six_nodes};
 
 async fn registration(stage: &Stage, name: &str) -> Registration {
@@ -190,5 +190,18 @@ fn an_empty_machine_does_not_answer_for_a_silent_node() {
         stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
         adopt(stage, &new).await;
         stage.commit().await;
+    });
+}
+
+/// A known limit: nothing tells it from the original's machine with a new disk and address (O1).
+#[test]
+#[should_panic(expected = "it has taken the name")]
+fn a_clone_with_the_same_machine_id_does_not_take_the_place_of_an_original_that_is_off() {
+    play(six_nodes, async |stage| {
+        let original = stage.named("a1");
+        original.power_off();
+        let clone = copy_of(stage, &original);
+        clone.drive().wipe();
+        start_and_wait(stage, &clone).await;
     });
 }

@@ -6,13 +6,14 @@ use std::pin::pin;
 
 use futures::future::{Either, select};
 use ledgerline_engine::{Error, Isolation, TreeId};
+use ledgerline_log::Lsn;
 use ledgerline_sim::cluster::Above;
 use ledgerline_sim::plan::Plan;
 use ledgerline_storage::Limits;
 use ledgerline_volume::FanOut;
 
 use crate::client::{engine, get, idle_engines, put};
-use crate::stage::{SECOND, carried, play_times};
+use crate::stage::{SECOND, Stage, carried, play_times};
 
 fn real_limits(plan: &mut Plan) {
     idle_engines(plan);
@@ -112,14 +113,30 @@ fn later_batches_do_not_fill_the_journals_that_an_earlier_one_still_needs() {
     });
 }
 
+/// As a writer may make before it has heard of the smallest journal.
+fn append_too_much(stage: &Stage) -> Lsn {
+    let Above::Pages(client) = stage.writer().unwrap().database().unwrap().above else {
+        unreachable!()
+    };
+    client.append(0..1024, 2000).unwrap()
+}
+
+/// A known limit: a batch cannot be split once it is made (D4).
+#[test]
+#[should_panic(expected = "stopped being true: the writer stays")]
+fn a_batch_that_is_too_large_for_the_journals_costs_no_failover() {
+    play_times(2, small_journals, async |stage| {
+        let epoch = stage.epoch();
+        append_too_much(stage);
+        stage.always("the writer stays", 90 * SECOND, || stage.epoch() == epoch).await;
+    });
+}
+
 #[test]
 fn a_batch_that_no_journal_can_hold_costs_a_failover_and_not_the_volume() {
     play_times(2, small_journals, async |stage| {
         let (before, epoch) = (stage.commit().await, stage.epoch());
-        let Above::Pages(client) = stage.writer().unwrap().database().unwrap().above else {
-            unreachable!()
-        };
-        let large = client.append(0..1024, 2000).unwrap();
+        let large = append_too_much(stage);
         stage.until("a later epoch serves", || stage.epoch() > epoch && stage.is_serving()).await;
         assert!(stage.is_kept(before) && !stage.is_kept(large));
         stage.commit().await;
@@ -142,5 +159,27 @@ fn a_commit_far_larger_than_the_journals_is_split_and_costs_no_failover() {
         }
         assert_eq!(stage.epoch(), epoch);
         stage.demand_six_copies().await;
+    });
+}
+
+/// A known limit: it gets its pages after it is ordered, and their groups are not yet recorded (U59).
+#[test]
+#[should_panic(expected = "a small commit waits for the store")]
+fn a_transaction_beyond_the_reserve_holds_no_other_commit_up_while_the_store_is_down() {
+    let small_groups = |plan: &mut Plan| {
+        real_limits(plan);
+        plan.group_bytes = 1 << 18;
+    };
+    play_times(2, small_groups, async |stage| {
+        let writer = stage.writer().unwrap();
+        put(&writer, "small", "1").await.unwrap();
+        stage.named("meta").kill();
+        let value = noise(1, 12 << 20);
+        let large = stage.sim.timeout(30 * SECOND, put(&writer, "large", &value));
+        let small = async {
+            stage.wait(SECOND / 2).await;
+            stage.sim.timeout(20 * SECOND, put(&writer, "small", "2")).await
+        };
+        assert!(futures::join!(large, small).1.is_some(), "a small commit waits for the store");
     });
 }

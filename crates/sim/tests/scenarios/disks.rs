@@ -963,6 +963,16 @@ fn a_disk_is_kept_for_its_commits_after_recovery_has_counted_on_an_old_copy_of_i
     reports_the_only_copy(|_| {});
 }
 
+/// A known limit: only the journal knew of the commit, so the disk is merely set aside (W220).
+#[test]
+#[should_panic(expected = "no loss is reported")]
+fn a_disk_whose_whole_journal_is_damaged_reports_the_loss_of_its_last_commit() {
+    play(six_nodes, async |stage| {
+        return_the_only_copy(stage, SECOND / 2, |node| damage_journal_from(node, 0)).await;
+        assert!(registration_of_a1(stage).await.lost_commits.is_some(), "no loss is reported");
+    });
+}
+
 fn reports_the_only_copy(harm: impl Fn(&Node)) {
     play(six_nodes, async |stage| {
         let (disk, ..) = return_the_only_copy(stage, 3 * SECOND, &harm).await;
