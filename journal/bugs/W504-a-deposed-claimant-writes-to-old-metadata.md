@@ -52,7 +52,9 @@ if they are silent. A replica in that position stops half a second later. Such a
 A stray leader of another history can make a storage node examine its disk every 20 s, and not just once.
 
 ## Test
-Seed 15006355, in `crates/sim/seeds-that-failed.txt`, for the referee. The seven scenarios of `crates/sim/tests/scenarios/abandoned_cuts.rs` each failed before the fix. It has not been shown on real processes.
+Seed 15006355, in `crates/sim/seeds-that-failed.txt`, for the referee. The seven scenarios of `crates/sim/tests/scenarios/abandoned_cuts.rs` each failed before the fix.
+It was also tried once on real processes, with the claim and the cut written into etcd by a script. With 0.2.0 all six nodes reported a loss, and the cluster did not recover on the current store.
+Now only the node that started alone did so, an acknowledgment erased nothing, and the cluster came back with its rows.
 `a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_earlier_epoch` fails with the fix that was undone. It now demands the report within 0.2 s, and not 5, and that an acknowledgment frees the nodes.
 
 ## A claim on the copy (open)
@@ -60,3 +62,4 @@ Seed 9300492, of edition 6, fails with the same words at e90ff1c1. The store is 
 We first blamed the replica, since its page reads already carried the third cut. The trace clears it. It read the true store at 3.367 s, 20 ms before the cut was recorded, and then sent nothing until 3.549 s.
 Its conditional write left before it heard of the cut, and the copy had just the version that it had read. So this is the neighbouring case above, with a claim in place of a cut.
 With a referee that passes over shorter histories, the claimant never becomes the writer, and the seed passes every other check, so it loses no commit. That referee was not kept.
+[The tests now replay it](../stricter-simulator.md), and `a_claim_that_was_on_its_way_does_not_land_on_an_old_copy` is expected to fail.

@@ -134,6 +134,7 @@ impl Cluster {
             sim,
             plan,
         });
+        world.referee().is_strict = world.plan.is_strict;
         let observer = world.clone();
         world.sim.net().set_filter(move |envelope| wire::observe(&observer, envelope));
         world.add(Kind::Meta, 0);

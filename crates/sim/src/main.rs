@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use ledgerline_sim::plan::{EDITION, HUGE_EVERY, LARGE_EVERY, Plan};
-use ledgerline_sim::{Outcome, run_plan, run_seed};
+use ledgerline_sim::{Outcome, run_plan};
 use parking_lot::Mutex;
 use tracing::Level;
 
@@ -45,6 +45,9 @@ enum Cli {
         /// Shows how often each fault, check and rare path was reached.
         #[arg(long)]
         counts: bool,
+        /// Makes no allowance for the waits and gaps that are known.
+        #[arg(long)]
+        strict: bool,
     },
     /// Runs one seed and prints its log.
     Replay {
@@ -55,10 +58,17 @@ enum Cli {
         /// Of the faults. `seeds-that-failed.txt` gives it for each of its seeds.
         #[arg(long, default_value_t = EDITION)]
         edition: u32,
+        /// Makes no allowance for the waits and gaps that are known.
+        #[arg(long)]
+        strict: bool,
     },
     /// Prints each seed's outcome as a line of JSON, and dies at the first that fails.
     #[command(hide = true)]
-    Child { seeds: Vec<u64> },
+    Child {
+        seeds: Vec<u64>,
+        #[arg(long)]
+        strict: bool,
+    },
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -81,7 +91,7 @@ struct Totals {
 
 fn main() -> ExitCode {
     match Cli::parse() {
-        Cli::Run { first, seeds, only, jobs, max_failures, counts } => {
+        Cli::Run { first, seeds, only, jobs, max_failures, counts, strict } => {
             let jobs =
                 jobs.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
             let started = Instant::now();
@@ -92,25 +102,26 @@ fn main() -> ExitCode {
             };
             let chosen = (first..).filter(|seed| seed % every == every - 1);
             let seeds = Vec::from_iter(chosen.take(seeds));
-            let totals = run_all(seeds.chunks(per_child), jobs, max_failures);
+            let totals = run_all(seeds.chunks(per_child), jobs, max_failures, strict);
             totals.print(counts, started.elapsed(), jobs);
             if !totals.failures.is_empty() {
                 return ExitCode::FAILURE;
             }
         }
-        Cli::Replay { seed, level, edition } => {
-            let plan = Plan::draw_in(edition, seed);
+        Cli::Replay { seed, level, edition, strict } => {
+            let plan = Plan { is_strict: strict, ..Plan::draw_in(edition, seed) };
             let Outcome { fingerprint, simulated, failovers, counts } = run_plan(plan, Some(level));
             counts.iter().for_each(|(what, count)| println!("{count:10} {what}"));
             println!(
                 "passed: {failovers} failovers in {simulated:.1?}, fingerprint {fingerprint:016x}"
             );
         }
-        Cli::Child { seeds } => {
+        Cli::Child { seeds, strict } => {
             for seed in seeds {
+                let plan = Plan { is_strict: strict, ..Plan::draw(seed) };
                 println!(
                     "{}",
-                    serde_json::to_string(&run_seed(seed, None)).expect("an outcome is plain data")
+                    serde_json::to_string(&run_plan(plan, None)).expect("an outcome is plain data")
                 );
             }
         }
@@ -118,13 +129,13 @@ fn main() -> ExitCode {
     ExitCode::SUCCESS
 }
 
-fn run_all(shares: Chunks<'_, u64>, jobs: usize, max_failures: usize) -> Totals {
+fn run_all(shares: Chunks<'_, u64>, jobs: usize, max_failures: usize, is_strict: bool) -> Totals {
     let shares = Mutex::new(shares);
     let (totals, enough) = (Mutex::new(Totals::default()), AtomicBool::new(false));
     let work = || {
         while let Some(mut share) = { shares.lock().next() } {
             while let Some(&last) = share.last().filter(|_| !enough.load(Relaxed)) {
-                if let Err(why) = run_child(&mut share, &totals) {
+                if let Err(why) = run_child(&mut share, is_strict, &totals) {
                     let seed = share.split_off_first().copied().unwrap_or(last);
                     let mut totals = totals.lock();
                     println!("seed {seed} FAILED: {why}");
@@ -139,9 +150,10 @@ fn run_all(shares: Chunks<'_, u64>, jobs: usize, max_failures: usize) -> Totals 
 }
 
 /// Takes the seeds that pass off the front of `seeds`. An error is about the one that is then first.
-fn run_child(seeds: &mut &[u64], totals: &Mutex<Totals>) -> Result<(), String> {
+fn run_child(seeds: &mut &[u64], is_strict: bool, totals: &Mutex<Totals>) -> Result<(), String> {
     let mut command = Command::new(std::env::current_exe().map_err(|error| error.to_string())?);
     command.arg("child").args(seeds.iter().map(u64::to_string)).env("RUST_BACKTRACE", "0");
+    command.args(is_strict.then_some("--strict"));
     let mut child = command
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())

@@ -84,6 +84,9 @@ pub struct Plan {
     pub seed: u64,
     /// See [`EDITION`].
     pub edition: u32,
+    /// The run makes no allowance for forgotten cuts, or for a repair that lacks its witnesses. It is off,
+    /// as a few seeds then fail for known reasons. Turn it on to work on those (`journal/stricter-simulator.md`).
+    pub is_strict: bool,
     pub nodes_by_zone: [usize; 3],
     pub databases: usize,
     /// How many of those, from the first, are writers of last resort.
@@ -119,6 +122,7 @@ impl Plan {
         Self {
             seed,
             edition: EDITION,
+            is_strict: false,
             nodes_by_zone: [2; 3],
             databases: 3,
             last_resorts: 0,

@@ -105,7 +105,7 @@ async fn phases(chaos: &Chaos) {
     let (mut absent, absence) = (choose_absentees(chaos, &mut rng), *rng.pick(&Absence::ALL));
     // Disks that have missed every kept cut are about to be condemned, which is loss enough.
     if world.referee().has_forgotten_cuts() {
-        absent.clear();
+        absent.retain(|node| node.kind() == Kind::Database);
     }
     say(&format!("HEALED, but for {absent:?}: {absence:?}"));
     world.excuse(&absent);

@@ -77,7 +77,8 @@ impl Harm {
         let referee = world.referee();
         let members = referee.possible_layouts().flat_map(|layout| layout.groups.iter().flatten());
         let placed = members.flat_map(|member| member.segments()).map(|segment| segment.node);
-        let placed: BTreeSet<NodeId> = placed.chain(referee.former_voters()).collect();
+        let unwitnessed = referee.former_voters().filter(|_| !world.plan.is_strict);
+        let placed: BTreeSet<NodeId> = placed.chain(unwitnessed).collect();
         let harmed = self.done.iter().filter(|(node, disk, _)| {
             placed.contains(disk) || referee.disks_of(node.name()).last() == Some(disk)
         });

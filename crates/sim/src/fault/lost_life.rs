@@ -101,7 +101,8 @@ impl Forger {
                 }
             }
         }
-        (append.durable, append.digest, append.floor) = (Lsn::ZERO, 0, Lsn::ZERO);
+        // The digest stays, though no leader sends one without a point: recovery must not stall on it.
+        (append.durable, append.floor) = (Lsn::ZERO, Lsn::ZERO);
         append.gaps.clear();
     }
 

@@ -33,7 +33,9 @@ pub struct Referee {
     pub stopped_clocks: BTreeSet<MachineId>,
     /// A script has put back an old copy of the metadata, so nodes may raise the alarm.
     pub metadata_is_old: bool,
-    /// It has put back old disks too, and commits were lost.
+    /// As in the plan.
+    pub is_strict: bool,
+    /// A script has put back old disks too, and commits were lost.
     commits_are_lost: bool,
     recorded: Option<(Version, Arc<VolumeState>)>,
     /// The store has gone back to an old copy, and counts its versions again.
@@ -130,8 +132,9 @@ impl Referee {
         self.opened.clear();
     }
 
+    /// Whether the run is excused for what a forgotten cut costs, as a strict one never is.
     pub fn has_forgotten_cuts(&self) -> bool {
-        self.recorded().is_some_and(|state| state.history.has_outrun(1))
+        !self.is_strict && self.recorded().is_some_and(|state| state.history.has_outrun(1))
     }
 
     pub fn disks_of(&self, name: &str) -> &[NodeId] {

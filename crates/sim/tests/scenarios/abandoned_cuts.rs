@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::message::{Request, RequestBody};
 use ledgerline_protocol::metadata::VOLUME_KEY;
+use ledgerline_protocol::rollback::Revision;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_simhost::DiskImage;
@@ -201,5 +202,43 @@ fn a_disk_that_has_stored_an_abandoned_cut_is_set_aside_and_repaired() {
         stage.heal_and_audit().await;
         assert_ne!(stage.disk_of(&node), disk);
         stage.until("its files are kept", || stage.gauge("storage_set_aside_disks") == 1).await;
+    });
+}
+
+/// A known limit: the store goes back to between a claim and its cut, while a rival's claim is on its way.
+/// No node can call that back, and the referee objects to it (N142).
+#[test]
+#[should_panic(expected = "OneHistory: a cut was taken back")]
+fn a_claim_that_was_on_its_way_does_not_land_on_an_old_copy() {
+    play(six_nodes, async |stage| {
+        let (writer, rivals) = (stage.writer().unwrap(), stage.replicas());
+        stage.commit().await;
+        let (victims, mut writes) = (rivals.clone(), 0);
+        *stage.write_fault.lock() = Some(Box::new(move |machine, key| {
+            let victim = victims.iter().find(|it| it.id() == machine && key == VOLUME_KEY)?;
+            // The first rival claims and cuts, and sends the cut again when it wakes. The second claims.
+            writes += 1;
+            (writes > 1).then(|| {
+                victim.pause();
+                Unsure::ArrivesAfter(SECOND * if writes == 3 { 8 } else { 1000 })
+            })
+        }));
+        stage.power_off(&[writer, rivals[1].clone()]);
+        stage.until("the cut is on its way", || rivals[0].is_paused()).await;
+        stage.boot(&rivals[1]);
+        stage.until("the claim is on its way", || rivals[1].is_paused()).await;
+        let (old_image, old) = (stage.named("meta").drive().image(), stored_volume(stage).await);
+        *stage.write_fault.lock() = None;
+        rivals[0].resume();
+        stage.commit().await;
+
+        stage.referee().metadata_is_old = true;
+        stage.referee().forget_versions();
+        stage.referee().expect_old_copy(Revision::of(&old));
+        let current_image = swap_store(stage, &old_image);
+        stage.longest_commit(10 * SECOND).await;
+        swap_store(stage, &current_image);
+        stage.restart(&rivals[1..]);
+        stage.heal_and_audit().await;
     });
 }

@@ -1238,7 +1238,7 @@ fn a_damaged_disk_waits_while_the_metadata_lacks_a_stripe_that_it_has_commits_of
 
 /// The volume has grown since, and a zone and a node are lost.
 #[test]
-fn a_damaged_disk_that_was_replaced_is_given_up_when_recovery_has_no_other_spare() {
+pub fn a_damaged_disk_that_was_replaced_is_given_up_when_recovery_has_no_other_spare() {
     let adjust = |plan: &mut Plan| {
         spare_nodes(plan);
         small_groups(plan);

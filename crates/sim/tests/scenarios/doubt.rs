@@ -156,12 +156,12 @@ fn set_folders(nodes: &[Node], fingerprint: u64) {
 async fn start_in_folders(stage: &Stage, fingerprint: u64, dead: &str) {
     stage.power_off(&stage.all());
     set_folders(&stage.of_kind(Kind::Storage), fingerprint);
-    if !dead.is_empty() {
-        stage.wipe(&stage.nodes(dead));
-    }
-    stage.restart(&stage.all());
+    let dead = if dead.is_empty() { Vec::new() } else { stage.nodes(dead) };
+    stage.restart_with_dead_disks(&dead);
     stage.await_writer().await;
-    stage.demand_six_copies().await;
+    if dead.iter().all(|node| node.is_running()) {
+        stage.demand_six_copies().await;
+    }
 }
 
 #[test]
@@ -224,7 +224,7 @@ fn three_old_disks_whose_files_were_copied_into_the_old_folders_lose_no_commit()
 }
 
 #[test]
-fn a_power_cut_and_a_dead_disk_need_no_operator_whatever_the_files_show_of_their_births() {
+pub fn a_power_cut_and_a_dead_disk_need_no_operator_whatever_the_files_show_of_their_births() {
     play(six_nodes, async |stage| {
         start_in_folders(stage, 1, "").await;
         for shown in [(true, false), (false, true), (true, true), (false, false), (true, true)] {
@@ -240,7 +240,7 @@ fn a_power_cut_and_a_dead_disk_need_no_operator_whatever_the_files_show_of_their
 }
 
 #[test]
-fn a_power_cut_that_garbles_the_journals_times_of_birth_needs_no_operator() {
+pub fn a_power_cut_that_garbles_the_journals_times_of_birth_needs_no_operator() {
     play(six_nodes, async |stage| {
         show(stage, (true, true));
         start_in_folders(stage, 1, "").await;
@@ -256,7 +256,7 @@ fn a_power_cut_that_garbles_the_journals_times_of_birth_needs_no_operator() {
 }
 
 #[test]
-fn a_cluster_opens_from_a_cold_copy_and_then_survives_a_power_cut_and_a_dead_disk() {
+pub fn a_cluster_opens_from_a_cold_copy_and_then_survives_a_power_cut_and_a_dead_disk() {
     play(six_nodes, async |stage| {
         start_in_folders(stage, 1, "").await;
         for dead in ["", "b1"] {
@@ -508,7 +508,7 @@ fn metadata_copied_during_a_stall_does_not_clear_old_disks() {
 }
 
 #[test]
-fn metadata_copied_during_a_stall_does_not_clear_an_old_disk_when_the_rest_are_lost() {
+pub fn metadata_copied_during_a_stall_does_not_clear_an_old_disk_when_the_rest_are_lost() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let lost = stall(stage).await;
@@ -537,7 +537,7 @@ fn metadata_copied_during_a_stall_does_not_clear_an_old_disk_when_the_rest_are_l
 
 /// Recovery hears just what it would if every process had been killed during the stall.
 #[test]
-fn metadata_copied_during_a_stall_does_not_clear_a_disk_that_a_clone_has_stood_in_for() {
+pub fn metadata_copied_during_a_stall_does_not_clear_a_disk_that_a_clone_has_stood_in_for() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let lost = stall(stage).await;

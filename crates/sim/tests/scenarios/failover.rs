@@ -487,7 +487,7 @@ fn a_writer_that_cannot_reach_the_only_spare_disk_is_replaced_by_a_replica_that_
 }
 
 #[test]
-fn a_writer_that_is_making_a_fourth_copy_is_not_replaced_for_a_spare_that_it_cannot_reach() {
+pub fn a_writer_that_is_making_a_fourth_copy_is_not_replaced_for_a_spare_that_it_cannot_reach() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
@@ -505,7 +505,7 @@ fn a_writer_that_is_making_a_fourth_copy_is_not_replaced_for_a_spare_that_it_can
 
 /// The leader has its cut, and needs only the link. A successor would doubt the restarted disk.
 #[test]
-fn a_holder_that_cannot_reach_the_spare_is_not_replaced_by_one_that_would_need_an_operator() {
+pub fn a_holder_that_cannot_reach_the_spare_is_not_replaced_by_one_that_would_need_an_operator() {
     play(spare_nodes, async |stage| {
         stage.commit().await;
         let (old, voters) = (stage.writer().unwrap(), stage.voters(0));
@@ -529,7 +529,8 @@ fn a_holder_that_cannot_reach_the_spare_is_not_replaced_by_one_that_would_need_a
 
 /// With two copies the writer may seat nobody (R8), though it has begun a fourth.
 #[test]
-fn a_writer_that_reaches_two_of_the_last_three_copies_is_replaced_by_a_replica_that_reaches_all() {
+pub fn a_writer_that_reaches_two_of_the_last_three_copies_is_replaced_by_a_replica_that_reaches_all()
+ {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let (writer, third) = (stage.writer().unwrap(), stage.named("b1"));
@@ -547,7 +548,7 @@ fn a_writer_that_reaches_two_of_the_last_three_copies_is_replaced_by_a_replica_t
 }
 
 #[test]
-fn nodes_that_each_reach_a_third_copy_of_their_own_do_not_oust_each_other_for_ever() {
+pub fn nodes_that_each_reach_a_third_copy_of_their_own_do_not_oust_each_other_for_ever() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());

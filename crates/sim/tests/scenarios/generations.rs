@@ -300,6 +300,16 @@ fn a_false_declare_lost_lets_old_metadata_open_and_the_loss_is_reported() {
     });
 }
 
+/// A known limit: what the last test shows is a loss all the same (N101).
+#[test]
+#[should_panic(expected = "the volume goes on without acknowledged commits")]
+fn a_disk_that_was_declared_lost_does_not_confirm_old_metadata_together_with_an_old_disk() {
+    play(six_nodes, async |stage| {
+        let (backup, _) = put_back_after_a_false_word(stage, &[]).await;
+        backup.expect_refusal(stage).await;
+    });
+}
+
 /// Puts the store and a1 back while the disk that was declared lost is whole. Gives a witness that is off.
 async fn put_back_after_a_false_word(stage: &Stage, rebooted: &[Node]) -> (Backup, Node) {
     let (backup, old) = (Backup::take(stage).await, stage.named("a1"));

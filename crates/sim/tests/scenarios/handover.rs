@@ -156,7 +156,7 @@ fn commits_go_on_if_the_metadata_store_fails_between_the_successors_claim_and_it
 
 /// The fourth copy must be recorded, which this writer cannot do. No successor reaches four either.
 #[test]
-fn a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over() {
+pub fn a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over() {
     play(spare_nodes, async |stage| {
         let (acknowledged, writer) = (stage.commit().await, stage.writer().unwrap());
         stage.sim.net().cut(writer.id(), stage.named("meta").id());
@@ -170,7 +170,7 @@ fn a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over() 
 
 /// An offer answers a probe, and no probe arrives.
 #[test]
-fn a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_replaced() {
+pub fn a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_replaced() {
     play(spare_nodes, async |stage| {
         stage.commit().await;
         let writer = stage.writer().unwrap();
@@ -186,7 +186,7 @@ fn a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_repl
 
 /// Only the writer has checked the restarted disk, so any successor would wait for an operator.
 #[test]
-fn a_writer_with_three_copies_stays_if_it_alone_has_checked_one_of_them() {
+pub fn a_writer_with_three_copies_stays_if_it_alone_has_checked_one_of_them() {
     play(spare_nodes, async |stage| {
         stage.commit().await;
         let (writer, meta, voters) =
@@ -216,7 +216,7 @@ fn a_writer_with_three_copies_stays_if_its_successor_would_lack_witnesses_too() 
 
 /// A successor could only wait, and would need the store where the writer needs just a fourth node.
 #[test]
-fn a_writer_with_three_copies_stays_until_there_is_a_disk_for_the_fourth() {
+pub fn a_writer_with_three_copies_stays_until_there_is_a_disk_for_the_fourth() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());

@@ -110,7 +110,7 @@ async fn opens_after_a_machine_wakes(stage: &Stage, generation: Option<u64>) -> 
 }
 
 #[test]
-fn a_running_node_from_a_snapshot_is_not_one_of_only_three_that_make_a_cut() {
+pub fn a_running_node_from_a_snapshot_is_not_one_of_only_three_that_make_a_cut() {
     play(spare_nodes, async |stage| {
         let opens = opens_after_a_machine_wakes(stage, Some(1)).await;
         assert!(!opens, "the cut rests on a machine that may have forgotten a commit");
@@ -141,7 +141,7 @@ fn a_counter_that_could_not_be_read_at_the_start_is_still_watched() {
 }
 
 #[test]
-fn a_counter_that_stands_still_or_cannot_be_read_causes_no_doubt() {
+pub fn a_counter_that_stands_still_or_cannot_be_read_causes_no_doubt() {
     for generation in [Some(0), None] {
         play(spare_nodes, async |stage| {
             assert!(opens_after_a_machine_wakes(stage, generation).await);

@@ -361,7 +361,7 @@ fn a_process_that_restarts_on_three_copies_needs_no_operator() {
 
 /// The price of these refusals. The writer sees the same as it does with an old disk, or after a clone.
 #[test]
-fn a_reboot_on_three_copies_needs_an_operator_and_so_does_a_restart_after_a_lapse() {
+pub fn a_reboot_on_three_copies_needs_an_operator_and_so_does_a_restart_after_a_lapse() {
     let [reboot, kill]: [fn(&Node); 2] = [|node| node.power_off(), |node| node.kill()];
     for (stop, is_store_away) in [(reboot, false), (reboot, true), (kill, true)] {
         play(nine_nodes, async |stage| {

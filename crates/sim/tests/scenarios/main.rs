@@ -5,6 +5,7 @@
 
 mod abandoned_cuts;
 mod adoption;
+mod allowances;
 mod archive;
 mod archive_costs;
 mod archive_veto;
@@ -40,4 +41,5 @@ mod standbys;
 mod stewardship;
 mod storms;
 mod stripes;
+mod unaided;
 mod witnesses;

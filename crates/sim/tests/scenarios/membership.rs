@@ -47,7 +47,7 @@ fn an_empty_learner_has_no_vote_in_recovery() {
 }
 
 #[test]
-fn an_unrecorded_learner_does_not_help_confirm_a_deposed_writer() {
+pub fn an_unrecorded_learner_does_not_help_confirm_a_deposed_writer() {
     play(spare_nodes, async |stage| {
         let voters = stage.voters(0);
         let learner = empty_learner_for(stage, &voters[5]).await;
@@ -201,7 +201,7 @@ fn a_machines_new_disk_is_not_placed_beside_its_old_one() {
 }
 
 #[test]
-fn an_operator_can_vouch_for_a_disk_that_restarted_during_recovery() {
+pub fn an_operator_can_vouch_for_a_disk_that_restarted_during_recovery() {
     play(spare_nodes, async |stage| {
         let acknowledged = stage.commit().await;
         let (voters, writer) = (stage.voters(0), stage.writer().unwrap());

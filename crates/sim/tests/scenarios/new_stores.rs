@@ -182,24 +182,22 @@ fn old_metadata_is_refused_though_a_writer_has_opened_a_new_volume_in_its_place(
 }
 
 #[test]
-fn a_power_cut_just_after_the_first_commit_needs_no_operator_with_one_dead_disk() {
+pub fn a_power_cut_just_after_the_first_commit_needs_no_operator_with_one_dead_disk() {
     play_from_the_start(6, six_nodes, async |stage| {
         let acknowledged = stage.commit().await;
         stage.power_off(&stage.all());
-        stage.wipe(&stage.nodes("a1"));
-        stage.restart(&stage.all());
+        stage.restart_with_dead_disks(&stage.nodes("a1"));
         stage.commit().await;
         assert_eq!(stage.last_cut(), acknowledged);
     });
 }
 
 #[test]
-fn a_rebuilt_store_may_restart_before_the_cluster_starts_with_one_dead_disk() {
+pub fn a_rebuilt_store_may_restart_before_the_cluster_starts_with_one_dead_disk() {
     play(six_nodes, async |stage| {
         let acknowledged = stage.commit().await;
         rebuild_the_store(stage).await;
-        stage.wipe(&stage.nodes("a1"));
-        stage.restart(&stage.all());
+        stage.restart_with_dead_disks(&stage.nodes("a1"));
         stage.commit().await;
         assert_eq!(stage.last_cut(), acknowledged);
     });

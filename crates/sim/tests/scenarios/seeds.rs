@@ -1,6 +1,6 @@
 //! The random seeds that every build runs.
 
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::Builder;
 
 use ledgerline_sim::plan::{CHANGE_LOG_SEEDS, COLUMN_SEEDS, EDITION, FIRST_ARCHIVE_SEED, Plan};
@@ -69,11 +69,23 @@ fn the_metadata_is_rebuilt_at_the_end_of_a_seed_from_any_disks_that_are_promised
 #[test]
 fn the_seeds_that_found_a_needless_refusal_to_rebuild_fail_in_no_other_way() {
     for seed in [8_900_158, 8_900_927, 8_901_160] {
-        if let Err(panic) = catch_unwind(|| run_and_rebuild(plan(seed, 1), None)) {
-            let message = panic.downcast_ref::<String>();
-            let is_known = message.is_some_and(|it| it.contains("no rebuild without"));
-            assert!(is_known, "seed {seed} failed");
-        }
+        allow_only("no rebuild without", plan(seed, 1), |plan| run_and_rebuild(plan, None));
+    }
+}
+
+/// This seed fails today (N142). For the same reason, the test that must is
+/// `a_claim_that_was_on_its_way_does_not_land_on_an_old_copy`.
+#[test]
+fn the_seed_in_which_a_claim_lands_on_an_old_copy_fails_in_no_other_way() {
+    let failure = "OneHistory: a cut was taken back";
+    allow_only(failure, plan(9_300_492, 6), |plan| _ = run_plan(plan, None));
+}
+
+fn allow_only(failure: &str, plan: Plan, story: fn(Plan)) {
+    let seed = plan.seed;
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| story(plan))) {
+        let is_known = panic.downcast_ref::<String>().is_some_and(|it| it.contains(failure));
+        assert!(is_known, "seed {seed} failed");
     }
 }
 

@@ -1,5 +1,6 @@
 //! The verbs of the scripts.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -21,7 +22,28 @@ pub const SECOND: Duration = Duration::from_secs(1);
 /// Each script is played with this many different timings.
 const TIMINGS: u64 = 6;
 
+thread_local! {
+    /// A whole simulation runs on its test's thread.
+    static WITHHELD: Cell<Option<Help>> = const { Cell::new(None) };
+}
+
+/// What an operator does in a script.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Help {
+    Vouch,
+    DeclareLost,
+    ReplaceDisk,
+}
+
 pub struct Stage(Cluster);
+
+/// Runs another test with an operator who never gives this help.
+pub fn without(help: Help, test: fn()) {
+    WITHHELD.set(Some(help));
+    let outcome = std::panic::catch_unwind(test);
+    WITHHELD.set(None);
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+}
 
 /// Plays `script` on clusters that have just opened. Set `SIM_LOG` to a level to watch.
 pub fn play(adjust: impl Fn(&mut Plan), script: impl AsyncFn(&Stage)) {
@@ -245,8 +267,22 @@ impl Stage {
         nodes.iter().for_each(|node| self.boot(node));
     }
 
+    fn gets(&self, help: Help) -> bool {
+        WITHHELD.get() != Some(help)
+    }
+
+    /// Starts every node, and those of `dead` on the empty disks that an operator has given them.
+    pub fn restart_with_dead_disks(&self, dead: &[Node]) {
+        self.wipe(dead);
+        let starts = |node: &Node| self.gets(Help::ReplaceDisk) || !dead.contains(node);
+        self.restart(&Vec::from_iter(self.all().into_iter().filter(starts)));
+    }
+
     /// Gives an operator's word for these nodes' disks, once recovery asks for it.
     pub async fn vouch(&self, nodes: &[Node]) {
+        if !self.gets(Help::Vouch) {
+            return;
+        }
         let doubted =
             || self.blockage().and_then(|it| it.doubt).map(|it| [it.doubtful, it.old].concat());
         let is_asked = || {
@@ -261,6 +297,9 @@ impl Stage {
 
     /// Gives an operator's word that the node's disk will never run again.
     pub async fn declare_lost(&self, node: &Node) {
+        if !self.gets(Help::DeclareLost) {
+            return;
+        }
         while let Err(admin::Error::Meta(_)) =
             admin::declare_lost(&*self.bystander, node.name()).await
         {}

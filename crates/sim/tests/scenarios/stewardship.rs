@@ -134,7 +134,7 @@ fn a_replica_that_cannot_reach_storage_does_not_claim_to_serve() {
 }
 
 #[test]
-fn the_writer_puts_an_emptied_store_back_and_the_volume_then_survives_a_zone_and_a_node() {
+pub fn the_writer_puts_an_emptied_store_back_and_the_volume_then_survives_a_zone_and_a_node() {
     play(spare_nodes, async |stage| {
         let (acknowledged, voters) = (stage.commit().await, stage.voters(0));
         stage.wipe(&voters[..1]);
