@@ -2,7 +2,10 @@
 //!
 //! ```text
 //! volumes/VOLUME
+//! VOLUME/terms/NUMBER
+//! VOLUME/terms/NUMBER-NONCE
 //! VOLUME/manifests/LSN-EPOCH-ROUND
+//! VOLUME/horizons/LSN-SECONDS
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
 //! VOLUME/pieces/GROUP/UPTO-NOT_AFTER-KIND-NONCE-NUMBER
@@ -54,12 +57,34 @@ impl VolumeId {
         format!("{MARKERS}/{self}")
     }
 
+    pub(crate) fn terms(self) -> String {
+        format!("{self}/terms")
+    }
+
+    pub(crate) fn term(self, number: u64) -> String {
+        format!("{}/{number:016x}", self.terms())
+    }
+
+    /// Returns the name of a blank object by which a listing alone shows whose a term is.
+    pub(crate) fn term_tag(self, number: u64, nonce: u64) -> String {
+        format!("{}-{nonce:016x}", self.term(number))
+    }
+
     pub(crate) fn manifests(self) -> String {
         format!("{self}/manifests")
     }
 
     pub(crate) fn manifest(self, id: ManifestId) -> String {
         format!("{}/{:016x}-{:08x}-{:016x}", self.manifests(), id.lsn.0, id.epoch.0, id.round)
+    }
+
+    pub(crate) fn horizons(self) -> String {
+        format!("{self}/horizons")
+    }
+
+    /// Returns the name of a blank object, which says that nothing from `lsn` on had expired by then.
+    pub(crate) fn horizon(self, (lsn, seconds): (Lsn, u64)) -> String {
+        format!("{}/{:016x}-{seconds:010x}", self.horizons(), lsn.0)
     }
 
     pub(crate) fn packs(self) -> String {
@@ -138,6 +163,16 @@ fn layer_id(group: GroupId, [upto, not_after, kind, nonce]: [u64; 4]) -> Option<
     };
     let stretch = Stretch { group, after: Lsn(!not_after), upto: Lsn(upto) };
     (stretch.after < stretch.upto).then_some(LayerId { stretch, kind, nonce })
+}
+
+/// Returns a term's number, and its nonce if the name is that of its tag.
+pub fn parse_term(name: &str) -> Option<(u64, Option<u64>)> {
+    let tag = numbers(name).map(|[number, nonce]| (number, Some(nonce)));
+    tag.or(numbers(name).map(|[number]| (number, None)))
+}
+
+pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {
+    numbers(name).map(|[lsn, seconds]| (Lsn(lsn), seconds))
 }
 
 pub fn parse_manifest(name: &str) -> Option<ManifestId> {
