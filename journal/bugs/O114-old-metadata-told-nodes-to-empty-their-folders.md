@@ -19,3 +19,4 @@ If the volume's key alone is deleted, a storage node that starts before the writ
 
 ## Test
 `metadata_from_any_step_of_a_restore_is_reported_as_old_once_the_volume_has_opened` in `crates/sim/tests/scenarios/restore.rs`, and `no_volume_is_made_on_metadata_from_before_the_first` in `rollback.rs` beside it.
+A row of `each_disk_gets_its_verdict` had demanded the bug, by passing a disk with commits on a store without a volume. It is now three: a new disk and a fetched one pass, and that one is refused.

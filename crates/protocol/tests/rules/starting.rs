@@ -240,6 +240,11 @@ fn each_disk_gets_its_verdict() {
     let behind: Change = |it| it.reach.position = JournalPosition(9);
     let earlier_author: Change = |it| it.reach.author = BootNumber(2);
     let no_volume: Change = |it| it.volume = None;
+    let new: Change = |it| (it.history, it.revision) = Default::default();
+    let fetched: Change = |it| {
+        it.history.push(second_cut());
+        it.revision = Revision::new(Epoch(2), &it.history, 1);
+    };
     let damaged: Change = |it| it.found = Some(Found::Damaged("bad"));
     let unreadable: Change = |it| it.found = Some(Found::Unreadable);
     let nameless: Change = |it| it.found = Some(Found::NoIdentity);
@@ -266,6 +271,10 @@ fn each_disk_gets_its_verdict() {
         let stored = Revision::of(&case.volume.unwrap());
         OldMetadata(ledgerline_protocol::rollback::OldMetadata { stored, seen })
     };
+    let from_before_the_volume = OldMetadata(ledgerline_protocol::rollback::OldMetadata {
+        stored: Revision::default(),
+        seen: DiskCase::new().revision,
+    });
     let table: [(&str, &[Change], _); _] = [
         ("at its mark", &[], Sound),
         ("past it", &[ahead], Sound),
@@ -282,7 +291,9 @@ fn each_disk_gets_its_verdict() {
             &[ahead, earlier_author],
             Condemned(Flaw::OtherCopy { author: BootNumber(2), marked_boot: BootNumber(3) }),
         ),
-        ("before there is a volume", &[behind, no_volume], Sound),
+        ("before there is a volume", &[behind, no_volume, new], Sound),
+        ("during a restore", &[behind, no_volume, new, fetched], Sound),
+        ("metadata from before its volume", &[behind, no_volume], from_before_the_volume),
         ("damaged", &[damaged], Condemned(Flaw::Damaged("bad".into()))),
         ("without its identity", &[nameless, reported], Condemned(Flaw::NoIdentity)),
         ("a read fails", &[unreadable], Unreadable),
