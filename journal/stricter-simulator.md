@@ -20,3 +20,13 @@ A seed is the same run only on the same code. One that is expected to fail would
 Each open case therefore has a script, and seed 9300492 may pass or fail with its known words, but may fail in no other way. For that reason it is not in `seeds-that-failed.txt`, whose seeds must pass.
 
 `run --strict` and `replay --strict` play random seeds without the allowances of N141 and N158.
+
+## The runs
+| Seeds | Code | Failures |
+|---|---|---|
+| 500 from 7,700,000 | With W504 and O114 mended | None |
+| 600 from 7,800,000 | With the changes above too | 7800045 |
+| 400 from 1,007,800,000, with an archive and `--strict` | The same | None |
+
+**Seed 7800045 fails on 0.2.0 too, and is open.** A new machine is adopted while an old copy stands in for the store. When the current store is back, the node neither registers nor applies again,
+so its groups keep five copies. By reading, restarting it ends that. `a_machine_that_was_adopted_on_old_metadata_applies_again_when_the_store_is_back` tells that story, and is expected to fail.

@@ -205,3 +205,35 @@ fn a_clone_with_the_same_machine_id_does_not_take_the_place_of_an_original_that_
         start_and_wait(stage, &clone).await;
     });
 }
+
+/// A known limit: the node goes on running, uncalled and unannounced, until it is restarted. The groups
+/// have five copies meanwhile.
+#[test]
+#[should_panic(expected = "it does not apply again")]
+fn a_machine_that_was_adopted_on_old_metadata_applies_again_when_the_store_is_back() {
+    play(six_nodes, async |stage| {
+        let (meta, node) = (stage.named("meta"), stage.named("a1"));
+        let old_image = meta.drive().image();
+        for _ in 0..3 {
+            stage.boot(&node);
+            stage.wait(2 * SECOND).await;
+        }
+        stage.power_off(&[stage.of_kind(Kind::Database), vec![meta.clone()]].concat());
+        let current_image = meta.drive().image();
+        meta.drive().restore(&old_image);
+        stage.wipe(std::slice::from_ref(&node));
+        node.set_machine_id(!node.machine_id());
+        node.change_address();
+        stage.restart(&[meta.clone(), node]);
+        stage.wait(3 * SECOND).await;
+        admin::adopt(&*stage.bystander, "a1").await.unwrap();
+        stage.wait(3 * SECOND).await;
+
+        meta.power_off();
+        meta.drive().restore(&current_image);
+        stage.restart(&[stage.of_kind(Kind::Database), vec![meta]].concat());
+        stage.wait(90 * SECOND).await;
+        let entry = registration(stage, "a1").await;
+        assert!(entry.waiting_applicant().is_some(), "it does not apply again");
+    });
+}
