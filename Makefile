@@ -19,7 +19,7 @@ endif
 # `check` also skips the very long statements, which take a hundred seconds by themselves.
 LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
 
-.PHONY: run demo stop build build-pgo package check test test-spilled known-bugs check-promises check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
+.PHONY: run demo stop build build-pgo package check test test-spilled known-bugs check-promises check-record check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -61,6 +61,13 @@ check-promises: build ## Some 40 minutes of faults under load, judged from outsi
 	LEDGERLINE_MEMORY_DIR=none $(PYTHON) checks/promises/check old-disk,old-disk-unmarked,old-metadata,old-metadata-three,restart-all \
 		--binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs/without-local-marks
 	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
+
+check-record: build ## A few minutes of random faults under load, judged against exact models. Needs root
+	@scripts/setup.sh test
+	rm -rf target/record
+	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record
+	$(PYTHON) checks/record/check.py target/record
+	$(PYTHON) checks/record/doctor.py target/record
 
 check-upgrade: ## Move a loaded cluster, a node at a time, to a build whose messages differ
 	@scripts/setup.sh test

@@ -1,0 +1,81 @@
+"""Records what is there once the load has ended: on each node, in the subscriber, in restores and in the logs."""
+
+import json
+import random
+import shutil
+import subprocess
+import time
+from functools import partial
+
+import psycopg
+
+from events import Event, load
+from fleet import Fleet, until
+from workload.client import failure
+from workload.schema import CROWD, OWNERS, SHARED, VECTOR, fetch, table_sums
+
+
+def contents(dsn: str) -> Event:
+    with psycopg.connect(dsn, autocommit=True) as link:
+        query = partial(fetch, link)
+        link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        accounts, heads, pots, _ = query(VECTOR)[0]
+        tables = SHARED + [f"own{o}" for o in range(OWNERS)]
+        return dict(
+            accounts=accounts,
+            heads=heads,
+            pots=pots,
+            rows=query("SELECT * FROM ledger"),
+            crowd=query(CROWD)[0],
+            tally=[t for (t,) in query("SELECT id FROM tally")],
+            turns=query("SELECT id, grp, n FROM turns WHERE id > 0"),
+            tables=[[t, "true", table_sums(query, t)] for t in tables],
+            ledger=query("SELECT count(*), coalesce(sum(id), 0)::bigint FROM ledger")[0],
+            problems=[p for t in tables + ["ledger", "turns", "crowd1", "crowd2"] for p in query(f"SELECT * FROM ledgerline_verify('{t}') LIMIT 5")],
+        )
+
+
+def nodes(f: Fleet) -> None:
+    for node in ["writer", *f.dbs]:
+        for _ in range(5):
+            try:
+                start = time.monotonic()
+                f.log.put("audit", **contents(f.dsns[node]), start=start, node=node)
+                break
+            except psycopg.Error as error:
+                f.log.put("error", **failure(error))
+                time.sleep(1)
+
+
+def mirror(f: Fleet) -> None:
+    with psycopg.connect(f.dsns["writer"], autocommit=True) as link, psycopg.connect(f.dsns["writer"] + " dbname=mirror", autocommit=True) as other:
+        if not until(lambda: fetch(link, VECTOR)[0][:3] == fetch(other, VECTOR)[0][:3], 40):
+            f.log.put("hung", clients=["mirror"], activity=repr(fetch(other, "SELECT * FROM pg_stat_subscription_stats")))
+
+
+def restores(f: Fleet, r: random.Random) -> None:
+    """To four of the marker's moments: one as a whole cluster, and the others read-only."""
+    marks = [e for e in load(f.root, "marker") if e["type"] == "mark"][-40 if "archive_retention" in f.settings else 8 :]
+    for i, mark in enumerate(r.sample(marks, min(4, len(marks)))):
+        by, folder = r.choice(["time", "lsn"]), f.root / "restored"
+        words = ["restore", "--from", f.settings["archive"], "--dir", folder, "--port=21010", f"--to-{by}", mark[by], "--cache-mb=64"]
+        words += ["--read-only"] if i else ["--storage-nodes=6", "--replicas=0", "--journal-mb=16"]
+        try:
+            done = subprocess.run([f.binary, *words], capture_output=True, text=True, timeout=90)
+            if done.returncode:
+                f.log.put("restore-refused", mark=mark, by=by, error=done.stderr[-600:])
+            else:
+                dsn = json.loads(subprocess.run([f.binary, "status", "--json", "--dir", folder], capture_output=True).stdout)["dsn"]
+                f.log.put("restore", **contents(dsn), by=by, start=mark["start"], end=mark["end"], node=f"restore to {by} {mark[by]}")
+        except (psycopg.Error, subprocess.TimeoutExpired) as error:
+            f.log.put("restore-refused", mark=mark, by=by, error=str(error))
+        finally:
+            subprocess.run([f.binary, "down", "--dir", folder], capture_output=True)
+            shutil.rmtree(folder, ignore_errors=True)
+
+
+def logs(f: Fleet) -> None:
+    for path in f.dir.glob("logs/*"):
+        for line in path.read_text(errors="replace").splitlines():
+            if "panicked" in line or "internal error" in line:
+                f.log.put("panic", node=path.stem, line=line[:400])

@@ -1,0 +1,134 @@
+"""Shows that the checker can fail. It doctors a record that passes, in one way at a time, and demands that the named rule is then broken."""
+
+import pickle
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from check import check
+from events import Event, load
+from rules.findings import RULES
+
+Record = list[Event]
+Test = Callable[[Event], object]
+
+
+def pick(record: Record, kind: str, test: Test = bool, at: float = 0.5) -> Event:
+    found = [e for e in record if e["type"] == kind and test(e)]
+    return found[int(len(found) * at)]
+
+
+def ok(record: Record, test: Test = bool, at: float = 0.5) -> Event:
+    return pick(record, "transfer", lambda e: e["outcome"] == "ok" and "got" in e and test(e), at)
+
+
+def read(record: Record, at: float = 0.5) -> Event:
+    return pick(record, "read", lambda e: "ledger" not in e and e["conn"].startswith("read-db-1"), at)
+
+
+def show(e: Event, other: Event) -> None:
+    e.update({k: other[k] for k in ("accounts", "heads", "pots", "snapshot")})
+
+
+def add(where: list[Any], key: int, n: int = 1) -> None:
+    where[key] += n
+
+
+def deep(record: Record) -> Event:
+    return pick(record, "read", lambda e: "again" in e and e["tables"][0][2])
+
+
+def second_on_a_connection(record: Record) -> Event:
+    return [e for e in record if e["type"] == "read" and e["conn"] == read(record)["conn"]][-1]
+
+
+def fork(record: Record) -> None:
+    early, late = read(record, 0.4), read(record, 0.6)
+    early["heads"], late["heads"] = late["heads"], early["heads"]
+
+
+def in_window(record: Record) -> None:
+    e = ok(record)
+    record.append(dict(type="window", conn="run", start=e["sent"] - 0.001, end=e["end"] + 0.001))
+
+
+def postpone(e: Event, seconds: int, *times: str) -> None:
+    for key in times:
+        e[key] += seconds
+
+
+def lose_transfer(record: Record) -> None:
+    audit, lost = pick(record, "audit", at=0), ok(record)["id"]
+    audit["rows"] = [row for row in audit["rows"] if row[0] != lost]
+
+
+def drop_reads(record: Record) -> None:
+    record[:] = [e for e in record if e["type"] != "read"]
+
+
+DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
+    ("lost", "a confirmed transfer leaves the final ledger", lose_transfer),
+    (
+        "lost",
+        "a large transaction that failed is called confirmed",
+        lambda r: pick(r, "owner", lambda e: e["outcome"] == "failed" and "sent" in e).update(outcome="ok"),
+    ),
+    ("refused-landed", "a transfer that landed got 40001", lambda r: ok(r).update(outcome="failed", code="40001")),
+    ("phantom", "a stored amount differs", lambda r: add(pick(r, "audit", at=0)["rows"][9], 3)),
+    ("twice", "a retry succeeds too", lambda r: r.append(ok(r) | dict(style="retry"))),
+    ("not-a-history", "a transfer was given another balance", lambda r: add(ok(r)["got"], 1)),
+    ("shown-then-lost", "a read shows a commit that is not in history", lambda r: add(read(r)["accounts"][3], 1)),
+    ("no-quorum", "a commit is confirmed on three copies", in_window),
+    ("stale", "a read is dated a second later", lambda r: postpone(read(r), 1, "start", "end")),
+    ("future", "a read shows later commits", lambda r: show(read(r), read(r, 0.6))),
+    ("backwards", "a connection sees an earlier state", lambda r: show(second_on_a_connection(r), read(r, 0))),
+    ("orders-disagree", "two reads each lack a commit that the other has", fork),
+    ("not-prefix", "the same", fork),
+    ("torn", "a read shows half a transfer", lambda r: read(r)["accounts"].__setitem__(0, read(r, 0.45)["accounts"][0])),
+    ("pot", "an increment is missing", lambda r: add(read(r)["pots"][0], 1, -1)),
+    ("table", "one row of a table differs", lambda r: add(next(iter(deep(r)["tables"][0][2].values())), 1)),
+    ("snapshot-moved", "a snapshot's second read differs", lambda r: add(deep(r)["again"][0][0], 0)),
+    ("lost-update", "an update is lost among large transactions", lambda r: deep(r).update(crowd=[-7, 0])),
+    ("not-serial", "write skew", lambda r: add(next(t for t in pick(r, "audit", at=0)["turns"] if t[2] == 2), 2, -1)),
+    ("sequence", "a value is drawn twice", lambda r: ok(r)["got"].__setitem__(4, ok(r, at=0.1)["got"][4])),
+    ("status", "a committed id is called aborted", lambda r: pick(r, "status")["answers"].append([ok(r, lambda e: "xid" in e)["xid"], "aborted"])),
+    ("xid-snapshot", "pg_current_snapshot is older than its rows", lambda r: read(r).update(snapshot=read(r, 0.4)["snapshot"])),
+    ("notify", "a notification is missing", lambda r: r.remove(pick(r, "notified", at=0.01))),
+    ("notify", "a refused transfer is announced", lambda r: pick(r, "notified").update(id=pick(r, "transfer", lambda e: e.get("code") == "23514")["id"])),
+    ("stream", "the stream skips a transaction", lambda r: r.remove(pick(r, "streamed", lambda e: e["ledger"] and not e["repeat"]))),
+    (
+        "stream",
+        "a large transaction is streamed without a row",
+        lambda r: add(pick(r, "streamed", lambda e: e["heads"] and not e["repeat"])["sums"]["items"], 0, -1),
+    ),
+    ("stale", "a restore lacks commits from before its moment", lambda r: postpone(pick(r, "restore"), 5, "start")),
+    ("error", "a client gets XX000", lambda r: pick(r, "error").update(code="XX000")),
+    ("keys", "a row has no parent", lambda r: pick(r, "keys").update(breaches=[["orphan in c1", 3]])),
+    ("deposed", "a replica's death deposes the writer", lambda r: r.append(dict(type="kept", before="db-1", after="db-2"))),
+    ("answer", "an owner reports a wrong count", lambda r: r.append(dict(type="answer", expected=3, got=2))),
+    ("crash", "a node exits by itself", lambda r: r.append(dict(type="fault", what="exited"))),
+    ("stuck", "a client never ends", lambda r: r.append(dict(type="hung"))),
+    ("restore", "a restore is refused", lambda r: pick(r, "restore").update(type="restore-refused")),
+    ("verify", "a check from the command line fails", lambda r: pick(r, "tool").update(code=1)),
+    ("vacuous", "nothing was read", drop_reads),
+]
+
+
+def main() -> None:
+    original = load(Path(sys.argv[1]))
+    if check(original).broken:
+        sys.exit("the record must pass as it is")
+    assert {rule for rule, *_ in DOCTORS} == set(RULES), "each rule needs a case"
+    frozen, missed = pickle.dumps(original), 0
+    for rule, what, doctor in DOCTORS:
+        doctor(record := pickle.loads(frozen))
+        broken = sorted({name for name, _ in check(record).broken})
+        missed += rule not in broken
+        print("caught" if rule in broken else "MISSED", f"{what}: {' '.join(broken)}", flush=True)
+    print(f"{len(DOCTORS) - missed} of {len(DOCTORS)} caught")
+    sys.exit(bool(missed))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,156 @@
+"""Runs a cluster under load and faults, and leaves the record in --out. Needs root, for namespaces of its own."""
+
+import argparse
+import multiprocessing
+import random
+import sys
+import time
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
+import audits
+import strikes
+from events import Log
+from fleet import Fleet, until
+from network import enter_own_namespaces
+from workload import canceller, crowd, databases, ddl, family, listener, marker, owner, reader, stream, transfers, turns
+from workload.client import Client, Run
+from workload.schema import fetch
+
+
+def options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", required=True)
+    parser.add_argument("--out", required=True, type=lambda text: Path(text).resolve(), help="a folder that does not exist yet")
+    parser.add_argument("--faults", default="plain,empty-meta", help=f"any of {', '.join([*strikes.GROUPS, *strikes.ALL])}")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    parser.add_argument("--seconds", type=int, default=90)
+    parser.add_argument("--stores", type=int, default=6)
+    parser.add_argument("--hold", type=float, default=0.6, help="the share of survivable faults that last until a commit succeeds")
+    parser.add_argument("--without", default="", help="any of stream,mirror,archive,ddl,cancel")
+    parser.add_argument("--transfers", type=int, default=4)
+    parser.add_argument("--owners", type=int, default=4)
+    parser.add_argument("--crowd", type=int, default=3)
+    parser.add_argument("--families", type=int, default=3)
+    parser.add_argument("--persist", action="store_true", help="owners go on from a savepoint after an error of resources")
+    parser.add_argument("--keys", type=int, default=1500, help="for each owner and table")
+    parser.add_argument("--big", type=float, default=0.25, help="the share of owners' transactions that are large")
+    parser.add_argument("--set", action="append", default=[], help="a key of cluster.toml, as in cache_mb=2")
+    parser.add_argument("--keep", action="store_true", help="keep the disks and the archive")
+    parser.add_argument("--etcd", action="store_true", help="three real members, one in each zone; `etcd` in --faults names their faults")
+    parser.add_argument("--disk-mb", type=int, default=0, help="an ext4 for each folder; `disks` in --faults names their faults")
+    parser.add_argument("--last-resort", action="store_true", help="for db-3")
+    args = parser.parse_args()
+    args.without = args.without.split(",")
+    args.faults = [name for word in args.faults.split(",") for name in strikes.GROUPS.get(word, [word])]
+    if unknown := set(args.faults) - set(strikes.ALL):
+        parser.error(f"no such fault: {', '.join(unknown)}")
+    return args
+
+
+def cluster_settings(args: argparse.Namespace) -> dict[str, Any]:
+    """The cache is small and transactions spill early, so that small loads take the paths of large ones."""
+    settings: dict[str, Any] = dict(
+        groups=12, cache_mb=4, journal_mb=16, storage_cache_mb=16, threads=3, spill_bytes=65536, client_memory_mb=1024, repair_grace_s=3
+    )
+    if "archive" not in args.without:
+        settings["archive"] = f"file://{args.out}/cluster/data/archive"
+    return settings | {key: int(value) if value.isdigit() else value for key, value in (pair.split("=") for pair in args.set)}
+
+
+def team(args: argparse.Namespace, run: Run, dbs: list[str]) -> list[Client]:
+    clients: list[Client] = [
+        *(transfers.Transfers(f"transfer{i}", run) for i in range(args.transfers)),
+        *(owner.Owner(f"owner{o}", run, o) for o in range(args.owners)),
+        *(turns.Turns(f"turn{i}", run) for i in range(3)),
+        *(reader.Reader(f"read-{node}", run, node) for node in [*dbs, "mirror"] if node not in args.without),
+        *(reader.Reader(f"long-{node}", run, node, hold=10) for node in dbs),
+        *(family.Family(f"family{i}", run, "family") for i in range(args.families)),
+        *(crowd.Crowd(f"crowd{i}", run) for i in range(args.crowd)),
+        marker.Marker("marker", run),
+        listener.Listener("listener", run),
+        ddl.Ddl("ddl", run),
+        canceller.Canceller("cancel", run),
+        stream.Stream("stream", run),
+    ]
+    return [client for client in clients if client.name not in args.without]
+
+
+def strike_and_heal(args: argparse.Namespace, f: Fleet, r: random.Random) -> None:
+    def writable() -> bool:
+        f.start(*f.all)
+        return f.status()["writable"]
+
+    end = time.monotonic() + args.seconds
+    while time.monotonic() < end:
+        time.sleep(r.uniform(1.5, 4))
+        if args.faults:
+            strikes.Strike(r.choice(args.faults), f, r).run(args.hold)
+            f.heal()
+            if not until(writable, 45):
+                f.log.put("stuck", status=f.tool("status").stdout)
+                break
+    if not until(f.healthy, 60):
+        f.log.put("unhealthy", status=f.tool("status").stdout)
+
+
+def stop_clients(f: Fleet, run: Run, workers: dict[str, BaseProcess]) -> None:
+    run.stop.value = True
+    others = [worker for name, worker in workers.items() if name != "stream"]
+    until(lambda: not any(worker.is_alive() for worker in others), 40)
+    with psycopg.connect(f.dsns["writer"], autocommit=True) as link:
+        if hung := [worker.name for worker in others if worker.exitcode != 0]:
+            activity = fetch(link, "SELECT application_name, state, wait_event, pid, pg_blocking_pids(pid), left(query, 200) FROM pg_stat_activity")
+            f.log.put("hung", clients=hung, activity=activity)
+        link.execute("SET statement_timeout = '20s'; INSERT INTO turns VALUES (-1, -1, '{}', 0)")  # tells the stream's reader that it has everything
+    if "stream" in workers and not until(lambda: not workers["stream"].is_alive(), 60):
+        f.log.put("hung", clients=["stream"])
+
+
+def main() -> None:
+    args = options()
+    enter_own_namespaces()
+    args.out.mkdir(parents=True)
+    r, log, settings = random.Random(args.seed), Log(args.out, "run"), cluster_settings(args)
+    log.put("settings", settings=settings, argv=sys.argv[1:], seed=args.seed, without=args.without)
+    shape = dict(replicas=2, storage_nodes=args.stores, disk_mb=args.disk_mb, last_resort=3 if args.last_resort else 0)
+    f = Fleet(args.binary, args.out, settings | shape, args.etcd, log)
+    workers: dict[str, BaseProcess] = {}
+    try:
+        f.prepare()
+        f.start(*f.all)
+        assert until(lambda: f.status()["writable"], 60), f.tool("status")
+        databases.create(f.dsns["writer"], args.without)
+        dsns = f.dsns | {"family": f.dsns["writer"] + " dbname=family", "mirror": f.dsns["db-1"] + " dbname=mirror"}
+        run = Run(args.out, args.seed, dsns, args.keys, args.big, args.persist)
+        for number, client in enumerate(team(args, run, f.dbs)):
+            workers[client.name] = multiprocessing.get_context("fork").Process(target=client.main, args=[number], name=client.name, daemon=True)
+            workers[client.name].start()
+        strike_and_heal(args, f, r)
+        stop_clients(f, run, workers)
+        audits.nodes(f)
+        if "mirror" not in args.without:
+            audits.mirror(f)
+        f.record_tool(f.tool("verify"))
+        if "archive" not in args.without:
+            f.record_tool(f.tool("backups", "--verify"))
+        log.put("final", epoch=f.status().get("epoch"))
+        f.start(*f.all)  # records any node that has exited by itself
+        f.kill(*f.all)  # the archive's disk stays mounted
+        if "archive" not in args.without:
+            audits.restores(f, r)
+    finally:
+        for worker in workers.values():
+            worker.kill()
+        f.down()
+        audits.logs(f)
+        if not args.keep:
+            f.delete_disks()
+
+
+if __name__ == "__main__":
+    main()
