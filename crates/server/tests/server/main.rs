@@ -56,6 +56,7 @@ mod stale_catalogs;
 mod starved;
 mod statistics;
 mod stored_meanings;
+mod subscription_workers;
 mod subscriptions;
 mod temporary;
 mod transaction_ids;
