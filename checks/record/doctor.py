@@ -39,8 +39,9 @@ def deep(record: Record) -> Event:
     return pick(record, "read", lambda e: "again" in e and e["tables"][0][2])
 
 
-def second_on_a_connection(record: Record) -> Event:
-    return [e for e in record if e["type"] == "read" and e["conn"] == read(record)["conn"]][-1]
+def last_on_a_connection(record: Record) -> Event:
+    conn = read(record)["conn"]
+    return [e for e in record if e["type"] == "read" and e["conn"] == conn][-1]
 
 
 def fork(record: Record) -> None:
@@ -82,7 +83,7 @@ DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
     ("no-quorum", "a commit is confirmed on three copies", in_window),
     ("stale", "a read is dated a second later", lambda r: postpone(read(r), 1, "start", "end")),
     ("future", "a read shows later commits", lambda r: show(read(r), read(r, 0.6))),
-    ("backwards", "a connection sees an earlier state", lambda r: show(second_on_a_connection(r), read(r, 0))),
+    ("backwards", "a connection sees an earlier state", lambda r: show(last_on_a_connection(r), read(r, 0))),
     ("orders-disagree", "two reads each lack a commit that the other has", fork),
     ("not-prefix", "the same", fork),
     ("torn", "a read shows half a transfer", lambda r: read(r)["accounts"].__setitem__(0, read(r, 0.45)["accounts"][0])),

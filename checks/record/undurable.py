@@ -53,6 +53,7 @@ class Case(NamedTuple):
     write: str
     reads: list[tuple[Session, str, Answer]]  # each with its answer from before the write
 
+
 def on(table: str, sql: str) -> str:
     return (sql + " ").replace(" T ", f" {table} ")
 
