@@ -176,10 +176,8 @@ mod tests {
 
     #[test]
     fn a_literal_that_looks_like_a_line_for_psql_stays_a_literal() {
-        let comments = [
-            "COMMENT ON TABLE a IS '\n\\restrict '",
-            "\nCOMMENT ON TABLE b IS '; DROP TABLE c --'",
-        ];
-        assert_eq!(split(&(comments.join(";") + ";\n")).unwrap(), comments);
+        let comments =
+            ["COMMENT ON TABLE a IS '\n\\restrict '", "COMMENT ON TABLE b IS '; DROP TABLE c --'"];
+        assert_eq!(split(&(comments.join(";\n") + ";\n")).unwrap(), comments);
     }
 }

@@ -87,8 +87,9 @@ async fn nothing_that_has_taken_a_tables_name_since_the_snapshot_is_read_in_its_
     let (cluster, postgres, [ours, theirs]) = servers().await;
     let blocker = cluster.writer().await;
     let source =
-        "CREATE TABLE t (n bigint); CREATE PUBLICATION p FOR TABLE t; CREATE SEQUENCE calls;
-        CREATE VIEW a_view AS SELECT nextval('calls') AS n; CREATE TABLE a_table AS SELECT 7 AS n";
+        "CREATE TABLE t (n bigint); CREATE PUBLICATION p FOR TABLE t;
+        CREATE FUNCTION spy() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE 'it ran'; END $$;
+        CREATE VIEW a_view AS SELECT spy() AS n; CREATE TABLE a_table AS SELECT 7 AS n";
     query(&theirs, source).await.unwrap();
     query(&ours, "CREATE TABLE t (n bigint)").await.unwrap();
     for other in ["a_view", "a_table"] {
@@ -96,18 +97,19 @@ async fn nothing_that_has_taken_a_tables_name_since_the_snapshot_is_read_in_its_
             "ALTER TABLE t RENAME TO x; ALTER TABLE {other} RENAME TO t; ALTER TABLE x RENAME TO {other}"
         );
         query(&blocker, "BEGIN; LOCK t IN SHARE MODE").await.unwrap();
-        subscribe(&ours, &postgres.dsn, "p").await;
+        subscribe(&ours, &postgres.dsn, "p WITH (disable_on_error)").await;
         until_true(&ours, "SELECT srsubstate = 'd' FROM pg_subscription_rel").await;
         query(&theirs, &swap).await.unwrap();
         query(&blocker, "COMMIT").await.unwrap();
         let has_ended =
             format!("SELECT sync_error_count > 0 OR ({IS_COPIED}) FROM pg_stat_subscription_stats");
         until_true(&ours, &has_ended).await;
+        let error = query(&ours, "SELECT last_error FROM pg_stat_subscription_stats").await;
+        assert!(!error.unwrap().contains("it ran"));
         query(&ours, "DROP SUBSCRIPTION s").await.unwrap();
         assert_eq!(query(&ours, "TABLE t").await.unwrap(), "", "{other}");
         query(&theirs, &swap).await.unwrap();
     }
-    assert_eq!(query(&theirs, "SELECT is_called FROM calls").await.unwrap(), "f");
 }
 
 #[tokio::test(flavor = "multi_thread")]

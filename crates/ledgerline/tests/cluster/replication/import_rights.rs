@@ -131,11 +131,11 @@ async fn a_role_is_not_taken_for_another_of_its_name() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_membership_that_would_be_wider_here_is_refused() {
     let (cluster, _postgres, [_, theirs]) = servers().await;
-    // The view gives PostgreSQL 15's catalog the options of later versions.
+    // The table gives PostgreSQL 15's catalog the options of later versions.
     let roles = "CREATE ROLE plain; CREATE ROLE no_set; CREATE ROLE no_inherit;
         CREATE ROLE payroll ROLE plain, no_set, no_inherit; CREATE ROLE maker CREATEROLE;
         SET allow_system_table_mods = on; ALTER TABLE pg_auth_members RENAME TO pg_members;
-        CREATE VIEW pg_catalog.pg_auth_members AS SELECT roleid, member, admin_option,
+        CREATE TABLE pg_catalog.pg_auth_members AS SELECT roleid, member, admin_option,
             pg_get_userbyid(member) <> 'no_inherit' AS inherit_option,
             pg_get_userbyid(member) <> 'no_set' AS set_option FROM pg_members";
     query(&theirs, roles).await.unwrap();
