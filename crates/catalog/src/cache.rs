@@ -1,11 +1,11 @@
 //! The committed catalogs that a node's sessions in one database share, and its counter of oids.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use ledgerline_engine::{Snapshot, Transaction};
 use ledgerline_value::{Result, state};
-use tokio::sync::Notify;
+use tokio::sync::OnceCell;
 
 use crate::EngineResult;
 use crate::amend::Sources;
@@ -23,8 +23,8 @@ pub struct CatalogCache {
     /// The objects that are part of the program and not of the volume. Every catalog has them too.
     system: &'static Catalog,
     versions: Mutex<Versions>,
-    /// Waiters are notified here when a load ends, however it ends.
-    loaded: Notify,
+    /// Held by a load that reads every object, which takes too much to be done side by side.
+    whole_load: tokio::sync::Mutex<()>,
     /// One for all databases. Locked before `versions`.
     pub(crate) oids: Arc<Mutex<Counter>>,
 }
@@ -33,15 +33,15 @@ pub struct CatalogCache {
 struct Versions {
     /// The cached catalogs, each with its [`Snapshot::catalog_version`], the newest first.
     kept: VecDeque<(u64, Arc<Catalog>)>,
-    /// Whether a session is loading a catalog. After DDL one session reads the tree, and the rest
-    /// wait for it.
-    is_loading: bool,
+    /// The versions that sessions are waiting for. After DDL one session reads the tree, and the rest
+    /// wait for that load alone. They get its result even if `kept` has lost it before they run again.
+    wanted: Vec<(u64, Weak<Load>)>,
     /// Whether the last load found no such database.
     is_dropped: bool,
 }
 
-/// The right to load, which is given up even if the load is abandoned.
-struct Loading<'a>(&'a CatalogCache);
+/// One version's load. If that fails or is abandoned, the next session in line takes it over.
+type Load = OnceCell<Arc<Catalog>>;
 
 impl CatalogCache {
     /// Makes the first database's.
@@ -50,7 +50,7 @@ impl CatalogCache {
             database: DatabaseId::FIRST,
             system,
             versions: Mutex::default(),
-            loaded: Notify::new(),
+            whole_load: Default::default(),
             oids: Arc::default(),
         }
     }
@@ -135,23 +135,28 @@ impl CatalogCache {
     /// Returns the catalog in a snapshot, without the transaction's own changes.
     async fn committed(&self, txn: &mut Transaction, snapshot: &Snapshot) -> Result<Arc<Catalog>> {
         let version = snapshot.catalog_version();
-        let known = loop {
-            let loaded = self.loaded.notified();
-            {
-                let mut versions = self.versions.lock();
-                if let Some((_, catalog)) = versions.kept.iter().find(|(it, _)| *it == version) {
-                    return Ok(catalog.clone());
-                } else if !std::mem::replace(&mut versions.is_loading, true) {
-                    break versions.kept.front().map(|(_, newest)| newest.clone());
-                }
+        let load = {
+            let mut versions = self.versions.lock();
+            if let Some((_, catalog)) = versions.kept.iter().find(|(it, _)| *it == version) {
+                return Ok(catalog.clone());
             }
-            loaded.await;
+            versions.load_of(version)
         };
-        let _loading = Loading(self);
+        load.get_or_try_init(|| self.read(txn, snapshot)).await.cloned()
+    }
 
+    /// Reads the catalog in a snapshot from the volume, and keeps it.
+    async fn read(&self, txn: &mut Transaction, snapshot: &Snapshot) -> Result<Arc<Catalog>> {
+        let version = snapshot.catalog_version();
         let snapshot = snapshot.without_own_writes();
         let header = read_header(txn, &snapshot).await?;
         self.oids.lock().advance_to(header.position());
+        let (mut known, mut _turn) = (self.versions.lock().nearest(version), None);
+        let is_recent = |it| it == header.generation || header.changed_since(it).is_some();
+        if !known.as_ref().is_some_and(|known| is_recent(known.header.generation)) {
+            _turn = Some(self.whole_load.lock().await);
+            known = self.versions.lock().nearest(version);
+        }
         let mut catalog = match known.as_deref() {
             Some(same) if same.header.generation == header.generation => same.clone(),
             other => {
@@ -177,9 +182,20 @@ impl CatalogCache {
     }
 }
 
-impl Drop for Loading<'_> {
-    fn drop(&mut self) {
-        self.0.versions.lock().is_loading = false;
-        self.0.loaded.notify_waiters();
+impl Versions {
+    fn load_of(&mut self, version: u64) -> Arc<Load> {
+        self.wanted.retain(|(_, load)| load.strong_count() > 0);
+        let mut same = self.wanted.iter().filter(|(it, _)| *it == version);
+        same.find_map(|(_, load)| load.upgrade()).unwrap_or_else(|| {
+            let load = Arc::default();
+            self.wanted.push((version, Arc::downgrade(&load)));
+            load
+        })
+    }
+
+    /// The best catalog to load `version` from. A header lists only the changes since earlier ones.
+    fn nearest(&self, version: u64) -> Option<Arc<Catalog>> {
+        let earlier = self.kept.iter().find(|(it, _)| *it <= version);
+        earlier.or(self.kept.back()).map(|(_, catalog)| catalog.clone())
     }
 }

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod balancing;
+mod catalog_loads;
 mod catalog_size;
 mod cold_keys;
 mod commutative;
