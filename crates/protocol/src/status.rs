@@ -136,6 +136,11 @@ impl FleetStatus {
         each.try_into().unwrap_or(u64::MAX)
     }
 
+    /// Whether some copy of the volume is on a disk that refuses writes for lack of room.
+    pub fn has_full_disk(&self) -> bool {
+        self.storage.iter().any(|node| node.segments > 0 && node.is_out_of_room())
+    }
+
     pub fn standbys(&self) -> StandbyCount {
         let ready = |node: &StorageStatus| node.standbys.saturating_sub(node.standbys_behind);
         StandbyCount {
@@ -204,12 +209,19 @@ pub struct StorageStatus {
     pub health: Health,
 }
 
+impl StorageStatus {
+    pub fn is_out_of_room(&self) -> bool {
+        self.state == StorageState::DiskFull && self.health.short_of_room
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StorageState {
     Up,
     Away {
         silent_for: Duration,
     },
+    /// The disk refuses writes, for whatever reason.
     DiskFull,
     /// The disk was found empty, old or damaged.
     DiskLost,
@@ -258,6 +270,8 @@ pub enum Reason {
     ArchiveAhead(ArchiveEnd),
     /// Storage has restarted, and the archive has yet to say where it ends.
     ArchiveSilent,
+    /// It still has not, and nothing else shows that the disks, which end at this cut, are not old copies.
+    ArchiveUnknown(Lsn),
 }
 
 impl Reason {
@@ -322,7 +336,14 @@ impl fmt::Display for Blockage {
                 return Ok(());
             }
             Reason::ArchiveSilent => {
-                return write!(f, "recovery waits for up to 10 s to learn where the archive ends");
+                return write!(f, "recovery waits to learn where the archive ends");
+            }
+            Reason::ArchiveUnknown(cut) => {
+                return write!(
+                    f,
+                    "the archive cannot be read, and only it can show that the disks, which end at \
+                     {cut}, are not old copies, so recovery waits"
+                );
             }
             Reason::TooFewReplies => "recovery waits for 3 of 6 copies",
             Reason::DoubtfulDisks => match self.doubt.as_ref().map(|it| (it.replies, it.needed)) {

@@ -61,7 +61,9 @@ pub(super) fn problems(
     let losses: BTreeMap<_, _> = registrations
         .filter_map(|(name, entry)| Some((name.as_str(), entry.unacknowledged_loss()?)))
         .collect();
-    let mut problems = Vec::from_iter(lost_commits(&losses));
+    let is_disputed =
+        records.is_ok_and(|it| it.storage.values().any(|entry| entry.disputed_loss().is_some()));
+    let mut problems = Vec::from_iter(lost_commits(&losses, is_disputed));
     problems.extend(records.ok().and_then(accepted_tear));
     if let Some(old) = findings.old_metadata {
         // Nothing will mend itself, so the usual explanations and their remedies would mislead.
@@ -257,8 +259,15 @@ fn sentence(text: &str) -> String {
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
 }
 
-fn lost_commits(losses: &BTreeMap<&str, LostCommits>) -> Option<Problem> {
+fn lost_commits(losses: &BTreeMap<&str, LostCommits>, is_disputed: bool) -> Option<Problem> {
     let worst = losses.values().max_by_key(|lost| lost.durable)?;
+    if is_disputed {
+        return Some(problem(
+            format!("ACKNOWLEDGED COMMITS WERE LOST, unless the metadata is an old copy: {worst}."),
+            "Too few storage nodes answer to show which, so no disk will be erased. Start the others, \
+             or put the current metadata back. See CommitsLost in the runbook.",
+        ));
+    }
     let names = Vec::from_iter(losses.keys().copied()).join(" ");
     Some(problem(
         format!("ACKNOWLEDGED COMMITS WERE LOST: {worst}."),
@@ -318,7 +327,12 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
                  overrule-archive {}`.",
                 end.lsn
             ),
-            Reason::ArchiveSilent => "It goes on by itself, with or without an answer.",
+            Reason::ArchiveSilent => "It goes on by itself once the store answers.",
+            Reason::ArchiveUnknown(cut) => &format!(
+                "Mount its folder on the storage machines, or mend their access to the store, and it \
+                 goes on by itself. To go on WITHOUT any later commits that the archive has, run \
+                 `ledgerline overrule-archive {cut}`."
+            ),
             _ => "It resumes by itself once they have enough copies.",
         };
         problem(sentence(&blockage.to_string()), remedy)
