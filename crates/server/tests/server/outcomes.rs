@@ -224,7 +224,7 @@ async fn no_ending_of_a_transaction_is_misreported_under_cancels_and_termination
     };
     tokio::select! {
         biased;
-        _ = join_all((0..CLIENTS).map(|seed| client(seed))) => {}
+        _ = join_all((0..CLIENTS).map(client)) => {}
         () = disturb => {}
     }
 }
