@@ -72,7 +72,7 @@ pub async fn serve(
         login::admit(stream, peer, shared, assignment),
     ));
     let Some(Ok(Some((handshake, session)))) = slot.during(admitted).await else { return };
-    let request_count = Arc::new(RequestCount::default());
+    let (backend, request_count) = (session.backend().clone(), Arc::new(RequestCount::default()));
     let connection = converse(
         handshake,
         Box::new(session),
@@ -83,8 +83,14 @@ pub async fn serve(
     );
     let assignment = assignment.clone();
     let slow_pool = shared.loops.slow_pool.clone();
-    ConnectionTask { connection: Box::pin(connection), request_count, assignment, slow_pool }
-        .spawn();
+    ConnectionTask {
+        connection: Box::pin(connection),
+        backend,
+        request_count,
+        assignment,
+        slow_pool,
+    }
+    .spawn();
 }
 
 /// Serves a client that has logged in, until it leaves or its session is ended.

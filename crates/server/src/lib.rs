@@ -132,6 +132,11 @@ impl Server {
         self.shared.stats()
     }
 
+    /// How many requests and subscriptions' workers are in the slow pool.
+    pub fn slow_tasks(&self) -> usize {
+        self.shared.loops.slow_pool.task_count()
+    }
+
     /// The sessions that others have been waiting behind, worst first.
     pub fn blockers(&self) -> Vec<Blocker> {
         self.shared.node.blockers()

@@ -9,7 +9,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
-use ledgerline_sql::session::SharedState;
+use ledgerline_sql::session::{Backend, SharedState};
 use ledgerline_value::stack::STACK_BYTES;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -46,6 +46,10 @@ pub struct Loops {
 pub struct Lane(Arc<[Arc<EventLoop>]>);
 
 impl Lane {
+    pub fn task_count(&self) -> usize {
+        self.0.iter().map(|event_loop| event_loop.task_count()).sum()
+    }
+
     pub fn emptiest(&self) -> Arc<EventLoop> {
         let emptiest = self.0.iter().min_by_key(|event_loop| event_loop.task_count());
         emptiest.expect("there is at least one loop").clone()
@@ -93,6 +97,7 @@ pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops
 /// A connection, with what it takes to poll it in the right place.
 pub struct ConnectionTask {
     pub connection: BoxFuture<'static, ()>,
+    pub backend: Arc<Backend>,
     pub request_count: Arc<RequestCount>,
     pub assignment: Arc<LoopAssignment>,
     pub slow_pool: Lane,
@@ -112,9 +117,13 @@ impl ConnectionTask {
             match self.run_on_loop().await {
                 Leave::Closed => {}
                 Leave::Moved => self.spawn(),
-                Leave::Slow => self.slow_pool.emptiest().spawn(self.finish_request()),
+                Leave::Slow => self.spawn_in_slow_pool(),
             }
         });
+    }
+
+    fn spawn_in_slow_pool(self) {
+        self.slow_pool.emptiest().spawn(self.finish_request());
     }
 
     async fn run_on_loop(&mut self) -> Leave {
@@ -130,19 +139,30 @@ impl ConnectionTask {
             let same = std::mem::replace(&mut request, self.request_count.read()) == request;
             spent =
                 if same { spent + started.elapsed().min(LONG_REQUEST / 3) } else { Duration::ZERO };
-            if spent > LONG_REQUEST { Poll::Ready(Leave::Slow) } else { Poll::Pending }
+            if self.backend.take_slow_pool_wish() || spent > LONG_REQUEST {
+                Poll::Ready(Leave::Slow)
+            } else {
+                Poll::Pending
+            }
         })
         .await
     }
 
     async fn finish_request(mut self) {
         let request = self.request_count.read();
-        let finishing = poll_fn(|task| match self.connection.as_mut().poll(task) {
-            Poll::Pending if self.request_count.read() == request => Poll::Pending,
-            polled => Poll::Ready(polled.is_pending()),
+        let finishing = poll_fn(|task| {
+            // Any wish so far has been granted.
+            self.backend.take_slow_pool_wish();
+            match self.connection.as_mut().poll(task) {
+                Poll::Pending if self.request_count.read() == request => Poll::Pending,
+                polled => Poll::Ready(polled.is_pending()),
+            }
         });
-        if finishing.await {
-            self.spawn();
+        match finishing.await {
+            false => {}
+            // A pipeline's next request may have begun, and asked, in the same poll.
+            true if self.backend.take_slow_pool_wish() => self.spawn_in_slow_pool(),
+            true => self.spawn(),
         }
     }
 }

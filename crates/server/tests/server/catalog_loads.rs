@@ -1,4 +1,4 @@
-//! Sessions that wait for the catalog while DDL goes on.
+//! What a stream of DDL may cost the other sessions.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,7 +7,8 @@ use futures::FutureExt;
 use ledgerline_engine::Isolation;
 use ledgerline_sql::session::SharedState;
 
-use crate::node::{Node, ask};
+use crate::node::{Node, ask, until_answer};
+use crate::raw::query;
 
 #[tokio::test]
 async fn a_session_that_is_slow_to_run_again_gets_the_catalog_that_it_waited_for() {
@@ -28,4 +29,17 @@ async fn a_session_that_is_slow_to_run_again_gets_the_catalog_that_it_waited_for
         read().await;
     }
     assert!(Arc::ptr_eq(&waiter.await, &loaded), "it queued again, and read the catalog anew");
+}
+
+#[tokio::test]
+async fn ddl_leaves_the_event_loop_of_short_statements_before_it_begins() {
+    let node = Node::writer();
+    let (mut migration, holder) = (node.raw().await, node.client().await);
+    ask(&holder, "CREATE TABLE t ()").await;
+    ask(&holder, "BEGIN; LOCK t").await;
+    migration.send(&query("DROP TABLE t")).await;
+    until_answer(&holder, "SELECT count(*) FROM pg_locks WHERE NOT granted", "1").await;
+    assert!(node.server.slow_tasks() > 0);
+    ask(&holder, "COMMIT").await;
+    assert_eq!(migration.replies().await, "DROP TABLE, ready I");
 }

@@ -110,6 +110,8 @@ pub fn execute<'a>(
                     );
                 }
                 cx.exec.admit_write()?;
+                // DDL costs as much as many payments, yet is over too soon to be moved for its length.
+                cx.session.backend.move_to_slow_pool().await;
                 let request = Request { statement, arguments, tag: &tag };
                 let filled = attempt::run(cx, &request, attempt_change).await?;
                 if let Some(rows) = filled {

@@ -68,6 +68,8 @@ pub struct Backend {
     /// Set when the transaction has been open for a while, to make it give up its view if it is
     /// idle.
     has_old_transaction: AtomicBool,
+    /// Set when a request begins work that is known to be costly, to move it off its event loop.
+    wants_slow_pool: AtomicBool,
     /// A [`WaitEvent`], or 0.
     wait_event: AtomicU8,
     /// Woken on an interrupt, for waits that the engine does not know of.
@@ -245,6 +247,7 @@ impl Backend {
             request: Mutex::default(),
             doubts_client: AtomicBool::new(false),
             has_old_transaction: AtomicBool::new(false),
+            wants_slow_pool: AtomicBool::new(false),
             wait_event: AtomicU8::new(0),
             waker: AtomicWaker::new(),
         })
@@ -337,6 +340,19 @@ impl Backend {
     pub fn take_doubt(&self) -> bool {
         self.doubts_client.load(Ordering::Relaxed)
             && self.doubts_client.swap(false, Ordering::Relaxed)
+    }
+
+    /// Has the rest of the request run beside the long statements, so that no short one queues behind it.
+    pub(crate) async fn move_to_slow_pool(&self) {
+        self.wants_slow_pool.store(true, Ordering::Relaxed);
+        tokio::task::yield_now().await;
+    }
+
+    /// Whether the session has asked for the slow pool since the last call.
+    #[inline]
+    pub fn take_slow_pool_wish(&self) -> bool {
+        self.wants_slow_pool.load(Ordering::Relaxed)
+            && self.wants_slow_pool.swap(false, Ordering::Relaxed)
     }
 
     /// Shows what the session's task is waiting for, until the next call.
