@@ -33,6 +33,7 @@ stall still fails it. [W180](W180-commit-waited-behind-a-crowd.md) needs a crowd
 
 The test itself ran beside that third round, and failed with a wait of 8.2 s. The held calls that were looked at came early in `large-insert`,
 at about the time of the stall. That `large-insert` has a share in them has not been ruled out.
+A second run, at a load of about 150, passed with a longest call of 0.6 s.
 
 The task that drops ended sessions' temporary objects runs in an event loop's reactor, where the watchdog cannot see it. That was found by reading, and is unchanged.
 
