@@ -1,5 +1,6 @@
 //! Operators' commands that change a running cluster.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -16,7 +17,7 @@ use tokio::time::sleep;
 use super::local;
 use super::switchover::switchover;
 use crate::status::control::ControlRequest;
-use crate::status::{NodeRole, Observer, Status};
+use crate::status::{NodeRole, NodeView, Observer, Status};
 
 const STOP_LIMIT: Duration = Duration::from_secs(2);
 const DRAIN_POLL: Duration = Duration::from_millis(250);
@@ -29,7 +30,7 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 struct SilentNodes(Vec<String>);
 
 /// Repeats `step`, which must be safe to repeat, while it fails only for lack of an answer.
-async fn outlast_silence<T>(step: impl AsyncFn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+async fn outlast_silence<T>(mut step: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let is_silence = |error: &anyhow::Error| {
         error.is::<SilentNodes>()
             || error.is::<meta::Unavailable>()
@@ -45,6 +46,11 @@ async fn outlast_silence<T>(step: impl AsyncFn() -> anyhow::Result<T>) -> anyhow
             outcome => return outcome,
         }
     }
+}
+
+/// Only of a local cluster is it known whether a silent node has a process.
+fn may_be_running(observer: &Observer, node: &NodeView) -> bool {
+    node.pid.is_some() || observer.dir.is_none()
 }
 
 pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Result<()> {
@@ -98,8 +104,7 @@ async fn check_room(observer: &Observer, status: &Status, name: &str) -> anyhow:
         other.role == NodeRole::Storage && other.zone == node.zone && other.name != name
     });
     let others = others.filter(|other| !other.draining && !is_draining(&other.name));
-    // Only of a local cluster is it known whether a silent node has a process.
-    let running = others.filter(|other| other.pid.is_some() || observer.dir.is_none());
+    let running = others.filter(|other| may_be_running(observer, other));
     let (up, silent): (Vec<_>, Vec<_>) = running.partition(|other| other.up);
     let need = format!(
         "zone {} needs two other working storage nodes to take {name}'s segments",
@@ -124,11 +129,29 @@ pub async fn adopt(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
     Ok(())
 }
 
+/// The word is for a node's latest registered start. A node registers before it listens, so until it
+/// answers that may be an earlier start, on a disk of which the operator says nothing.
 pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
-    for name in names {
-        admin::vouch(&*observer.meta, name).await?;
-    }
-    Ok(())
+    let mut left = BTreeSet::from_iter(names.iter().cloned());
+    outlast_silence(async || {
+        let status = observer.observe(false).await;
+        let nodes = left.iter().map(|name| status.node(name)).collect::<Result<Vec<_>, _>>()?;
+        for node in &nodes {
+            ensure!(node.role == NodeRole::Storage, "{} is not a storage node", node.name);
+        }
+        for node in nodes.iter().filter(|node| node.up) {
+            admin::vouch(&*observer.meta, &node.name).await?;
+            left.remove(&node.name);
+        }
+        let silent = Vec::from_iter(left.iter().cloned());
+        let outcome = "only the nodes that answer are vouched for";
+        if nodes.iter().any(|node| !node.up && may_be_running(observer, node)) {
+            return Err(SilentNodes(silent)).context(outcome);
+        }
+        ensure!(silent.is_empty(), "{outcome}; start {} first", silent.join(", "));
+        Ok(())
+    })
+    .await
 }
 
 /// The disk of a node that answers is not lost, and the verdict cannot be taken back.

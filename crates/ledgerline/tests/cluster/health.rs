@@ -3,11 +3,11 @@
 
 use ledgerline_host::Stage;
 use ledgerline_testbed::{
-    Cluster, Node, Signal, Site, Status, complaint, connect, http, ledgerline, metric, query,
+    Cluster, Node, Signal, Site, Status, complaint, connect, http, ledgerline, metric, query, run,
     succeed, until,
 };
 use tokio::time::timeout;
-use tokio_postgres::error::SqlState;
+use tokio_postgres::error::{DbError, SqlState};
 
 use ledgerline_testbed::PATIENCE;
 
@@ -31,15 +31,31 @@ async fn a_replica_that_cannot_reach_storage_sends_clients_to_the_next_host() {
     let replica = cluster.until_healthy().await.node("db-1").clone();
     proxies.cut_between(&["db-1".to_owned()], &cluster.names(|it| it.role == "storage").await);
 
-    assert_eq!(until_told(&cluster, "Cannot reach storage: db-1").await.health, "degraded");
+    // A look that a busy writer misses says nothing of how the replica's trouble is rated.
+    let told = cluster.until_status("the writer and the replica's trouble show", |status| {
+        status.writable && status.complaints().contains("Cannot reach storage: db-1")
+    });
+    assert_eq!(told.await.health, "degraded");
     assert_eq!(check(&replica, "replica").await, 503);
     let refusal = until("a login fails", async || connect(replica.dsn.as_ref()?).await.err()).await;
     assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
-    assert_eq!(succeed(cluster.psql().args(["-c", "SELECT 1"])).await, "1\n");
+    // Every attempt must reach the writer, which may answer that its lease has lapsed.
+    let answer = until("the writer has its lease", async || {
+        let output = run(cluster.psql().args(["-c", "SELECT 1"])).await;
+        Some(output).filter(|it| !String::from_utf8_lossy(&it.stderr).contains("still the writer"))
+    });
+    let answer = answer.await;
+    assert!(answer.status.success() && answer.stdout == b"1\n", "{answer:?}");
 
     proxies.heal();
     cluster.until_healthy().await;
-    assert_eq!(query(&cluster.session(&replica).await, "SELECT 1").await.unwrap(), "1");
+    let session = cluster.session(&replica).await;
+    let is_lag = |error: &DbError| error.message().contains("behind the writer");
+    let answer = until("the replica is fresh", async || match query(&session, "SELECT 1").await {
+        Err(error) if error.as_db_error().is_some_and(is_lag) => None,
+        answer => Some(answer.unwrap()),
+    });
+    assert_eq!(answer.await, "1");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -35,3 +35,4 @@ mod small_cache;
 mod switchover;
 mod tools;
 mod verify;
+mod vouch;

@@ -1,7 +1,7 @@
 //! Paying for rides, end to end.
 
 use ledgerline_audit::bench::Report;
-use ledgerline_testbed::{Cluster, connect, metric, query, succeed, until, workload};
+use ledgerline_testbed::{Cluster, Node, connect, metric, query, succeed, until, workload};
 use tokio::process::Command;
 
 /// Fails unless `check.sql` counts these payments, and finds nothing wrong.
@@ -43,15 +43,22 @@ async fn the_five_workload_files_run_unchanged_through_psql_and_pgbench() {
     pgbench("lookup.pgbench", replica).await;
 }
 
-async fn survives_the_death_of_every_process(cluster: &Cluster, flags: &str) {
+/// Returns the nodes that have been the writer since the last death. On a busy machine there may be several.
+async fn survives_the_death_of_every_process(cluster: &Cluster, flags: &str) -> Vec<Node> {
     let load = cluster.pay(flags).await;
+    let nodes = cluster.status().await.nodes;
+    let terms = |node: &Node| cluster.log(&node.name).matches("is the writer of epoch").count();
+    let mut earlier_terms = Vec::new();
     for _ in 0..2 {
         load.until_more(2000).await;
         cluster.kill(&cluster.names(|_| true).await).await;
+        earlier_terms = nodes.iter().map(terms).collect();
         cluster.run("up --detach").await;
     }
     load.until_more(2000).await;
     check(cluster, acknowledged(&load.finish().await)).await;
+    let writers = nodes.into_iter().zip(earlier_terms).filter(|(node, then)| terms(node) > *then);
+    writers.map(|(node, _)| node).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -63,11 +70,10 @@ async fn acknowledged_payments_survive_the_death_of_every_process() {
 async fn that_holds_with_a_cache_a_tenth_of_the_data() {
     // 3.3 million accounts take more than 80 MB.
     let cluster = Cluster::up("--cache-mb 8").await;
-    survives_the_death_of_every_process(&cluster, "--riders 3000000 --pipeline 4 --rate 5000")
-        .await;
-    // A busy writer may miss one look, or have been replaced since it ran the check.
+    let flags = "--riders 3000000 --pipeline 4 --rate 5000";
+    // A replica reads pages too, which says nothing of what the payments and their check have read.
     let mut most_misses: f64 = 0.0;
-    for node in cluster.status().await.nodes.iter().filter(|node| node.dsn.is_some()) {
+    for node in &survives_the_death_of_every_process(&cluster, flags).await {
         most_misses = most_misses.max(metric(node, "cache_misses_total").await);
     }
     assert!(most_misses > 5000.0);

@@ -162,8 +162,6 @@ async fn folders_from_different_moments_open_only_on_an_operators_word_and_say_s
     // While zone b is away, recovery cannot do without the newer folder's report.
     let first = Vec::from_iter(storage.iter().filter(|name| !zone_b.contains(name)).cloned());
     cluster.start(&first).await;
-    // The word is for a node's latest registered start, which must be this one.
-    cluster.until_status("they answer", |it| first.iter().all(|name| it.node(name).up)).await;
     cluster.run(&format!("vouch {}", first.join(" "))).await;
     cluster.start(&["db-1"]).await;
     let waits = "The disks that answer are old";
