@@ -102,8 +102,13 @@ impl Postgres {
 
     /// Returns how to connect to it.
     pub async fn create_database(&self, name: &str) -> String {
+        self.create_database_with(name, "").await
+    }
+
+    /// `options` are those of `CREATE DATABASE`.
+    pub async fn create_database_with(&self, name: &str, options: &str) -> String {
         let client = connect(&self.dsn).await.unwrap();
-        client.batch_execute(&format!("CREATE DATABASE {name}")).await.unwrap();
+        client.batch_execute(&format!("CREATE DATABASE {name} {options}")).await.unwrap();
         format!("{}/{name}", self.dsn.rsplit_once('/').unwrap().0)
     }
 }

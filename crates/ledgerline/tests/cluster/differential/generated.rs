@@ -28,22 +28,27 @@ const MAX_REPORTED: usize = 40;
 #[tokio::test(flavor = "multi_thread")]
 async fn expressions_give_what_postgresql_gives() {
     let (servers, expressions) = (Servers::start().await, Expressions::new());
+    let for_text_search = servers.theirs_for_text_search().await;
     let streams = (0..STREAMS).map(async |stream| {
         let (mut pair, mut rng) = Pair::open(&servers, stream).await;
+        let mut searching = Pair::connect(&servers.ours(), &for_text_search, stream).await;
         let zone = if stream % 2 == 0 { "UTC" } else { "America/New_York" };
-        pair.set_up(&format!("SET TIME ZONE '{zone}'")).await;
-        while pair.sent < EXPRESSIONS_PER_STREAM {
+        for pair in [&pair, &searching] {
+            pair.set_up(&format!("SET TIME ZONE '{zone}'")).await;
+        }
+        while pair.sent + searching.sent < EXPRESSIONS_PER_STREAM {
             // Which of two faults is reported is not defined, so none is built on a part that fails.
             for part in expressions.any(&mut rng).parts() {
-                let sql = with_common_letters(format!("SELECT {part}"));
+                let sql = format!("SELECT {part}");
+                let pair = if splits_an_emoji(&sql) { &mut searching } else { &mut pair };
                 if pair.compare(&sql, true).await != Verdict::SameRows {
                     break;
                 }
             }
         }
-        pair
+        [pair, searching]
     });
-    conclude(join_all(streams).await);
+    conclude(join_all(streams).await.into_iter().flatten().collect());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -202,10 +207,9 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
     }
 }
 
-/// Text search follows Unicode here, while the peer's locale C takes an emoji for a letter. So the
-/// JSON that it splits has another surrogate pair in that place, which is a letter to both.
-fn with_common_letters(sql: String) -> String {
-    if sql.contains("to_tsvector") { sql.replace(r"\ud83d\ude00", r"\ud840\udc00") } else { sql }
+/// The emoji is the only generated character that text search splits differently in the locale C.
+fn splits_an_emoji(sql: &str) -> bool {
+    sql.contains("to_tsvector") && sql.contains(r"\ud83d\ude00")
 }
 
 #[derive(PartialEq)]
@@ -230,14 +234,14 @@ impl Pair {
     async fn open(servers: &Servers, stream: u64) -> (Pair, SmallRng) {
         let seed: u64 =
             std::env::var("DIFFERENTIAL_SEED").map_or(0, |seed| seed.parse().expect("a number"));
-        let schema = format!("stream_{stream}");
-        let (ours, theirs) = (
-            connect_in(&servers.ours(), &schema).await,
-            connect_in(&servers.theirs(), &schema).await,
-        );
-        let pair =
-            Pair { ours, theirs, sent: 0, failed: 0, refused: Vec::new(), differences: Vec::new() };
+        let pair = Pair::connect(&servers.ours(), &servers.theirs(), stream).await;
         (pair, SmallRng::seed_from_u64(seed * STREAMS + stream))
+    }
+
+    async fn connect(ours: &str, theirs: &str, stream: u64) -> Pair {
+        let schema = format!("stream_{stream}");
+        let (ours, theirs) = (connect_in(ours, &schema).await, connect_in(theirs, &schema).await);
+        Pair { ours, theirs, sent: 0, failed: 0, refused: Vec::new(), differences: Vec::new() }
     }
 
     async fn set_up(&self, sql: &str) {

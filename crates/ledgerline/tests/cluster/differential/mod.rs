@@ -40,4 +40,10 @@ impl Servers {
     fn theirs(&self) -> String {
         self.postgres.dsn.clone()
     }
+
+    /// Makes a PostgreSQL database whose letters are Unicode's, as those of our text search are.
+    /// All else follows the locale C, which takes any character beyond ASCII for a letter.
+    async fn theirs_for_text_search(&self) -> String {
+        self.postgres.create_database_with("search", "TEMPLATE template0 LC_CTYPE 'C.UTF-8'").await
+    }
 }

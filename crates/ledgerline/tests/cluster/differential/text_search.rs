@@ -11,6 +11,7 @@ use crate::tools::{assert_same, transcript};
 const ROUNDS: usize = 1000;
 const OF_TOKENS: &str =
     "a ab com e x1 1 23 the . . - - _ @ / : :// < > </ & ; # ~ + \" ' .. <b> <script> <!-- -->";
+const BEYOND_ASCII: &str = "a B 1 - . @ é É ß Ж ж 日本 𠀀 😀 € — « … × ©";
 const OF_SEARCHES: &str = "cat the or or - \" ( : & dogs '";
 const OF_LITERALS: &str = "a b : 1 2 , A ' \\ & | ! ( ) <-> <";
 const LEXEMES: &[&str] = &["a", "b", "c", "ab"];
@@ -67,11 +68,30 @@ fn statements(rng: &mut SmallRng) -> String {
     all.map(|it| format!("SELECT {it};\n")).concat()
 }
 
+async fn compare(servers: &Servers, theirs: &str, draw: impl Fn(&mut SmallRng) -> String) {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let script = servers.cluster.site.path("text_search.sql");
+    std::fs::write(&script, (0..ROUNDS).map(|_| draw(rng)).collect::<String>()).unwrap();
+    let expected = succeed(&mut transcript(theirs, &script)).await;
+    assert_same(&expected, &succeed(&mut transcript(&servers.ours(), &script)).await);
+}
+
 #[tokio::test]
 async fn tokens_queries_matches_and_ranks_are_postgresqls() {
-    let (servers, rng) = (Servers::start().await, &mut SmallRng::seed_from_u64(1));
-    let script = servers.cluster.site.path("text_search.sql");
-    std::fs::write(&script, (0..ROUNDS).map(|_| statements(rng)).collect::<String>()).unwrap();
-    let expected = succeed(&mut transcript(&servers.theirs(), &script)).await;
-    assert_same(&expected, &succeed(&mut transcript(&servers.ours(), &script)).await);
+    let servers = Servers::start().await;
+    compare(&servers, &servers.theirs(), statements).await;
+}
+
+#[tokio::test]
+async fn letters_symbols_and_emoji_are_split_and_folded_as_in_a_unicode_locale() {
+    let servers = Servers::start().await;
+    compare(&servers, &servers.theirs_for_text_search().await, |rng| {
+        let text = jumble(rng, BEYOND_ASCII);
+        format!(
+            "SELECT * FROM ts_parse('default', '{text}');
+             SELECT to_tsvector('simple', to_jsonb('{text}'::text));
+             SELECT to_tsvector('simple', '{text}'), plainto_tsquery('english', '{text}');\n"
+        )
+    })
+    .await;
 }
