@@ -58,6 +58,31 @@ impl Log for UnwrittenWithCells {
     }
 }
 
+/// Known bug N153: the page is found to be damaged only once the commit is ordered, and a successor
+/// reads the same page.
+#[test]
+#[should_panic(expected = "2 writers halted")]
+fn a_commit_to_a_damaged_tree_halts_neither_the_writer_nor_its_successor() {
+    let (sim, volume) = (Sim::new(1), Arc::new(UnwrittenWithCells));
+    let halts = |&(name, epoch): &(&str, Epoch)| {
+        let machine = sim.machine(name);
+        let engine = Engine::new(machine.start().host(), TINY_CACHE, volume.clone());
+        engine.skip(volume.append(Lsn(1), &[]), None);
+        engine.lead(volume.clone(), Lsn::first(epoch));
+        sim.run(async {
+            let mut transaction = begin(&engine);
+            // Either step may rightly be refused.
+            if transaction.put(TreeId::CATALOG, b"b", b"").await.is_ok() {
+                transaction.commit().await.ok();
+            }
+            sim.sleep(Duration::from_secs(1)).await;
+        });
+        machine.halted().is_some()
+    };
+    let halted = [("writer", Epoch(1)), ("successor", Epoch(2))].into_iter().filter(halts).count();
+    assert!(halted == 0, "{halted} writers halted");
+}
+
 #[test]
 fn a_writer_whose_record_does_not_fit_a_damaged_page_stops_and_names_it() {
     let (sim, volume) = (Sim::new(1), Arc::new(UnwrittenWithCells));

@@ -254,6 +254,23 @@ fn with_early_results_only_the_end_and_side_effects_are_confirmed() {
     });
 }
 
+/// Known bug N151: only the lease stands behind an early result.
+#[test]
+#[should_panic(expected = "a stale row is shown")]
+fn an_early_result_has_every_commit_that_was_acknowledged_before_it() {
+    play(idle_engines, async |stage| {
+        let writer = stage.writer().unwrap();
+        put(&writer, "fare", "1").await.unwrap();
+        depose_unawares(stage, &writer).await;
+        let mut transaction = engine(&writer).connect(0).begin(Isolation::ReadCommitted);
+        transaction.set_early_results(true);
+        let snapshot = transaction.statement().unwrap();
+        let fare = transaction.get(&snapshot, TreeId::CATALOG, b"fare").await.unwrap().unwrap();
+        let is_shown = transaction.ticket_for_rows().wait().await.is_ok();
+        assert!(!is_shown || fare[..] == *b"2", "a stale row is shown");
+    });
+}
+
 #[test]
 fn early_results_end_with_the_lease() {
     play_times(2, idle_engines, async |stage| {
