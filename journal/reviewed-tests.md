@@ -1,0 +1,30 @@
+# Changed tests, reviewed
+
+**Decision.** The changes of N144, N166 and N167 stand, and so do the checker's mends of K102, K103 and N149. Two checks said more than they had shown, and are mended:
+`old-metadata-three` (N157) and `drifting-clocks-default` (N164). A model that had written none of the changes read them.
+
+## Tests that were changed after a failure
+| Case | Change | Verdict |
+|---|---|---|
+| N144 | The audit deletes a disk that is set aside | Sound. It does so only on a node that it damaged, and only once the alarm is the sole problem, so repair cannot lean on it. Deleting files cannot hide a loss from the final comparison. The needless alarm is [a cost of the design](set-aside-disks.md). |
+| N157 | `old-metadata-three` demands a wait and a `vouch` | Strict on safety: the volume must stay closed, and `status` must name just the intact disks. But it passed by acting as the operator for an open bug, W211. It now ends `OPEN`. |
+| N166 | The veto may add 500 ms to a failover, and not 400 | Sound. The documented wait rose from 250 to 400 ms in the same commit, so the test's slack fell from 150 to 100 ms. |
+| N166 | `other-versions` admits a newer peer | Sound. It demands the admission, which a rolling upgrade needs. Older peers and disks of other versions must still be refused. It tries only one version ahead; refusing a wider gap is the newer side's duty, and is not tried here. |
+| N166 | The start of standbys counts as a repair | Sound, with a limit. It only times the next fault, which still strikes while copies are made. It does not show that a run met a learner. |
+| N166 | The schedules allow a difference for domains | Sound. It needs an `ALTER DOMAIN` that waited, a `DROP DOMAIN` meanwhile, and our `42704`, which is the answer of that serial order. It came with the first schedules that had domains. |
+| N167 | W580's expected failure plays eight timings | Sound, and stricter: a fix must hold on all eight. |
+| N167 | Power is cut until a journal is torn | Sound. The first twelve timings are checked as before, and it fails if sixty tear none. |
+| N167 | The scrubber's bits are flipped one at a time | Stricter: eight mends where one sufficed, and no bad layer. It no longer tries several flips in one column. |
+
+## Changes to the outside check
+| Case | Verdict |
+|---|---|
+| K102 | As strict: a node still has 15 s after `SIGTERM`. The product is ruled out, since a networked `start` never asks `status`, and the misreading was reproduced. In 1 of 300 stops of a storage node, the checker's reading of `/proc` said gone and then running. The slowest stop took 0.41 s. Local clusters still used that reading, and now count the threads too. |
+| K103 | As strict: the limits are the same, the first node asked is as random, and every answer is judged. The record omits questions that got no answer, so it could not rule out a silent writer. A trial did: with both replicas paused, the writer told new sessions `committed` for each of 799 commits, within 0.06 s. |
+| N149 | As strict. Only the ports changed. |
+| N140, N146 | Stricter: the same runs are judged by the same rules, and end `OPEN` where they passed. `OPEN` exits with 0, so read `met_open_bugs` in the last line. |
+| N164 | Too loose, and mended, as below. `drifting-clocks` itself was not changed. |
+
+Once any log said that a certificate had expired, `drifting-clocks-default` excused every crash of any node, and every failure that stops a scenario, such as two live writers or an
+interrupt. It also excused a final state that could not be read, without which no lost commit is looked for. Now the node that refuses its certificate is given the true date,
+the run goes on, and no violation is excused. With the seed 1 it had ended `OPEN` after 2 faults, and now does after 28.
