@@ -1,6 +1,7 @@
 //! The black-box audit, with each kind of fault once. A failure keeps its record and logs with
 //! `KEEP_CLUSTER=1`.
 
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -50,14 +51,24 @@ async fn commits_go_on_beside_a_client_that_hoards_memory_and_on_a_writer_of_las
     audit(&format!("--groups 40 --client-memory-mb 256 --faults {faults}")).await;
 }
 
-/// Where it cannot mount a FUSE file system, as in many containers, its kills keep unsynced writes.
+/// Power cuts need a FUSE file system, which many containers cannot mount.
+fn power_cuts_if_possible() -> &'static str {
+    let is_root = Path::new("/proc/self").metadata().unwrap().uid() == 0;
+    if is_root && Path::new("/dev/fuse").exists() {
+        return "--power-cuts";
+    }
+    // The test harness would hide what `eprintln!` prints, unless the test failed.
+    let notice = "NOT CHECKED: the audit's power cuts need root and /dev/fuse, \
+                  so its kills keep unsynced writes\n";
+    std::io::stderr().write_all(notice.as_bytes()).unwrap();
+    ""
+}
+
 #[tokio::test]
 async fn promises_hold_where_one_rule_alone_keeps_them() {
     let faults = "strand-idle-writer,race-the-fence,tear-last-batches,lose-kept-batches,\
                   starve-learners,roll-back-unseen,outstay-failover,kill-everything";
-    let is_root = Path::new("/proc/self").metadata().unwrap().uid() == 0;
-    let power_cuts = if is_root && Path::new("/dev/fuse").exists() { "--power-cuts" } else { "" };
-    audit(&format!("--groups 40 --faults {faults} {power_cuts}")).await;
+    audit(&format!("--groups 40 --faults {faults} {}", power_cuts_if_possible())).await;
 }
 
 #[tokio::test]
