@@ -28,6 +28,8 @@ struct Changes {
     names: Vec<String>,
     /// Whether any object or column has a new name.
     renames: bool,
+    /// The functions that were replaced by ones which are called, or name their result, in another way.
+    replaced: BTreeSet<Oid>,
 }
 
 impl Changes {
@@ -45,6 +47,10 @@ impl Changes {
                     }
                     let columns = old.columns.iter().map(|it| (&it.name, &it.ty));
                     !columns.eq(new.columns.iter().map(|it| (&it.name, &it.ty)))
+                }
+                (Object::Function(old), Object::Function(new)) if !binds_alike(old, new) => {
+                    changes.replaced.insert(old.oid);
+                    true
                 }
                 (Object::Function(_), _) => old.types() != new.types(),
                 _ => false,
@@ -76,11 +82,22 @@ impl Changes {
         self.names.extend(name(object).1.split(['"', '\'', '\\']).next().map(Into::into));
     }
 
+    fn replaces_any(&self, uses: &[Oid]) -> bool {
+        uses.iter().any(|oid| self.replaced.contains(oid))
+    }
+
     fn touch(&self, sql: &str, uses: &[Oid]) -> bool {
         let mut literals = sql.split('\'').skip(1);
         uses.iter().any(|oid| self.objects.contains(oid))
             || literals.any(|text| self.names.iter().any(|name| text.contains(name)))
     }
+}
+
+/// Whether two versions of a function have the same parameters as a caller's text sees them, types apart.
+pub(super) fn binds_alike(old: &Function, new: &Function) -> bool {
+    let [was, is] = [old, new]
+        .map(|it| it.parameters.iter().map(|it| (&it.name, it.mode, it.default.is_some())));
+    old.variadic == new.variadic && was.eq(is)
 }
 
 /// With the schema, for what lives in one.
@@ -163,6 +180,15 @@ struct Sense {
     /// The types of a query's outputs.
     outputs: Vec<Oid>,
     callees: Vec<Oid>,
+}
+
+/// What a text reads, and which of its calls gather their arguments. Replacing a function gives no column
+/// another id, so these can be compared exactly.
+type Bindings = (Vec<Read>, Vec<bool>);
+
+fn bindings(cx: &Context, choices: Choices) -> Bindings {
+    let called = choices.calls.values().filter_map(|call| cx.catalog.function(call.function));
+    (choices.reads, called.map(|function| function.variadic).collect())
 }
 
 fn sense(cx: &Context, text: &Text<'_>) -> Result<Sense> {
@@ -316,6 +342,10 @@ pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Res
                 continue;
             }
             cx.maybe_yield().await?;
+            if changes.replaces_any(&new.stored.uses) && old.stored.sql == new.stored.sql {
+                let bind = |cx: &Context| Ok(bindings(cx, *bind_text(cx, &new)?.0));
+                compare(before, item, cx.with_catalog(before.clone(), bind), false, || bind(cx))?;
+            }
             // Only `SET DEFAULT` and a column's new type change an expression otherwise.
             let [written, rewritten] = [&old, &new]
                 .map(|it| (&it.stored.sql, &it.stored.uses, it.assigned_to.map(Type::oid)));
@@ -326,9 +356,17 @@ pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Res
         if let Object::Function(function) = object
             && let Function { body, bound: Some(bound), .. } = &**function
             && before.function(oid).is_some_and(|old| old.body == *body)
+            && !changes.replaced.contains(&oid)
             && (changes.objects.contains(&oid) || changes.touch(body, &bound.uses))
         {
             cx.maybe_yield().await?;
+            if changes.replaces_any(&bound.uses) {
+                let bind = |cx: &Context| -> Result<Vec<_>> {
+                    Ok(bind_body(cx, function)?.into_iter().map(|it| bindings(cx, *it.1)).collect())
+                };
+                let was = cx.with_catalog(before.clone(), bind);
+                compare(before, Item::Function(oid), was, false, || bind(cx))?;
+            }
             let was = cx.with_catalog(before.clone(), |cx| body_sense(cx, oid));
             compare(before, Item::Function(oid), was, false, || body_sense(cx, oid))?;
         }
