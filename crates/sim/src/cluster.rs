@@ -134,6 +134,7 @@ impl Cluster {
             sim,
             plan,
         });
+        world.referee().is_strict = world.plan.is_strict;
         let observer = world.clone();
         world.sim.net().set_filter(move |envelope| wire::observe(&observer, envelope));
         world.add(Kind::Meta, 0);
@@ -346,6 +347,7 @@ impl World {
 
     fn boot_storage(self: &Arc<Self>, node: &Node, process: &Process) {
         let mut limits = self.plan.limits.clone();
+        limits.kept_cuts = self.plan.kept_cuts;
         if self.plan.uneven_journals && node.id().0.is_multiple_of(3) {
             limits.journal_bytes *= 16;
         }

@@ -4,7 +4,7 @@ use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_volume::admin;
 
-use crate::namesakes::{clone_of, is_seated};
+use crate::namesakes::{clone_of, copy_of, is_seated};
 use crate::stage::{SECOND, Stage, play, six_nodes};
 
 async fn registration(stage: &Stage, name: &str) -> Registration {
@@ -190,5 +190,50 @@ fn an_empty_machine_does_not_answer_for_a_silent_node() {
         stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
         adopt(stage, &new).await;
         stage.commit().await;
+    });
+}
+
+/// A known limit: nothing tells it from the original's machine with a new disk and address (O1).
+#[test]
+#[should_panic(expected = "it has taken the name")]
+fn a_clone_with_the_same_machine_id_does_not_take_the_place_of_an_original_that_is_off() {
+    play(six_nodes, async |stage| {
+        let original = stage.named("a1");
+        original.power_off();
+        let clone = copy_of(stage, &original);
+        clone.drive().wipe();
+        start_and_wait(stage, &clone).await;
+    });
+}
+
+/// A known limit: the node goes on running, uncalled and unannounced, until it is restarted. The groups
+/// have five copies meanwhile.
+#[test]
+#[should_panic(expected = "it does not apply again")]
+fn a_machine_that_was_adopted_on_old_metadata_applies_again_when_the_store_is_back() {
+    play(six_nodes, async |stage| {
+        let (meta, node) = (stage.named("meta"), stage.named("a1"));
+        let old_image = meta.drive().image();
+        for _ in 0..3 {
+            stage.boot(&node);
+            stage.wait(2 * SECOND).await;
+        }
+        stage.power_off(&[stage.of_kind(Kind::Database), vec![meta.clone()]].concat());
+        let current_image = meta.drive().image();
+        meta.drive().restore(&old_image);
+        stage.wipe(std::slice::from_ref(&node));
+        node.set_machine_id(!node.machine_id());
+        node.change_address();
+        stage.restart(&[meta.clone(), node]);
+        stage.wait(3 * SECOND).await;
+        admin::adopt(&*stage.bystander, "a1").await.unwrap();
+        stage.wait(3 * SECOND).await;
+
+        meta.power_off();
+        meta.drive().restore(&current_image);
+        stage.restart(&[stage.of_kind(Kind::Database), vec![meta]].concat());
+        stage.wait(90 * SECOND).await;
+        let entry = registration(stage, "a1").await;
+        assert!(entry.waiting_applicant().is_some(), "it does not apply again");
     });
 }
