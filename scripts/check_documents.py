@@ -3,7 +3,8 @@
 
 In every Markdown file, each relative link must lead to a file, and to a heading if it names one.
 Outside the journal and the changelog, which keep the names of their day, a path in backquotes must
-exist too. In the tour, so must each function that is named beside a file.
+exist too. In the tour, so must each function that is named beside a file. The README's known issues must
+name each bug that has a script in checks/known-bugs.
 """
 
 import functools
@@ -86,6 +87,11 @@ def missing_functions(document: Path, line: str) -> Iterator[str]:
                 yield f"{source.name} has no function {name}"
 
 
+def unlisted_bugs() -> list[str]:
+    listed = re.findall(r"\w+", (ROOT / "README.md").read_text())
+    return sorted(script.name for script in (ROOT / "checks/known-bugs").glob("[A-Z]*.py") if script.name.split("-")[0] not in listed)
+
+
 def main() -> int:
     files = repository_files()
     endings = path_endings(files)
@@ -101,6 +107,9 @@ def main() -> int:
             for problem in found:
                 print(f"{name}:{number}: {problem}")
             problems += len(found)
+    for script in unlisted_bugs():
+        print(f"README.md: the known issues lack {script}")
+        problems += 1
     print(f"{len(documents)} documents checked; problems: {problems}")
     return 1 if problems else 0
 
