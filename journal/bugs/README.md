@@ -64,7 +64,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W480: a `vouch` that came back with a copy of the metadata confirmed that copy](W480-a-vouch-came-back-with-a-copy.md) | Mended |
 | [W490: the mark of a new store was tied to an old layout](W490-the-mark-of-a-new-store-was-tied-to-an-old-layout.md) | Mended |
 | [W502, W503: a confirmation that lands late puts the metadata store in doubt](W502-W503-a-confirmation-lands-late.md) | Mended |
-| [W504: a deposed claimant writes to an old copy of the metadata](W504-a-deposed-claimant-writes-to-old-metadata.md) | **Open** |
+| [W504: a deposed claimant writes to an old copy of the metadata](W504-a-deposed-claimant-writes-to-old-metadata.md) | Mended |
 | [W506: a claim that began in doubt discards a watch that has begun since](W506-a-claim-in-doubt-discards-a-watch.md) | Mended |
 | [W530: a copy of a store that no writer had confirmed was trusted](W530-a-copy-of-an-unconfirmed-store-was-trusted.md) | Mended |
 | [W531: a new volume spoke for the old copy that was written over it](W531-a-new-volume-spoke-for-the-copy-that-replaced-it.md) | Mended |
@@ -85,6 +85,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W724: the referee took a deposed writer's layout on an old copy for the latest](W724-a-deposed-writer-changed-the-layout-of-an-old-copy.md) | Mended |
 | [W725: a successor that has just started needs the store, though no seat has changed](W725-a-new-successor-needs-the-store.md) | Mended |
 | [W730: a replica that has found the store old still doubts it when the right one is back](W730-a-restore-that-is-undone-costs-the-watch.md) | Mended |
+| [O114: metadata from during a restore told every storage node to empty its folder](O114-old-metadata-told-nodes-to-empty-their-folders.md) | Mended |
+| [W1900: a machine that was adopted on old metadata is never used](W1900-an-adoption-on-old-metadata.md) | **Open** |
 
 ## Lost metadata, and its size
 | Bug | Status |
@@ -104,6 +106,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W221: no rebuild, even on an operator's word, just after an empty group was repaired](W221-no-rebuild-after-an-empty-group-was-repaired.md) | Mended |
 | [W261: the history of epochs grows until the volume does not open](W261-history-is-never-pruned.md) | Mended |
 | [W360: a damaged map of free pages panicked the writer](W360-damaged-map-panicked-the-writer.md) | Mended |
+| [N152: `rebuild-metadata` dropped the warning that a volume is torn](N152-a-rebuild-dropped-the-warning-of-a-tear.md) | Mended |
 
 ## Names, copies and boots
 | Bug | Status |
@@ -215,6 +218,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W291, W292: commits that overran a batch only together used up storage's reserve](W291-W292-commits-overran-a-batch-together.md) | Mended |
 | [Nothing checked a record before it was logged](checks-before-logging.md) | Mended |
 | [A statement's own log ended its snapshot, and a restore lost primary keys](own-log-ended-a-snapshot.md) | Mended |
+| [J4: one bad bit in a sort's file changed a committed row](J4-a-sorts-file-had-no-checksum.md) | Mended |
+| [N124: a load may end a replica's long read (not shown)](N124-a-load-and-a-replicas-long-read.md) | Not shown |
 
 ## Replies that left before they were durable
 | Bug | Status |
@@ -251,6 +256,10 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W417: a child that refers to another key than the primary one did not lock its parent's row](W417-child-of-a-unique-key-passes-for-update.md) | Mended |
 | [W418: `ON CONFLICT DO NOTHING` overlooked a row that had changed since the snapshot](W418-do-nothing-overlooked-a-changed-row.md) | Mended |
 | [W419: `DO NOTHING` and a cascade succeed where PostgreSQL fails](W419-statements-that-postgresql-fails.md) | Allowed |
+| [C111: `transaction_isolation` at login was ignored](C111-a-logins-isolation-was-ignored.md) | Mended |
+| [G1: a stable function's reads in a cascade did not count under `SERIALIZABLE`](G1-reads-in-a-cascade-not-counted.md) | Mended |
+| [T102: a range that a parallel worker read was forgotten](T102-workers-range-forgotten.md) | Mended |
+| [T106: an increment that failed on its row did not count it as read](T106-failed-increment-not-counted.md) | Mended |
 
 ## Foreign keys and triggers
 | Bug | Status |
@@ -321,6 +330,19 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [X5: the OIDs ran out for good](X5-oids-ran-out.md) | Mended |
 | [X6: a dropped role's session could break `pg_dump` for good](X6-dropped-role-broke-dumps.md) | Mended |
 | [X7: one `CREATE TABLE AS` kept all others waiting](X7-create-table-as-locks-the-database.md) | Mended |
+| [M102: a check's function could alter its table under the write](M102-rule-altered-its-table-under-a-write.md) | Mended |
+| [M103: a type changed while a new table was being filled](M103-a-type-changed-under-a-new-table.md) | Mended |
+| [M105: a foreign key checked one of its two columns](M105-a-foreign-key-checked-one-column.md) | Mended |
+| [M106, S35: `ALTER TYPE` called a sound row malformed](M106-S35-alter-type-called-a-row-malformed.md) | Mended |
+| [M111: a `BEFORE` trigger's condition read a generated column](M111-a-before-trigger-read-a-generated-column.md) | Mended |
+| [M117: two constraints got one name](M117-two-constraints-got-one-name.md) | Mended |
+| [S17: a literal in a default was read in each session's zone](S17-a-default-was-read-in-each-session.md) | Mended |
+| [S18: a stored `ROW` moved to other fields](S18-a-stored-row-moved-to-other-fields.md) | Mended |
+| [S31: a dump called another overload](S31-a-dump-called-another-overload.md) | Mended |
+| [W1300: a default's literal was read anew as its column's next type](W1300-a-literal-was-read-as-the-next-type.md) | Mended |
+| [W1301: a `ROW` under `coalesce` still moved to other fields](W1301-a-wrapped-row-moved-to-other-fields.md) | Mended |
+| [W1302, W1304, W1305, W1306, W1307, W1308: what five fixes broke](W1302-W1304-W1305-W1306-W1307-W1308-what-five-fixes-broke.md) | **Partly open** |
+| [W1303, W1309, W1310: other ways into M105, C111 and M117](W1303-W1309-W1310-three-more-doors.md) | Mended |
 
 ## Volatile calls, and functions that write
 | Bug | Status |
@@ -395,6 +417,15 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Lengths that could wrap on the way to disk or the wire](narrowing-casts.md) | Mended |
 | [`pg_type` named functions that `pg_proc` lacked](pg-proc-lacked-support-functions.md) | Mended |
 | [A moment without file descriptors removed every time zone](time-zones-needed-a-file.md) | Mended |
+| [S1: a stable function saw the rows of the `COPY` that called it](S1-copy-saw-its-own-rows.md) | Mended |
+| [S32: assigning a part skipped the check of the whole](S32-a-second-assignment-skipped-a-domain.md) | Mended |
+| [S33: a null in a function's set became a row](S33-a-null-in-a-set-became-a-row.md) | Mended |
+| [S37, Z7: two expressions were taken for one](S37-Z7-two-expressions-were-taken-for-one.md) | Mended |
+| [S39: a sort key of a domain was computed twice](S39-a-sort-key-of-a-domain-ran-twice.md) | Mended |
+| [Z1: a JSON patch erased nested fields](Z1-a-json-patch-erased-nested-fields.md) | Mended |
+| [Z6: an `xid8` became a JSON number](Z6-an-xid8-became-a-json-number.md) | Mended |
+| [Z13: `make_timestamptz` read `+0100` as 100 hours](Z13-an-offset-was-read-as-hours.md) | Mended |
+| [Z14: `has_table_privilege` answered for a schema](Z14-a-privilege-on-another-kind-of-object.md) | Mended |
 
 ## Routines and cursors
 | Bug | Status |
@@ -463,6 +494,69 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [X8 and U8: short requests took gigabytes outside the budget](X8-U8-memory-outside-the-budget.md) | Mended |
 | [X9 and U9: statements that nothing stopped](X9-U9-statements-that-cannot-be-stopped.md) | Mended |
 | [X15: many computing statements held up commits, and deposed the writer](X15-busy-statements-depose-the-writer.md) | Mended |
+| [N143: a stream of DDL held up other sessions on a loaded machine (partly mended)](N143-a-stream-of-ddl-held-up-other-sessions.md) | **Partly open** |
+
+## Outcomes of commits
+| Bug | Status |
+|---|---|
+| [A1: listeners heard of a transaction that was then called aborted](A1-notification-of-an-aborted-transaction.md) | Mended |
+| [A4: a cancel failed a procedure that had committed all its work](A4-cancel-failed-a-procedure-that-had-committed.md) | Mended |
+| [A6: a connection was ended with `40001`, which says to retry on it](A6-switchover-ended-a-connection-with-40001.md) | Mended |
+| [A7: a durable `COMMIT` was reported as `57P01`](A7-committed-commit-got-57p01.md) | Mended |
+| [C101: a `COMMIT` was ended by a timeout that had been lifted](C101-lifted-timeout-ended-a-commit-with-08007.md) | Mended |
+| [C103: a canceled statement's error waited for storage without end](C103-cancel-did-not-end-a-wait-for-storage.md) | Mended |
+| [C104: a timeout long after a durable commit gave `08007`](C104-timeout-after-a-durable-commit-gave-08007.md) | Mended |
+| [C106: `CREATE DATABASE` in a pipeline reported success and was undone](C106-create-database-in-a-pipeline-was-undone.md) | Mended |
+| [G5: a `SERIALIZABLE` transaction ran at `READ COMMITTED` after concurrent DDL](G5-serializable-ran-at-read-committed.md) | Mended |
+
+## Imports, subscriptions and slots
+| Bug | Status |
+|---|---|
+| [A2: a switchover failed a call that had consumed a slot's changes](A2-switchover-skipped-a-slots-changes.md) | Mended |
+| [A3: a timeout failed a call that had consumed a slot's changes](A3-timeout-skipped-a-slots-changes.md) | Mended |
+| [L1: after a failover of its source, a subscription skipped commits](L1-source-failover-skipped-commits.md) | Mended |
+| [L2: `import --finish` succeeded without a table's rows](L2-finish-lost-an-unsubscribed-table.md) | Mended |
+| [L3: a second `--way-back` dropped the first one's slot](L3-second-way-back-dropped-the-first.md) | Mended |
+| [L4: a partitioned table in two publications was copied twice](L4-partitions-copied-twice.md) | Mended |
+| [L6: a first copy stored null for a published generated column](L6-copy-left-out-generated-columns.md) | Mended |
+| [L7: a slot that moved during a first copy left a gap](L7-slot-moved-during-a-copy.md) | Mended |
+| [L16: `CREATE TABLE AS` was run twice, and a slot's changes vanished](L16-create-table-as-dropped-a-slots-changes.md) | Mended |
+| [L19: the source's `transaction_timeout` kept a first copy from ever ending](L19-sources-timeout-ended-every-copy.md) | Mended |
+| [W1201: a stream sent an enum's old label](W1201-a-stream-sent-an-old-label.md) | Mended |
+
+## Backups
+| Bug | Status |
+|---|---|
+| [B1: a listing never ended if its last page had an empty token](B1-listing-never-ends.md) | Mended |
+| [B2: a copy of the disks vetoed the original's failover](B2-copy-vetoes-the-originals-failover.md) | Mended |
+| [B3: a folder that was mounted late got two histories in one timeline](B3-late-mount-mixes-two-histories.md) | Mended |
+| [B4: after a late mount nothing could be restored, while `status` was healthy](B4-late-mount-leaves-no-backup.md) | Mended |
+| [B5: an S3 listing that was cut short passed for whole](B5-cut-listing-passes-for-whole.md) | Mended |
+| [B6: a copy of the disks wrote into the original's timeline](B6-copy-writes-into-the-originals-backup.md) | Mended |
+| [B8: `--verify` passed without the oldest object](B8-verify-passes-without-the-oldest-object.md) | Mended |
+| [B9: a folder's listing left out files whose `stat` failed](B9-listing-drops-files-whose-stat-fails.md) | Mended |
+| [B11: a pack that was away for a second was given up for good](B11-brief-404-gives-a-pack-up.md) | Mended |
+| [B13: one machine without its mount lifted the archive's veto](B13-one-machine-without-its-mount-lifts-the-veto.md) | Mended |
+| [J1: any failed write ended every long snapshot](J1-refused-write-ends-snapshots.md) | Mended |
+| [J3: one refused write left a gap in the backup](J3-refused-write-leaves-a-gap.md) | Mended |
+| [N125: the archive's veto gave up in silence](N125-the-veto-gives-up-in-silence.md) | Mended |
+
+## Partitions
+| Bug | Status |
+|---|---|
+| [I1: a write through the parent corrupted a partition's index on its whole row](I1-whole-row-index-corrupted-through-the-parent.md) | Mended |
+| [I2: `LOCK TABLE` missed a partition that was added while it waited](I2-lock-missed-a-new-partition.md) | Mended |
+| [I3: a partition's row was cast to its parent's type by position](I3-partition-row-cast-by-position.md) | Mended |
+| [I4: a subscription wrote to a template while it was copied](I4-template-torn-by-a-subscription.md) | Mended |
+| [I6: a partition's row was not accepted as its parent's type](I6-partition-row-not-its-parents-type.md) | **Partly open** |
+| [I7: a load into a new partition read its own rows through the parent](I7-load-into-a-partition-read-its-own-rows.md) | Mended |
+| [I9: a replaced trigger stayed disabled in the partitions](I9-replaced-trigger-stayed-off.md) | Mended |
+| [I12: `tableoid` in a trigger or a check was said not to exist](I12-tableoid-in-a-trigger.md) | Mended |
+| [I13: `LOCK TABLE` ignored `ONLY`, and stopped readers of other partitions](I13-lock-ignored-only.md) | Mended |
+| [I15: a partition's DDL missed the foreign keys to its ancestors](I15-foreign-key-missed-by-a-partition.md) | Mended |
+| [I16: renaming a field broke a partition key](I16-a-renamed-field-broke-a-partition-key.md) | Mended |
+| [I17: a trigger's condition saw swapped columns through the parent](I17-trigger-condition-saw-swapped-columns.md) | Mended |
+| [M107: a partition without a replica identity stopped updates of the others](M107-keyless-partition-stopped-the-others.md) | Mended |
 
 ## Security
 | Bug | Status |
@@ -473,6 +567,20 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [X10: `bench` and `audit` gave the superuser's password to an impostor](X10-tools-give-the-password-away.md) | Mended |
 | [X13: a stranger could tell which roles exist](X13-strangers-learned-role-names.md) | Mended |
 | [X14: a stranger who flooded `/metrics` stopped commits](X14-metrics-flood-stops-commits.md) | Mended |
+| [M109: replacing a function opened a policy to every tenant](M109-replaced-function-opened-a-policy.md) | Mended |
+| [W1200: the log and the console showed a subscription's rows](W1200-the-log-showed-a-subscriptions-rows.md) | Mended |
+| [Y1: a table's owner ran its code as a partition's owner](Y1-parents-code-ran-as-a-partitions-owner.md) | Mended |
+| [Y2: `import` dropped `BYPASSRLS`](Y2-import-dropped-bypassrls.md) | Mended |
+| [Y3: `import` dropped the database's grants and its owner](Y3-import-dropped-the-databases-rights.md) | Mended |
+| [Y4: `import` made a limited membership a full one](Y4-import-widened-memberships.md) | Mended |
+| [Y8: `import` ran a role's `search_path` as SQL](Y8-import-ran-a-search-path.md) | Mended |
+| [Y16: `import --finish` ran a tenant's view as the superuser](Y16-finish-ran-a-tenants-view.md) | Mended |
+| [Y18: `import` took a source's role for Ledgerline's role of that name](Y18-import-merged-namesakes.md) | Mended |
+| [Y19: `import` applied a role's settings for one database to all](Y19-import-misplaced-settings.md) | Mended |
+| [Y20: a subscription ran a partition's checks as the parent's owner](Y20-subscription-ran-a-partitions-code-as-the-parents-owner.md) | Mended |
+| [Y24: a domain's check was validated as the caller](Y24-domain-validated-as-the-caller.md) | Mended |
+| [Y25: rights on one table reached its partition tree](Y25-rights-reached-a-partition-tree.md) | Mended |
+| [Z2: an upsert took a row that its view hides](Z2-an-upsert-took-a-hidden-row.md) | Mended |
 
 ## Commands and `status`
 | Bug | Status |
@@ -496,6 +604,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [U61: `status --json` could not say that it did not know](U61-status-could-not-say-unknown.md) | Mended |
 | [U63: the forecast of the wait after the loss of a zone and a node ignores slow links](U63-forecast-ignores-the-links.md) | Mended, but not for shared links |
 | [U66: `bench` failed if a failover came while it created its tables](U66-bench-creates-its-tables-twice.md) | Mended |
+| [O111, W1203: a renewal in a partial copy lost the authority or the hosts](O111-W1203-a-renewal-trusted-what-was-missing.md) | Mended |
+| [W1206: `ledgerline psql` went to another server](W1206-psql-went-to-another-server.md) | Mended |
 
 ## Faults of the tests themselves
 | Bug | Status |
@@ -513,3 +623,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [The promise checker blamed `status` when room had come back](fill-blamed-status-for-room-that-came-back.md) | Mended |
 | [The promise checker waited for disks to overshoot their reserve](nearly-full-kills-waited-for-an-overshoot.md) | Mended |
 | [The test of a new writer's cache counted reads from before the failover](warm-cache-test-counted-a-slow-scan.md) | Mended |
+| [K102: the checker did not restart a node that it had stopped](K102-the-checker-did-not-restart-a-node.md) | Mended |
+| [K103: a client of the checker kept asking silent replicas](K103-a-client-kept-asking-silent-replicas.md) | Mended |
+| [N147: text search was not compared on an emoji](N147-text-search-was-not-compared-on-an-emoji.md) | Mended |
+| [N149: a scenario outgrew its ports](N149-a-scenario-outgrew-its-ports.md) | Mended |
+| [N165: an early `vouch` was for a node's previous start](N165-an-early-vouch-was-for-the-previous-start.md) | Mended |
+| [N168: checks were left out in silence](N168-checks-were-left-out-in-silence.md) | Mended |
