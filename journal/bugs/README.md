@@ -629,3 +629,179 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N149: a scenario outgrew its ports](N149-a-scenario-outgrew-its-ports.md) | Mended |
 | [N165: an early `vouch` was for a node's previous start](N165-an-early-vouch-was-for-the-previous-start.md) | Mended |
 | [N168: checks were left out in silence](N168-checks-were-left-out-in-silence.md) | Mended |
+
+## Open, with no attempt yet
+| Bug | Status |
+|---|---|
+| [A5: a session on a replica sees a sequence go back at a switchover](A5-sequence-goes-back-on-a-replica.md) | **Open** |
+| [A8: a failover from a paused writer aborts every busy long snapshot on the replicas with `57P03`](A8-failover-ends-a-replicas-snapshot.md) | **Open** |
+| [A9: while commits are stalled, large writes and index builds ignore `statement_timeout`](A9-large-write-ignores-timeouts-while-storage-stalls.md) | **Open** |
+| [A10: a statement runs on, with its locks, after a client that had pipelined over 64 kB has closed its connection](A10-statement-of-a-closed-pipeline-runs-on.md) | **Open** |
+| [B7: the upgrade from 0.1.0 breaks definitions over `information_schema.routines` and `pg_subscription`](B7-upgrade-breaks-definitions-over-system-views.md) | **Open** |
+| [B10: on a link of 6 Mbit/s a base never lands, so the volume never has a backup](B10-base-never-lands-on-a-slow-link.md) | **Open** |
+| [B12: a copy of the disks consumes the original's subscription, which then stops for good](B12-copy-of-disks-takes-the-originals-subscription.md) | **Open** |
+| [C102: a client that dies in a batch or a `COPY` keeps its locks for as long as its statement waits](C102-closed-client-keeps-its-locks.md) | **Open** |
+| [C105: asyncpg cannot pass an array of a domain, and a binary `COPY` with enums in arrays or rows does not load into another database](C105-binary-arrays-and-rows-of-user-types-are-refused.md) | **Open** |
+| [C107: `idle_in_transaction_session_timeout` ends an asyncpg connection that has only prepared a statement](C107-idle-timeout-ends-a-session-that-only-prepared.md) | **Open** |
+| [C108: the shipped PgBouncer file turns JDBC away, and the shipped JDBC example retries for ever](C108-shipped-pgbouncer-file-turns-jdbc-away.md) | **Open** |
+| [C109: JDBC's `CallableStatement` cannot call a function or procedure that has a result](C109-jdbc-cannot-call-a-routine-with-a-result.md) | **Open** |
+| [C110: the array of a user's type cannot be found by the name that `pg_type` gives it, so pgx's `LoadType("_currency")` fails](C110-array-types-cannot-be-found-by-name.md) | **Open** |
+| [C112: `MOVE` on a portal that is bound to `EXECUTE` or `SHOW` gives `XX000`](C112-move-on-a-bound-portal-is-an-internal-error.md) | **Open** |
+| [C113: a view's columns are described as its tables', so drivers take a nullable one for `NOT NULL`](C113-a-views-columns-are-described-as-its-tables.md) | **Open** |
+| [D101: after etcd's machines hang and are reset, nodes wait for ever in a TLS handshake, and there is no failover](D101-a-handshake-with-etcd-never-ends.md) | **Open** |
+| [D102: after `systemctl reload haproxy`, open connections stay on a silent writer](D102-after-a-reload-haproxy-leaves-clients-on-a-silent-writer.md) | **Open** |
+| [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | **Open** |
+| [D104: an etcd member that becomes a cluster of its own in a term that nodes know is believed, and there is no failover](D104-a-stray-etcd-member-in-a-known-term-is-believed.md) | **Open** |
+| [D105: the documented change of authority stops all traffic through the shipped HAProxy](D105-a-change-of-authority-stops-all-traffic-through-haproxy.md) | **Open** |
+| [D106: a switchover ends `SubscriptionFailing` for a subscription that is still stopped](D106-a-switchover-ends-the-alert-for-a-stopped-subscription.md) | **Open** |
+| [F1: one INSERT of 25 MB deposes a writer whose link is slow](F1-insert-on-a-slow-link-deposes-the-writer.md) | **Open** |
+| [F2: a switchover gives up a working writer for a replica that cannot open the volume](F2-switchover-to-a-replica-that-cannot-open.md) | **Open** |
+| [F3: /writer answers 503, and status says "unavailable", while every commit succeeds](F3-writer-check-fails-while-commits-succeed.md) | **Open** |
+| [F4: a storage node that cannot dial its peers is never caught up or replaced, so the loss of a zone stops commits for good](F4-node-that-cannot-dial-peers-is-never-replaced.md) | **Open** |
+| [F5: with old metadata, a volume that outgrows its groups stops every commit, with no error](F5-old-metadata-then-growth-stops-all-commits.md) | **Open** |
+| [G2: a deadlock with DETACH PARTITION CONCURRENTLY is never detected](G2-detach-concurrently-deadlock-is-not-detected.md) | **Open** |
+| [G3: CREATE INDEX, REINDEX and DETACH PARTITION with CONCURRENTLY ignore lock_timeout](G3-concurrent-ddl-ignores-lock-timeout.md) | **Open** |
+| [I5: pg_restore -j of a partitioned table deadlocks, and leaves indexes out](I5-parallel-pg-restore-of-partitions-deadlocks.md) | **Open** |
+| [I8: a dump does not restore a trigger that is disabled on one partition, so it fires again](I8-dump-loses-a-partitions-disabled-trigger.md) | **Open** |
+| [I10: retyping both ends of a partitioned table's key to itself fails with a false 23503 or 42804](I10-retyping-a-self-referring-partitioned-table-fails.md) | **Open** |
+| [I11: a primary key made from an attached index does not restore, and a foreign key is lost with it](I11-primary-key-from-an-attached-index-does-not-restore.md) | **Open** |
+| [I18: a lone TRUNCATE of a partition makes an ordinary transaction fail with 40P01](I18-truncate-of-a-partition-deadlocks-an-ordinary-transaction.md) | **Open** |
+| [J2: standbys keep their room while a write that would fit without them is refused](J2-standbys-keep-their-room-while-a-write-is-refused.md) | **Open** |
+| [J5: nearly full storage refuses a lone DROP TABLE or TRUNCATE of a table with many partitions](J5-nearly-full-storage-refuses-drop-and-truncate.md) | **Open** |
+| [J6: on nearly full disks, a table that is dropped under a snapshot does not give its room back](J6-table-dropped-under-a-snapshot-keeps-its-room.md) | **Open** |
+| [J7: a storage node that is out of descriptors when it is first told to archive panics](J7-first-backup-order-without-descriptors-kills-the-node.md) | **Open** |
+| [K101: a join of 62 tables of ten rows does not end in 20 s](K101-join-of-many-small-tables-never-ends.md) | **Open** |
+| [L5: a consumer with a backlog gets again the transactions that it had confirmed](L5-consumer-gets-again-what-it-had-confirmed.md) | **Open** |
+| [L8: an increment is streamed into the table that has since taken its table's name](L8-increment-is-streamed-to-the-table-that-took-the-name.md) | **Open** |
+| [L9: a table with `FORCE ROW LEVEL SECURITY` passes `--check` and can never be copied](L9-import-cannot-copy-a-table-with-forced-row-security.md) | **Open** |
+| [L10: rows that are older than a `NOT VALID` check pass `--check` and can never be copied](L10-import-cannot-copy-rows-older-than-a-not-valid-check.md) | **Open** |
+| [L11: a subscription ignores the database's settings, so it stores wrong defaults and refuses good rows](L11-subscription-ignores-the-databases-settings.md) | **Open** |
+| [L12: a `TRUNCATE` that includes a partitioned table with a foreign key stops an import for good](L12-truncate-with-a-partitioned-child-stops-an-import.md) | **Open** |
+| [L13: after `--finish` a materialized view has other rows than the source's, and nothing says so](L13-finish-gives-materialized-views-other-rows.md) | **Open** |
+| [L14: a hangup during `--finish` leaves the source closed, and `--abort` does not open it](L14-hangup-during-finish-leaves-the-source-closed.md) | **Open** |
+| [L15: there is no way back to a source that is not UTF8, which shows only after the move](L15-no-way-back-to-a-source-that-is-not-utf8.md) | **Open** |
+| [L17: with `disable_on_error`, a subscription stops before the good transactions that precede the bad one](L17-disable-on-error-drops-earlier-transactions.md) | **Open** |
+| [L18: a first copy brings transactions from past `stop_lsn`](L18-first-copy-ignores-stop-lsn.md) | **Open** |
+| [L20: a slow consumer that reads and confirms all the time is cut off after a minute, and its slot does not move](L20-slow-consumer-is-cut-off-and-its-slot-never-moves.md) | **Open** |
+| [L21: the way back stops at the first update of a keyless table with a `json` column](L21-way-back-stops-at-a-keyless-table-with-json.md) | **Open** |
+| [L22: following "Run any on Ledgerline first" for a dropped column stops the import](L22-dropping-a-column-on-ledgerline-first-stops-an-import.md) | **Open** |
+| [M101: an insert confirms three rows and keeps one, if its function's `DROP … CASCADE` rewrites a partition](M101-functions-ddl-loses-the-rows-of-its-write.md) | **Open** |
+| [M104: a `MERGE` succeeds, and a cascade deletes the row that it inserted](M104-cascade-takes-the-row-that-its-statement-wrote.md) | **Open** |
+| [M108: `ON CONFLICT DO NOTHING` gives `23505` on a unique index that is not valid](M108-do-nothing-fails-on-an-index-being-built.md) | **Open** |
+| [M110: a field is renamed under an uncommitted index, and the table can then be neither read nor written](M110-field-is-renamed-under-an-index-being-built.md) | **Open** |
+| [M112: `verify` reports damage after a generated column is widened](M112-verify-reports-a-widened-generated-column.md) | **Open** |
+| [M113: a composite type cannot have a field `xmin`, while `CREATE TABLE AS` makes such a column](M113-system-names-are-checked-on-the-wrong-paths.md) | **Open** |
+| [M114: `'{a,b}'::regclass[]` in a view, a check or a bound body gives `42P01`](M114-regclass-array-cannot-be-stored.md) | **Open** |
+| [M115: `REINDEX INDEX` and `ALTER COLUMN … TYPE` fail on an index that they do not concern](M115-ddl-fails-on-an-index-that-it-does-not-name.md) | **Open** |
+| [M116: a deleted row is still returned through an expression index](M116-deleted-row-is-still-found-by-its-index.md) | **Open** |
+| [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | **Open** |
+| [N102: An unmounted disk counts as a lost one](N102-unmounted-disk-counts-as-lost.md) | **Open** |
+| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Open** |
+| [N105: A reply can rest on a commit that is not durable](N105-reply-rests-on-a-commit-that-is-taken-back.md) | **Open** |
+| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | **Open** |
+| [N107: Two clients can believe that they hold one advisory lock](N107-an-idle-holder-of-an-advisory-lock-is-not-told.md) | **Open** |
+| [N108: Text search differs from PostgreSQL in ways that the manual omits](N108-a-rank-differs-from-postgresqls.md) | **Open** |
+| [N109: `status` and alerts understate trouble](N109-a-takeover-forgets-the-archives-lag.md) | **Open** |
+| [N110: One certificate is the whole cluster, and cannot be revoked](N110-a-replaced-certificate-still-opens-the-cluster.md) | **Open** |
+| [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | **Open** |
+| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | **Open** |
+| [N113: Row security and column privileges shipped after a partial review](N113-a-barrier-views-own-cast-quotes-a-hidden-row.md) | **Open** |
+| [N114: A reboot under a live writer stops commits until `vouch`: a regression](N114-a-reboot-under-a-live-writer-stops-commits-until-vouch-a-regression.md) | **Open** |
+| [N115: A tie after a zone and a node needs an operator: a regression from 0.1.0](N115-tie-after-a-zone-and-a-node.md) | **Open** |
+| [N116: `CREATE INDEX CONCURRENTLY` never ends](N116-a-concurrent-build-never-catches-up.md) | **Open** |
+| [N117: A stall of all storage and the metadata store for 1.5 s ends every session](N117-a-stall-of-all-storage-and-the-metadata-store-for-1-5-s-ends-every-session.md) | **Open** |
+| [N118: A PostgreSQL subscriber is stuck for good if the writer fails as a first copy ends](N118-a-lost-reply-stops-a-subscriber-for-good.md) | **Open** |
+| [N119: Memory outside the budgets](N119-a-large-delete-outgrows-the-budgets.md) | **Open** |
+| [N120: A new cluster's certificate expires after 365 days](N120-a-default-certificate-stops-the-cluster.md) | **Open** |
+| [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | **Open** |
+| [N127: A start deletes backup history](N127-a-start-deletes-backup-history.md) | **Open** |
+| [N128: Damage to a base backup goes unseen](N128-damaged-base-goes-unseen.md) | **Open** |
+| [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | **Open** |
+| [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | **Open** |
+| [N132: A slot is lost at as little as 64 MB](N132-a-slot-is-lost-while-disks-have-room.md) | **Open** |
+| [N133: An outage of the object store leaves a permanent gap](N133-an-outage-of-the-archive-leaves-a-gap.md) | **Open** |
+| [N134: A restore can expire under itself](N134-a-restore-expires-under-itself.md) | **Open** |
+| [N137: `ON CONFLICT DO NOTHING` may overlook an update, and waits by chance](N137-read-committed-fails-with-40001-and-do-nothing-differs.md) | **Open** |
+| [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
+| [N142: Seed 9300492 fails, and is not in `crates/sim/seeds-that-failed.txt`](N142-seed-9300492-fails.md) | **Open** |
+| [N151: With `early_results`, rows that a transaction did not lock can be stale: a regression](N151-early-results-show-a-deposed-writers-rows.md) | **Open** |
+| [N153: A writer halts on a damaged tree](N153-a-writer-halts-on-a-damaged-tree.md) | **Open** |
+| [N154: A stable function can get `40001` at any isolation level](N154-a-stable-function-gets-40001-at-read-committed.md) | **Open** |
+| [N156: `verify` passes damage that it does not look at:](N156-verify-passes-a-row-that-breaks-a-check.md) | **Open** |
+| [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
+| [O101: one storage node that restarts on 0.2.0 leaves a running 0.1.0 cluster without failover, for good](O101-one-new-node-disables-a-0.1.0-cluster.md) | **Open** |
+| [O102: `declare-lost` accepts a running node](O102-declare-lost-accepts-running-nodes.md) | **Open** |
+| [O103: `remove` says that a silent database node is removed, and it comes back as the writer](O103-removed-node-comes-back-as-the-writer.md) | **Open** |
+| [O104: `verify --table` says that a partitioned table "is not a table"](O104-verify-refuses-a-partitioned-table.md) | **Open** |
+| [O105: after `accept-tear`, one damaged table stops every `pg_dump`](O105-one-damaged-table-stops-every-dump.md) | **Open** |
+| [O106: turning backups on stops the documented rolling restart at its first node](O106-turning-backups-on-stops-the-rolling-restart.md) | **Open** |
+| [O107: `ZoneLost` leaves the zone's etcd member dead while `status` is healthy, so the next lost zone has no failover](O107-zonelost-forgets-the-zones-etcd-member.md) | **Open** |
+| [O108: on old metadata, `remove` calls a node with segments empty, and stops it](O108-remove-believes-old-metadata.md) | **Open** |
+| [O109: after step 2 of `MetadataLost`, the alert pages for ever, and a writer refuses to hand over](O109-metadatalost-pages-for-ever.md) | **Open** |
+| [O110: a replica that is removed under a slow reader registers again, and the cluster stays degraded](O110-removed-replica-stays-in-status.md) | **Open** |
+| [O112: no alert fires for a storage node that waits for `adopt`](O112-no-alert-for-a-node-that-waits-for-adopt.md) | **Open** |
+| [O113: with `--etcd`, `rebuild-metadata` asks for `--lost` and then refuses it](O113-rebuild-without-a-file-cannot-name-a-lost-disk.md) | **Open** |
+| [O115: `remove` forgets a node that commits still wait for, and `declare-lost` then cannot name it](O115-remove-forgets-a-node-that-commits-wait-for.md) | **Open** |
+| [S3: a view over a subquery, which is read-only in PostgreSQL, takes writes](S3-read-only-view-takes-writes.md) | **Open** |
+| [S8: a rewrite leaves a cancelled unique index unbuilt, and duplicates are stored](S8-rewrite-leaves-a-unique-index-unbuilt.md) | **Open** |
+| [S9: once its table gains a column, a writable view's dump is refused by PostgreSQL, or restores as read-only](S9-dump-of-a-writable-view-does-not-restore.md) | **Open** |
+| [S11: a GIN search's terms are not charged, so a few searches take six times the memory budget](S11-gin-terms-escape-the-memory-budget.md) | **Open** |
+| [S14: renaming a table's column makes working views fail with `42501` or `55000`](S14-renamed-column-breaks-views.md) | **Open** |
+| [S19: `COPY`'s `ENCODING` stores some valid bytes as other characters than PostgreSQL does](S19-copy-encoding-stores-other-characters.md) | **Open** |
+| [S20: `ALTER TYPE … ADD ATTRIBUTE` fails with `23514` under `CHECK (p IS NOT NULL)`](S20-new-field-fails-an-old-check.md) | **Open** |
+| [S21: `CREATE AGGREGATE` says that a `VARIADIC` step does not exist](S21-variadic-aggregate-finds-no-step.md) | **Open** |
+| [S22: a unique index or a generated column is refused with `42P17` if it converts to a domain whose check is not immutable](S22-index-on-a-cast-to-a-domain-is-refused.md) | **Open** |
+| [S34: a routine that runs beside a migration stores a dropped field's value in the field that took its name](S34-held-row-keeps-a-replaced-field.md) | **Open** |
+| [S36: a domain is refused in three places that take its base type, and one of them fails every write of the table](S36-domain-is-refused-where-its-base-type-works.md) | **Open** |
+| [S38: text search stores other lexemes than PostgreSQL, so Russian words with "ё" and numbers in Arabic or full-width digits are not found](S38-text-search-stores-other-lexemes.md) | **Open** |
+| [T101: REINDEX CONCURRENTLY and DROP INDEX CONCURRENTLY stop all payments and reads of the table behind one open report](T101-concurrent-reindex-and-drop-index-stop-all-payments.md) | **Open** |
+| [T103: CREATE INDEX CONCURRENTLY locks rows, so NOWAIT fails and SKIP LOCKED leaves out jobs that no client holds](T103-concurrent-index-build-locks-rows.md) | **Open** |
+| [T104: a duplicate INSERT waits for a mere row lock, so a client's retry kills a refund with 40P01](T104-duplicate-insert-waits-for-a-mere-lock-and-deadlocks.md) | **Open** |
+| [T105: beside one open writer, CREATE INDEX CONCURRENTLY keeps new writers out for half of each second](T105-concurrent-index-build-stops-payments-half-of-the-time.md) | **Open** |
+| [W1000: each automatic hand-over doubles the node's next wait, even if it succeeded](W1000-each-hand-over-doubles-the-next-wait.md) | **Open** |
+| [W1001: after a failover takes a `DROP DATABASE` back, any error in that database ends its session on the former writer](W1001-lost-drop-database-makes-every-error-fatal.md) | **Open** |
+| [W1002: a writer that hands over for want of the metadata store keeps its clients, and answers every write with `57P03`](W1002-former-writer-keeps-its-clients-retrying.md) | **Open** |
+| [W1003: an idle snapshot on a replica ends with `40001` once that replica has been the writer](W1003-a-term-as-writer-ends-a-replicas-idle-snapshot.md) | **Open** |
+| [W1100: a row that moves out of a referenced partition leaves an orphan, if its child's partition is being detached](W1100-orphan-when-a-parent-moves-while-its-childs-partition-is-detached.md) | **Open** |
+| [W1101: write skew under SERIALIZABLE, when a key has no partition yet](W1101-write-skew-when-a-key-has-no-partition-yet.md) | **Open** |
+| [W1102: after an enum gains a label, an older snapshot gets XX001 on sound data](W1102-old-snapshot-gets-data-corrupted-after-an-enum-gains-a-label.md) | **Open** |
+| [W1103: ALTER TYPE … ADD VALUE stops all writers of the enum's tables behind one open transaction](W1103-adding-an-enum-label-stops-all-payments.md) | **Open** |
+| [W1104: two copies of one payment deadlock, if only one has ON CONFLICT](W1104-two-copies-of-one-payment-deadlock.md) | **Open** |
+| [W1105: a nested partition that was detached concurrently accepts rows beyond its ancestors' bounds](W1105-detached-nested-partition-accepts-rows-beyond-its-ancestors-bounds.md) | **Open** |
+| [W1106: a partitioned table takes fillfactor, and PostgreSQL then refuses its dump](W1106-dump-of-a-partitioned-table-with-fillfactor-is-refused-by-postgresql.md) | **Open** |
+| [W1107: write skew under SERIALIZABLE, when a check that refused a row is dropped](W1107-write-skew-when-a-check-that-refused-a-row-is-dropped.md) | **Open** |
+| [W1202: `import` on a restored copy claims the original's slot, and its advice then drops it](W1202-import-on-a-clone-drops-the-originals-slot.md) | **Open** |
+| [W1204: the console shows moved and removed nodes as down, and a healthy cluster as unavailable](W1204-console-shows-moved-and-removed-nodes-as-down.md) | **Open** |
+| [W1205: a restore that is run again records the volume on the reports of disks that are gone](W1205-a-restore-trusts-the-reports-of-emptied-disks.md) | **Open** |
+| [W1207: a restored superuser's new password has the old one's expiry](W1207-a-restored-superusers-new-password-has-expired.md) | **Open** |
+| [W1208: a read-only restore shows slots as `reserved`, and the original's temporary tables](W1208-a-read-only-restore-shows-live-slots-and-temporary-tables.md) | **Open** |
+| [W1209: a restored volume has fewer groups than the original](W1209-a-restored-volume-has-fewer-groups.md) | **Open** |
+| [W1210: with a restored cluster's file, `status` and `psql` take the old cluster's writer for their own](W1210-status-and-psql-take-the-old-clusters-writer-for-their-own.md) | **Open** |
+| [W1311: privilege functions answer for the wrong kind](W1311-privilege-functions-answer-for-the-wrong-kind.md) | **Open** |
+| [W1312: a table function cannot return whole rows](W1312-a-table-function-cannot-return-whole-rows.md) | **Open** |
+| [X101: a slot's bound leaves out most of what the slot holds, so an idle slot fills the disks and every write is refused](X101-slot-holds-far-more-than-its-bound.md) | **Open** |
+| [X102: a plain `EXPLAIN` of a query of 2 kB takes all memory, and ignores its timeout](X102-explain-takes-all-memory-and-ignores-cancels.md) | **Open** |
+| [X103: one small stored row makes each reader of a `test_decoding` slot take all memory, on every successive writer](X103-decoding-one-small-row-takes-all-memory.md) | **Open** |
+| [X104: on a year of daily partitions, a look-up of 5,000 keys takes five times the budget and is then refused](X104-a-list-of-keys-is-copied-for-each-partition.md) | **Open** |
+| [X105: a query of nested subqueries spins beyond the reach of a timeout or `pg_terminate_backend`, and keeps its locks](X105-nested-subqueries-spin-for-ever-and-cannot-be-ended.md) | **Open** |
+| [X106: planning time doubles with each CTE that reads the one before it twice, and a timeout does not end it](X106-planning-doubles-with-each-cte-of-a-chain.md) | **Open** |
+| [X107: `CREATE TABLE` copies all of an enum's labels for each column, outside the budget](X107-each-enum-column-copies-all-its-labels.md) | **Open** |
+| [X108: making tables that use a domain takes time in the square of their number](X108-ddl-slows-with-every-table-that-uses-a-domain.md) | **Open** |
+| [X109: `id = ANY($1) ORDER BY id` on a partitioned table holds its keys once for each partition, uncharged](X109-ordered-look-up-holds-its-keys-once-for-each-partition.md) | **Open** |
+| [X110: templates multiply the bound on all definitions, and any `DROP ROLE` then loads them all](X110-templates-multiply-the-bound-on-definitions.md) | **Open** |
+| [X111: `pg_publication_tables` is built whole, outside the budget and beyond a timeout](X111-pg-publication-tables-is-built-outside-the-budget.md) | **Open** |
+| [X112: a reader's view that has outgrown the limits stops the table's owner from adding or renaming a column](X112-a-readers-oversized-view-stops-the-owners-ddl.md) | **Open** |
+| [X113: a table with one `bytea` of 140 MB is dumped without a warning, and its dump does not restore](X113-dump-of-a-large-row-does-not-restore.md) | **Open** |
+| [Y5: an insert through a view fails on a serial or identity column, unless the role may use the table's schema](Y5-stored-regclass-needs-the-readers-usage.md) | **Open** |
+| [Y17: import can never copy a table that its own owner may not `COPY` into](Y17-import-cannot-copy-a-table-with-forced-row-security.md) | **Open** |
+| [Y21: Ledgerline's own `pg_dumpall` does not restore the memberships that another role granted](Y21-dumpall-loses-memberships-that-another-role-granted.md) | **Open** |
+| [Y22: an `UPDATE` of an array's element or a `jsonb` key skips rows that the role may update](Y22-update-of-a-subscript-skips-rows.md) | **Open** |
+| [Y23: two errors quote rows that a policy hides](Y23-errors-quote-hidden-rows.md) | **Open** |
+| [Z3: a first condition with a function, a setting or a scalar subquery is tested last, so it guards nothing](Z3-guard-with-a-call-or-subquery-is-tested-last.md) | **Open** |
+| [Z4: an index's search value is computed before the condition that guards it](Z4-index-key-is-computed-before-its-guard.md) | **Open** |
+| [Z5: a recursive term with `EXCEPT` or `INTERSECT` gets `42P19`](Z5-recursive-term-with-except-is-refused.md) | **Open** |
+| [Z8: `age(a, b)` is refused in a generated column or an index with `42P17`](Z8-age-of-two-timestamps-is-not-immutable.md) | **Open** |
+| [Z9: `pg_locks` has no row for a transaction's id, so its locks cannot be found by that id](Z9-pg-locks-has-no-row-for-a-transaction.md) | **Open** |
+| [Z10: a low estimate turns `EXISTS` into a set that cannot spill, and the query fails with `53200`](Z10-exists-becomes-a-set-that-cannot-spill.md) | **Open** |
+| [Z11: a sort that spills for want of memory then fails with `53200` in its merge](Z11-spilled-sort-runs-out-of-memory-in-its-merge.md) | **Open** |
+| [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | **Open** |

@@ -1,0 +1,16 @@
+# A9: while commits are stalled, large writes and index builds ignore `statement_timeout`
+
+Found by a model testing a record of clients under faults.
+
+## How it showed
+**Promise:** sql-limits: "Cancels and timeouts take effect within milliseconds" (P322). `statement_timeout` counts a wait for storage (P180). **Needs:** an ordinary fault.
+**Shows:** Three of six storage nodes pause for 14 s, and the timeout is 1.5 s. A small insert ends after 1.5 s. An update of 200,000 rows, a value of 6 MB, a `CREATE TABLE AS` and a `CREATE INDEX CONCURRENTLY` each end only when storage returns, after 13 to 14 s. 3 of 3. **Control:** the small insert alone.
+
+## Cause
+`Writer::wait_for_durable` in `crates/engine/src/commit/writer.rs` heeds no cancel, and its callers in `commit/ahead.rs` and `order_spill` in `transaction/trees.rs` do not wrap it in `unless_cancelled`. `next_transaction` in `crates/sql/src/ddl/concurrently.rs` waits for its ticket without `interruptible`.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/A9-large-write-ignores-timeouts-while-storage-stalls.py`, which is expected to fail.

@@ -1,0 +1,16 @@
+# C109: JDBC's `CallableStatement` cannot call a function or procedure that has a result
+
+Found by a model testing clients and drivers.
+
+## How it showed
+**Promise:** stock clients work (P172), and a statement gives PostgreSQL's answer or `0A000` (P126). **Needs:** plain use.
+**Shows:** `{? = call fare(7)}` and `{call charge(7, ?)}` with `registerOutParameter`. Expected: 1050. Got: `42883`, that the routine does not exist. 3 of 3 with pgjdbc 42.5.5, and also with 42.7.7. **Control:** the same routines by a `PreparedStatement`.
+
+## Cause
+pgjdbc sends each OUT parameter as a null of type `void`. PostgreSQL leaves such a parameter out of a function's arguments, and treats it as untyped in a `CALL`. `arguments` in `crates/planner/src/bind/call.rs` and `ProcedureCall::compile_with` in `crates/sql/src/routine/procedure.rs` do neither.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/C109-jdbc-cannot-call-a-routine-with-a-result.py`, which is expected to fail.

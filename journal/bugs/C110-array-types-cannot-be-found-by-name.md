@@ -1,0 +1,16 @@
+# C110: the array of a user's type cannot be found by the name that `pg_type` gives it, so pgx's `LoadType("_currency")` fails
+
+Found by a model testing clients and drivers.
+
+## How it showed
+**Promise:** P126, P172. **Needs:** plain use.
+**Shows:** `pg_type` lists `_currency`. Expected: `to_regtype('_currency')` is `currency[]`. Got: null, and `42704` from a cast to `regtype` or a column of that type. 3 of 3. It is the same for domains and row types, and was seen with pgx 5.5.5's `LoadType` and 5.14.1's `LoadTypes`. After `CREATE TYPE _cur` beside `cur`, `pg_type` has two types named `_cur`. **Control:** `currency[]`.
+
+## Cause
+`find_type` in `crates/catalog/src/types.rs`. Only `Type::from_name`, for built-in types, knows the underscore.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/C110-array-types-cannot-be-found-by-name.py`, which is expected to fail.

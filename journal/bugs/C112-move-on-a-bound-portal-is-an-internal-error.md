@@ -1,0 +1,16 @@
+# C112: `MOVE` on a portal that is bound to `EXECUTE` or `SHOW` gives `XX000`
+
+Found by a model testing clients and drivers.
+
+## How it showed
+**Promise:** P126. sql-limits: "`XX000` is a bug of ours". **Needs:** a rare mixture.
+**Shows:** Bind portal `p` to `EXECUTE rides`, and send `MOVE 2 p`. Expected: `MOVE 2`. Got: `XX000`, and a failed block. 3 of 3 for each. **Control:** one row is executed first.
+
+## Cause
+`Session::fetch` in `crates/sql/src/session/cursor.rs` calls `start_plan` for any unstarted portal that has columns.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/C112-move-on-a-bound-portal-is-an-internal-error.py`, which is expected to fail.

@@ -1,0 +1,16 @@
+# F3: /writer answers 503, and status says "unavailable", while every commit succeeds
+
+Found by a model testing recovery and repair.
+
+## How it showed
+**Promise:** docs/operations.md, Watching, lists what 200 needs: a login, and "no commit that has waited 2 s". checks/PROMISES.md 53: `status` "is truthful about `writable`". **Needs:** a rare mixture.
+**Shows:** the six of twelve storage nodes that hold no page are killed, and so is the metadata store, to hold repair up. `/writer` fails every check and `writable` is false, while hundreds of commits succeed, at most 0.1 s apart (2 of 2). The shipped HAProxy file would close every session. It was also seen for 30 s with only a zone and a node out, while F4 held up the repair of a group that the commits did not touch. **Control:** only two of those nodes are killed.
+
+## Cause
+`crates/ledgerline/src/status/mod.rs`, `takes_writes`, wants four copies of every recorded group, in use or not.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/F3-writer-check-fails-while-commits-succeed.py`, which is expected to fail.

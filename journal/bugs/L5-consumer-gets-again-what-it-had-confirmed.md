@@ -1,0 +1,16 @@
+# L5: a consumer with a backlog gets again the transactions that it had confirmed
+
+Found by a model testing imports and change streams.
+
+## How it showed
+**Promise:** docs/replication.md, "After a reconnection, a consumer gets again what it had not confirmed". **Needs:** plain use.
+**Shows:** A consumer takes 500 transactions of a large backlog, confirms them, and closes five seconds later. No node fails. Its next run gets all 500 again. From PostgreSQL it gets none again (2 of 2). **Control:** the backlog fits in the socket.
+
+## Cause
+`Sender::flush` in `crates/sql/src/session/replication/sender.rs` reads no reply while it waits for room in the socket, and `stream_slot` drops the unread ones at the end.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/L5-consumer-gets-again-what-it-had-confirmed.py`, which is expected to fail.

@@ -1,0 +1,16 @@
+# M114: `'{a,b}'::regclass[]` in a view, a check or a bound body gives `42P01`
+
+Found by a model testing the paths of writes and of DDL.
+
+## How it showed
+**Promise:** the SQL promise. **Needs:** plain use.
+**Shows:** "relation "{a,b}" does not exist" (3 of 3). **Control:** `ARRAY['a', 'b']::regclass[]`.
+
+## Cause
+crates/catalog/src/mentions.rs, `Walk::visit`, ignores the cast's array bounds.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/M114-regclass-array-cannot-be-stored.py`, which is expected to fail.

@@ -1,0 +1,16 @@
+# M115: `REINDEX INDEX` and `ALTER COLUMN … TYPE` fail on an index that they do not concern
+
+Found by a model testing the paths of writes and of DDL.
+
+## How it showed
+**Promise:** the SQL promise. **Needs:** plain use.
+**Shows:** `REINDEX INDEX t_pkey` gives the `23505` of another, invalid index. Widening column `b` gives `42P17` if the function of an index on `a` was replaced without `IMMUTABLE`. PostgreSQL runs both (3 of 3). **Control:** a valid index; `IMMUTABLE` is kept.
+
+## Cause
+`reindex` in ddl/maintenance.rs and `rebind_expressions` in ddl/retype.rs go over all of the table's indexes.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/M115-ddl-fails-on-an-index-that-it-does-not-name.py`, which is expected to fail.

@@ -1,0 +1,16 @@
+# N151: With `early_results`, rows that a transaction did not lock can be stale: a regression
+
+Found by a model reading the project's records.
+
+## How it showed
+With `early_results`, rows that a transaction did not lock can be stale: a regression. For half a second after a failover, a deposed writer shows them. The promise of fresh reads was narrowed to fit (288ab3ee). The setting is off by default.
+Recorded: `docs/sql.md`; step 9 of the upgrade in `CHANGELOG.md`. Cure: 68177c32 bounded it by the lease.
+
+## Cause
+As above. It has not been traced further.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/N151-early-results-show-a-deposed-writers-rows.py`, which is expected to fail.

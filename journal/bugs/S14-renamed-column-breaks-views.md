@@ -1,0 +1,16 @@
+# S14: renaming a table's column makes working views fail with `42501` or `55000`
+
+Found by a model testing the newer SQL features.
+
+## How it showed
+**Promise:** the SQL promise. **Needs:** plain use.
+**Shows:** after `RENAME COLUMN`, a role with `SELECT (id, a)` can no longer read a `security_invoker` view of just those columns, and a view that shows `to_jsonb(t)` takes no writes. Both go on working in PostgreSQL (2 of 2). **Control:** no rename.
+
+## Cause
+crates/sql/src/ddl/view.rs, `follow_changes`, replaces the table by a subquery that reads all its columns, and passes the row on as `COALESCE(t.*)`, which `only_renames` rejects.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/S14-renamed-column-breaks-views.py`, which is expected to fail.

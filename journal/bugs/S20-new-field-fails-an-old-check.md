@@ -1,0 +1,16 @@
+# S20: `ALTER TYPE … ADD ATTRIBUTE` fails with `23514` under `CHECK (p IS NOT NULL)`
+
+Found by a model testing the newer SQL features.
+
+## How it showed
+**Promise:** docs/types.md: "These work as in PostgreSQL 15, but for what is listed here". **Needs:** plain use.
+**Shows:** a table has one row and that check on a composite column. PostgreSQL adds the field (2 of 2). **Control:** no check.
+
+## Cause
+crates/sql/src/ddl/rewrite.rs, `copy_rows`, tests the checks of each converted column again. Documenting it may be enough.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/S20-new-field-fails-an-old-check.py`, which is expected to fail.

@@ -1,0 +1,16 @@
+# S22: a unique index or a generated column is refused with `42P17` if it converts to a domain whose check is not immutable
+
+Found by a model testing the newer SQL features.
+
+## How it showed
+**Promise:** docs/types.md: "These work as in PostgreSQL 15, but for what is listed here". **Needs:** plain use.
+**Shows:** the domain `past` checks `VALUE <= current_date`. `CREATE UNIQUE INDEX ON t(k, coalesce(a, '2000-01-01'::past))` gets `42P17`, and PostgreSQL builds it (2 of 2). A check that calls a user's function of default volatility does the same. **Control:** a constant date in the check.
+
+## Cause
+crates/planner/src/expr/domain.rs, `DomainRules::volatility`, makes the cast stable, which `require_immutable` and `generation` in crates/sql/src/ddl then refuse.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/S22-index-on-a-cast-to-a-domain-is-refused.py`, which is expected to fail.

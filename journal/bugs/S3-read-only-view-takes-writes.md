@@ -1,0 +1,16 @@
+# S3: a view over a subquery, which is read-only in PostgreSQL, takes writes
+
+Found by a model testing the newer SQL features.
+
+## How it showed
+**Promise:** the SQL promise. The manual's `CREATE VIEW` demands one table or updatable view in `FROM`. **Needs:** plain use.
+**Shows:** `CREATE VIEW v AS SELECT * FROM (SELECT * FROM t) s; DELETE FROM v`. Expected `55000`; the table is emptied (2 of 2). `information_schema.views` calls it updatable. **Control:** `OFFSET 0` in the subquery.
+
+## Cause
+crates/planner/src/bind/write_view.rs, `enter_view` and `only_renames`, cannot tell a user's subquery from one that the catalog wrote.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/S3-read-only-view-takes-writes.py`, which is expected to fail.

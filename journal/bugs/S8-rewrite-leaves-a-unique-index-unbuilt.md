@@ -1,0 +1,16 @@
+# S8: a rewrite leaves a cancelled unique index unbuilt, and duplicates are stored
+
+Found by a model testing the paths of writes and of DDL.
+
+## How it showed
+**Promise:** docs/sql-differences.md: a failed concurrent build "is built anew only if the table is rewritten". **Needs:** an ordinary fault.
+**Shows:** `CREATE UNIQUE INDEX CONCURRENTLY` times out behind a writer. `ALTER COLUMN a TYPE numeric` rewrites the table. A duplicate is then stored; PostgreSQL gives `23505` (5 of 5 runs that reached a verdict). `pg_index.indisready` is true all along, though the index takes no entries. This fits what is known of S8, as does M102. **Control:** the build is not cancelled.
+
+## Cause
+ddl/rewrite.rs, `copy_rows`, and exec/modify/build.rs, `move_rows`, keep `deletes_only`, so the new tree gets nothing. `REFRESH MATERIALIZED VIEW` also leaves a failed index invalid, so a later `REFRESH … CONCURRENTLY` gets `55000`, unlike PostgreSQL's (once).
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/S8-rewrite-leaves-a-unique-index-unbuilt.py`, which is expected to fail.

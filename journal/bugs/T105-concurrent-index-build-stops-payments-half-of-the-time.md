@@ -1,0 +1,16 @@
+# T105: beside one open writer, CREATE INDEX CONCURRENTLY keeps new writers out for half of each second
+
+Found by a model testing a ledger's transactions.
+
+## How it showed
+**Promise:** as T101. PostgreSQL's manual: "without taking any locks that prevent concurrent inserts, updates, or deletes". **Needs:** plain use.
+**Shows:** A batch has inserted a payment, and stays open. An index is built concurrently. Another client inserts payments for 10 s, with a `lock_timeout` of 200 ms. Expected: none fails, as on PostgreSQL. Got: 18 to 20 of about 115 fail with `55P03`. 3 of 3. **Control:** no index is built.
+
+## Cause
+`outwait_lockers` in `crates/sql/src/ddl/concurrently.rs` asks for the table's `SHARE` lock again and again, for `LONGEST_WAIT` (500 ms) at a time, and new writers queue behind the request. `lock_partition` has the same loop.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/T105-concurrent-index-build-stops-payments-half-of-the-time.py`, which is expected to fail.

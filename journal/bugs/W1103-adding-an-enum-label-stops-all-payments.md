@@ -1,0 +1,16 @@
+# W1103: ALTER TYPE … ADD VALUE stops all writers of the enum's tables behind one open transaction
+
+Found by a model testing isolation and locks.
+
+## How it showed
+**Promise:** P126; sql-differences § DDL, "Waits". No page mentions this lock. **Needs:** plain use.
+**Shows:** a batch has inserted a payment and stays open. A label is added. Another insert waits until its `lock_timeout`. PostgreSQL locks no table. Deletes of the tables' parents wait too. `ADD ATTRIBUTE` also stops readers (once). **Control:** another enum.
+
+## Cause
+`alter` in `crates/sql/src/ddl/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/W1103-adding-an-enum-label-stops-all-payments.py`, which is expected to fail.

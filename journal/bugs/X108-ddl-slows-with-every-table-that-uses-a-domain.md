@@ -1,0 +1,17 @@
+# X108: making tables that use a domain takes time in the square of their number
+
+Found by a model testing limits and large inputs.
+
+## How it showed
+**Promise:** `docs/sql-limits.md`: a catalog holds "about 100,000 tables". **Needs:** plain use, such as a restore or a schema for each tenant.
+**Shows:** of 2,400 tables with one domain column, the first take 2 to 3 ms each and the last 15 to 20 (3 of 3; on a busier machine, 6 and 17). At that slope, 100,000 would take about eight hours.
+**Control:** with `int`, the first and the last both take 2 to 3 ms.
+
+## Cause
+`needs_linking` in `crates/catalog/src/load.rs` is true for any object that mentions a user's type, so enums and row types too. `link_types` in `types.rs` then clones every such object.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/X108-ddl-slows-with-every-table-that-uses-a-domain.py`, which is expected to fail.

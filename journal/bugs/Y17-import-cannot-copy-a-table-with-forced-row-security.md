@@ -1,0 +1,16 @@
+# Y17: import can never copy a table that its own owner may not `COPY` into
+
+Found by a model testing rights.
+
+## How it showed
+**Promise:** docs/replication.md, `--check` "lists what would be refused". **Needs:** an operator's step.
+**Shows:** this is L9 with two more triggers. Besides `FORCE ROW LEVEL SECURITY`, a table whose owner has given up `INSERT`, or has no `USAGE` on its schema, passes `--check` and gets none of its rows. 3 of 3. **Control:** the tables without those settings.
+
+## Cause
+`copy_table` in crates/sql/src/session/subscriber/first_copy.rs runs a plain `COPY FROM` as the owner. The stream applies no policy.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/Y17-import-cannot-copy-a-table-with-forced-row-security.py`, which is expected to fail.

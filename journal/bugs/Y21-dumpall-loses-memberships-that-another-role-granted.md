@@ -1,0 +1,16 @@
+# Y21: Ledgerline's own `pg_dumpall` does not restore the memberships that another role granted
+
+Found by a model testing rights.
+
+## How it showed
+**Promise:** docs/sql.md, databases "work as in PostgreSQL, and so does `pg_dumpall`". **Needs:** an operator's step.
+**Shows:** a `CREATEROLE` role grants `contractors` to `clerk`. The restore prints "GRANTED BY another role is not supported" between the usual "already exists" errors, and goes on. `clerk` then sees the rows that a restrictive policy on `contractors` had hidden. The same kind of dump restores its memberships into PostgreSQL. 3 of 3. **Control:** the superuser grants it.
+
+## Cause
+`grant` in crates/sql/src/ddl/role.rs refuses another grantor even to a superuser, while `add_member` records one.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/Y21-dumpall-loses-memberships-that-another-role-granted.py`, which is expected to fail.
