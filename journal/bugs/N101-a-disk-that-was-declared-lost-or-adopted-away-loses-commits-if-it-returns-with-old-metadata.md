@@ -3,7 +3,7 @@
 Found by a model reading the project's records.
 
 ## How it showed
-A disk that was declared lost or adopted away loses commits if it returns with old metadata. The command is written only to the store. With the store put back, and one more disk old or empty, the volume opens without the later commits. 0.1.0 refused this history, and issue 35 forbade losing a schedule that it saved.
+A disk that was declared lost or adopted away loses commits if it returns with old metadata. The command is written only to the store. With the store put back, and one more disk old or empty, the volume opens without the later commits. 0.1.0 refused this history.
 Recorded: `journal/restarted-disks.md`, "The contract". Cure: declared the commands' contract.
 
 ## Cause
