@@ -135,6 +135,12 @@ impl Target {
             leaves.push(target);
         }
 
+        // If no row could be written, the statement fails as on a plain table, even if it finds none.
+        if let Some(refusal) = leaves.first().and_then(|leaf| leaf.refusal.as_ref())
+            && leaves.iter().all(|leaf| leaf.refusal.is_some())
+        {
+            return Err(refusal.clone());
+        }
         root.parents.extend(arrivals.iter().flat_map(|it| &it.parents).cloned());
         root.parents.sort_by_key(|key| key.parent);
         root.parents.dedup_by_key(|key| key.parent);
