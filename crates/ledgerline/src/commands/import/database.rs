@@ -1,5 +1,7 @@
 //! What a dump leaves out of the database itself: its owner, grants, limit, comment and settings.
 
+use std::collections::BTreeSet;
+
 use anyhow::Context;
 use ledgerline_value::builtin::quote_ident;
 
@@ -8,36 +10,84 @@ use super::sides::Side;
 
 const CURRENT: &str = "pg_database WHERE datname = current_database()";
 
-pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> anyhow::Result<()> {
-    let sql = format!("SELECT datname, pg_get_userbyid(datdba), current_user FROM {CURRENT}");
-    let [name, former_owner, operator] =
-        target.query(&sql).await?.pop().context("Ledgerline has no database")?;
-    let database = format!("DATABASE {}", quote_ident(&name));
-    let sql = format!(
-        "SELECT pg_get_userbyid(datdba), (SELECT rolsuper FROM pg_roles r WHERE r.oid = datdba),
-             datacl IS NOT NULL, datconnlimit, shobj_description(oid, 'pg_database') FROM {CURRENT}"
-    );
-    let [owner, is_superuser, has_grants, limit, comment] =
-        source.query(&sql).await?.pop().context("the source has no database")?;
+struct Database {
+    name: String,
+    owner: String,
+    is_superusers: bool,
+    /// False while it has the default grants.
+    has_grants: bool,
+    /// The privileges of `PUBLIC`.
+    public: BTreeSet<String>,
+    limit: Option<u32>,
+    comment: String,
+}
 
-    // A database's owner can drop whatever is in `public`.
-    if owner != former_owner && is_superuser != "t" && target.exists(RELATIONS).await? {
-        script.problems.push(format!(
-            "role {owner}: it would become the owner of database {name}, which is not empty; \
-             import into a new one"
-        ));
+impl Database {
+    async fn read(side: &mut Side) -> anyhow::Result<Database> {
+        let sql = format!(
+            "SELECT datname, pg_get_userbyid(datdba), (SELECT rolsuper FROM pg_roles r WHERE r.oid = datdba),
+                 datacl IS NOT NULL, datconnlimit, shobj_description(oid, 'pg_database') FROM {CURRENT}"
+        );
+        let [name, owner, is_superusers, has_grants, limit, comment] =
+            side.query(&sql).await?.pop().context("the database has been dropped")?;
+        let public = "SELECT p FROM unnest(ARRAY['CONNECT', 'CREATE', 'TEMPORARY']) p
+            WHERE has_database_privilege('public', current_database(), p)";
+        Ok(Database {
+            name,
+            owner,
+            is_superusers: is_superusers == "t",
+            has_grants: has_grants == "t",
+            public: side.column(public).await?.into_iter().collect(),
+            limit: limit.parse().ok(),
+            comment,
+        })
     }
-    let owner = quote_ident(&owner);
+
+    /// Lists what those who already use `ours` would lose, if it became like this one.
+    fn harms_to(&self, ours: &Database) -> Vec<String> {
+        let (owner, mut harms) = (&self.owner, Vec::new());
+        // A database's owner can drop whatever is in `public`.
+        if *owner != ours.owner && !(self.is_superusers && ours.is_superusers) {
+            harms.push(format!("role {owner}: it would become the owner of"));
+        }
+        let lost = ours.public.difference(&self.public);
+        harms.extend(lost.map(|privilege| format!("PUBLIC: it would lose {privilege} on")));
+        if let Some(limit) = self.limit.filter(|&it| ours.limit.is_none_or(|former| it < former)) {
+            harms.push(format!("CONNECTION LIMIT {limit}: it would apply to"));
+        }
+        harms
+    }
+}
+
+pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> anyhow::Result<()> {
+    let (theirs, ours) = (Database::read(source).await?, Database::read(target).await?);
+    if target.exists(RELATIONS).await? {
+        script.problems.extend(theirs.harms_to(&ours).iter().map(|harm| {
+            format!(
+                "{harm} database {}, which is not empty; import into a new one, or make the two alike",
+                ours.name
+            )
+        }));
+    }
+    let database = format!("DATABASE {}", quote_ident(&ours.name));
+    let owner = quote_ident(&theirs.owner);
     script.statements.push(format!("ALTER {database} OWNER TO {owner}"));
-    if has_grants == "t" {
+    if theirs.has_grants {
         script.statements.push(format!("REVOKE ALL ON {database} FROM PUBLIC, {owner}"));
+        // Here `PUBLIC` has other roles too, so what has been withheld from it stays so.
+        for privilege in &theirs.public {
+            if !ours.has_grants || ours.public.contains(privilege) {
+                script.statements.push(format!("GRANT {privilege} ON {database} TO PUBLIC"));
+            }
+        }
         plan_grants(source, &database, script).await?;
     }
-    if let Ok(limit) = limit.parse::<u32>() {
+    if let Some(limit) = theirs.limit {
         script.statements.push(format!("ALTER {database} CONNECTION LIMIT {limit}"));
     }
-    script.comment(&database, &comment);
+    script.comment(&database, &theirs.comment);
 
+    let operator = target.value("SELECT current_user").await?;
     // What `ALTER ROLE ALL` has set comes first, as the database's own values override it.
     let sql = format!(
         "SELECT rolname, option_name, option_value
@@ -59,10 +109,10 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
 async fn plan_grants(source: &mut Side, database: &str, script: &mut Script) -> anyhow::Result<()> {
     let sql = format!(
         "SELECT privilege_type, rolname, is_grantable
-         FROM aclexplode((SELECT datacl FROM {CURRENT})) LEFT JOIN pg_roles r ON r.oid = grantee"
+         FROM aclexplode((SELECT datacl FROM {CURRENT})) JOIN pg_roles r ON r.oid = grantee"
     );
     for [privilege, grantee, is_grantable] in source.query(&sql).await? {
-        let grantee = if grantee.is_empty() { "PUBLIC".into() } else { quote_ident(&grantee) };
+        let grantee = quote_ident(&grantee);
         let option = if is_grantable == "t" { " WITH GRANT OPTION" } else { "" };
         script.statements.push(format!("GRANT {privilege} ON {database} TO {grantee}{option}"));
     }

@@ -67,7 +67,7 @@ impl Role {
         };
         let differences = [
             (self.attributes != ours.attributes, "other attributes"),
-            (self.verifier != ours.verifier, "another password verifier"),
+            (self.verifier != ours.verifier, "another password verifier (pg_authid.rolpassword)"),
             (self.member_of != ours.member_of, "other memberships"),
             (!has_same_members, "other members"),
             (self.settings != ours.settings, "other settings"),
@@ -129,7 +129,7 @@ async fn read(side: &mut Side) -> anyhow::Result<Roles> {
             role.members.insert(member);
         }
     }
-    let settings = "SELECT pg_get_userbyid(setrole), option_name, option_value
+    let settings = "SELECT pg_get_userbyid(setrole), lower(option_name), option_value
          FROM pg_db_role_setting, pg_options_to_table(setconfig) WHERE setdatabase = 0 AND setrole <> 0";
     for [role, name, value] in side.query(settings).await? {
         if let Some(role) = roles.get_mut(&role) {

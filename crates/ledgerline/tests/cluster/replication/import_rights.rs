@@ -184,3 +184,33 @@ async fn a_tenants_function_never_runs_as_the_superuser() {
     query(&ours, swap).await.unwrap();
     succeed(&mut import(&cluster, &postgres, "--finish")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_in_use_is_neither_closed_to_its_users_nor_opened_to_others() {
+    let (cluster, postgres, [ours, theirs]) = servers().await;
+    let own =
+        "CREATE TABLE kept (id int); CREATE ROLE boss; ALTER DATABASE ledgerline OWNER TO boss";
+    query(&ours, own).await.unwrap();
+    let close = "REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC;
+        ALTER DATABASE ledgerline CONNECTION LIMIT 5";
+    query(&theirs, close).await.unwrap();
+    let printed = failure(import(&cluster, &postgres, "")).await;
+    for part in ["become the owner", "would lose CONNECT", "CONNECTION LIMIT 5", "3 problems"] {
+        assert!(printed.contains(part), "{printed}");
+    }
+
+    query(&ours, &format!("{close}; ALTER DATABASE ledgerline OWNER TO ledgerline")).await.unwrap();
+    query(&theirs, "GRANT ALL ON DATABASE ledgerline TO PUBLIC").await.unwrap();
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let rights = "SELECT p FROM unnest('{CONNECT,CREATE,TEMP}'::text[]) p
+        WHERE has_database_privilege('boss', 'ledgerline', p)";
+    assert_eq!(query(&ours, rights).await.unwrap(), "TEMP");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_settings_name_is_the_same_in_either_case() {
+    let (cluster, postgres, [ours, theirs]) = servers().await;
+    query(&ours, "CREATE ROLE app; ALTER ROLE app SET app.tenantid = 1").await.unwrap();
+    query(&theirs, r#"CREATE ROLE app; ALTER ROLE app SET "app.tenantId" = 1"#).await.unwrap();
+    succeed(&mut import(&cluster, &postgres, "--check")).await;
+}
