@@ -1,16 +1,16 @@
 # W1202: `import` on a restored copy claims the original's slot, and its advice then drops it
 
-Found by a model testing the operator's tools.
+A model testing the operator's tools found it.
 
 ## How it showed
-**Promise:** P212, P227. **Needs:** an operator's step: a rehearsal on a clone during an import.
-**Shows:** `import` on the clone fails with "keeps trying until you use --abort". `--abort` there waits, and at the original's next switchover drops the source's slot. The original's subscription stops for good with `42704`, so all must be copied again (2 of 2). **Control:** `--abort` alone, which is refused.
+`import` on a clone failed, and advised `--abort`. That dropped the source's slot at the original's next switchover, and the original's import stopped for good.
 
 ## Cause
-`Import::subscribe` (`ledgerline/src/commands/import/mod.rs`) always runs `ALTER SUBSCRIPTION … ENABLE`. `alter` (`sql/src/ddl/subscription.rs`) takes that for the operator's word that no other cluster reads the slot, and stores the new cluster's id.
+The command always ran `ALTER SUBSCRIPTION … ENABLE`, which counts as the operator's word that no other cluster reads the slot.
 
 ## Fix
-None yet.
+`pg_stat_subscription_stats` has a column `restored`, and every step of `import` refuses while it is true. That covers the kin: a clone altered the shared publication, and dropped it by `--abort` once its subscription had no slot.
+Enabling only a disabled subscription would have missed a backup that was taken while it was disabled. A writer of 0.2.0 lacks the column, and gives no protection.
 
 ## Test
-`checks/known-bugs/W1202-import-on-a-clone-drops-the-originals-slot.py`, which is expected to fail.
+`a_restored_copy_leaves_an_import_alone_until_it_is_told_to_take_it_over`, in `crates/ledgerline/tests/cluster/replication/import_proof.rs`.

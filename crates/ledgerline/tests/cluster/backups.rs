@@ -16,7 +16,7 @@ use tokio_postgres::error::SqlState;
 const SMALL: &str = "--storage-nodes 6 --replicas 0";
 
 /// Starts a cluster that is archived to a folder, and returns that folder too.
-async fn archived(flags: &str) -> (Cluster, String, PathBuf) {
+pub(crate) async fn archived(flags: &str) -> (Cluster, String, PathBuf) {
     let site = Site::reserve().await;
     let folder = site.path("archive");
     let url = format!("file://{}", folder.display());
@@ -39,7 +39,7 @@ async fn volumes(flags: &str) -> Vec<Value> {
 }
 
 /// Waits until a volume's archive has all that the client's server has committed, and returns its id.
-async fn until_archived(client: &Client, flags: &str) -> String {
+pub(crate) async fn until_archived(client: &Client, flags: &str) -> String {
     let numbers = |lsn: &str| lsn.split('/').map(|it| it.parse().unwrap()).collect::<Vec<u64>>();
     let wanted = numbers(&ask(client, "SHOW ledgerline.lsn").await);
     let has_it = |volume: &Value| {

@@ -4,9 +4,9 @@
 //! list. So two sides that were once equal are equal at a later position only if both positions have the
 //! same inventory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use ledgerline_value::builtin::quote_ident;
 
 use super::schema::RELATIONS;
@@ -28,7 +28,7 @@ pub struct Table {
 }
 
 impl Inventory {
-    /// Fails unless every table is published whole, subscribed, and copied.
+    /// Fails unless every table is published whole, subscribed, copied, and under the same parent.
     pub async fn take(import: &mut Import) -> anyhow::Result<Inventory> {
         let subscribed = format!(
             "SELECT nspname, relname, concat_ws(' ', srrelid, srsublsn)
@@ -58,7 +58,7 @@ impl Inventory {
         let mut inventory = Inventory { tables: Vec::new(), versions: BTreeMap::new() };
         let mut missing = Vec::new();
         for [schema, table, columns, theirs] in import.source.query(&sql).await? {
-            let name = format!("{}.{}", quote_ident(&schema), quote_ident(&table));
+            let name = qualified(&schema, &table);
             match subscribed.remove(&[schema, table]).filter(|_| !theirs.is_empty()) {
                 Some(ours) => {
                     inventory.versions.insert(name.clone(), [theirs, ours]);
@@ -72,6 +72,7 @@ impl Inventory {
             "the import lacks {}; once Ledgerline has that, run it again without --finish",
             missing.join(", ")
         );
+        require_same_partitions(import).await?;
         Ok(inventory)
     }
 
@@ -84,4 +85,34 @@ impl Inventory {
         }
         Ok(())
     }
+}
+
+/// Rows are compared partition by partition, which proves their parents equal only if those have the same
+/// partitions. One that was made here ahead of the source does no harm while it is empty.
+async fn require_same_partitions(import: &mut Import) -> anyhow::Result<()> {
+    let tables = format!("{RELATIONS} WHERE relkind IN ('r', 'p')");
+    let links = format!(
+        "WITH t AS (SELECT oid, nspname, relname FROM {tables})
+         SELECT parent.nspname, parent.relname, child.nspname, child.relname
+         FROM pg_inherits JOIN t parent ON parent.oid = inhparent JOIN t child ON child.oid = inhrelid"
+    );
+    let named = |[a, b, c, d]: [String; 4]| (qualified(&a, &b), qualified(&c, &d));
+    let theirs: BTreeSet<_> = import.source.query(&links).await?.into_iter().map(named).collect();
+    let ours: BTreeSet<_> = import.target.query(&links).await?.into_iter().map(named).collect();
+    let imported = import.source.query(&format!("SELECT nspname, relname FROM {tables}")).await?;
+    let imported: BTreeSet<_> = imported.iter().map(|[schema, it]| qualified(schema, it)).collect();
+    if let Some((parent, child)) = theirs.difference(&ours).next() {
+        bail!("{child} is a partition of {parent} only on the source; attach it in Ledgerline");
+    }
+    for (parent, child) in ours.difference(&theirs).filter(|(it, _)| imported.contains(it)) {
+        ensure!(
+            !import.target.exists(child).await?,
+            "{child} is a partition of {parent} only in Ledgerline, and has rows; detach it"
+        );
+    }
+    Ok(())
+}
+
+fn qualified(schema: &str, table: &str) -> String {
+    format!("{}.{}", quote_ident(schema), quote_ident(table))
 }

@@ -86,6 +86,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ensure!(is_new || !args.check, "an import is already under way");
     let slot = begun.unwrap_or_else(|| format!("{SUBSCRIPTION}_{:08x}", rand::random::<u32>()));
     let mut import = Import { source, target, slot };
+    import.require_own_slot().await?;
     if args.abort {
         return import.clean_up().await;
     }
@@ -116,6 +117,21 @@ impl Import {
 
     async fn alter_subscription(&mut self, change: &str) -> anyhow::Result<()> {
         self.target.execute(&format!("ALTER SUBSCRIPTION {SUBSCRIPTION} {change}")).await
+    }
+
+    /// Every step alters the source's slot or publication, which a restored volume shares with its original.
+    async fn require_own_slot(&mut self) -> anyhow::Result<()> {
+        // During an upgrade, the writer may lack the column.
+        let restored = format!(
+            "pg_stat_subscription_stats s
+             WHERE subname = '{SUBSCRIPTION}' AND to_jsonb(s) ->> 'restored' = 'true'"
+        );
+        ensure!(
+            !self.target.exists(&restored).await?,
+            "the import belongs to the cluster that this one was restored from; \
+             if that is gone for good, take it over with ALTER SUBSCRIPTION {SUBSCRIPTION} ENABLE"
+        );
+        Ok(())
     }
 
     /// A subscription has tables only once its source has the publication.

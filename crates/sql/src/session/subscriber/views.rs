@@ -41,7 +41,7 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
             12954,
             "pg_stat_subscription_stats",
             "subid oid, subname name, apply_error_count int8, sync_error_count int8, \
-             stats_reset timestamptz=null, last_error text",
+             stats_reset timestamptz=null, last_error text, restored bool",
             |cx| cx.catalog.subscriptions().map(|it| errors_row(cx, it)).collect(),
         ),
         SystemRelation::reading(
@@ -143,6 +143,7 @@ fn errors_row(cx: &Context, subscription: &Subscription) -> Row {
         history.map_or(0, |it| it.apply_errors),
         history.map_or(0, |it| it.copy_errors),
         failure.map(|it| spell_out(&it.error)),
+        subscription.is_restored_in(cx.txn.cluster()),
     ]
 }
 
