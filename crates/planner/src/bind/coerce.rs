@@ -54,9 +54,11 @@ impl Binder<'_> {
         if let Some(cast) = self.cast_to_ancestor(&expr.ty, ty) {
             return Ok(Some(Expr::new(Kind::Cast(cast), vec![expr], ty.clone()).at(location)));
         }
-        // Only a row that has no other type yet takes one by position.
+        // Only a row that has no other type yet takes one by position. Stored SQL may have been
+        // allowed that for any row, and must stay readable.
         if let (Kind::Row(_), Type::Composite(target)) = (&expr.kind, ty)
-            && [Type::Record.oid(), target.oid].contains(&expr.ty.oid())
+            && ([Type::Record.oid(), target.oid].contains(&expr.ty.oid())
+                || self.stored_uses.is_some())
         {
             if target.fields.len() != expr.args.len() {
                 return Ok(None);

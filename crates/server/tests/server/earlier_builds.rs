@@ -288,3 +288,17 @@ async fn a_default_that_each_session_reads_in_its_own_zone_is_named_until_it_is_
     node.client().await.batch_execute(mend).await.unwrap();
     assert_eq!(problems(&node, "t").await, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_stored_cast_of_a_whole_row_to_an_unrelated_type_still_goes_by_position() {
+    let schema = "CREATE TABLE pair (x int, y int);
+        ALTER TABLE pair ADD CHECK (x::text <> 'ROW(a, b)');
+        CREATE TABLE t (a int, b int);
+        CREATE UNIQUE INDEX ON t (((ROW(a, b)::pair).y));
+        CREATE VIEW v AS SELECT (ROW(a, b)::pair).y FROM t;
+        INSERT INTO t VALUES (1, 2)";
+    let node = rewritten(("ROW(a, b)", "t"), schema).await;
+    let asked = "INSERT INTO t VALUES (3, 2), (3, 4) ON CONFLICT DO NOTHING; SELECT sum(y) FROM v";
+    assert_eq!(crate::node::ask(&node.client().await, asked).await, "6");
+    assert_eq!(problems(&node, "t").await, [""; 0]);
+}
