@@ -146,6 +146,15 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
+    /// Fails with 40001 if a domain was altered after the transaction's snapshot.
+    pub fn confirm_same_domain(&self, domain: Oid) -> Result<()> {
+        let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };
+        if in_snapshot.domain(domain) != newest.domain(domain) {
+            return Err(altered_concurrently());
+        }
+        Ok(())
+    }
+
     /// Fails with 40001 if the labels of an enum in the table have changed since the transaction's
     /// snapshot. This catalog could then not read the newest rows.
     pub fn confirm_same_labels(&self, table: &Relation) -> Result<()> {

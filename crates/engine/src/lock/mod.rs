@@ -297,6 +297,11 @@ impl Locks {
         owner.state.lock().named.len()
     }
 
+    /// Lists the transaction's named locks, but for the first `skip`.
+    pub fn names_after(&self, owner: &Owner, skip: usize) -> Vec<(LockName, LockMode)> {
+        owner.state.lock().named.iter().skip(skip).map(|it| (it.name, it.request.mode)).collect()
+    }
+
     pub fn count_session_names(&self, owner: &Owner) -> usize {
         owner.state.lock().session.len()
     }

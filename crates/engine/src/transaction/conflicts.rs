@@ -7,7 +7,7 @@
 use std::sync::{Arc, Weak};
 
 use ledgerline_host::Instant;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::rows::{Newest, Source};
 use super::seniority::{Claim, MAX_CLAIMS};
@@ -15,7 +15,7 @@ use super::{Isolation, Transaction};
 use crate::commit::{Chunk, Commit, CommitNumber, RowKey};
 use crate::spill::Spill;
 use crate::tree::{KeyRange, Need};
-use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId};
+use crate::{Blob, Error, LockMode, Result, RowLock, Snapshot, TreeId};
 
 /// These bound the keys and ranges that are noted. Beyond them, a read counts as a read of its
 /// whole tree.
@@ -33,6 +33,8 @@ pub(super) struct FixedSnapshot {
     sound_trees: FxHashSet<TreeId>,
     /// Trees that the transaction filled from rows that are newer than its snapshot.
     newer_trees: FxHashSet<TreeId>,
+    /// See [`Transaction::take_unguarded_tables`].
+    pub unguarded_tables: FxHashMap<u64, LockMode>,
 }
 
 #[derive(Default)]
@@ -56,8 +58,16 @@ impl FixedSnapshot {
     pub fn new(snapshot: Snapshot, isolation: Isolation, began: Instant) -> Box<Self> {
         let reads = (isolation == Isolation::Serializable).then(|| Reads::since(&snapshot));
         let snapshot = Snapshot { fixed: true, ..snapshot };
-        let (sound_trees, newer_trees) = Default::default();
-        Box::new(Self { snapshot, began, finished: None, reads, sound_trees, newer_trees })
+        let (sound_trees, newer_trees, unguarded_tables) = Default::default();
+        Box::new(Self {
+            snapshot,
+            began,
+            finished: None,
+            reads,
+            sound_trees,
+            newer_trees,
+            unguarded_tables,
+        })
     }
 
     /// Returns a copy that has read nothing yet, and whose reads only this one will check.
@@ -67,6 +77,7 @@ impl FixedSnapshot {
             reads: self.reads.as_ref().map(|_| Reads::default()),
             sound_trees: self.sound_trees.clone(),
             newer_trees: self.newer_trees.clone(),
+            unguarded_tables: FxHashMap::default(),
             ..*self
         })
     }

@@ -8,7 +8,7 @@ use super::Transaction;
 use crate::commit::RowKey;
 use crate::spill::Spill;
 use crate::tree::KeyRange;
-use crate::{Result, Snapshot, TreeId};
+use crate::{LockMode, LockName, Result, Snapshot, TreeId};
 
 /// Bounds their memory. Further ones count as reads at once.
 const MAX_GUARDED_READS: usize = 1 << 16;
@@ -71,6 +71,24 @@ impl Transaction {
                 self.note_range(tree, KeyRange::ALL, &mut None);
             }
         }
+    }
+
+    /// Before a rollback frees all but the first `kept` named locks.
+    pub(super) fn note_unguarded_tables(&mut self, kept: usize) {
+        let is_serializable = self.isolation == super::Isolation::Serializable;
+        let Some(fixed) = self.fixed.as_mut().filter(|_| is_serializable) else { return };
+        for (name, mode) in self.client.engine().locks.names_after(self.client.owner(), kept) {
+            if let LockName::Object(table) = name {
+                let strongest = fixed.unguarded_tables.entry(table).or_insert(mode);
+                *strongest = mode.max(*strongest);
+            }
+        }
+    }
+
+    /// Returns the tables whose locks a rollback has freed under SERIALIZABLE, each with its strongest
+    /// mode. Reads of the catalog are not noted, so the caller must check their definitions at the commit.
+    pub fn take_unguarded_tables(&mut self) -> Vec<(u64, LockMode)> {
+        self.fixed.iter_mut().flat_map(|fixed| fixed.unguarded_tables.drain()).collect()
     }
 
     fn count_writes_on_disk(&mut self, spill: &Spill, since: u32) -> Result<()> {

@@ -355,6 +355,7 @@ impl Transaction {
     /// again.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.count_unguarded_reads(savepoint.stamp, savepoint.guarded_reads);
+        self.note_unguarded_tables(savepoint.named_locks);
         let undoes_writes = self.writes.stamp() > savepoint.stamp;
         self.undo_recording(savepoint.recorded);
         self.writes.truncate(savepoint.stamp);

@@ -29,6 +29,7 @@ pub(crate) mod subscriber;
 mod timeout;
 mod transaction;
 mod transaction_ids;
+mod unguarded;
 mod verbs;
 mod views;
 

@@ -118,6 +118,10 @@ impl Context {
         if checked.is_ok() && self.session.temporaries.is_some() && self.txn.has_writes() {
             checked = Box::pin(ddl::temporary::before_commit(self)).await;
         }
+        let is_serializable = self.txn.isolation() == engine::Isolation::Serializable;
+        if checked.is_ok() && is_serializable && self.txn.has_writes() {
+            checked = Box::pin(self.confirm_unguarded_tables()).await;
+        }
         if checked.is_ok() && self.catalog.is_changed() {
             let seal = self.catalogs.seal(&mut self.txn, &self.catalog, self.session.first_draw);
             checked = Box::pin(seal).await;
