@@ -124,6 +124,7 @@ impl Target {
                     )?)),
                 };
                 let mut departure = compile(Command::Delete)?;
+                root.children.extend_from_slice(&departure.children);
                 let followers =
                     departure.children.extract_if(.., |key| key.parent != leaf.oid).collect();
                 let before_row = std::mem::take(&mut target.before_row);
