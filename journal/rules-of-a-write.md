@@ -18,13 +18,12 @@ Converting each row when it is routed would give the same answers. It was droppe
 `ON CONFLICT` and views' checks all read the parent's shape, so every row would be converted twice.
 
 ## Rules carry their owner
-A partition's rules may be the code of each of its ancestors' owners. `Catalog::role_for_rules` gives the author
+A partition's rules may be the code of each of its ancestors' owners. `role_for_rules` gives the author
 whose rights all the others have, or `PUBLIC` if there is none. Maintenance and subscriptions run the rules as that
 role. A role for each rule was dropped: a tenant could then make a superuser's inherited function run as the
 superuser under the tenant's search path.
 
-A foreign key's action still runs as the owner of the key's table, as in PostgreSQL. It fires triggers, which a
-weaker role could not run.
+A foreign key's action [takes a role for each leaf](bugs/W1402-a-keys-action-lent-its-owners-rights.md) in the same way.
 
 ## The generated comparison
 `differential::partitions` makes 40 trees whose five tables each have another order of columns. It adds indexes,

@@ -8,6 +8,7 @@ pub mod logical;
 pub mod moment;
 pub mod partitions;
 pub mod plan;
+mod rule_owners;
 mod statement;
 mod statistics;
 mod variables;
@@ -17,6 +18,7 @@ mod writing_calls;
 
 pub use command::Command;
 pub use env::{PlanEnv, SystemFunction};
+pub use rule_owners::{RuleUse, role_for_rules};
 pub use statement::{
     Body, BoundStatement, Operators, PlannedStatement, ResultColumn, plan_statement,
 };

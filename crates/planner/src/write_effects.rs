@@ -100,6 +100,7 @@ impl Target {
             // These run and read nothing of a user's.
             relation: _,
             runs_as: _,
+            acts_as: _,
             layout: _,
             event: _,
             stores_rows: _,

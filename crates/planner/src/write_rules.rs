@@ -27,6 +27,8 @@ pub struct Target {
     pub relation: Arc<Relation>,
     /// The role that follows these rules in a write that no client makes, as a subscription's.
     pub runs_as: Oid,
+    /// The same for the action of a foreign key of the table that the statement names.
+    pub acts_as: Oid,
     pub layout: Layout,
     pub event: Command,
     /// False for a view, whose `INSTEAD OF` triggers are in `before_row`, and where a rule does nothing instead.

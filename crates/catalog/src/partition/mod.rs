@@ -5,7 +5,6 @@
 
 mod bounds;
 mod columns;
-mod owners;
 
 use std::sync::{Arc, OnceLock};
 

@@ -10,7 +10,7 @@ use super::stored_sql::bind_partition_key;
 use crate::expr::{ColId, Expr, Kind, lower_over_table};
 use crate::partitions::{Level, Member, Partitions};
 use crate::write_rules::{Moves, PARTITION_CHECK, Routes, Target};
-use crate::{Command, PlanEnv};
+use crate::{Command, PlanEnv, RuleUse, role_for_rules};
 
 /// Makes the expression for the oid of the partition that takes a key.
 fn partition_for(map: &Arc<PartitionMap>, key: Vec<Expr>) -> Expr {
@@ -173,7 +173,8 @@ fn leaf_target(
         table.row_security = RowSecurity { policies: Vec::new(), ..*root.row_security() };
     }
     let layout = target.layout.renumbered(&columns, root.columns.len());
-    Ok(Target { relation: Arc::new(renumbered), layout, ..target })
+    let acts_as = role_for_rules(env, leaf, RuleUse::KeyAction(root.owner));
+    Ok(Target { relation: Arc::new(renumbered), layout, acts_as, ..target })
 }
 
 impl Target {
@@ -194,6 +195,7 @@ impl Target {
             // These name no columns, or are set afterwards.
             relation: _,
             runs_as: _,
+            acts_as: _,
             event: _,
             stores_rows: _,
             policies: _,

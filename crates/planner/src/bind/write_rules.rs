@@ -12,7 +12,7 @@ use ledgerline_value::{Result, Volatility, error};
 use super::{bind_index, bind_partition_check, bind_stored, bind_trigger_condition};
 use crate::expr::{Expr, lower_over_table};
 use crate::write_rules::{Capture, IndexRule, PARTITION_CHECK, Target, TriggerRule};
-use crate::{Command, PlanEnv};
+use crate::{Command, PlanEnv, RuleUse, role_for_rules};
 
 impl Target {
     /// Compiles the rules that a write to a table must obey. `assigned` is what an update's `SET`
@@ -43,6 +43,7 @@ impl Target {
         Ok(Target {
             relation: relation.clone(),
             runs_as: relation.owner,
+            acts_as: relation.owner,
             layout: Layout::unstored(relation)?,
             event,
             stores_rows: false,
@@ -162,7 +163,8 @@ impl Target {
         let may_remove_key = event == Command::Delete || assigns_key && !before_row.is_empty();
         Ok(Target {
             relation: relation.clone(),
-            runs_as: env.catalog.role_for_rules(relation),
+            runs_as: role_for_rules(env, relation, RuleUse::Subscription),
+            acts_as: role_for_rules(env, relation, RuleUse::KeyAction(relation.owner)),
             layout,
             event,
             stores_rows: true,

@@ -48,6 +48,13 @@ impl Context {
 
     async fn save_object(&mut self, object: Object, is_exempt: bool) -> Result<()> {
         self.refuse_nested_ddl(object.oid())?;
+        // Rules that have only the rights of PUBLIC have no role to own an object or default privileges.
+        if self.runs_as_public()
+            && (self.catalog.object(object.oid()).is_none()
+                || matches!(object, Object::Database(_)))
+        {
+            bail!(INSUFFICIENT_PRIVILEGE, "code that runs as PUBLIC cannot create objects");
+        }
         // A session outlives its role. Every other role that DDL uses is looked up by name.
         // The node's own sessions have no role, and stand as PUBLIC, which any grant may name.
         let own = [self.path.role, self.session.settings.session_role];

@@ -115,7 +115,7 @@ pub(super) async fn set_types(
     let untested = table_of(table)?.checks.iter().filter(|it| it.validated && is_untested(it));
     for check in untested.collect::<Vec<_>>() {
         let validate = async |cx: &mut Context| constraint::validate_check(cx, table, check).await;
-        cx.as_owner(table.owner, validate).await?;
+        cx.as_owner_of_rules(table, validate).await?;
     }
     recheck_foreign_keys(cx, table, &changed, &converted).await
 }

@@ -120,6 +120,8 @@ pub struct RunState {
     pub after: Option<Box<AfterQueue>>,
     /// If the statement has several writes, the foreign keys whose actions one of them may set off.
     pub keys_losing_parents: Vec<ledgerline_catalog::Oid>,
+    /// Whether the statement is a foreign key's action. Its caller puts the role back afterwards.
+    pub is_key_action: bool,
     /// Whether the rows that a write returns before an error are wanted.
     pub fails_late: bool,
     /// For `EXPLAIN ANALYZE`, by the address of each node.
@@ -139,6 +141,14 @@ impl<'r> Run<'r> {
 
     pub fn snapshot(&self) -> &Snapshot {
         self.state.snapshot()
+    }
+
+    /// Call before following `target`'s rules. In a foreign key's action, each partition's have their own role.
+    #[inline]
+    pub(crate) fn take_role_for(&mut self, target: &ledgerline_planner::write_rules::Target) {
+        if self.state.is_key_action {
+            self.cx.set_definer(Some(target.acts_as));
+        }
     }
 }
 

@@ -178,6 +178,7 @@ impl<'a> Writer<'a> {
         if !move_row_out(&moves.departure, run, writing, old).await? {
             return Ok(false);
         }
+        run.take_role_for(destination);
         let arrives = prepare_row(destination, run, None, new).await?;
         if arrives {
             insert_row(destination, run, writing, new, &[], false).await?;

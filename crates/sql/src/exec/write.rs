@@ -551,14 +551,17 @@ impl<'a> Writer<'a> {
 
     /// Updates or deletes the locked row in `old`.
     async fn change(&mut self, run: &mut Run<'_>, target: &Target, change: &Change) -> Result<()> {
-        if let Some(assignments) = &change.assignments {
-            return self.update(run, target, assignments).await;
+        match &change.assignments {
+            Some(assignments) => self.update(run, target, assignments).await?,
+            None => self.delete(run, target).await?,
         }
-        self.delete(run, target).await
+        run.take_role_for(&self.plan.target);
+        Ok(())
     }
 
     pub(super) async fn delete(&mut self, run: &mut Run<'_>, target: &Target) -> Result<()> {
         let Scratch { writing, old, .. } = self.scratch;
+        run.take_role_for(target);
         if may_change(target, run, &writing.key)?
             && delete_row(target, run, writing, &old[..target.layout.width]).await?
         {
@@ -579,6 +582,7 @@ impl<'a> Writer<'a> {
         for (id, expr) in assignments {
             new[*id] = eval!(run, expr, old)?;
         }
+        run.take_role_for(target);
         // An assignment may have run a function, or another part of the statement, that wrote the
         // row. So may a trigger or a check.
         if let Some(moves) = &target.moves {

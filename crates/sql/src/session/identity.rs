@@ -4,8 +4,9 @@
 //! the rights of a superuser who only came to maintain the table, the owner would have those rights.
 //! `docs/security.md` lists each place that switches, and the attacks that this prevents.
 
-use ledgerline_catalog::{Oid, Relation};
+use ledgerline_catalog::{Oid, PUBLIC, Relation};
 use ledgerline_planner::write_rules::Target;
+use ledgerline_planner::{RuleUse, role_for_rules};
 use ledgerline_value::{Result, bail};
 
 use super::Interrupt;
@@ -18,7 +19,7 @@ impl Context {
         table: &Relation,
         work: impl AsyncFnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        self.as_owner(self.catalog.role_for_rules(table), work).await
+        self.as_owner(role_for_rules(self.plan_env(), table, RuleUse::Maintenance), work).await
     }
 
     /// Call before following any of `target`'s rules. A client's session keeps its own role, but a
@@ -110,6 +111,11 @@ impl Context {
     /// Whether this is inside [`Context::as_owner`].
     pub(crate) fn is_restricted(&self) -> bool {
         self.session.restricted
+    }
+
+    /// Whether this is in rules whose authors have no role in common.
+    pub(crate) fn runs_as_public(&self) -> bool {
+        self.session.definer == Some(PUBLIC)
     }
 
     /// Fails inside [`Context::as_owner`]. `action` completes "cannot …".

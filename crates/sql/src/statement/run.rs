@@ -103,7 +103,12 @@ pub(crate) fn execute_on_latest<'a>(
             return Ok(None);
         }
         state.snapshot = Some(cx.txn.latest().sql()?);
-        plan.write_all(&mut Run::new(cx, params, &mut state), after, None).await.map(Some)
+        let run = &mut Run::new(cx, params, &mut state);
+        if let Body::Write(write) = &plan.body {
+            run.state.is_key_action = true;
+            run.take_role_for(&write.target);
+        }
+        plan.write_all(run, after, None).await.map(Some)
     });
     Box::pin(std::future::poll_fn(move |task| {
         ledgerline_value::stack::with_stack(|| future.as_mut().poll(task))

@@ -3,6 +3,7 @@
 use ledgerline_catalog::{
     Datum, IndexKey, IndexMethod, PartitionBound, PartitionKey, Relation, Strategy,
 };
+use ledgerline_planner::expr::Expr;
 use ledgerline_value::builtin::PartitionHash;
 use ledgerline_value::{Coercion, Result, SqlError, Value, bail};
 use pg_query::NodeEnum;
@@ -180,7 +181,12 @@ async fn value(cx: &mut Context, parent: &Relation, part: &IndexKey, node: &Node
         bail!(FEATURE_NOT_SUPPORTED, "cannot use column reference in partition bound expression");
     }
     let (ty, column) = (&part.ty, part.column().map(|id| &parent.columns[id]));
-    let scalar = Scalar::compile_for_table(cx, node, None, "partition bound")?;
+    let mut scalar = Scalar::compile_for_table(cx, node, None, "partition bound")?;
+    // The statement's own calls run as the current role.
+    if scalar.needs_session() {
+        let value = scalar.eval(cx, &[]).await?;
+        scalar = Scalar::new(cx, &Expr::constant(value, scalar.ty.clone()), Vec::new());
+    }
     let typmod = column.map_or(-1, |it| it.typmod);
     let Some(scalar) = scalar.cast(cx, ty, typmod, Coercion::Assignment)? else {
         let name = column.map_or("?column?", |it| &it.name);
@@ -189,11 +195,6 @@ async fn value(cx: &mut Context, parent: &Relation, part: &IndexKey, node: &Node
             "specified value cannot be cast to type {ty} for column \"{name}\""
         );
     };
-    match node.node {
-        // All that a constant runs is the checks of the key's domain, which the table's owner chose.
-        Some(NodeEnum::AConst(_)) => {
-            cx.as_owner_of_rules(parent, async |cx| scalar.eval(cx, &[]).await).await
-        }
-        _ => scalar.eval(cx, &[]).await,
-    }
+    // All that is left to run is the checks of the key's domain, which the table's owner chose.
+    cx.as_owner_of_rules(parent, async |cx| scalar.eval(cx, &[]).await).await
 }

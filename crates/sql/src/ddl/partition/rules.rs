@@ -70,6 +70,11 @@ pub(in crate::ddl) fn partitions_to_alter(
             error!(INVALID_TABLE_DEFINITION, "this change must be made to the partitions too");
         return Err(error.with_hint("Do not specify the ONLY keyword."));
     }
+    if kind == AtColumnDefault && !recurses {
+        // The partitions' copies of the old default become their own.
+        let old = table.column_id(name).and_then(|id| table.columns[id].default.as_ref());
+        partitions.iter().try_for_each(|it| check_code_for(cx, it, old.into_iter()))?;
+    }
     let is_repeated = match kind {
         AtValidateConstraint => is_check,
         AtColumnDefault | AtDropNotNull | AtSetStatistics | AtSetOptions | AtResetOptions => true,
