@@ -210,6 +210,7 @@ def site_put_back(run: "Run", cluster: Cluster) -> None:
     sleep(3)
     archive_of(run).await_now(run.deadline)
     killed = restart_on("old", keep="current")
+    await_advice(run, "The archive has commits up to")
     await_advice(run, "`ledgerline overrule-archive")
     run.stay_closed(killed)
     restart_on("current", keep="old")
