@@ -112,11 +112,15 @@ fn losses(layers: &GroupLayers, horizon: Lsn) -> Vec<Error> {
         let is_skipped =
             |layer: &Layer| (layer.id.stretch.after..layer.id.stretch.upto).contains(end);
         let has_later_log = layers.log.last().is_some_and(|last| last.id.stretch.upto > *end);
-        let is_gap = match *end {
-            Lsn::ZERO => layers.chains.get(1).is_some_and(|oldest| oldest.start() > horizon),
-            _ => has_later_log,
-        };
-        is_gap && !of_kind(Kind::Skipped).any(is_skipped)
+        let was_archived = !of_kind(Kind::Skipped).any(is_skipped);
+        match *end {
+            // The horizon could be restored when it was recorded, if only from a base.
+            Lsn::ZERO => {
+                layers.chains.get(1).is_some_and(|oldest| oldest.start() > horizon)
+                    && (was_archived || layers.chain_at(horizon).is_none())
+            }
+            _ => has_later_log && was_archived,
+        }
     };
     let mut ends: Vec<Lsn> = layers.chains.iter().map(|it| it.end).filter(is_unexplained).collect();
     ends.extend(of_kind(Kind::Lost).map(|layer| layer.id.stretch.after));

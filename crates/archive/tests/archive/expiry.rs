@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ledgerline_archive::Error;
+use ledgerline_archive::{Error, PackWriter};
 
-use crate::model::run;
+use crate::model::{GROUPS, run};
 
 #[test]
 fn no_layer_can_go_unreported_if_that_shortens_the_window() {
@@ -33,4 +33,35 @@ fn no_layer_can_go_unreported_if_that_shortens_the_window() {
             }
         });
     }
+}
+
+#[test]
+fn the_first_base_of_a_volume_that_had_data_cannot_go_unreported() {
+    run(0, None, async |model| {
+        let (archive, mut first) = (model.archive().await, model.pack(10).await);
+        let mut notes = PackWriter::new(&archive, first.id.lsn, model.settings.tuning);
+        first.parts.drain(..).for_each(|part| notes.skip(part.stretch));
+        first.skipped = notes.finish().await.unwrap().1;
+        archive.publish(&first).await.unwrap();
+        (model.batch, model.previous) = (10, Some(first.id));
+        for _ in 0..2 {
+            model.write_bases().await;
+            model.rounds(1).await;
+            model.merge(1).await;
+            model.collect().await;
+        }
+        model.check([11, model.batch]).await;
+        let catalog = async || model.archive().await.catalog().await.unwrap();
+        let windows = catalog().await.windows().await;
+        let (sound, mut losses) = (model.bucket.with_objects(|all| all.clone()), 0);
+        for name in sound.keys().filter(|it| it.contains("/layers/") && it.contains("-ba-")) {
+            model.bucket.with_objects(|all| all.remove(name));
+            let catalog = catalog().await;
+            let is_loss = catalog.windows().await != windows;
+            assert_eq!(!catalog.verify(&|_, _| {}).await.is_empty(), is_loss, "{name}");
+            losses += usize::from(is_loss);
+            model.bucket.with_objects(|all| all.clone_from(&sound));
+        }
+        assert_eq!(losses, GROUPS.len());
+    });
 }
