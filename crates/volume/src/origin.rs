@@ -12,7 +12,7 @@ use ledgerline_protocol::origin::{
 };
 use ledgerline_protocol::rollback::OldMetadata;
 
-use crate::claim::read_registrations;
+use crate::claim::{Registrations, read_registrations};
 use crate::volume_key;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,13 +24,18 @@ pub enum Error {
          must begin before any storage node starts"
     )]
     NotEmpty,
+    #[error(
+        "this cluster already has a volume, and its data folders may hold the only copy of its \
+         commits; restore into a new cluster, with folders and an etcd_prefix of its own"
+    )]
+    HasVolume,
     #[error("the metadata store holds another volume, or another restore")]
     Another,
     #[error("storage needs three zones of two nodes or more")]
     TooFewNodes,
     #[error("{0} cannot restore its segments: {1}")]
     Failed(String, String),
-    #[error("the restored volume has already opened, and {0}; see OldMetadata in the runbook")]
+    #[error("this cluster's volume has already opened, and {0}; see OldMetadata in the runbook")]
     OldMetadata(OldMetadata),
 }
 
@@ -58,6 +63,11 @@ pub async fn under_way(store: &dyn Store) -> Result<Option<Origin>, Error> {
 /// Records the plan, or takes up that of an earlier run to the same batch.
 pub async fn begin(store: &dyn Store, origin: &Origin) -> Result<(), Error> {
     if under_way(store).await?.is_none() && store.get(CLUSTER_KEY).await?.is_some() {
+        // Only without a sign of a volume may the operator be told to empty the folders.
+        if store.get(VOLUME_KEY).await?.is_some() {
+            return Err(Error::HasVolume);
+        }
+        refuse_old_copy(&read_registrations(store).await?)?;
         return Err(Error::NotEmpty);
     }
     // The key's path may be a correction of the earlier run's.
@@ -73,6 +83,11 @@ pub async fn begin(store: &dyn Store, origin: &Origin) -> Result<(), Error> {
     delete_reports(store, |fetched| matches!(fetched.standing, Standing::Failed(_))).await
 }
 
+fn refuse_old_copy(registrations: &Registrations) -> Result<(), Error> {
+    let old = registrations.values().find_map(|entry| entry.old_metadata);
+    old.map_or(Ok(()), |old| Err(Error::OldMetadata(old)))
+}
+
 /// Lays the volume out once all of `nodes` have registered, and records it once they have fetched it.
 /// If `impatient`, four whole copies of every group are enough. `nonce` is a random number.
 pub async fn advance(
@@ -83,9 +98,7 @@ pub async fn advance(
 ) -> Result<Stage, Error> {
     while !is_recorded(store, origin).await? {
         let registrations = read_registrations(store).await?;
-        if let Some(old) = registrations.values().find_map(|entry| entry.old_metadata) {
-            return Err(Error::OldMetadata(old));
-        }
+        refuse_old_copy(&registrations)?;
         let absent = nodes.iter().filter(|name| !registrations.contains_key(*name));
         let absent: Vec<_> = absent.cloned().collect();
         if !absent.is_empty() {

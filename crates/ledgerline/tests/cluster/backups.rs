@@ -592,5 +592,5 @@ async fn nodes_that_are_started_by_hand_fetch_their_own_segments_and_meet_in_etc
     let mut fleet = fleet;
     fleet.dsn = fleet.until_healthy().await.dsn;
     assert_eq!(payments(&fleet).await, payments(&cluster).await);
-    assert!(complaint(&mut restore()).await.contains("has been used"));
+    assert!(complaint(&mut restore()).await.contains("already has a volume"));
 }

@@ -280,6 +280,32 @@ fn a_restore_that_goes_on_without_a_zone_opens_with_no_operators_word() {
     sim.shut_down();
 }
 
+/// The guide's remedy for a store that has merely been used is to empty the folders.
+#[test]
+fn a_restore_tells_a_cluster_with_a_volume_from_nodes_that_started_too_soon() {
+    let (backup, sim) = (back_up(), Sim::new(0));
+    sim.run(async {
+        let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
+        let machines = ["meta", "a1", "a2", "b1", "b2", "c1", "c2"].map(|name| sim.machine(name));
+        let refusal = async || {
+            sim.sleep(20 * SECOND).await;
+            origin::begin(&store, &backup.origin).await.unwrap_err()
+        };
+        machines.iter().for_each(|machine| boot(machine, &backup.location));
+        assert_eq!(refusal().await, Error::NotEmpty);
+
+        let (copy, database) = (machines[0].drive().image(), sim.machine("db"));
+        let _volume = start_database(&database);
+        assert_eq!(refusal().await, Error::HasVolume);
+
+        machines.iter().chain([&database]).for_each(Machine::power_off);
+        machines[0].drive().restore(&copy);
+        machines.iter().for_each(|machine| boot(machine, &backup.location));
+        assert!(matches!(refusal().await, Error::OldMetadata(_)));
+    });
+    sim.shut_down();
+}
+
 #[test]
 fn a_restore_that_is_hit_at_any_step_opens_on_exactly_its_batch() {
     let backup = back_up();
