@@ -57,13 +57,13 @@ pub(super) fn problems(
         let remedy = "If the cluster is running, check this machine's network and its secrets.";
         return vec![problem(format!("No node answers. {}", sentence(error)), remedy)];
     }
-    let registrations = records.iter().flat_map(|records| &records.storage);
-    let losses: BTreeMap<_, _> = registrations
-        .filter_map(|(name, entry)| Some((name.as_str(), entry.unacknowledged_loss()?)))
-        .collect();
-    let is_disputed = records
-        .is_ok_and(|it| losses.keys().all(|&name| it.storage[name].disputed_loss().is_some()));
-    let mut problems = Vec::from_iter(lost_commits(&losses, is_disputed));
+    let mut problems = Vec::from_iter(records.ok().and_then(|records| {
+        let recorded = records.volume.as_ref().map_or(Lsn::ZERO, |it| it.durable.lsn);
+        lost_commits(&records.storage, recorded)
+    }));
+    let reports_loss = |node: &NodeView| {
+        records.ok().and_then(|it| it.storage.get(&node.name)?.unacknowledged_loss()).is_some()
+    };
     problems.extend(records.ok().and_then(accepted_tear));
     if let Some(old) = findings.old_metadata {
         // Nothing will mend itself, so the usual explanations and their remedies would mislead.
@@ -100,8 +100,7 @@ pub(super) fn problems(
     problems.extend(short_groups(status));
 
     let mut alike = BTreeMap::<_, Vec<_>>::new();
-    let is_unexplained =
-        |node: &&NodeView| node.role != NodeRole::Meta && !losses.contains_key(&*node.name);
+    let is_unexplained = |node: &&NodeView| node.role != NodeRole::Meta && !reports_loss(node);
     for node in status.nodes.iter().filter(is_unexplained) {
         // Without a writer every replica is stale, which is not worth reporting.
         // Nor is it that a node cannot reach a store which we cannot reach either.
@@ -259,13 +258,19 @@ fn sentence(text: &str) -> String {
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
 }
 
-fn lost_commits(losses: &BTreeMap<&str, LostCommits>, is_disputed: bool) -> Option<Problem> {
+/// `recorded` is the store's durable point.
+fn lost_commits(storage: &BTreeMap<String, Registration>, recorded: Lsn) -> Option<Problem> {
+    let losses: BTreeMap<&str, LostCommits> = (storage.iter())
+        .filter_map(|(name, entry)| Some((name.as_str(), entry.unacknowledged_loss()?)))
+        .collect();
     let worst = losses.values().max_by_key(|lost| lost.durable)?;
-    if is_disputed {
+    // A node that has stopped cannot take its doubt back when the volume commits after the cut.
+    let is_open = |lost: LostCommits| recorded.epoch() < lost.cut.epoch;
+    if losses.keys().all(|&name| storage[name].disputed_loss().is_some_and(is_open)) {
         return Some(problem(
             format!("ACKNOWLEDGED COMMITS WERE LOST, unless the metadata is an old copy: {worst}."),
-            "Too few storage nodes answer to show which, so no disk will be erased. Start the others, \
-             or put the current metadata back. See CommitsLost in the runbook.",
+            "Too few storage nodes answer to show which. Start the others, or put the current \
+             metadata back. See CommitsLost in the runbook.",
         ));
     }
     let names = Vec::from_iter(losses.keys().copied()).join(" ");
@@ -481,4 +486,31 @@ pub(super) fn full_connections(db: &DbReport) -> Option<Problem> {
     let what =
         format!("{} refuses new clients: its {limit} connections are in use.", db.volume.name);
     Some(problem(what, "End some sessions, or use a pool. See ConnectionsFull in the runbook."))
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_log::Epoch;
+    use ledgerline_protocol::history::Cut;
+
+    use super::*;
+
+    #[test]
+    fn a_loss_is_no_longer_in_doubt_once_a_commit_is_recorded_after_its_cut() {
+        let entry = serde_json::json!({
+            "id": 1, "zone": "a", "address": "", "boot": 1, "condemned": [], "draining": false
+        });
+        let mut entry: Registration = serde_json::from_value(entry).unwrap();
+        let lsn = |text: &str| text.parse::<Lsn>().unwrap();
+        let cut = Cut { epoch: Epoch(2), at: lsn("1/5"), ..Cut::default() };
+        entry.lost_commits =
+            Some(LostCommits { disk: entry.id, durable: lsn("3/2"), cut, acknowledged: false });
+        entry.old_metadata =
+            Some(OldMetadata { stored: Default::default(), seen: Default::default() });
+        let storage = BTreeMap::from([("a1".to_owned(), entry)]);
+        for (recorded, is_in_doubt) in [("1/5", true), ("2/1", false)] {
+            let what = lost_commits(&storage, lsn(recorded)).unwrap().what;
+            assert_eq!(what.contains("unless the metadata is an old copy"), is_in_doubt);
+        }
+    }
 }
