@@ -13,7 +13,7 @@ use std::time::Duration;
 use ledgerline_host::{Host, jitter};
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
-use ledgerline_protocol::history::View;
+use ledgerline_protocol::history::{Cut, View};
 use ledgerline_protocol::layout::READ_QUORUM;
 use ledgerline_protocol::message::Progress;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
@@ -37,11 +37,14 @@ type Answers = BTreeMap<NodeId, (View, Vec<Progress>)>;
 /// Returns once each group in which `disk` votes has three other sound voters, and some voter of
 /// every group has the disk's `log`, and gives the history under which that is so. Fails if the volume has
 /// gone on without those.
+///
+/// If the verdict `rests_on` a cut, this also returns any history that lacks it, which voids the verdict.
 pub async fn wait(
     host: &Host,
     store: &dyn meta::Store,
     disk: NodeId,
     log: &Prefix,
+    rests_on: Option<Cut>,
     reason: &str,
 ) -> Result<History, LostCommits> {
     let mut canvass = Canvass::new(host, |view, description| (view, description.segments));
@@ -76,7 +79,7 @@ pub async fn wait(
                     && !history.contradicts(view)
             });
             let wanted = voters_to_ask(&layout, disk, log, &sound);
-            if wanted.is_empty() {
+            if wanted.is_empty() || rests_on.is_some_and(|cut| history.lacks(cut)) {
                 return Ok(history);
             }
             let entries = registrations.into_iter().map(|(_, entry)| entry.value);

@@ -282,6 +282,36 @@ fn a_writer_sends_no_layout_to_a_store_that_it_has_found_old() {
     });
 }
 
+/// No other copy answers, so the node is still waiting to give its disk up when the store changes.
+#[test]
+fn an_acknowledged_disk_is_judged_again_as_soon_as_the_store_lacks_the_cut() {
+    play(six_nodes, async |stage| {
+        let (meta, witness) = (stage.named("meta"), stage.named("b1"));
+        stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let (image, disk) = (meta.drive().image(), stage.disk_of(&witness));
+        let history = stored_volume(stage).await.history;
+        lose_commits(stage, 1, &[]).await;
+        stage.power_off(&stage.all());
+        stage.set_partition(&stage.storage_in(1), false);
+        stage.restart(&[meta.clone(), witness.clone()]);
+        stage.wait(5 * SECOND).await;
+        admin::acknowledge_loss(&*stage.bystander, witness.name()).await.unwrap();
+        stage.wait(10 * SECOND).await;
+        let before = registration(stage, &witness).await.boot;
+
+        meta.power_off();
+        meta.drive().restore(&image);
+        stage.referee().forget_metadata();
+        stage.referee().log.forget_cuts_after(&history);
+        stage.boot(&meta);
+        stage.wait(20 * SECOND).await;
+        let entry = registration(stage, &witness).await;
+        assert!(entry.boot > before || entry.old_metadata.is_some(), "it still waits");
+        assert_eq!((entry.id, entry.lost_commits), (disk, None));
+    });
+}
+
 /// The witnesses find what those of an abandoned cut do: a fork with a lower epoch than theirs, and no commit on it.
 /// But this one is open (W504).
 #[test]

@@ -171,7 +171,7 @@ impl Predecessor<'_> {
     /// Waits until the other copies have `log`, or the volume has gone on without it.
     async fn is_elsewhere(&self, log: &Prefix) -> bool {
         let (host, reason) = (&self.store.host, "it was condemned before");
-        condemn_guard::wait(host, self.meta, self.identity.id, log, reason).await.is_ok()
+        condemn_guard::wait(host, self.meta, self.identity.id, log, None, reason).await.is_ok()
     }
 
     async fn volume(&self) -> Option<VolumeState> {

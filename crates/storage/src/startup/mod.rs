@@ -388,9 +388,10 @@ impl Process {
             false => Holdings::read(&*self.disk, &identity, volume).await.durable,
         };
         let reason = flaw.to_string();
-        let mut judged_by = volume.and_then(|it| it.history.cuts().last().copied());
+        let last_cut = volume.and_then(|it| it.history.cuts().last().copied());
+        let mut judged_by = last_cut.filter(|_| is_loss_accepted);
         let history = loop {
-            match condemn_guard::wait(host, &*self.meta, id, &durable, &reason).await {
+            match condemn_guard::wait(host, &*self.meta, id, &durable, judged_by, &reason).await {
                 Ok(history) => break history,
                 Err(lost) if self.quarantine(lost, &durable.history, volume).await? => {
                     (is_loss_accepted, durable, judged_by) =
@@ -400,7 +401,7 @@ impl Process {
             }
         };
         // An operator's word is for the loss that one cut made, and not for any metadata put back since.
-        if is_loss_accepted && judged_by.is_some_and(|cut| history.lacks(cut)) {
+        if judged_by.is_some_and(|cut| history.lacks(cut)) {
             return Ok(Examined::Undecided);
         }
         // That may have taken hours, and have ended because the original's cluster started.
