@@ -176,14 +176,16 @@ fn a_site_that_is_put_back_to_a_copy_with_every_commit_opens_by_itself() {
 fn a_store_that_is_down_frozen_or_slow_delays_a_failover_briefly_and_an_attended_power_cut_by_ten_seconds()
  {
     play_times(4, archived, async |stage| {
-        let time_after = async |fault: &dyn Fn()| -> Duration {
+        let time_after = async |fault: &dyn Fn(), is_attended: bool| -> Duration {
             stage.heal_and_audit().await;
             stage.wait(5 * SECOND).await;
             let began = stage.sim.now();
             fault();
             let operator = async {
                 let word = stage.await_unknown_end().await;
-                admin::overrule_archive(&*stage.bystander, word).await.unwrap();
+                if is_attended {
+                    admin::overrule_archive(&*stage.bystander, word).await.unwrap();
+                }
                 std::future::pending::<()>().await;
             };
             futures::future::select(Box::pin(stage.commit()), Box::pin(operator)).await;
@@ -195,14 +197,14 @@ fn a_store_that_is_down_frozen_or_slow_delays_a_failover_briefly_and_an_attended
             stage.power_off(&stage.all());
             stage.restart(&stage.all());
         };
-        let failover = time_after(&lose_writer_and_zone).await;
-        let power_cut = time_after(&cut_power).await;
+        let failover = time_after(&lose_writer_and_zone, false).await;
+        let power_cut = time_after(&cut_power, false).await;
         for store in [DOWN, FROZEN, SLOW] {
             stage.site().bucket.set_conditions(store);
-            let took = time_after(&lose_writer_and_zone).await;
+            let took = time_after(&lose_writer_and_zone, false).await;
             // R22 allows 0.4 s, and the leader notices their end at its next tick.
             assert!(took < failover + 500 * MILLISECOND, "{took:?} against {failover:?}");
-            let took = time_after(&cut_power).await;
+            let took = time_after(&cut_power, true).await;
             assert!(took < power_cut + 12 * SECOND, "{took:?} against {power_cut:?}");
         }
     });
