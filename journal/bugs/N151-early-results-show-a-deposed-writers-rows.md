@@ -13,4 +13,4 @@ As above. It has not been traced further.
 None yet.
 
 ## Test
-`checks/known-bugs/N151-early-results-show-a-deposed-writers-rows.py`, which is expected to fail.
+`an_early_result_has_every_commit_that_was_acknowledged_before_it`, which is expected to fail. Six failovers of real processes did not show it.

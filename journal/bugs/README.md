@@ -87,6 +87,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W730: a replica that has found the store old still doubts it when the right one is back](W730-a-restore-that-is-undone-costs-the-watch.md) | Mended |
 | [O114: metadata from during a restore told every storage node to empty its folder](O114-old-metadata-told-nodes-to-empty-their-folders.md) | Mended |
 | [W1900: a machine that was adopted on old metadata is never used](W1900-an-adoption-on-old-metadata.md) | **Open** |
+| [W1600: a repeated `restore` led the operator to empty the restored cluster's folders](W1600-a-repeated-restore-led-to-emptied-folders.md) | Mended |
+| [W1601: acknowledged nodes went on waiting when the right metadata was back](W1601-acknowledged-nodes-waited-though-the-store-was-back.md) | Mended |
+| [W1602: `status` doubted a certain loss, and promised that no disk would be erased](W1602-status-doubted-a-certain-loss.md) | Mended |
 
 ## Lost metadata, and its size
 | Bug | Status |
@@ -260,6 +263,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [G1: a stable function's reads in a cascade did not count under `SERIALIZABLE`](G1-reads-in-a-cascade-not-counted.md) | Mended |
 | [T102: a range that a parallel worker read was forgotten](T102-workers-range-forgotten.md) | Mended |
 | [T106: an increment that failed on its row did not count it as read](T106-failed-increment-not-counted.md) | Mended |
+| [W1101, W1107, W1404: write skew over a definition, after a rollback to a savepoint](W1101-W1107-W1404-a-rollback-unguarded-a-definition.md) | Mended |
 
 ## Foreign keys and triggers
 | Bug | Status |
@@ -523,6 +527,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [L16: `CREATE TABLE AS` was run twice, and a slot's changes vanished](L16-create-table-as-dropped-a-slots-changes.md) | Mended |
 | [L19: the source's `transaction_timeout` kept a first copy from ever ending](L19-sources-timeout-ended-every-copy.md) | Mended |
 | [W1201: a stream sent an enum's old label](W1201-a-stream-sent-an-old-label.md) | Mended |
+| [W1700: `import` shut out a database's users, or let others in](W1700-import-shut-out-a-databases-users.md) | Mended |
+| [W1702: `import --finish` passed a table that had other partitions](W1702-finish-passed-other-partitions.md) | Mended |
+| [W1703: the case of a setting's name made two roles differ](W1703-a-settings-case-made-roles-differ.md) | Mended |
 
 ## Backups
 | Bug | Status |
@@ -540,6 +547,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [J1: any failed write ended every long snapshot](J1-refused-write-ends-snapshots.md) | Mended |
 | [J3: one refused write left a gap in the backup](J3-refused-write-leaves-a-gap.md) | Mended |
 | [N125: the archive's veto gave up in silence](N125-the-veto-gives-up-in-silence.md) | Mended |
+| [W1500: verify passed without a volume's first base](W1500-verify-passes-without-the-first-base.md) | Mended |
 
 ## Partitions
 | Bug | Status |
@@ -557,6 +565,11 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [I16: renaming a field broke a partition key](I16-a-renamed-field-broke-a-partition-key.md) | Mended |
 | [I17: a trigger's condition saw swapped columns through the parent](I17-trigger-condition-saw-swapped-columns.md) | Mended |
 | [M107: a partition without a replica identity stopped updates of the others](M107-keyless-partition-stopped-the-others.md) | Mended |
+| [W1100: a row that moved out of a referenced partition left an orphan](W1100-a-moved-parent-left-an-orphan.md) | Mended |
+| [W1400: a cast that 0.2.0 had stored stopped binding](W1400-a-stored-cast-stopped-binding.md) | Mended |
+| [W1401: a parent's plain default took the rights of a partition's owner](W1401-a-plain-default-took-an-owners-rights.md) | Mended |
+| [W1402: a foreign key's action ran a tenant's code as another table's owner](W1402-a-keys-action-lent-its-owners-rights.md) | Mended |
+| [W1403: three forms of DDL got a tenant's function run as a superuser](W1403-three-forms-of-ddl-lent-their-rights.md) | Mended |
 
 ## Security
 | Bug | Status |
@@ -805,3 +818,5 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z10: a low estimate turns `EXISTS` into a set that cannot spill, and the query fails with `53200`](Z10-exists-becomes-a-set-that-cannot-spill.md) | **Open** |
 | [Z11: a sort that spills for want of memory then fails with `53200` in its merge](Z11-spilled-sort-runs-out-of-memory-in-its-merge.md) | **Open** |
 | [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | **Open** |
+| [W1701: a password that is given as `import` asks bars the second database](W1701-a-given-password-bars-the-second-database.md) | **Open** |
+| [W1704: a column named `system_user` stops an import from PostgreSQL 15](W1704-a-column-named-system-user-stops-an-import.md) | **Open** |
