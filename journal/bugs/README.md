@@ -820,3 +820,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | **Open** |
 | [W1701: a password that is given as `import` asks bars the second database](W1701-a-given-password-bars-the-second-database.md) | **Open** |
 | [W1704: a column named `system_user` stops an import from PostgreSQL 15](W1704-a-column-named-system-user-stops-an-import.md) | **Open** |
+| [W1405: write skew when a function is replaced](W1405-write-skew-when-a-function-is-replaced.md) | **Open** |
+| [W1406: a partition key that casts to a domain takes no rows](W1406-partition-key-cast-to-a-domain-takes-no-rows.md) | **Open** |
+| [W1501: a copy of a running site stops the original's backup](W1501-copy-of-a-running-site-stops-its-backup.md) | **Open** |
+| [W1502: a new authority and a later move split the backup](W1502-new-authority-and-a-later-move-split-the-backup.md) | **Open** |
+| [W1503: an old `overrule-archive` lifts the veto again](W1503-an-old-overrule-lifts-the-veto-again.md) | **Open** |
+| [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | **Open** |
