@@ -826,3 +826,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1502: a new authority and a later move split the backup](W1502-new-authority-and-a-later-move-split-the-backup.md) | **Open** |
 | [W1503: an old `overrule-archive` lifts the veto again](W1503-an-old-overrule-lifts-the-veto-again.md) | **Open** |
 | [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | **Open** |
+| [W1004: a timeout lets a handled error out](W1004-a-timeout-lets-a-handled-error-out.md) | **Open** |
