@@ -32,10 +32,8 @@ async fn a_statement_that_fails_after_reading_a_slot_leaves_the_changes_in_it() 
             (format!("SELECT 1 FROM {call}; SELECT 1 / 0"), "ERROR 22012, ready I"),
             (format!("INSERT INTO sink SELECT NULL, 1 FROM {call}"), "ERROR 23503, ready I"),
             (
-                format!(
-                    "DO $$ BEGIN PERFORM FROM {call}; RAISE 'no'; EXCEPTION WHEN OTHERS THEN END $$"
-                ),
-                "DO, ready I",
+                format!("DO $$ BEGIN PERFORM FROM {call}; ROLLBACK; RAISE 'no'; END $$"),
+                "ERROR P0001, ready I",
             ),
         ] {
             let replies = raw.query(&request).await;
@@ -43,6 +41,16 @@ async fn a_statement_that_fails_after_reading_a_slot_leaves_the_changes_in_it() 
             assert_eq!(changes_left(&other).await, "3", "{request}");
             raw.query("ROLLBACK").await;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_routine_that_succeeds_has_consumed_what_it_read_before_its_own_rollback() {
+    for undo in ["ROLLBACK;", "RAISE 'no'; EXCEPTION WHEN OTHERS THEN"] {
+        let (_node, mut raw, other) = with_slot().await;
+        let request = format!("DO $$ BEGIN PERFORM FROM {GET}; {undo} END $$");
+        assert_eq!(raw.query(&request).await, "DO, ready I");
+        assert_eq!(changes_left(&other).await, "0", "{request}");
     }
 }
 

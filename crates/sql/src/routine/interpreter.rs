@@ -501,7 +501,7 @@ impl<'a> Frame<'a> {
                 for iteration in &mut self.iterations {
                     iteration.take_if(|open| open.number >= block.started);
                 }
-                cx.return_to(&block.savepoint);
+                cx.keeping_slot_moves(|cx| cx.return_to(&block.savepoint));
                 self.values[block.state] = Value::text(error.state.as_str());
                 self.values[block.message] = Value::text(&error.message);
                 self.handling.truncate(block.handling);
@@ -535,7 +535,7 @@ impl<'a> Frame<'a> {
         if commit {
             cx.commit().await?;
         } else {
-            cx.roll_back();
+            cx.keeping_slot_moves(Context::roll_back);
         }
         cx.settle_held_cursors(commit);
         cx.begin();

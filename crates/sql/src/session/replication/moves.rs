@@ -68,6 +68,13 @@ impl Context {
         Ok(())
     }
 
+    /// Runs a routine's own rollback, which its variables and cursors outlive with the changes in them.
+    pub(crate) fn keeping_slot_moves(&mut self, undo: impl FnOnce(&mut Context)) {
+        let moves = std::mem::take(&mut self.session.replication.moves);
+        undo(self);
+        self.session.replication.moves = moves;
+    }
+
     /// Stores the moves as the one thing that the statement commits.
     pub(in crate::session) async fn commit_slot_moves(&mut self) -> Result<()> {
         let moves = std::mem::take(&mut self.session.replication.moves);
