@@ -512,6 +512,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [C104: a timeout long after a durable commit gave `08007`](C104-timeout-after-a-durable-commit-gave-08007.md) | Mended |
 | [C106: `CREATE DATABASE` in a pipeline reported success and was undone](C106-create-database-in-a-pipeline-was-undone.md) | Mended |
 | [G5: a `SERIALIZABLE` transaction ran at `READ COMMITTED` after concurrent DDL](G5-serializable-ran-at-read-committed.md) | Mended |
+| [W2000: a routine's rollback took a slot's move back](W2000-a-routines-rollback-took-a-move-back.md) | Mended |
 
 ## Imports, subscriptions and slots
 | Bug | Status |
@@ -827,3 +828,6 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1503: an old `overrule-archive` lifts the veto again](W1503-an-old-overrule-lifts-the-veto-again.md) | **Open** |
 | [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | **Open** |
 | [W1004: a timeout lets a handled error out](W1004-a-timeout-lets-a-handled-error-out.md) | **Open** |
+| [W2001: a rollback takes back a suspended portal's move](W2001-a-rollback-moves-a-slot-back.md) | **Open** |
+| [W2002: a cancel after a routine's commit can end the connection](W2002-a-cancel-long-after-a-commit-ends-the-connection.md) | **Open** |
+| [W2003: a timeout that was put off fails the next statement](W2003-a-finished-calls-timeout-strikes-the-next-statement.md) | **Open** |
