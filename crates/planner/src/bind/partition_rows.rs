@@ -44,8 +44,9 @@ impl Binder<'_> {
     }
 
     /// A `record` variable may hold a partition's row, and does not tell. So if its fields are those of `to`
-    /// in another order, this puts them in that of `to`.
-    pub(super) fn in_order_of(record: Expr, to: &Type) -> Expr {
+    /// in another order, this puts them in that of `to`. Returns `None` if they are a query's columns, as
+    /// either their order or their names may be meant.
+    pub(super) fn in_order_of(record: Expr, to: &Type) -> Option<Expr> {
         if let (Kind::Param(_), Type::Composite(given), Type::Composite(wanted)) =
             (&record.kind, &record.ty, to)
             && given.oid == Type::Record.oid()
@@ -55,9 +56,11 @@ impl Binder<'_> {
             && let Some(cast) = Cast::by_field_names(&record.ty, &ordered)
         {
             let location = record.location;
-            return Expr::new(Kind::Cast(cast), vec![record], ordered).at(location);
+            let is_of_table = given.fields.iter().all(|field| field.column.is_some());
+            return is_of_table
+                .then(|| Expr::new(Kind::Cast(cast), vec![record], ordered).at(location));
         }
-        record
+        Some(record)
     }
 
     /// Gives the rows of one partition tree the type of the highest table among them.

@@ -146,3 +146,17 @@ async fn a_dump_casts_a_distinct_aggregates_sort_key_with_its_argument() {
     ask(&node.client().await, &format!("{TYPES}; {schema}")).await;
     assert_eq!(ask(&restored(&node).await.client().await, "TABLE v").await, "a.b.");
 }
+
+#[tokio::test]
+async fn a_querys_record_is_not_reordered_to_fit_a_row_type() {
+    let node = Node::writer();
+    let client = node.client().await;
+    ask(&client, "CREATE TABLE transfers AS SELECT 1 AS src, 2 AS dst").await;
+    let cast = |columns: &str| {
+        format!(
+            "DO 'DECLARE r record; BEGIN SELECT {columns} INTO r FROM transfers; PERFORM r::transfers; END'"
+        )
+    };
+    ask(&client, &cast("src, dst")).await;
+    assert_eq!(code(client.batch_execute(&cast("dst, src")).await), "42846");
+}
