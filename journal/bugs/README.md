@@ -571,6 +571,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1401: a parent's plain default took the rights of a partition's owner](W1401-a-plain-default-took-an-owners-rights.md) | Mended |
 | [W1402: a foreign key's action ran a tenant's code as another table's owner](W1402-a-keys-action-lent-its-owners-rights.md) | Mended |
 | [W1403: three forms of DDL got a tenant's function run as a superuser](W1403-three-forms-of-ddl-lent-their-rights.md) | Mended |
+| [W2100: a query's record was reordered by name](W2100-a-querys-record-was-reordered.md) | Mended |
 
 ## Security
 | Bug | Status |
@@ -831,3 +832,5 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W2001: a rollback takes back a suspended portal's move](W2001-a-rollback-moves-a-slot-back.md) | **Open** |
 | [W2002: a cancel after a routine's commit can end the connection](W2002-a-cancel-long-after-a-commit-ends-the-connection.md) | **Open** |
 | [W2003: a timeout that was put off fails the next statement](W2003-a-finished-calls-timeout-strikes-the-next-statement.md) | **Open** |
+| [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | **Open** |
+| [W2102: a generated name can be a constraint trigger's](W2102-a-chosen-name-collides-with-a-constraint-trigger.md) | **Open** |
