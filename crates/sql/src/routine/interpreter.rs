@@ -486,16 +486,16 @@ impl<'a> Frame<'a> {
             conditions
                 .any(|condition| condition.map_or(by_others, |state| error.state.is_within(state)))
         };
-        // Only a handler that names it catches a cancel, and that ends the cancel.
-        if error.state == state::QUERY_CANCELED
-            && self.protected.iter().any(|block| block.handlers.iter().any(|it| matches(&it)))
-        {
-            cx.session.backend.forget_cancel();
-        }
-        while let Some(block) = self.protected.pop()
-            && cx.session.check_interrupt().is_ok()
-        {
+        while let Some(block) = self.protected.pop() {
             if let Some(handler) = block.handlers.iter().find(matches) {
+                // Only a handler that names it catches a cancel, and that ends the cancel.
+                if error.state == state::QUERY_CANCELED {
+                    cx.session.backend.forget_cancel();
+                }
+                // The error is caught, so an interrupt strikes as if in the handler's first step.
+                if let Err(interrupt) = cx.session.check_interrupt() {
+                    return self.catch(cx, interrupt);
+                }
                 self.stream.close();
                 cx.close_adopted_cursors(block.cursors);
                 for iteration in &mut self.iterations {
