@@ -834,3 +834,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W2003: a timeout that was put off fails the next statement](W2003-a-finished-calls-timeout-strikes-the-next-statement.md) | **Open** |
 | [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | **Open** |
 | [W2102: a generated name can be a constraint trigger's](W2102-a-chosen-name-collides-with-a-constraint-trigger.md) | **Open** |
+| [W2200: a portal that fails has moved its slot](W2200-a-failed-portal-has-moved-its-slot.md) | **Open** |
+| [W2201: a procedure's first commit consumes its whole batch](W2201-a-routines-first-commit-consumes-all-its-loops-changes.md) | **Open** |
+| [W2202: a view's row in a record is reordered by name](W2202-a-views-row-in-a-record-is-reordered-by-name.md) | **Open** |
+| [W2203: a repeated statement stores its first run's `lastval`](W2203-ddl-that-is-run-again-sees-its-first-runs-lastval.md) | **Open** |
+| [W2204: `ROLLBACK TO` forgets a surviving portal's move](W2204-rollback-to-a-savepoint-forgets-a-portals-move.md) | **Open** |
