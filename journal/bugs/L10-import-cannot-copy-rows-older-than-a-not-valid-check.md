@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 `copy` in `import/schema.rs` runs the whole dump before the rows, also the part that `pg_dump` puts after them. A domain's `NOT VALID` check is in that part too.
 
 ## Fix
-None yet.
+A subscription asks its source which checks are not validated, and leaves out those that have such a name and are not validated here either. That covers tables and domains, in the first copy and in the stream, where an update of an old row would fail a domain's check. A check that only the subscriber has still applies. Adding the checks at `--finish` would have left an aborted import without them.
 
 ## Test
-`checks/known-bugs/L10-import-cannot-copy-rows-older-than-a-not-valid-check.py`, which is expected to fail.
+`old_rows_may_break_a_check_only_if_neither_side_has_validated_it`, in `crates/server/tests/server/subscription_rules.rs`.

@@ -10,7 +10,9 @@ Found by a model testing imports and change streams.
 `Worker::new` and `act_as` in `subscriber/worker.rs` use `Session::in_background`, which loads no stored setting.
 
 ## Fix
-None yet.
+A worker begins with the settings that a login by the subscription's owner would get, from the same list. It takes only those that shape values, since a stored timeout, isolation level or read-only default would stop it. The stored `search_path` is left out for a role that is stronger than the database's owner, who could otherwise choose that role's functions.
+
+A time zone that the source has only in `postgresql.conf` is still not imported.
 
 ## Test
-`checks/known-bugs/L11-subscription-ignores-the-databases-settings.py`, which is expected to fail.
+`rows_are_computed_with_the_stored_settings_and_no_limit_for_clients_stops_them`, in `crates/server/tests/server/subscription_rules.rs`.

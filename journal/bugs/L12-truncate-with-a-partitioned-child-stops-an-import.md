@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 the stream names only partitions, and `Applier::truncate` passes them to the `TRUNCATE` of `ddl/drop.rs`, which demands the root too.
 
 ## Fix
-None yet.
+For a subscription, a partitioned table that references an emptied one counts as named once all its leaves are. A leaf that only the subscriber has still refuses. Adding the root to the statement would have emptied such a leaf.
 
 ## Test
-`checks/known-bugs/L12-truncate-with-a-partitioned-child-stops-an-import.py`, which is expected to fail.
+`partitions_are_emptied_together_with_the_tables_that_they_reference`, in `crates/server/tests/server/subscription_rules.rs`.

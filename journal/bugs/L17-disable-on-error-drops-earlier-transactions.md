@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 `Launcher::start` in `subscriber/launcher.rs` disables it at the first failure, before the run with `failed_after` that would commit them.
 
 ## Fix
-None yet.
+A run that has rolled back whole transactions does not disable the subscription. The next one commits them, meets the error alone, and does. That commit is now aimed at a transaction's end, where a keepalive's position could make it miss.
 
 ## Test
-`checks/known-bugs/L17-disable-on-error-drops-earlier-transactions.py`, which is expected to fail.
+`an_error_disables_it_only_after_all_earlier_transactions`, in `crates/server/tests/server/subscription_rules.rs`.

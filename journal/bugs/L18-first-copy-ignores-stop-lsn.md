@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 `copy_all` in `subscriber/first_copy.rs` does not compare its snapshot's position with the stop.
 
 ## Fix
-None yet.
+No table is copied from a snapshot that is past the stop. The other tables follow the stream up to it, and the error says that some have not been copied.
 
 ## Test
-`checks/known-bugs/L18-first-copy-ignores-stop-lsn.py`, which is expected to fail.
+`a_stop_lsn_holds_back_a_later_copy_while_the_other_tables_reach_it`, in `crates/server/tests/server/subscription_rules.rs`.

@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 `copy_table` in `subscriber/first_copy.rs` runs a client's `COPY` as the owner, and `unpublishable` in `import/schema.rs` looks for none of these. The first case is also Y17.
 
 ## Fix
-None yet.
+A subscription's first copy finds its table and loads it without asking for grants or policies, as its stream always did. The table's code still runs as its owner. PostgreSQL 16 and later have the same limit on the way back, so `--finish` prints `run_as_owner` for such a source.
 
 ## Test
-`checks/known-bugs/L9-import-cannot-copy-a-table-with-forced-row-security.py`, which is expected to fail.
+`a_table_is_copied_and_followed_although_its_owner_may_not_write_to_it`, in `crates/server/tests/server/subscription_rules.rs`.

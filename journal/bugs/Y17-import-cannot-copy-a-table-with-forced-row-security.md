@@ -10,7 +10,7 @@ Found by a model testing rights.
 `copy_table` in crates/sql/src/session/subscriber/first_copy.rs runs a plain `COPY FROM` as the owner. The stream applies no policy.
 
 ## Fix
-None yet.
+That of [L9](L9-import-cannot-copy-a-table-with-forced-row-security.md).
 
 ## Test
-`checks/known-bugs/Y17-import-cannot-copy-a-table-with-forced-row-security.py`, which is expected to fail.
+`a_table_is_copied_and_followed_although_its_owner_may_not_write_to_it`, in `crates/server/tests/server/subscription_rules.rs`.

@@ -34,7 +34,7 @@ pub fn role_for_rules(env: PlanEnv<'_>, table: &Relation, purpose: RuleUse) -> O
 }
 
 /// A member of a superuser's role is no superuser.
-fn has_rights_of(catalog: &Catalog, role: Oid, other: Oid) -> bool {
+pub fn has_rights_of(catalog: &Catalog, role: Oid, other: Oid) -> bool {
     catalog.acts_as(role, other) && (catalog.is_superuser(role) || !catalog.is_superuser(other))
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Layout, split_leaf_key};
 use ledgerline_catalog::{
-    ColumnId, ColumnMap, Description, ForeignKey, Oid, Relation, RowLock, TreeId, Trigger,
+    Check, ColumnId, ColumnMap, Description, ForeignKey, Oid, Relation, RowLock, TreeId, Trigger,
 };
 use ledgerline_value::key::Order;
 use ledgerline_value::{SqlError, Type, Value};
@@ -14,6 +14,11 @@ use ledgerline_value::{SqlError, Type, Value};
 use crate::Command;
 use crate::expr::Expr;
 use crate::partitions::Partitions;
+
+/// Whether another server's rows may break a check, given the names of those that it has not validated.
+pub(crate) fn is_excused(check: &Check, names: &[String]) -> bool {
+    !check.validated && names.contains(&check.name)
+}
 
 /// The name in [`Target::checks`] of the condition that a row belongs in its partition. No user's
 /// constraint can have it.
@@ -196,6 +201,17 @@ impl Target {
         self.has_statement_triggers = false;
         for leaf in self.routes.iter_mut().flat_map(|routes| &mut routes.leaves) {
             leaf.drop_triggers_and_foreign_keys();
+        }
+    }
+
+    /// Leaves out the checks for which [`is_excused`] holds.
+    pub fn excuse_checks(&mut self, names: &[String]) {
+        let checks = self.relation.table().into_iter().flat_map(|table| &table.checks);
+        for check in checks.filter(|it| is_excused(it, names)) {
+            self.checks.retain(|(name, _)| *name != check.name);
+        }
+        for leaf in self.routes.iter_mut().flat_map(|routes| &mut routes.leaves) {
+            leaf.excuse_checks(names);
         }
     }
 

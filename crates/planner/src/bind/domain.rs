@@ -10,6 +10,7 @@ use ledgerline_value::{Coercion, NO_TYPMOD, Result, Type, error};
 use super::Binder;
 use crate::PlanEnv;
 use crate::expr::{ColId, DomainRule, DomainRules, Expr, Kind, lower_over_table};
+use crate::write_rules::is_excused;
 
 impl Binder<'_> {
     pub(super) fn try_coerce_to_domain(
@@ -31,13 +32,7 @@ impl Binder<'_> {
         from: &Type,
         to: &Type,
     ) -> Result<Expr> {
-        let location = value.location;
-        Ok(match self.domain_rules(from, to)? {
-            Some(rules) => {
-                Expr::new(Kind::Domain(Arc::new(rules)), vec![value], to.clone()).at(location)
-            }
-            None => value,
-        })
+        Ok(under_rules(value, self.domain_rules(from, to, &[])?, to))
     }
 
     /// Tests every domain in a value that was only read from text, from bytes or from JSON.
@@ -46,21 +41,28 @@ impl Binder<'_> {
         self.with_domain_tests(value, &Type::Unknown, &ty)
     }
 
-    fn domain_rules(&mut self, from: &Type, to: &Type) -> Result<Option<DomainRules>> {
+    fn domain_rules(
+        &mut self,
+        from: &Type,
+        to: &Type,
+        excused: &[String],
+    ) -> Result<Option<DomainRules>> {
         if !to.holds_domain() || from == to {
             return Ok(None);
         }
-        let mut rules = DomainRules { own: self.own_rules(to)?, ..DomainRules::default() };
+        let mut rules = DomainRules { own: self.own_rules(to, excused)?, ..DomainRules::default() };
         match to.base() {
             Type::Array(element) => {
                 let from = from.base().element().unwrap_or(&Type::Unknown);
-                rules.items = self.domain_rules(from, element)?.map(Box::new);
+                rules.items = self.domain_rules(from, element, excused)?.map(Box::new);
             }
             Type::Composite(row) => {
                 let given = if let Type::Composite(from) = from { &from.fields[..] } else { &[] };
                 for (at, field) in row.fields.iter().enumerate() {
                     let from = given.get(at).map_or(&Type::Unknown, |it| &it.ty);
-                    rules.fields.extend(self.domain_rules(from, &field.ty)?.map(|it| (at, it)));
+                    rules
+                        .fields
+                        .extend(self.domain_rules(from, &field.ty, excused)?.map(|it| (at, it)));
                 }
             }
             _ => {}
@@ -69,7 +71,7 @@ impl Binder<'_> {
     }
 
     /// `NOT NULL` comes first, and then the checks, from those of the innermost domain outwards.
-    fn own_rules(&mut self, ty: &Type) -> Result<Vec<DomainRule>> {
+    fn own_rules(&mut self, ty: &Type, excused: &[String]) -> Result<Vec<DomainRule>> {
         let catalog = self.env.catalog;
         let domains: Vec<_> = catalog.domains_of(ty).collect();
         let Some(outermost) = domains.first() else { return Ok(Vec::new()) };
@@ -83,7 +85,7 @@ impl Binder<'_> {
             });
         }
         for domain in domains.iter().rev() {
-            for check in &domain.checks {
+            for check in domain.checks.iter().filter(|it| !is_excused(it, excused)) {
                 let name = &check.name;
                 let violation = error!(
                     CHECK_VIOLATION,
@@ -115,6 +117,12 @@ impl Binder<'_> {
     }
 }
 
+fn under_rules(value: Expr, rules: Option<DomainRules>, ty: &Type) -> Expr {
+    let Some(rules) = rules else { return value };
+    let location = value.location;
+    Expr::new(Kind::Domain(Arc::new(rules)), vec![value], ty.clone()).at(location)
+}
+
 /// Binds the tests that a value needs once it has been converted between these types, over a row
 /// that has only that value. `None` if it needs none.
 pub fn bind_domain_tests(env: PlanEnv<'_>, from: &Type, to: &Type) -> Result<Option<Expr>> {
@@ -128,10 +136,12 @@ pub fn input_domain_tests(
     env: PlanEnv<'_>,
     table: &Relation,
     columns: &[ColumnId],
+    excused: &[String],
 ) -> Result<Vec<Expr>> {
     let test = |&id: &ColumnId| {
-        let value = Expr::column(ColId(id), table.columns[id].ty.clone());
-        Ok(lower_over_table(env, &Binder::new(env, &[], None).tested_as_input(value)?))
+        let ty = &table.columns[id].ty;
+        let rules = Binder::new(env, &[], None).domain_rules(&Type::Unknown, ty, excused)?;
+        Ok(lower_over_table(env, &under_rules(Expr::column(ColId(id), ty.clone()), rules, ty)))
     };
     columns.iter().filter(|&&id| table.columns[id].ty.holds_domain()).map(test).collect()
 }

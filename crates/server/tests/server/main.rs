@@ -57,6 +57,7 @@ mod stale_catalogs;
 mod starved;
 mod statistics;
 mod stored_meanings;
+mod subscription_rules;
 mod subscription_workers;
 mod subscriptions;
 mod temporary;

@@ -17,9 +17,9 @@ use crate::raw::message;
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, note text)";
 /// It has no key, so a row that was applied twice would show.
 const KEYLESS: &str = "CREATE TABLE t (id int, note text)";
-const IDS: &str = "SELECT string_agg(id::text, ' ' ORDER BY id) FROM t";
+pub(crate) const IDS: &str = "SELECT string_agg(id::text, ' ' ORDER BY id) FROM t";
 
-async fn until_error(client: &Client, part: &str) -> String {
+pub(crate) async fn until_error(client: &Client, part: &str) -> String {
     let mut error = String::new();
     until(async || {
         error = ask(client, "SELECT last_error FROM pg_stat_subscription_stats").await;
@@ -29,12 +29,12 @@ async fn until_error(client: &Client, part: &str) -> String {
     error
 }
 
-fn create(dsn: &str, options: &str) -> String {
+pub(crate) fn create(dsn: &str, options: &str) -> String {
     format!("CREATE SUBSCRIPTION s CONNECTION $${dsn}$$ PUBLICATION p {options}")
 }
 
 /// A source that publishes all its tables and a node with the same tables, each with a client.
-async fn pair(schema: &str) -> ([Node; 2], [Client; 2]) {
+pub(crate) async fn pair(schema: &str) -> ([Node; 2], [Client; 2]) {
     let nodes = [Node::writer(), Node::writer()];
     let clients = [nodes[0].client().await, nodes[1].client().await];
     ask(&clients[0], &format!("{schema}; CREATE PUBLICATION p FOR ALL TABLES")).await;
@@ -42,7 +42,7 @@ async fn pair(schema: &str) -> ([Node; 2], [Client; 2]) {
     (nodes, clients)
 }
 
-async fn subscribe(client: &Client, dsn: &str, options: &str) {
+pub(crate) async fn subscribe(client: &Client, dsn: &str, options: &str) {
     ask(client, &create(dsn, options)).await;
     until_answer(client, "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel", "t").await;
 }

@@ -9,7 +9,9 @@ mod options;
 use std::sync::Arc;
 
 use ledgerline_catalog::parse::parse;
-use ledgerline_catalog::{ColumnId, EngineResult, Privileges, Relation};
+use ledgerline_catalog::{
+    BOOTSTRAP_SUPERUSER, ColumnId, EngineResult, Privileges, Relation, SearchPath,
+};
 use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_planner::bind::Binder;
 use ledgerline_planner::expr::Expr;
@@ -54,7 +56,10 @@ fn resolve(
     copy: &CopyStmt,
     name: &RangeVar,
 ) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
-    let table = cx.catalog.resolve_relation(&cx.path, &name.schemaname, &name.relname)?;
+    // A subscription's worker has the role of the table's owner, who may not be let into its schema.
+    let role = if cx.session.is_subscriber { BOOTSTRAP_SUPERUSER } else { cx.path.role };
+    let path = SearchPath { role, ..SearchPath::clone(&cx.path) };
+    let table = cx.catalog.resolve_relation(&path, &name.schemaname, &name.relname)?;
     cx.refuse_foreign_temporary(table.schema)?;
     if copy.is_from && table.triggers().iter().any(|it| it.instead && it.on_insert) {
         return Err(SqlError::unsupported("COPY to a view").with_hint("Use INSERT."));
@@ -178,17 +183,9 @@ async fn lock_target(
     loop {
         cx.refresh_catalog().await?;
         let (table, ids) = resolve(cx, copy, name)?;
-        cx.catalog.require_on_columns(
-            cx.path.role,
-            &table,
-            Privileges::INSERT,
-            ids.iter().copied(),
-        )?;
-        if cx.catalog.has_row_security(cx.path.role, &table)? {
-            cx.session.settings.admit_policies(&table.name)?;
-            let error =
-                error!(FEATURE_NOT_SUPPORTED, "COPY FROM not supported with row-level security");
-            return Err(error.with_hint("Use INSERT statements instead."));
+        // A superuser has ordered a subscription's rows, so as in its stream no grant or policy limits them.
+        if !cx.session.is_subscriber {
+            require_right_to_load(cx, &table, &ids)?;
         }
         if cx.is_read_only(table.oid) {
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
@@ -200,6 +197,17 @@ async fn lock_target(
         let lock = LockName::Object(table.oid.into());
         cx.txn.lock(lock, LockMode::RowExclusive, Wait::Block).await.sql()?;
     }
+}
+
+fn require_right_to_load(cx: &Context, table: &Relation, ids: &[ColumnId]) -> Result<()> {
+    cx.catalog.require_on_columns(cx.path.role, table, Privileges::INSERT, ids.iter().copied())?;
+    if cx.catalog.has_row_security(cx.path.role, table)? {
+        cx.session.settings.admit_policies(&table.name)?;
+        let error =
+            error!(FEATURE_NOT_SUPPORTED, "COPY FROM not supported with row-level security");
+        return Err(error.with_hint("Use INSERT statements instead."));
+    }
+    Ok(())
 }
 
 async fn from_client(

@@ -405,7 +405,8 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
         for partition in cx.catalog.partitions(oid) {
             tables.extend((!tables.contains(&partition.oid)).then_some(partition.oid));
         }
-        let children: Vec<Oid> = cx.catalog.keys_into(oid).iter().map(|key| key.child).collect();
+        let keys = cx.catalog.keys_into(oid);
+        let children: Vec<Oid> = keys.iter().flat_map(|key| to_empty_for(cx, key.child)).collect();
         for child in children {
             if !tables.contains(&child) && !is_covered(cx, &tables, child) {
                 add_child(cx, &table, &cx.draft(child)?, statement.behavior())?;
@@ -432,10 +433,22 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
     fire_truncate_triggers(cx, &tables, false).await
 }
 
+/// What a `TRUNCATE` must include for a table that references one of its own. A subscription's stream may
+/// name only the partitions that hold the rows.
+fn to_empty_for(cx: &Context, child: Oid) -> Vec<Oid> {
+    let is_partitioned = cx.catalog.relation(child).is_some_and(|it| it.is_partitioned());
+    match cx.session.is_subscriber && is_partitioned {
+        true => cx.catalog.partitions(child).flat_map(|it| to_empty_for(cx, it.oid)).collect(),
+        false => vec![child],
+    }
+}
+
 /// A `BEFORE TRUNCATE` trigger may have added a foreign key, whose rows would lose their parents.
 fn refuse_new_children(cx: &Context, tables: &[Oid]) -> Result<()> {
     let mut keys = tables.iter().flat_map(|&oid| cx.catalog.keys_into(oid));
-    if let Some(key) = keys.find(|key| !tables.contains(&key.child)) {
+    if let Some(key) =
+        keys.find(|key| to_empty_for(cx, key.child).iter().any(|it| !tables.contains(it)))
+    {
         bail!(
             FEATURE_NOT_SUPPORTED,
             "cannot truncate a table referenced in foreign key \"{}\", which a trigger has just added",

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{Materialized, Oid};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::PlanEnv;
 use ledgerline_planner::bind::Binder;
-use ledgerline_value::{Result, bail};
+use ledgerline_value::{Result, Type, bail};
 use pg_query::protobuf::{CreateTableAsStmt, RefreshMatViewStmt};
 
 use super::access::table_mut;
@@ -14,6 +15,7 @@ use super::constraint::is_key;
 use super::syntax::{Name, refuse, required, strings};
 use super::{rewrite, table, view};
 use crate::Context;
+use crate::session::settings::table::REFRESH_QUERY;
 use crate::statement::compile_bound;
 
 /// Returns the number of rows, if any were asked for.
@@ -71,13 +73,20 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
     rewrite::renew_trees(cx, &mut new).await?;
     let mut count = 0;
     if let Some(view) = old.definition().filter(|_| with_data) {
-        let query = required(&parse(&view.query.sql)?.pop())?.node.clone();
+        let given = cx.session.settings.get(REFRESH_QUERY).filter(|sql| !sql.is_empty());
+        let query = required(&parse(given.unwrap_or(&view.query.sql))?.pop())?.node.clone();
+        let givers_path = given.map(|_| cx.path.clone());
         let fill = async |cx: &mut Context| {
-            let binder = Binder::new(cx.plan_env(), &[], None).for_stored_sql(&view.query.uses);
+            let binder = match &givers_path {
+                Some(path) => Binder::new(PlanEnv { path, ..cx.plan_env() }, &[], None),
+                None => Binder::new(cx.plan_env(), &[], None).for_stored_sql(&view.query.uses),
+            };
             let plan = Arc::new(compile_bound(cx, binder, &query)?);
-            let types = plan.columns.iter().flatten().map(|column| &column.ty);
+            // A view's rows may break a domain's rules, as an outer join's nulls do, so given ones come untested.
+            let compared = |ty: &Type| if givers_path.is_some() { ty.base() } else { ty }.clone();
+            let types = plan.columns.iter().flatten().map(|column| compared(&column.ty));
             refuse(
-                !types.eq(new.columns.iter().map(|it| &it.ty)),
+                !types.eq(new.columns.iter().map(|it| compared(&it.ty))),
                 "a query whose types have changed",
             )?;
             table::fill(cx, &new, &plan, &[]).await

@@ -6,10 +6,11 @@
 
 use ledgerline_catalog::{Oid, PUBLIC, Relation};
 use ledgerline_planner::write_rules::Target;
-use ledgerline_planner::{RuleUse, role_for_rules};
+use ledgerline_planner::{RuleUse, has_rights_of, role_for_rules};
 use ledgerline_value::{Result, bail};
 
 use super::Interrupt;
+use super::settings::table;
 use crate::Context;
 
 impl Context {
@@ -34,6 +35,11 @@ impl Context {
     pub(super) fn act_as(&mut self, role: Oid) -> Result<()> {
         if self.session.definer != Some(role) {
             self.session.settings.reset_all()?;
+            // The database's owner chooses its path, and with that the functions that a name means.
+            if !has_rights_of(&self.catalog, self.catalog.database().owner, role) {
+                let default = table::find("search_path").map(|it| it.default);
+                self.session.settings.set("search_path", default, false)?;
+            }
             self.session.settings.set_roles(role, None, false)?;
             self.session.login_role = role;
             self.session.definer = Some(role);

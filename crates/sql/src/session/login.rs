@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use ledgerline_catalog::{Database, Role};
 use ledgerline_catalog::{DatabaseId, EngineResult, Privileges, ScramVerifier};
 use ledgerline_engine::Isolation;
 use ledgerline_value::{Result, bail, datetime};
@@ -17,6 +18,15 @@ pub(super) struct Reported {
     /// The settings' version, and whether this node was a standby.
     as_of: Option<(u64, bool)>,
     values: [Option<Box<str>>; REPORTED.len()],
+}
+
+/// What a role's sessions in a database begin with. A later value overrides an earlier one.
+pub(super) fn stored_settings<'c>(
+    database: &'c Database,
+    role: &'c Role,
+) -> impl Iterator<Item = &'c (String, String)> {
+    let in_database = database.role_settings.get(&role.oid).into_iter().flatten();
+    database.settings.iter().chain(&role.settings).chain(in_database)
 }
 
 impl Session {
@@ -131,8 +141,7 @@ impl Session {
         cx.session.login_role = role.oid;
         cx.note_role_taken(role.oid);
         cx.session.settings.set_roles(role.oid, None, false)?;
-        let in_database = database.role_settings.get(&role.oid).into_iter().flatten();
-        for (name, value) in database.settings.iter().chain(&role.settings).chain(in_database) {
+        for (name, value) in stored_settings(database, role) {
             if let Err(error) = cx.assign_setting(name, Some(value), false).await {
                 cx.session.notice(Severity::Warning, error);
             }

@@ -55,6 +55,8 @@ pub struct State {
     pub(crate) has_savepoint: bool,
     /// Whether it writes a subscription's rows, for which no trigger or foreign key acts.
     pub(crate) is_subscriber: bool,
+    /// The names of the checks that a subscription's source has not validated, and so its rows may break.
+    pub(crate) excused_checks: Vec<String>,
     /// Whether the unnamed statement was parsed in this transaction.
     pub(super) has_fresh_unnamed: bool,
     /// What the next replies must wait for on behalf of transactions that have ended.
@@ -176,6 +178,7 @@ impl State {
             moments: Default::default(),
             has_savepoint: false,
             is_subscriber: false,
+            excused_checks: Vec::new(),
             has_fresh_unnamed: false,
             owed: Clearance::default(),
             reply_timeout: None,

@@ -53,7 +53,8 @@ impl TableWriter {
         let mut writer = TableWriter::compile(cx, table, columns)?;
         writer.in_catalog = true;
         writer.condition = condition;
-        writer.domain_tests = bind::input_domain_tests(cx.plan_env(), table, columns)?;
+        writer.domain_tests =
+            bind::input_domain_tests(cx.plan_env(), table, columns, &cx.session.excused_checks)?;
         for key in &writer.target.parents {
             let name = LockName::Object(key.parent.into());
             cx.txn.lock(name, LockMode::RowShare, Wait::Block).await.sql()?;
@@ -111,6 +112,7 @@ impl TableWriter {
             Target::with_partitions(cx.plan_env(), &Arc::new(table.clone()), Command::Insert, &[])?;
         if cx.session.is_subscriber {
             target.drop_triggers_and_foreign_keys();
+            target.excuse_checks(&cx.session.excused_checks);
         }
         Ok(TableWriter {
             condition: None,

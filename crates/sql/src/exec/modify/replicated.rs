@@ -64,7 +64,7 @@ impl ReplicatedTable {
                     "logical replication target relation \"{}.{}\" is missing replicated column: \"{}\"",
                     theirs.schema, theirs.name, column.name
                 )
-                .with_hint("Add the column, and the subscription will go on."));
+                .with_hint("Add or rename the column, and the subscription will go on. Drop one only once the source's last change to it has come."));
             };
             sent.push(id);
             identity.extend(column.is_in_identity.then_some(id));
@@ -74,7 +74,8 @@ impl ReplicatedTable {
             let default = bind::bind_default(cx.plan_env(), table, id)?;
             defaults.push((id, lower_over_table(cx.plan_env(), &default)));
         }
-        let domain_tests = bind::input_domain_tests(cx.plan_env(), table, &sent)?;
+        let domain_tests =
+            bind::input_domain_tests(cx.plan_env(), table, &sent, &cx.session.excused_checks)?;
         let mut columns = Columns { table: table.clone(), sent, identity, searches: Vec::new() };
         let insert = columns.compile(cx, Command::Insert)?;
         let scan = theirs.is_full.then_some(Search::Scan);
@@ -193,6 +194,7 @@ impl Columns {
         let assigned = if event == Command::Update { &self.sent[..] } else { &[] };
         let mut target = Target::with_partitions(cx.plan_env(), &self.table, event, assigned)?;
         target.drop_triggers_and_foreign_keys();
+        target.excuse_checks(&cx.session.excused_checks);
         Ok(target)
     }
 

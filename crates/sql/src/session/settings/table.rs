@@ -113,9 +113,13 @@ definitions! {
     "lc_time" = "C": Only(&["posix", "c.utf-8"]),
     "ledgerline.early_results" = "off": Bool,
     "ledgerline.epoch" = "": Fixed,
+    // Stored with a role whose password `import` could not bring, so that a later import knows the role.
+    "ledgerline.imported_from" = "": Text,
     "ledgerline.log_min_rows_changed" = "1000": Integer(-1, i64::MAX),
     "ledgerline.lsn" = "0/0": Fixed,
     "ledgerline.min_lsn" = "0/0": Text,
+    // A query that `REFRESH MATERIALIZED VIEW` runs in place of the view's, so that `import` can bring its rows.
+    "ledgerline.refresh_query" = "": Text,
     "lock_timeout" = "0": Milliseconds,
     "log_connections" = "on": Bool,
     // It says how long each session lasted. It is off since it doubles the lines of a client that has
@@ -183,11 +187,27 @@ definitions! {
 /// It holds for the whole volume, so only `ALTER DATABASE` sets it.
 pub const SLOT_BOUND: &str = "max_slot_wal_keep_size";
 
+pub const REFRESH_QUERY: &str = "ledgerline.refresh_query";
+
 /// Whether only a superuser may change the setting with this [`Definition::name`], as in PostgreSQL.
 pub fn is_for_superusers(name: &str) -> bool {
     name.trim_start_matches("ledgerline.").starts_with("log_")
-        || ["deadlock_timeout", "lc_messages", SLOT_BOUND, "session_replication_role"]
-            .contains(&name)
+        || name == "ledgerline.imported_from"
+        || [
+            "deadlock_timeout",
+            "lc_messages",
+            REFRESH_QUERY,
+            SLOT_BOUND,
+            "session_replication_role",
+        ]
+        .contains(&name)
+}
+
+/// Whether a default or a check may give another result under it. The others limit or tune a session.
+pub fn shapes_values(name: &str) -> bool {
+    const KNOWN: [&str; 5] =
+        ["DateStyle", "default_text_search_config", "IntervalStyle", "search_path", "TimeZone"];
+    find(name).is_none_or(|it| KNOWN.contains(&it.name))
 }
 
 /// Sent to the client at login, and again whenever they change.

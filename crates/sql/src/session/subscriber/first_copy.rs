@@ -33,12 +33,13 @@ struct Copies {
 }
 
 /// Returns the position of the copies. Those that succeed are kept even if another fails.
+/// Nothing is copied if that position is past `stop_lsn`, as no earlier snapshot can be had.
 pub(super) async fn copy_all(
     leader: &mut Worker,
     system: &str,
     history: &SourceHistory,
     tables: Vec<Oid>,
-) -> Result<u64> {
+) -> Result<Option<u64>> {
     let run = leader.run.clone();
     // The slot and its snapshot last for as long as this connection.
     let mut exporter =
@@ -53,6 +54,9 @@ pub(super) async fn copy_all(
     let position = SourcePosition { system: system.into(), position: PgLsn::parse(&position)?.0 };
     // A failover may have brought this connection to another server than the leader's.
     log.require_same(&position, Some(history))?;
+    if run.subscription.stop.is_some_and(|stop| position.position > stop) {
+        return Ok(None);
+    }
 
     let workers = tables.len().min(MAX_WORKERS);
     let copies = Arc::new(Copies { snapshot, position, waiting: Mutex::new(tables) });
@@ -65,7 +69,7 @@ pub(super) async fn copy_all(
         }));
     }
     let all = async { outcomes.collect::<Vec<_>>().await.into_iter().collect::<Result<()>>() };
-    leader.wait(all).await.map(|()| copies.position.position)
+    leader.wait(all).await.map(|()| Some(copies.position.position))
 }
 
 async fn copy_some(worker: &mut Worker, copies: Arc<Copies>) -> Result<()> {
@@ -76,6 +80,8 @@ async fn copy_some(worker: &mut Worker, copies: Arc<Copies>) -> Result<()> {
         quote_literal(&copies.snapshot)
     );
     worker.wait(source.execute(&begin)).await?;
+    worker.session.cx.session.excused_checks =
+        worker.wait(publisher::unvalidated_checks(&mut source)).await?;
     loop {
         let Some(table) = copies.waiting.lock().pop() else { return Ok(()) };
         worker.show(|status| status.table = Some(table));

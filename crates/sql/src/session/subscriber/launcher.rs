@@ -64,6 +64,8 @@ pub(super) struct RunState {
     pub workers: BTreeMap<i32, Status>,
     /// The end of the last transaction that was applied in full. `None` until the stream has begun.
     pub position: Option<u64>,
+    /// Whether whole transactions were rolled back with the one that failed. The next run commits them.
+    pub has_undone_others: bool,
     pub is_copying: bool,
 }
 
@@ -185,7 +187,8 @@ impl Launcher {
                 return;
             }
             report(&run.subscription.name, &for_log(&error));
-            if run.subscription.disables_on_error && !is_passing(&error) {
+            let stands_at_error = !is_passing(&error) && !run.state.lock().has_undone_others;
+            if run.subscription.disables_on_error && stands_at_error {
                 let cx = &mut Session::in_background(&run.node, run.database.id).cx;
                 // If this fails, the next run meets the same error and tries again.
                 ddl::subscription::disable(cx, &run.subscription).await.ok();

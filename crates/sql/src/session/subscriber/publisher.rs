@@ -52,6 +52,12 @@ pub(crate) async fn tables(
     source.query(&sql).await
 }
 
+/// Returns the names of the tables' and domains' checks that old rows may break.
+pub(super) async fn unvalidated_checks(source: &mut Connection) -> Result<Vec<String>> {
+    let sql = "SELECT DISTINCT conname FROM pg_constraint WHERE contype = 'c' AND NOT convalidated";
+    Ok(source.query::<1>(sql).await?.into_flattened())
+}
+
 /// Finds the table here that takes the rows of one of the source's.
 pub(crate) fn counterpart<'c>(
     catalog: &'c Catalog,

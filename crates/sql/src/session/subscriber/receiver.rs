@@ -40,8 +40,12 @@ struct Receiver<'w> {
     worker: &'w mut Worker,
     source: Connection,
     applier: Applier,
+    /// The tables whose first copies `stop_lsn` holds back.
+    uncopied: Vec<Oid>,
     /// The position of the last commit, which may not be durable yet.
     stored: SourcePosition,
+    /// The end of the last whole transaction that has been applied since that commit.
+    uncommitted: Option<u64>,
     history: SourceHistory,
     replay: Option<Replay>,
     /// The commits that are not known to be durable, oldest first. R3 bounds them.
@@ -67,18 +71,22 @@ pub(super) async fn run(worker: &mut Worker) -> Result<()> {
     let subscription = &run.subscription;
     let resumption = read_progress(worker).await?;
     if let Some(stored) = &resumption.stream {
-        check_stop(subscription, stored.position)?;
+        check_stop(subscription, stored.position, &resumption.uncopied)?;
     }
     let mut source = worker.wait(publisher::connect(subscription, Mode::Replication)).await?;
     let (start, history) = find_start(worker, &mut source, &resumption).await?;
+    worker.session.cx.session.excused_checks =
+        worker.wait(publisher::unvalidated_checks(&mut source)).await?;
     // The slot exists by now, so unless it is moved it has all that the copies lack.
-    let Resumption { mut starts, uncopied, .. } = resumption;
+    let Resumption { mut starts, mut uncopied, .. } = resumption;
     if !uncopied.is_empty() {
         run.state.lock().is_copying = true;
         let position =
             first_copy::copy_all(worker, &start.system, &history, uncopied.clone()).await?;
         run.state.lock().is_copying = false;
-        starts.extend(uncopied.into_iter().map(|table| (table, position)));
+        if let Some(position) = position {
+            starts.extend(uncopied.drain(..).map(|table| (table, position)));
+        }
     }
 
     let replay = worker.wait(continuity::start_stream(&mut source, subscription, &history)).await?;
@@ -86,16 +94,21 @@ pub(super) async fn run(worker: &mut Worker) -> Result<()> {
         worker,
         source,
         applier: Applier::new(start.position, starts),
+        uncopied,
         in_flight: VecDeque::new(),
         durable: start.position,
         stored: start,
+        uncommitted: None,
         history,
         replay,
         committed_at: Instant::now(),
         reported_at: Instant::now(),
     };
     let ended = receiver.follow().await;
-    run.state.lock().position = Some(receiver.applier.position);
+    let mut state = run.state.lock();
+    state.position = Some(receiver.uncommitted.unwrap_or(receiver.applier.position));
+    // If the commit that was to end there has itself failed, another run would get no further.
+    state.has_undone_others = receiver.uncommitted.is_some_and(|end| run.failed_after != Some(end));
     ended
 }
 
@@ -152,10 +165,15 @@ async fn find_start(
 }
 
 /// It counts as an error, since the source keeps its log for as long as the subscription stands still.
-fn check_stop(subscription: &Subscription, position: u64) -> Result<()> {
+fn check_stop(subscription: &Subscription, position: u64, uncopied: &[Oid]) -> Result<()> {
     let Some(stop) = subscription.stop.filter(|&stop| position >= stop) else { return Ok(()) };
-    Err(error!(QUERY_CANCELED, "the subscription has reached its stop_lsn '{}'", PgLsn(stop))
-        .with_hint("To go on, run ALTER SUBSCRIPTION ... SET (stop_lsn = NONE)."))
+    let mut error =
+        error!(QUERY_CANCELED, "the subscription has reached its stop_lsn '{}'", PgLsn(stop));
+    if !uncopied.is_empty() {
+        error = error
+            .with_detail("Some tables have not been copied, as the source is past that position.");
+    }
+    Err(error.with_hint("To go on, run ALTER SUBSCRIPTION ... SET (stop_lsn = NONE)."))
 }
 
 impl Receiver<'_> {
@@ -204,7 +222,8 @@ impl Receiver<'_> {
             if let Message::Begin { commit: position, .. } | Message::Keepalive { position, .. } =
                 message
                 && self.applier.is_between_transactions()
-                && let Err(stop) = check_stop(&self.worker.run.subscription, position)
+                && let Err(stop) =
+                    check_stop(&self.worker.run.subscription, position, &self.uncopied)
             {
                 self.applier.position = self.applier.position.max(position);
                 self.commit().await?;
@@ -215,6 +234,9 @@ impl Receiver<'_> {
                 self.history.landmark = Landmark { position: commit, commit_time: Some(time) };
             }
             self.applier.take(self.worker, message).await.map_err(|it| self.applier.place(it))?;
+            if is_commit {
+                self.uncommitted = Some(self.applier.position);
+            }
             if is_commit && self.is_commit_due() {
                 self.commit().await?;
             } else if wants_reply {
@@ -239,6 +261,7 @@ impl Receiver<'_> {
         self.history.position = reached.position;
         let ticket = self.worker.commit_stream(Some(&self.stored), &reached, &self.history).await?;
         self.applier.note_commit();
+        self.uncommitted = None;
         if self.worker.run.failed_after.is_some_and(|position| position < reached.position) {
             self.worker.run.forget_failure();
         }

@@ -12,6 +12,8 @@ use ledgerline_value::{Result, bail, panics};
 
 use super::launcher::Run;
 use super::progress::Progress;
+use crate::session::login::stored_settings;
+use crate::session::settings::table::shapes_values;
 use crate::session::{Backend, Interrupt, Session};
 
 pub(super) struct Worker {
@@ -80,7 +82,20 @@ impl Worker {
         cx.hold_database().await?;
         self.run.node.admit(&cx.session.backend, &self.run.owner, &self.run.database)?;
         cx.roll_back();
+        self.take_stored_settings();
         Ok(())
+    }
+
+    /// Takes those of a login by the subscription's owner, but none that would limit or stop its work.
+    fn take_stored_settings(&mut self) {
+        let settings = &mut self.session.cx.session.settings;
+        for (name, value) in stored_settings(&self.run.database, &self.run.owner) {
+            if shapes_values(name) {
+                // A login goes on too if a stored value is no longer accepted.
+                settings.set(name, Some(value), false).ok();
+            }
+        }
+        settings.finish_login();
     }
 
     pub fn show(&self, change: impl FnOnce(&mut Status)) {
