@@ -10,7 +10,9 @@ Found by a model testing imports and change streams.
 `refresh_views` in `import/finish.rs` runs the queries again, and `compare::run` leaves the views out. That is before the pause, so a later refresh on the source is missed as well. No document mentions it.
 
 ## Fix
-None yet.
+`import/views.rs` copies each view's rows into a temporary table, and refreshes the view from that through `ledgerline.refresh_query`, which only a superuser can set. In the pause it takes a digest of each view on the source, and copies again those that have changed, so the pause grows with the views' size. The writer must have the new setting.
+
+Comparing after a plain refresh would have refused every view whose tables are still written to.
 
 ## Test
-`checks/known-bugs/L13-finish-gives-materialized-views-other-rows.py`, which is expected to fail.
+`views_and_rights_are_those_that_the_source_had_in_the_pause`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.

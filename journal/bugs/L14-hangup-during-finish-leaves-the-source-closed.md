@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 `Signals::watch` in `crates/ledgerline/src/node/mod.rs` takes only SIGINT and SIGTERM, and `Import::clean_up` does not look at the source's state.
 
 ## Fix
-None yet.
+SIGHUP, unless it is ignored, and SIGQUIT interrupt the command as SIGINT does, and printing to a terminal that has gone no longer ends it. For SIGKILL or a lost machine, the transaction that closes the source also records its former state in the comment of the import's publication (`import/record.rs`). The next call opens the source from that, unless the record says that the move was done. By the same record `--abort` knows to drop the way back of a `--finish` that failed, and to keep that of one that moved.
 
 ## Test
-`checks/known-bugs/L14-hangup-during-finish-leaves-the-source-closed.py`, which is expected to fail.
+`the_source_is_as_it_was_after_a_hangup_or_after_a_kill_and_an_abort` and `abort_drops_the_way_back_of_a_finish_that_failed_and_keeps_that_of_one_that_moved`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.

@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 PostgreSQL's subscriber always asks for its database's encoding, and `import/finish.rs` does not look at that.
 
 ## Fix
-None yet.
+`--way-back` is refused before the pause, and `--check` says so. There is still no way back to such a source: its subscriber overrides any encoding in the connection string, and Ledgerline may store text that it cannot hold.
 
 ## Test
-`checks/known-bugs/L15-no-way-back-to-a-source-that-is-not-utf8.py`, which is expected to fail.
+`a_way_back_that_the_source_could_not_follow_is_refused_before_the_move`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.

@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 the limit is PostgreSQL's, but `import/finish.rs` checks nothing about whether the source can be a subscriber.
 
 ## Fix
-None yet.
+`--way-back` is refused before the pause, and `--check` says so. The source is asked to prepare a `SELECT DISTINCT` of each keyless table, so no list of types is kept. A domain's `NOT VALID` check would stop its subscriber too, and is refused with it.
 
 ## Test
-`checks/known-bugs/L21-way-back-stops-at-a-keyless-table-with-json.py`, which is expected to fail.
+`a_way_back_that_the_source_could_not_follow_is_refused_before_the_move`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.

@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 the advice is right only for additions. `ReplicatedTable::new` and `counterpart` would refuse a rename or a dropped table in the same way.
 
 ## Fix
-None yet.
+The manual gives the order for each kind of change, and the hint covers a drop and a rename. Passing over a column that the subscriber lacks would lose its values in silence.
 
 ## Test
-`checks/known-bugs/L22-dropping-a-column-on-ledgerline-first-stops-an-import.py`, which is expected to fail.
+`ddl_in_the_documented_order_lets_an_import_finish`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.

@@ -6,10 +6,16 @@ Found by a model reading the project's records.
 The way back does not carry sequences or transaction ids. Unless they are set by hand, PostgreSQL hands out used values. (`docs/replication.md`)
 
 ## Cause
-As above. It has not been traced further.
+Logical replication sends no sequence, and nothing else set the source's.
 
 ## Fix
-None yet.
+`--way-back` leaves a function on the source (`import/sequences.sql`) that moves each sequence past the new rows of the columns that draw from it. The printed statement that opens the source calls it, and otherwise the first insert does. It reads a table whole if the column has no index.
+
+A replica trigger that set the sequence as each row arrived stopped the way back, since the closed source's subscriber may not call `setval`. Moving the sequences far ahead at `--finish` would waste much of their range.
+
+Mended in part. A sequence that no column shows, or that cycles, is only listed by `--finish`, and values whose rows were deleted can be given again. Transaction ids are not carried, as PostgreSQL can set them only with `pg_resetwal` while it is stopped.
 
 ## Test
-`checks/known-bugs/N131-the-way-back-leaves-sequences-behind.py`, which is expected to fail.
+`a_drawn_source_moves_in_under_load_and_back`, in `crates/ledgerline/tests/cluster/replication/import_generated.rs`.
+
+`checks/known-bugs/N131-the-way-back-leaves-sequences-behind.py` shows what remains, and is expected to fail.

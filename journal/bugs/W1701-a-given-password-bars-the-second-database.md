@@ -9,7 +9,9 @@ A role with an MD5 password arrived without one, and was given one. The same ser
 Since the mend of [Y18](Y18-import-merged-namesakes.md), a namesake must have the same verifier. Nothing records which source a role came from.
 
 ## Fix
-None yet. The manual says how to make the verifiers alike. Accepting a source's role that has no verifier would bring Y18 back, and a role could forge a mark in its own settings. It needs the origin in the catalog.
+A role whose password is for MD5 is stored with `ledgerline.imported_from`, the source's system identifier and its id for the role. Only a superuser can set that. A namesake with the same origin may have any verifier. The writer must have the new setting.
+
+A role that has no password at all on the source, or that 0.2.0 imported, has no origin, so its verifiers must still be made alike.
 
 ## Test
-`checks/known-bugs/W1701-a-given-password-bars-the-second-database.py`, which is expected to fail.
+`a_role_whose_md5_password_was_replaced_is_known_again_and_none_can_pose_as_it`, in `crates/ledgerline/tests/cluster/replication/import_rights.rs`.

@@ -9,7 +9,7 @@ A model testing the mends of import found it. 0.2.0 has it too.
 The grammar reserves a word that version 15 of `pg_dump` does not quote.
 
 ## Fix
-None yet. Version 18 of `pg_dump` quotes it. `--quote-all-identifiers` has not been tried.
+`pg_dump` runs with `--quote-all-identifiers`, and the comparison quotes every column. The schemas of 13 files of the logic tests gave the same catalog with and without that option.
 
 ## Test
-`checks/known-bugs/W1704-a-column-named-system-user-stops-an-import.py`, which is expected to fail.
+`a_drawn_source_moves_in_under_load_and_back`, in `crates/ledgerline/tests/cluster/replication/import_generated.rs`.

@@ -76,6 +76,23 @@ impl Connection {
         }
     }
 
+    /// Runs `COPY … FROM STDIN` with the rows of the copy that `from` has started.
+    pub async fn copy_from(&mut self, sql: &str, from: &mut Connection) -> Result<()> {
+        frontend::query(sql, &mut self.output).map_err(malformed)?;
+        match self.next().await? {
+            Incoming::Other(Message::CopyInResponse(_)) => {}
+            other => return Err(unexpected(other)),
+        }
+        while let Some(row) = from.next_copied().await? {
+            frontend::CopyData::new(row).map_err(malformed)?.write(&mut self.output);
+            if self.output.len() >= READ_BYTES {
+                self.flush().await?;
+            }
+        }
+        frontend::copy_done(&mut self.output);
+        self.rows_until_ready::<0>().await.map(drop)
+    }
+
     pub fn take_copied(&mut self) -> Result<Copied> {
         loop {
             match self.take()? {

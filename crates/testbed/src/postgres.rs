@@ -119,8 +119,11 @@ impl Drop for Postgres {
     }
 }
 
-/// Debian keeps the server's programs off the path, in a folder for each version.
+/// Debian keeps the server's programs off the path, in a folder for each version. `PGBIN` names another.
 fn programs() -> PathBuf {
+    if let Some(folder) = std::env::var_os("PGBIN") {
+        return folder.into();
+    }
     let versions = std::fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
     let installed = versions.map(|version| version.path().join("bin"));
     installed.filter(|bin| bin.join("initdb").exists()).min().unwrap_or(Path::new("").into())

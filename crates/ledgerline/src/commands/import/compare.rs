@@ -22,9 +22,48 @@ const BUCKETS: usize = 1 << 16;
 /// The rows of so many differing buckets are read again and held, and so many of them are shown.
 const SHOWN: usize = 10;
 const SHOWN_LETTERS: usize = 200;
+/// A table that the source keeps emptying is compared so many times.
+const ROUNDS: usize = 10;
 
 /// Leaves the subscription stopped.
 pub async fn run(import: &mut Import, tables: &[Table]) -> anyhow::Result<()> {
+    let (mut waiting, mut rows): (Vec<_>, _) = (tables.iter().collect(), 0);
+    for _ in 0..ROUNDS {
+        let before = files(&mut import.source, &waiting).await?;
+        let counts = compare_now(import, &waiting).await?;
+        let after = files(&mut import.source, &waiting).await?;
+        rows += counts.values().sum::<u64>();
+        waiting.retain(|table| !counts.contains_key(&*table.name));
+        if waiting.is_empty() {
+            say!("Both sides have the same {} rows in {} tables.", HumanCount(rows), tables.len());
+            return Ok(());
+        }
+        // PostgreSQL shows a table as empty to a snapshot from before it was truncated.
+        ensure!(
+            waiting.iter().all(|table| before.get(&table.name) != after.get(&table.name)),
+            "{} tables differ, so the source stays in use",
+            waiting.len()
+        );
+        say!("The source has emptied those tables meanwhile, so they are compared again.");
+    }
+    bail!("the source empties {} faster than it can be compared", waiting[0].name)
+}
+
+/// Returns each table's file, which `TRUNCATE` replaces.
+async fn files(source: &mut Side, tables: &[&Table]) -> anyhow::Result<BTreeMap<String, String>> {
+    let names: Vec<_> = tables.iter().map(|table| quote_literal(&table.name)).collect();
+    let sql = format!(
+        "SELECT name, pg_relation_filenode(name::regclass) FROM unnest(ARRAY[{}]::text[]) name",
+        names.join(", ")
+    );
+    Ok(source.query(&sql).await?.into_iter().map(|[name, file]| (name, file)).collect())
+}
+
+/// Returns the tables that are the same, each with its number of rows.
+async fn compare_now<'t>(
+    import: &mut Import,
+    tables: &[&'t Table],
+) -> anyhow::Result<BTreeMap<&'t str, u64>> {
     // It must not pass the snapshot's position before that is known.
     import.alter_subscription("SET (stop_lsn = '0/0')").await?;
     let create = format!(
@@ -39,21 +78,17 @@ pub async fn run(import: &mut Import, tables: &[Table]) -> anyhow::Result<()> {
     import.alter_subscription(&format!("SET (stop_lsn = '{position}')")).await?;
     import.reach(&position).await?;
 
-    let compare = async |Table { name, columns }: &Table| {
+    let compare = async |Table { name, columns }: &'t Table| {
         let copy = format!("COPY (SELECT {columns} FROM ONLY {name}) TO STDOUT");
         let theirs =
             Reader { side: import.source.another(), snapshot: Some(&snapshot), copy: &copy };
         let ours = Reader { side: import.target.another(), snapshot: None, copy: &copy };
-        compare_table(name, theirs, ours).await.with_context(|| format!("table {name}"))
+        let rows =
+            compare_table(name, theirs, ours).await.with_context(|| format!("table {name}"))?;
+        anyhow::Ok(rows.map(|rows| (name.as_str(), rows)))
     };
-    let counts = stream::iter(tables).map(compare).buffer_unordered(TABLES_AT_ONCE);
-    let counts: Vec<Option<u64>> = counts.try_collect().await?;
-    let Some(rows) = counts.iter().copied().sum() else {
-        let differing = counts.iter().filter(|count| count.is_none()).count();
-        bail!("{differing} tables differ, so the source stays in use");
-    };
-    println!("Both sides have the same {} rows in {} tables.", HumanCount(rows), tables.len());
-    Ok(())
+    let counts = stream::iter(tables.iter().copied()).map(compare).buffer_unordered(TABLES_AT_ONCE);
+    Ok(counts.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
 /// Returns the number of rows if they are the same, and otherwise prints some that are not.
@@ -74,7 +109,7 @@ async fn compare_table(
         for (row, _) in
             rows.iter().filter(|(row, count)| others.get(*row) < Some(count)).take(SHOWN)
         {
-            println!(
+            say!(
                 "{name}: only {side} has {:.SHOWN_LETTERS$}",
                 String::from_utf8_lossy(row).trim_end()
             );

@@ -48,7 +48,7 @@ impl Inventory {
                      AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
                      AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NULL)
              FROM {RELATIONS}, LATERAL (
-                 SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum),
+                 SELECT string_agg('\"' || replace(attname, '\"', '\"\"') || '\"', ', ' ORDER BY attnum),
                      string_agg(xmin::text, ' ' ORDER BY attnum)
                  FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
              ) AS a (columns, changed)

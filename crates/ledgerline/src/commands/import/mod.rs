@@ -1,16 +1,32 @@
 //! `ledgerline import`: moves a PostgreSQL database in while it stays in use.
 //!
-//! A subscription does the copying. The command keeps no state of its own, so it can be stopped and run again.
+//! A subscription does the copying. The command keeps its state in the two databases, so it can be stopped and run again.
+
+/// As `println!`, which would panic once the terminal has gone, perhaps with the source closed.
+macro_rules! say {
+    ($($text:tt)*) => {{
+        use std::io::Write;
+        writeln!(std::io::stdout(), $($text)*).ok();
+    }};
+}
 
 mod compare;
 mod database;
+mod definitions;
 mod finish;
+mod interruptions;
 mod inventory;
+mod pause;
+mod record;
 mod roles;
 mod schema;
+mod sequences;
 mod sides;
+mod texts;
+mod views;
 mod way_back;
 
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -19,6 +35,7 @@ use ledgerline_source::ConnInfo;
 use ledgerline_value::builtin::quote_literal;
 
 use self::inventory::Inventory;
+use self::record::Record;
 use self::schema::RELATIONS;
 use self::sides::{Side, explain};
 use super::clients::own_conninfo;
@@ -87,7 +104,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let slot = begun.unwrap_or_else(|| format!("{SUBSCRIPTION}_{:08x}", rand::random::<u32>()));
     let mut import = Import { source, target, slot };
     import.require_own_slot().await?;
-    if args.abort {
+    if pause::settle(&mut import).await? {
+        let closed = "pg_database WHERE datname = current_database() AND datconnlimit = 0";
+        if import.source.exists(closed).await? {
+            say!("An earlier --finish has moved the database. Send the clients to Ledgerline.");
+        } else {
+            ensure!(args.abort, "the source has been opened since the move; only --abort is left");
+        }
+        return import.clean_up().await;
+    } else if args.abort {
+        way_back::discard(&mut import).await?;
         return import.clean_up().await;
     }
     import.require_same_source().await?;
@@ -159,6 +185,16 @@ impl Import {
         if !self.is_published().await? {
             self.source.execute(&format!("CREATE PUBLICATION {}", self.slot)).await?;
         }
+        let roles = roles::names(&mut self.source).await?;
+        let texts = texts::read(self).await?;
+        let note = |record: &mut Record| {
+            record.roles.extend(roles.iter().cloned());
+            for (object, digests) in texts.iter().filter(|(_, [theirs, _])| !theirs.is_empty()) {
+                record.texts.entry(object.clone()).or_insert_with(|| digests.clone());
+            }
+            Ok(String::new())
+        };
+        Record::change(self, note).await?;
         let (source, slot) = (&mut self.source, &self.slot);
         if !list.is_empty() {
             let publish = format!(
@@ -230,7 +266,7 @@ impl Import {
                 );
             }
             if reported.elapsed() >= REPORT_EVERY {
-                eprintln!("{}", error.lines().next().unwrap_or(&progress));
+                writeln!(std::io::stderr(), "{}", error.lines().next().unwrap_or(&progress)).ok();
                 reported = Instant::now();
             }
             tokio::time::sleep(POLL).await;

@@ -14,9 +14,13 @@ use super::sides::Side;
 /// power only over the roles that its holder administers.
 const OPTIONS_SINCE: u32 = 160_000;
 
+/// The setting that keeps [`Role::origin`]. Only a superuser can store it.
+const ORIGIN: &str = "ledgerline.imported_from";
+
 /// By their names.
 type Roles = BTreeMap<String, Role>;
 
+#[derive(Clone)]
 struct Role {
     is_superuser: bool,
     can_log_in: bool,
@@ -24,6 +28,8 @@ struct Role {
     attributes: String,
     /// Empty unless it is for SCRAM. Its salt is random, so only copies of one role have the same.
     verifier: String,
+    /// The source's system and its id for the role, if its password is for MD5 and so cannot be copied.
+    origin: Option<String>,
     comment: String,
     /// Each with whether it has the admin option.
     member_of: BTreeMap<String, bool>,
@@ -33,7 +39,12 @@ struct Role {
 }
 
 pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> anyhow::Result<()> {
-    let (theirs, ours) = (read(source).await?, read(target).await?);
+    let (mut theirs, ours) = (read(source).await?, read(target).await?);
+    let origins = "SELECT rolname, system_identifier || '/' || oid
+        FROM pg_authid, pg_control_system() WHERE rolpassword LIKE 'md5%'";
+    for [name, origin] in source.query(origins).await? {
+        theirs.entry(name).and_modify(|role| role.origin = Some(origin));
+    }
     script.problems.extend(inexpressible(source).await?);
     let mut grants = Vec::new();
     for (name, role) in &theirs {
@@ -55,6 +66,56 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
     Ok(())
 }
 
+pub async fn names(side: &mut Side) -> anyhow::Result<Vec<String>> {
+    side.column("SELECT rolname FROM pg_roles").await
+}
+
+/// Lists how the `imported` roles have come to differ between the sides.
+pub async fn differences(
+    source: &mut Side,
+    target: &mut Side,
+    imported: &BTreeSet<String>,
+) -> anyhow::Result<Vec<String>> {
+    let (theirs, ours) = tokio::try_join!(read_in_database(source), read_in_database(target))?;
+    let difference = |name: &String| match (theirs.get(name), ours.get(name)) {
+        (None, None) => None,
+        (Some(_), None) => Some("only the source has it".to_owned()),
+        (None, Some(_)) => Some("the source has dropped or renamed it".to_owned()),
+        (Some(theirs), Some(ours)) => {
+            // Each member answers for its own memberships, and a role that came with no password needed one.
+            let verifier = if theirs.verifier.is_empty() { "" } else { &ours.verifier }.to_owned();
+            let ours = Role { members: theirs.members.clone(), verifier, ..ours.clone() };
+            theirs.difference(&ours).map(|what| format!("in Ledgerline it has {what}"))
+        }
+    };
+    let line = |name: &String| {
+        Some(format!("role {}: {}; make the two alike", quote_ident(name), difference(name)?))
+    };
+    Ok(imported.iter().filter_map(line).collect())
+}
+
+/// Gives each role the settings that it has in this database, and of those only the ones that bear on rights.
+/// The rest may be tuned for either server.
+async fn read_in_database(side: &mut Side) -> anyhow::Result<Roles> {
+    let mut roles = read(side).await?;
+    let sql = "SELECT pg_get_userbyid(setrole), lower(option_name), option_value
+         FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, pg_options_to_table(setconfig)
+         WHERE datname = current_database() AND setrole <> 0";
+    for [role, name, value] in side.query(sql).await? {
+        if let Some(role) = roles.get_mut(&role) {
+            role.settings.insert(name, value);
+        }
+    }
+    for role in roles.values_mut() {
+        role.settings.retain(|name, _| {
+            // A policy may read a custom setting.
+            name.contains('.') && !name.starts_with("ledgerline.")
+                || ["role", "search_path"].contains(&name.as_str())
+        });
+    }
+    Ok(roles)
+}
+
 impl Role {
     /// Says why Ledgerline's role `ours` cannot stand for this one. If it does, whoever can act as either
     /// gets the rights of both.
@@ -65,9 +126,13 @@ impl Role {
             true => ours.members.is_subset(&self.members),
             false => self.members.is_empty(),
         };
+        let is_copy = self.origin.is_some() && self.origin == ours.origin;
         let differences = [
             (self.attributes != ours.attributes, "other attributes"),
-            (self.verifier != ours.verifier, "another password verifier (pg_authid.rolpassword)"),
+            (
+                self.verifier != ours.verifier && !is_copy,
+                "another password verifier (pg_authid.rolpassword)",
+            ),
             (self.member_of != ours.member_of, "other memberships"),
             (!has_same_members, "other members"),
             (self.settings != ours.settings, "other settings"),
@@ -82,10 +147,13 @@ impl Role {
         let password =
             if self.verifier.is_empty() { "NULL".into() } else { quote_literal(&self.verifier) };
         if self.can_log_in && self.verifier.is_empty() {
-            println!("Role {quoted} will need a password: the source shows none for SCRAM.");
+            say!("Role {quoted} will need a password: the source shows none for SCRAM.");
         }
         script.statements.push(format!("CREATE {role} {} PASSWORD {password}", self.attributes));
         script.comment(&role, &self.comment);
+        if let Some(origin) = &self.origin {
+            script.store_setting(&role, ORIGIN, origin);
+        }
         for (name, value) in &self.settings {
             script.store_setting(&role, name, value);
         }
@@ -111,6 +179,7 @@ async fn read(side: &mut Side) -> anyhow::Result<Roles> {
             can_log_in,
             attributes,
             verifier,
+            origin: None,
             comment,
             member_of,
             members,
@@ -132,8 +201,10 @@ async fn read(side: &mut Side) -> anyhow::Result<Roles> {
     let settings = "SELECT pg_get_userbyid(setrole), lower(option_name), option_value
          FROM pg_db_role_setting, pg_options_to_table(setconfig) WHERE setdatabase = 0 AND setrole <> 0";
     for [role, name, value] in side.query(settings).await? {
-        if let Some(role) = roles.get_mut(&role) {
-            role.settings.insert(name, value);
+        match roles.get_mut(&role) {
+            Some(role) if name == ORIGIN => role.origin = Some(value),
+            Some(role) => _ = role.settings.insert(name, value),
+            None => {}
         }
     }
     Ok(roles)

@@ -12,7 +12,7 @@ use ledgerline_value::{SqlError, state};
 use tokio::process::Command;
 
 use super::sides::Side;
-use super::{Import, database, roles};
+use super::{Import, database, roles, sequences, way_back};
 
 /// The users' relations, as `c`, each with its quoted `name`.
 pub const RELATIONS: &str = "(
@@ -77,7 +77,7 @@ pub async fn unpublishable(source: &mut Side) -> anyhow::Result<Vec<String>> {
 
 pub fn report(problems: &[String]) -> anyhow::Result<()> {
     for problem in problems {
-        println!("{problem}");
+        say!("{problem}");
     }
     ensure!(problems.is_empty(), "{} problems keep the source from being imported", problems.len());
     Ok(())
@@ -87,6 +87,10 @@ pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<()> 
     let subscription = import.create_subscription();
     let Import { source, target, .. } = import;
     let mut script = Script { statements: Vec::new(), problems: unpublishable(source).await? };
+    if source.exists(&format!("pg_namespace WHERE nspname = '{}'", sequences::SCHEMA)).await? {
+        let remedy = sequences::stop_following();
+        script.problems.push(format!("an earlier way back has left its triggers; run {remedy}"));
+    }
     roles::plan(source, target, &mut script).await?;
     database::plan(source, target, &mut script).await?;
     let Script { mut statements, mut problems } = script;
@@ -100,12 +104,15 @@ pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<()> 
     problems.extend(restorer.retry(async |it| restore(it, &statements, &ending).await).await?);
     report(&problems)?;
 
+    for obstacle in way_back::obstacles(source).await? {
+        say!("{obstacle}");
+    }
     let collation = "SELECT datcollate FROM pg_database WHERE datname = current_database()";
     let collation = source.value(collation).await?;
     if !matches!(collation.split('.').next(), Some("C" | "POSIX")) {
-        println!("The source sorts text as {collation} does. Ledgerline sorts it by its bytes.");
+        say!("The source sorts text as {collation} does. Ledgerline sorts it by its bytes.");
     }
-    println!(
+    say!(
         "{}",
         if only_checks { "Nothing in the schema would be refused." } else { "Copied the schema." }
     );
@@ -131,7 +138,7 @@ async fn restore(
         target.execute("ROLLBACK TO s").await?;
         let lines = statement.lines().filter(|line| !line.starts_with("--"));
         let words = lines.flat_map(str::split_whitespace).take_while(|word| *word != "PASSWORD");
-        let shown = words.collect::<Vec<_>>().join(" ");
+        let shown = words.collect::<Vec<_>>().join(" ").replace('"', "");
         refusals.push(format!("{shown:.SHOWN_LETTERS$}: {}", error.message));
     }
     target.execute(if refusals.is_empty() { ending } else { "ROLLBACK" }).await?;
@@ -141,6 +148,8 @@ async fn restore(
 async fn dump(source: &ConnInfo) -> anyhow::Result<Vec<String>> {
     let mut command = Command::new("pg_dump");
     command.args(["--schema-only", "--no-publications", "--no-subscriptions", "--no-tablespaces"]);
+    // The grammar here reserves words that an older `pg_dump` leaves bare.
+    command.arg("--quote-all-identifiers");
     // Any user can read a process's arguments.
     command.args([
         "--encoding=UTF8",

@@ -3,27 +3,131 @@
 //! Slots' names are shared by the whole volume, and a slot may hold the only record of what a former
 //! source lacks. So an import drops only a slot that it has made itself, as its subscription's comment says.
 
-use anyhow::{Context, bail};
+use anyhow::bail;
+use ledgerline_source::Connection;
+use ledgerline_value::builtin::quote_literal;
+use ledgerline_value::state;
 
-use super::{Import, SUBSCRIPTION};
+use super::schema::{self, RELATIONS};
+use super::sides::Side;
+use super::{Import, SUBSCRIPTION, sequences};
 
 const NAME: &str = "way_back";
 
-/// Returns a name for the slot that is free, or that an earlier attempt of this import has taken.
-pub async fn choose_slot(import: &mut Import) -> anyhow::Result<String> {
-    let sql = format!(
-        "SELECT subdbid, obj_description(oid, 'pg_subscription')
-         FROM pg_subscription WHERE subname = '{SUBSCRIPTION}'"
+pub struct WayBack {
+    slot: String,
+    /// Whether the source's subscription could not write as the tables' owners, as it does from version 16 on.
+    needs_own_role: bool,
+    unfollowed_sequences: Vec<String>,
+}
+
+impl WayBack {
+    /// Fails if the source could not follow.
+    pub async fn plan(import: &mut Import) -> anyhow::Result<WayBack> {
+        schema::report(&obstacles(&mut import.source).await?)?;
+        let barred = format!(
+            "{RELATIONS} JOIN pg_roles r ON r.oid = relowner, unnest('{{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}}'::text[]) p
+             WHERE relkind = 'r' AND current_setting('server_version_num')::int >= 160000 AND (
+                 relrowsecurity AND relforcerowsecurity AND NOT (rolsuper OR rolbypassrls)
+                 OR NOT has_table_privilege(relowner, c.oid, p))"
+        );
+        Ok(WayBack {
+            slot: choose_slot(&mut import.target).await?,
+            needs_own_role: import.source.exists(&barred).await?,
+            unfollowed_sequences: sequences::unfollowed(&mut import.source).await?,
+        })
+    }
+
+    pub async fn open(&self, import: &mut Import) -> anyhow::Result<()> {
+        let slot = &self.slot;
+        sequences::follow_rows(&mut import.source).await?;
+        let publish = format!(
+            "DROP PUBLICATION IF EXISTS {NAME}; CREATE PUBLICATION {NAME} FOR ALL TABLES;
+             COMMENT ON SUBSCRIPTION {SUBSCRIPTION} IS '{slot}'"
+        );
+        import.target.execute(&publish).await?;
+        let create = format!(
+            "{}; SELECT lsn FROM pg_create_logical_replication_slot('{slot}', 'pgoutput')",
+            drop_slot(slot)
+        );
+        import.target.column(&create).await.map(drop)
+    }
+
+    pub fn explain(&self) {
+        let (slot, role) = (&self.slot, if self.needs_own_role { "run_as_owner, " } else { "" });
+        say!(
+            "The source can follow with: CREATE SUBSCRIPTION {NAME} CONNECTION '…' PUBLICATION {NAME} \
+             WITH (create_slot = false, copy_data = false, {role}slot_name = {slot})"
+        );
+        if !self.unfollowed_sequences.is_empty() {
+            let names = self.unfollowed_sequences.join(", ");
+            say!("Before you return to it, set these sequences, which no column shows: {names}");
+        }
+    }
+}
+
+/// Lists what PostgreSQL's subscriber would stop at.
+pub async fn obstacles(source: &mut Side) -> anyhow::Result<Vec<String>> {
+    let sql = "SELECT format('encoding %s: the source would ask for it, and Ledgerline sends only UTF8', it)
+            FROM current_setting('server_encoding') it WHERE it NOT IN ('UTF8', 'SQL_ASCII')
+        UNION ALL SELECT format('domain %s: the source would refuse any update of a row that breaks %I; '
+                'validate or drop that check', contypid::regtype, conname)
+            FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated";
+    let mut obstacles = source.column(sql).await?;
+    let keyless = format!(
+        "SELECT name FROM {RELATIONS} WHERE relkind = 'r' AND relreplident = 'f' AND NOT EXISTS (
+             SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary AND indimmediate)"
     );
-    let [database, own] =
-        import.target.query(&sql).await?.pop().context("the subscription has been dropped")?;
+    for table in source.column(&keyless).await? {
+        // `DISTINCT` needs the operators with which the subscriber looks for a row.
+        let probe = format!("PREPARE probe AS SELECT DISTINCT 1, * FROM {table}; DEALLOCATE probe");
+        let ask = async |source: &mut Connection| match source.execute(&probe).await {
+            Err(error) if error.state == state::UNDEFINED_FUNCTION => {
+                Ok(Some(error.message.clone()))
+            }
+            other => other.map(|()| None),
+        };
+        let cause = source.retry(ask).await?;
+        obstacles
+            .extend(cause.map(|it| format!("{table}: the source {it}; give it a primary key")));
+    }
+    Ok(obstacles.iter().map(|it| format!("No --way-back for {it}")).collect())
+}
+
+/// Drops the way back of an attempt that did not move. Its slot would send the source its own changes.
+pub async fn discard(import: &mut Import) -> anyhow::Result<()> {
+    let sql = format!(
+        "SELECT obj_description(oid, 'pg_subscription') FROM pg_subscription WHERE subname = '{SUBSCRIPTION}'"
+    );
+    let slot = import.target.value(&sql).await?;
+    // Only the import's own source can tell that the attempt did not move.
+    if slot.is_empty() || !import.is_published().await? {
+        return Ok(());
+    }
+    import.target.column(&drop_slot(&slot)).await?;
+    let forget = format!(
+        "DROP PUBLICATION IF EXISTS {NAME}; COMMENT ON SUBSCRIPTION {SUBSCRIPTION} IS NULL"
+    );
+    import.target.execute(&forget).await
+}
+
+fn drop_slot(slot: &str) -> String {
+    format!(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+         WHERE slot_name = {} AND database = current_database()",
+        quote_literal(slot)
+    )
+}
+
+async fn choose_slot(target: &mut Side) -> anyhow::Result<String> {
+    let database =
+        target.value("SELECT oid FROM pg_database WHERE datname = current_database()").await?;
     let second = format!("{NAME}_{database}");
     let sql = format!(
         "SELECT slot_name, datoid FROM pg_replication_slots WHERE slot_name IN ('{NAME}', '{second}')"
     );
-    let slots = import.target.query(&sql).await?;
+    let slots = target.query(&sql).await?;
     match slots.iter().find(|[_, of]| *of == database) {
-        Some([slot, _]) if *slot == own => Ok(own),
         Some([slot, _]) => bail!(
             "this database already has a way back, in the slot {slot}; \
              drop that if nothing needs it, or leave out --way-back"
@@ -31,26 +135,4 @@ pub async fn choose_slot(import: &mut Import) -> anyhow::Result<String> {
         None if slots.iter().any(|[slot, _]| slot == NAME) => Ok(second),
         None => Ok(NAME.into()),
     }
-}
-
-pub async fn open(import: &mut Import, slot: &str) -> anyhow::Result<()> {
-    let publish = format!(
-        "DROP PUBLICATION IF EXISTS {NAME}; CREATE PUBLICATION {NAME} FOR ALL TABLES;
-         COMMENT ON SUBSCRIPTION {SUBSCRIPTION} IS '{slot}'"
-    );
-    import.target.execute(&publish).await?;
-    // An earlier attempt's slot would send the source its own changes.
-    let create = format!(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-         WHERE slot_name = '{slot}' AND database = current_database();
-         SELECT lsn FROM pg_create_logical_replication_slot('{slot}', 'pgoutput')"
-    );
-    import.target.column(&create).await.map(drop)
-}
-
-pub fn explain(slot: &str) {
-    println!(
-        "The source can follow with: CREATE SUBSCRIPTION {NAME} CONNECTION '…' PUBLICATION {NAME} \
-         WITH (create_slot = false, copy_data = false, slot_name = {slot})"
-    );
 }

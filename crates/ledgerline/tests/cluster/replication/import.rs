@@ -198,6 +198,8 @@ async fn a_finish_that_fails_or_is_interrupted_leaves_the_source_in_use_and_can_
         assert!(printed.contains(part), "{printed}");
     }
 
+    // A missing sequence would be refused before the pause. This one refuses its value within it.
+    query(&writer, "CREATE SEQUENCE late MINVALUE 2").await.unwrap();
     for (spoil, part, mend) in [
         ("SELECT lo_create(7)", "large objects", "SELECT lo_unlink(7)"),
         ("CREATE SEQUENCE late", "the source takes writes again", "DROP SEQUENCE late"),

@@ -214,3 +214,22 @@ async fn a_settings_name_is_the_same_in_either_case() {
     query(&theirs, r#"CREATE ROLE app; ALTER ROLE app SET "app.tenantId" = 1"#).await.unwrap();
     succeed(&mut import(&cluster, &postgres, "--check")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_role_whose_md5_password_was_replaced_is_known_again_and_none_can_pose_as_it() {
+    let (cluster, postgres, [ours, theirs]) = servers().await;
+    let create = "SET password_encryption = md5; CREATE ROLE app LOGIN PASSWORD 'pin'";
+    query(&theirs, create).await.unwrap();
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    query(&ours, "ALTER ROLE app PASSWORD 'pin'").await.unwrap();
+    query(&ours, "CREATE DATABASE second").await.unwrap();
+    let from = postgres.create_database("second").await;
+    let check = format!("import --from {from} --database second --check");
+    cluster.run(&check).await;
+
+    query(&theirs, &format!("DROP ROLE app; {create}")).await.unwrap();
+    let printed = failure(cluster.command(&check)).await;
+    assert!(printed.contains("another password"), "{printed}");
+    let forge = "SET ROLE app; ALTER ROLE app SET ledgerline.imported_from = '1/2'";
+    assert_eq!(ours.batch_execute(forge).await.unwrap_err().code().unwrap().code(), "42501");
+}

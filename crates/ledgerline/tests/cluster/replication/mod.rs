@@ -7,6 +7,8 @@ mod forks;
 mod gaps;
 mod generated;
 mod import;
+mod import_finish;
+mod import_generated;
 mod import_proof;
 mod import_rights;
 mod like_postgresql;

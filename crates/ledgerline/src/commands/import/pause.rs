@@ -1,0 +1,139 @@
+//! Closing the source to its writers, and opening it again.
+
+use anyhow::{Context, ensure};
+
+use super::record::{Pause, Record};
+use super::sides::Side;
+use super::{Import, POLL, sequences};
+
+const OVERTAKEN: &str = "another call of the command has taken the import over";
+
+/// Lists what would go on writing to the source once it is closed.
+pub async fn unstoppable(source: &mut Side) -> anyhow::Result<Vec<String>> {
+    let sql = "WITH here AS (SELECT oid FROM pg_database WHERE datname = current_database())
+        SELECT format('subscription %I: it would go on writing to the source; disable it', subname)
+            FROM pg_subscription WHERE subenabled AND subdbid = (TABLE here)
+        UNION SELECT format('role %I: it would go on writing to the source; '
+                'reset its default_transaction_read_only', rolname)
+            FROM pg_db_role_setting JOIN pg_roles r ON r.oid = setrole, pg_options_to_table(setconfig)
+            WHERE rolsuper AND rolcanlogin AND setdatabase IN (0, (TABLE here))
+                AND CASE option_name WHEN 'default_transaction_read_only' THEN NOT option_value::bool END";
+    source.column(sql).await
+}
+
+async fn alter_database(source: &mut Side) -> anyhow::Result<String> {
+    source.value("SELECT 'ALTER DATABASE ' || quote_ident(current_database())").await
+}
+
+impl Pause {
+    /// Notes how the source is now, and prints how to get back to that.
+    pub async fn plan(source: &mut Side, has_way_back: bool) -> anyhow::Result<Pause> {
+        let sql = "SELECT datconnlimit, (
+                SELECT option_value::bool FROM pg_db_role_setting, pg_options_to_table(setconfig)
+                WHERE setdatabase = d.oid AND setrole = 0 AND option_name = 'default_transaction_read_only')
+            FROM pg_database d WHERE datname = current_database()";
+        let [limit, read_only] =
+            source.query(sql).await?.pop().context("the source has no database")?;
+        let (id, limit) = (rand::random(), limit.parse()?);
+        let pause = Pause { id, limit, was_read_only: read_only == "t", has_moved: false };
+        let undo = pause.undo(&alter_database(source).await?);
+        let first = if has_way_back { sequences::catch_up() + "; " } else { String::new() };
+        say!("Stopping the source's writes. To undo that: BEGIN READ WRITE; {first}{undo}; COMMIT");
+        Ok(pause)
+    }
+
+    fn undo(&self, alter: &str) -> String {
+        let setting = match self.was_read_only {
+            true => "SET default_transaction_read_only = on",
+            false => "RESET default_transaction_read_only",
+        };
+        format!(
+            "{alter} {setting}; {alter} CONNECTION LIMIT {}; {}",
+            self.limit,
+            sequences::stop_following()
+        )
+    }
+
+    /// Returns once the source has no session that could write, and Ledgerline has all its commits.
+    pub async fn begin(&self, import: &mut Import) -> anyhow::Result<()> {
+        let alter = alter_database(&mut import.source).await?;
+        let close = |record: &mut Record| {
+            ensure!(record.pause.get_or_insert_with(|| self.clone()).id == self.id, OVERTAKEN);
+            // A client can override the setting, and a superuser the limit, so both are used.
+            Ok(format!(
+                "{alter} SET default_transaction_read_only = on; {alter} CONNECTION LIMIT 0"
+            ))
+        };
+        Record::change(import, close).await?;
+        drain(import).await
+    }
+
+    /// From here on, no later call opens the source.
+    pub async fn make_final(&self, import: &mut Import) -> anyhow::Result<()> {
+        let mark = |record: &mut Record| {
+            record.pause.as_mut().filter(|it| it.id == self.id).context(OVERTAKEN)?.has_moved =
+                true;
+            Ok(String::new())
+        };
+        Record::change(import, mark).await
+    }
+
+    /// Opens the source, for the call that has closed it.
+    pub async fn end(&self, import: &mut Import) -> anyhow::Result<()> {
+        let undo = self.undo(&alter_database(&mut import.source).await?);
+        let open = |record: &mut Record| {
+            Ok(record
+                .pause
+                .take_if(|it| it.id == self.id)
+                .map(|_| undo.clone())
+                .unwrap_or_default())
+        };
+        Record::change(import, open).await
+    }
+}
+
+/// Opens the source if a `--finish` has left it closed without moving. Says whether one has moved.
+pub async fn settle(import: &mut Import) -> anyhow::Result<bool> {
+    let Some(pause) = Record::read(import).await?.and_then(|it| it.pause) else { return Ok(false) };
+    if !pause.has_moved {
+        let alter = alter_database(&mut import.source).await?;
+        let open = |record: &mut Record| {
+            let Some(pause) = record.pause.take() else { return Ok(String::new()) };
+            ensure!(!pause.has_moved, OVERTAKEN);
+            Ok(pause.undo(&alter))
+        };
+        Record::change(import, open).await?;
+        say!("An unfinished --finish had closed the source. It takes writes again.");
+    }
+    Ok(pause.has_moved)
+}
+
+async fn drain(import: &mut Import) -> anyhow::Result<()> {
+    let closed = import.source.value("SELECT clock_timestamp()").await?;
+    // Background workers keep their settings as clients do. A sender only reads, and the stream needs its own.
+    // A role that may not see a session's start may not end it either, and so fails here.
+    let end_sessions = format!(
+        "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+         WHERE datname = current_database() AND pid <> pg_backend_pid() AND usesysid IS NOT NULL
+             AND coalesce(backend_type <> 'walsender' AND backend_start <= '{closed}', true)"
+    );
+    // Its commit flushes the log, which may hold asynchronous commits.
+    let mark = "SET LOCAL synchronous_commit = local; SELECT pg_logical_emit_message(true, 'ledgerline', '')";
+    // A session that was just starting may show only later, so they are looked for again at the end.
+    let mut has_all = false;
+    loop {
+        if import.source.value(&end_sessions).await? != "0" {
+            has_all = false;
+            tokio::time::sleep(POLL).await;
+        } else if has_all {
+            return Ok(());
+        } else {
+            // This comes before the mark, which is then after the commit of any that has gone.
+            let prepared = "pg_prepared_xacts WHERE database = current_database()";
+            ensure!(!import.source.exists(prepared).await?, "the source has prepared transactions");
+            let end = import.source.value(mark).await?;
+            import.reach(&end).await?;
+            has_all = true;
+        }
+    }
+}

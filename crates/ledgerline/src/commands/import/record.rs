@@ -1,0 +1,83 @@
+//! What one call of the command leaves for the next, as the comment of the source's publication.
+//!
+//! It changes in the transaction that closes or opens the source, so it is true however a call ends.
+
+use std::collections::BTreeSet;
+
+use anyhow::Context;
+use ledgerline_source::Connection;
+use ledgerline_value::builtin::quote_literal;
+use serde::{Deserialize, Serialize};
+
+use super::Import;
+use super::texts::Texts;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Record {
+    /// Every role that the source has had during the import. Nothing else tells one that it has dropped
+    /// from one of Ledgerline's own.
+    pub roles: BTreeSet<String>,
+    /// As they were when a call first found them on both sides.
+    pub texts: Texts,
+    /// Set for as long as the source is closed.
+    pub pause: Option<Pause>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pause {
+    /// Tells one call of `--finish` from another.
+    pub id: u32,
+    /// The database's `CONNECTION LIMIT` and its own `default_transaction_read_only`, from before.
+    pub limit: i32,
+    pub was_read_only: bool,
+    /// Whether clients may have been sent to Ledgerline, so that only an operator may open the source.
+    pub has_moved: bool,
+}
+
+impl Record {
+    /// `None` if the source lacks the publication.
+    pub async fn read(import: &mut Import) -> anyhow::Result<Option<Record>> {
+        import.source.column(&select(&import.slot)).await?.pop().map(parse).transpose()
+    }
+
+    /// Stores the record as `change` leaves it, together with the effect of the statements that it returns.
+    /// After a lost reply, `change` is called again on its own result.
+    pub async fn change(
+        import: &mut Import,
+        change: impl Fn(&mut Record) -> anyhow::Result<String>,
+    ) -> anyhow::Result<()> {
+        let slot = &import.slot;
+        let begin = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED;
+             SELECT pg_advisory_xact_lock(hashtextextended('{slot}', 0)); {}",
+            select(slot)
+        );
+        let plan = |comment| {
+            let mut record = parse(comment)?;
+            let statements = change(&mut record)?;
+            let comment = quote_literal(&serde_json::to_string(&record)?);
+            anyhow::Ok(format!("{statements}; COMMENT ON PUBLICATION {slot} IS {comment}; COMMIT"))
+        };
+        let work = async |source: &mut Connection| {
+            let [comment] = source.query_one(&begin).await?;
+            let sql = plan(comment);
+            source.execute(sql.as_deref().unwrap_or("ROLLBACK")).await?;
+            Ok(sql.map(drop))
+        };
+        import.source.retry(work).await?
+    }
+}
+
+fn select(publication: &str) -> String {
+    format!(
+        "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = '{publication}'"
+    )
+}
+
+fn parse(comment: String) -> anyhow::Result<Record> {
+    if comment.is_empty() {
+        return Ok(Record::default());
+    }
+    serde_json::from_str(&comment)
+        .context("the import's publication has a foreign comment; remove that")
+}

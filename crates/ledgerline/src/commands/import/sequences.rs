@@ -1,0 +1,81 @@
+//! Sequences, which no stream carries in either direction.
+
+use ledgerline_source::Connection;
+
+use super::Import;
+use super::schema::RELATIONS;
+use super::sides::Side;
+
+/// The source's schema for what keeps its sequences ahead of the rows that the way back brings.
+pub const SCHEMA: &str = "ledgerline_way_back";
+
+/// Each column of numbers that draws from a sequence which never cycles, as `a`, with that sequence.
+/// A partition draws from those of its ancestors.
+const DRAWING: &str = "(
+        SELECT DISTINCT coalesce(relid::oid, root) AS leaf, attname AS drawer, seqrelid FROM (
+            SELECT adrelid, adnum, refobjid FROM pg_attrdef d JOIN pg_depend ON objid = d.oid
+                WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass
+                    AND pg_get_expr(adbin, adrelid) ~ '^\\(*nextval\\(''([^'']|''{2})*''::regclass\\)[a-z:) ]*$'
+            UNION SELECT refobjid, refobjsubid, objid FROM pg_depend
+                WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype IN ('a', 'i')
+        ) AS uses (root, place, seqrelid)
+        JOIN pg_attribute ON attrelid = root AND attnum = place
+        LEFT JOIN LATERAL pg_partition_tree(root) ON true
+    ) AS drawing JOIN pg_sequence USING (seqrelid)
+    JOIN pg_class t ON t.oid = leaf AND t.relkind IN ('r', 'p') AND t.relpersistence = 'p' AND NOT seqcycle
+    JOIN pg_attribute a ON attrelid = leaf AND attname = drawer
+    JOIN pg_type y ON y.oid = atttypid AND typoutput::text ~ '^(int[248]out|numeric_out)$'";
+
+/// Gives Ledgerline's sequences the values of the source's.
+pub async fn copy(import: &mut Import) -> anyhow::Result<()> {
+    let sql = format!(
+        "SELECT format('SELECT %L, last_value, is_called::text FROM %s;', quote_literal(name), name)
+         FROM {RELATIONS} WHERE relkind = 'S'"
+    );
+    let read = import.source.column(&sql).await?.concat();
+    let set = |[name, last, is_called]: [String; 3]| {
+        format!("SELECT setval({name}, '{last}', {is_called});")
+    };
+    let script: String = import.source.query(&read).await?.into_iter().map(set).collect();
+    import.target.column(&script).await.map(drop)
+}
+
+/// Has the source move its sequences past the way back's rows, before it next draws from them.
+pub async fn follow_rows(source: &mut Side) -> anyhow::Result<()> {
+    let script = format!(
+        "BEGIN; {}; CREATE SCHEMA {SCHEMA};
+         CREATE FUNCTION {SCHEMA}.columns()
+             RETURNS TABLE (leaf oid, has_rows bool, attname name, atttypid oid, seqrelid oid) LANGUAGE sql
+             AS $$ SELECT leaf, t.relkind = 'r', attname, atttypid, seqrelid FROM {DRAWING} $$;
+         {}",
+        stop_following(),
+        include_str!("sequences.sql")
+    );
+    // If the command is interrupted while this waits for a lock, it must not commit later.
+    let install = async |source: &mut Connection| {
+        source.execute(&script).await?;
+        source.execute("COMMIT").await
+    };
+    source.retry(install).await
+}
+
+/// The statement that sets the source's sequences, if [`follow_rows`] has been done by then.
+pub fn catch_up() -> String {
+    format!(
+        "DO 'BEGIN PERFORM {SCHEMA}.set_sequences(); EXCEPTION WHEN invalid_schema_name THEN END'"
+    )
+}
+
+/// The statement that undoes [`follow_rows`].
+pub fn stop_following() -> String {
+    format!("DROP SCHEMA IF EXISTS {SCHEMA} CASCADE")
+}
+
+/// Lists the sequences whose values no column shows.
+pub async fn unfollowed(source: &mut Side) -> anyhow::Result<Vec<String>> {
+    let sql = format!(
+        "SELECT name FROM {RELATIONS}
+         WHERE relkind = 'S' AND oid NOT IN (SELECT seqrelid FROM {DRAWING}) ORDER BY name"
+    );
+    source.column(&sql).await
+}
