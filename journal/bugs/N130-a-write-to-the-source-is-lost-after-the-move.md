@@ -9,7 +9,7 @@ Writes to the source after `import --finish` are lost unseen. Superusers' client
 Neither `default_transaction_read_only` nor `CONNECTION LIMIT` binds a subscription's worker, a worker that is already running, or a superuser. The pause ended only clients' sessions, and compared only tables.
 
 ## Fix
-`--finish` refuses a source with an enabled subscription or with a superuser whose stored setting overrides the closing, before the pause and again in it. The pause ends background workers too. Both times it also compares roles, rights, partitions' bounds and the presence of every object (`import/definitions.sql`), and looks for definitions whose text has changed on the source alone (`import/texts.rs`). That lengthens the pause by a read of both catalogs.
+`--finish` refuses a source with an enabled subscription or with a superuser whose stored setting overrides the closing, before the pause and again in it. The pause ends background workers too. Both times it also compares roles, rights, partitions' bounds and the presence of every object (`import/definitions.sql`), and looks for definitions whose text has changed on the source alone (`import/texts.rs`). That lengthens the pause by a read of both catalogs: with 601 tables and a materialized view of 250,000 rows it took 2.3 s, once, on a loaded machine.
 
 One part remains. A superuser's client that asks for `READ WRITE` can still write: `ALLOW_CONNECTIONS false` would shut out the way back and the operator, and a refusing trigger on every table would break opening the source as 0.2.0 printed it.
 
