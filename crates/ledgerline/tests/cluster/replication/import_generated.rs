@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 
-use ledgerline_testbed::{connect, query, succeed, until};
+use ledgerline_testbed::{connect, query, run, succeed, until};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -118,6 +118,15 @@ async fn a_drawn_source_moves_in_under_load_and_back() {
         query(&their_first, &zone).await.unwrap();
         query(&connect(&from).await.unwrap(), &schema).await.unwrap();
 
+        let call = format!("import --from {from} --database {name}");
+        let checked = run(&mut cluster.command(&format!("{call} --check"))).await;
+        if !checked.status.success() {
+            // From version 17 on, a dump may spell out this right, which Ledgerline lacks.
+            let printed = String::from_utf8_lossy(&checked.stdout);
+            assert!(printed.trim().split('\n').all(|it| it.contains("MAINTAIN")), "{checked:?}");
+            continue;
+        }
+
         // The client connects again whatever happens, so only the import can stop its writes.
         let has_moved = Cell::new(false);
         let load = async {
@@ -135,7 +144,6 @@ async fn a_drawn_source_moves_in_under_load_and_back() {
             }
         };
         let move_in = async {
-            let call = format!("import --from {from} --database {name}");
             cluster.run(&call).await;
             let printed =
                 succeed(&mut cluster.command(&format!("{call} --finish --way-back"))).await;
