@@ -10,7 +10,13 @@ Found by a model testing the newer SQL features.
 crates/sql/src/copy/charset.rs, `Charset::named`, uses the web's tables, which are those of other or larger encodings.
 
 ## Fix
-None yet.
+Each encoding has a table, made at first use from the library's and from a list of differences, `copy/code_pages.txt`. The list was made by
+passing every code and every character of the first plane through PostgreSQL 15's `convert`, for all 35 encodings, and comparing with the library.
+It has 13 kB, where whole tables would have some 450. Writing differed too, in `SJIS` and `EUC_JP`. The web's other names still mean their nearest
+encoding here; its two for the Macintosh, which PostgreSQL lacks, are refused.
+
+Two differences stay on purpose. `¥` and `‾` are not written to `SJIS` as a backslash and a tilde, which `COPY` would read back as other characters.
+A bad code of several bytes may get `22021` where PostgreSQL gives `22P05`.
 
 ## Test
-`checks/known-bugs/S19-copy-encoding-stores-other-characters.py`, which is expected to fail.
+`every_code_is_read_and_written_as_in_postgresql` in `copy/charset.rs`, which has sums recorded from PostgreSQL.

@@ -2,6 +2,7 @@
 
 mod charset;
 mod chunks;
+mod code_page;
 mod decode;
 mod encode;
 mod options;
