@@ -9,7 +9,8 @@ It stores a second payment where 0.2.0 stores its reversal. PostgreSQL refuses t
 `in_order_of` takes any relation's row for a partition's. It should demand the fields of one of the target's partitions.
 
 ## Fix
-None yet.
+A record is put in a table's order only if it has the names and column ids of one of that table's partitions, and is otherwise refused.
+A record still does not know its relation, so the row of a view that has exactly a partition's columns is taken for that partition's.
 
 ## Test
-`checks/known-bugs/W2202-a-views-row-in-a-record-is-reordered-by-name.py`, which is expected to fail.
+The end of `crates/sql/tests/scripts/partition_rows.sql`.

@@ -78,7 +78,7 @@ impl Binder<'_> {
         if matches!(ty, Type::Domain(_)) && !is_inferred {
             return self.try_coerce_to_domain(expr, ty, how);
         }
-        let Some(expr) = Binder::in_order_of(expr, ty) else { return Ok(None) };
+        let Some(expr) = self.in_order_of(expr, ty) else { return Ok(None) };
         let from = expr.ty.clone();
         self.try_cast(expr, ty, how)?.map(|it| self.with_domain_tests(it, &from, ty)).transpose()
     }

@@ -1,5 +1,8 @@
 //! Converting a partition's row to the type of a table above it. Their columns correspond by name.
 
+use std::sync::Arc;
+
+use ledgerline_catalog::Relation;
 use ledgerline_value::{Cast, Resolved, Result, Signature, Type, resolve_function};
 
 use super::Binder;
@@ -44,9 +47,9 @@ impl Binder<'_> {
     }
 
     /// A `record` variable may hold a partition's row, and does not tell. So if its fields are those of `to`
-    /// in another order, this puts them in that of `to`. Returns `None` if they are a query's columns, as
+    /// in another order, this puts them in that of `to`. Returns `None` if they are no partition's, as
     /// either their order or their names may be meant.
-    pub(super) fn in_order_of(record: Expr, to: &Type) -> Option<Expr> {
+    pub(super) fn in_order_of(&self, record: Expr, to: &Type) -> Option<Expr> {
         if let (Kind::Param(_), Type::Composite(given), Type::Composite(wanted)) =
             (&record.kind, &record.ty, to)
             && given.oid == Type::Record.oid()
@@ -56,8 +59,12 @@ impl Binder<'_> {
             && let Some(cast) = Cast::by_field_names(&record.ty, &ordered)
         {
             let location = record.location;
-            let is_of_table = given.fields.iter().all(|field| field.column.is_some());
-            return is_of_table
+            let has_given = |partition: &&Arc<Relation>| {
+                let columns = partition.live_columns().map(|(id, it)| (Some(id), &it.name));
+                columns.eq(given.fields.iter().map(|it| (it.column, &it.name)))
+            };
+            let table = self.env.catalog.type_definition(wanted.oid)?.oid();
+            return (self.env.catalog.partition_tree(table).iter().any(has_given))
                 .then(|| Expr::new(Kind::Cast(cast), vec![record], ordered).at(location));
         }
         Some(record)

@@ -62,3 +62,9 @@ ALTER TABLE early DETACH PARTITION january;
 SELECT * FROM converted ORDER BY 1;
 INSERT INTO january VALUES (1, 9900, 1);
 SELECT j::entries FROM january j;
+-- A record that holds another relation's row is not taken for a partition's.
+CREATE TABLE transfers AS SELECT 1 AS src, 2 AS dst;
+CREATE VIEW reversals AS SELECT dst, src FROM transfers;
+CREATE FUNCTION post(t transfers) RETURNS void LANGUAGE sql AS 'INSERT INTO transfers VALUES (t.src, t.dst)';
+DO $$ DECLARE r record := (SELECT v FROM reversals v); BEGIN PERFORM post(r); EXCEPTION WHEN OTHERS THEN NULL; END $$;
+TABLE transfers;
