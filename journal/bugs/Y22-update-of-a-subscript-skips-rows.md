@@ -10,7 +10,8 @@ Found by a model testing rights.
 the column's old value counts as read in `require_readable`, crates/planner/src/bind/column_privileges.rs, which also turns the `SELECT` policies on.
 
 ## Fix
-None yet.
+The binding of `SET` notes what it reads, for `UPDATE`, `MERGE` and an upsert alike, while a stand-in takes the place of the column's old value.
+A composite's field had the same fault.
 
 ## Test
-`checks/known-bugs/Y22-update-of-a-subscript-skips-rows.py`, which is expected to fail.
+`crates/sql/tests/scripts/hidden_rows.sql`.

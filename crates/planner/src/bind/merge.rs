@@ -41,7 +41,7 @@ impl Binder<'_> {
             }
             clauses.push(clause);
         }
-        let read = ColumnSet::read_by(on.iter().chain(clauses.iter().flat_map(MergeClause::exprs)));
+        let read = ColumnSet::read_by(on.iter().chain(clauses.iter().flat_map(|it| &it.condition)));
         // DO NOTHING needs no other privilege, and would still lock the table and tell what matched.
         let skips_rows = clauses.iter().any(|clause| clause.step.event().is_none());
         if skips_rows {

@@ -337,11 +337,10 @@ impl Binder<'_> {
         }
         let returning: Option<Vec<_>> =
             returned.as_ref().map(|outputs| outputs.iter().map(|(_, expr)| expr.clone()).collect());
-        let mut read = ColumnSet::read_by(returning.iter().flatten());
+        let read = ColumnSet::read_by(returning.iter().flatten());
         let mut assigned = None;
         if let Action::Change { assignments: Some(assignments), .. } = &action {
             assigned = Some(assignments);
-            read = read.and_read_by(assignments.iter().map(|(_, value)| value));
         }
         let xmax = xmax.filter(|id| read.contains(*id));
         if xmax.is_some() {
@@ -418,6 +417,8 @@ impl Binder<'_> {
         let relation = &table.relation;
         let mut assignments = Assignments::new();
         let (mut row, mut assigned_whole) = (Vec::new(), Vec::new());
+        // Stands for a column that is assigned in part, which is not thereby read.
+        let mut old = None;
         for target in each!(list, ResTarget) {
             let id = self.written_column(relation, target, Command::Update)?;
             let column = &relation.columns[id];
@@ -443,8 +444,8 @@ impl Binder<'_> {
             let value = match value {
                 value if !is_whole => {
                     let whole = earlier.map(|at| assignments.remove(at).1);
-                    let whole =
-                        whole.unwrap_or_else(|| Expr::column(table.columns[id], column.ty.clone()));
+                    let old = *old.get_or_insert_with(|| self.new_column("old value"));
+                    let whole = whole.unwrap_or_else(|| Expr::column(old, column.ty.clone()));
                     self.assign_part(whole, column, &target.indirection, value)?
                 }
                 Some(value) => self.assign(value, column)?,
@@ -459,6 +460,15 @@ impl Binder<'_> {
             Privileges::UPDATE,
             assignments.iter().map(|(id, _)| *id),
         )?;
+        let read = ColumnSet::read_by(assignments.iter().map(|(_, value)| value));
+        self.require_readable(relation, &table.columns, &read)?;
+        for (id, value) in assignments.iter_mut().filter(|(id, _)| !assigned_whole.contains(id)) {
+            *value = value.rewrite::<SqlError>(&mut |node| {
+                Ok(old
+                    .filter(|it| node.as_column() == Some(*it))
+                    .map(|_| node.stored_in(table.columns[*id])))
+            })?;
+        }
         Ok(assignments)
     }
 
@@ -671,7 +681,7 @@ impl Binder<'_> {
         );
         self.level().items.pop();
         let read = ColumnSet::read_by(assignments.iter().map(|(_, value)| value).chain(&condition));
-        self.require_readable(relation, &table.columns, &read)?;
+        self.require_readable(relation, &table.columns, &ColumnSet::read_by(&condition))?;
         self.require_readable(relation, &excluded, &read)?;
         let mut target = self.write_target(table, Command::Update, Some(&assignments), true)?;
         self.add_policy_checks(table, &mut target, Origin::Conflict, true)?;
