@@ -10,7 +10,8 @@ Found by a model testing rights.
 in crates/sql/src/exec/modify/violation.rs, `may_read` asks about `cx.path.role`, which in a key's action is the child's owner. `not_unique` does not ask at all.
 
 ## Fix
-None yet.
+Inside a key's action, however many cascades deep, an error quotes only what the role that changed the first parent may read too.
+A failed unique index asks as the other errors do.
 
 ## Test
-`checks/known-bugs/Y23-errors-quote-hidden-rows.py`, which is expected to fail.
+`row_security::a_keys_action_quotes_no_row_that_its_caller_cannot_read`, and `crates/sql/tests/scripts/hidden_rows.sql`.

@@ -146,3 +146,28 @@ async fn a_write_through_a_roles_own_view_tests_nothing_that_the_role_may_not_re
         assert_eq!(error.code().unwrap().code(), "42501", "{sql}");
     }
 }
+
+#[tokio::test]
+async fn a_keys_action_quotes_no_row_that_its_caller_cannot_read() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let script = "CREATE ROLE app;
+        CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans VALUES (1); GRANT ALL ON plans TO app;
+        CREATE TABLE accounts (id int PRIMARY KEY REFERENCES plans ON DELETE CASCADE ON UPDATE CASCADE);
+        CREATE TABLE cards (account int NOT NULL CHECK (account < 9)
+            REFERENCES accounts ON DELETE SET NULL ON UPDATE CASCADE, number text);
+        INSERT INTO accounts VALUES (1); INSERT INTO cards VALUES (1, '4111')";
+    client.batch_execute(script).await.unwrap();
+    let read = "RESET ROLE; GRANT SELECT ON cards TO app; SET ROLE app";
+    let hide = "RESET ROLE; ALTER TABLE cards ENABLE ROW LEVEL SECURITY; SET ROLE app";
+    for (step, is_quoted) in
+        [("SET ROLE app", false), (read, true), (hide, false), ("RESET ROLE", true)]
+    {
+        client.batch_execute(step).await.unwrap();
+        for sql in ["DELETE FROM plans", "UPDATE plans SET id = 9"] {
+            let error = client.batch_execute(sql).await.unwrap_err();
+            let detail = error.as_db_error().unwrap().detail().unwrap_or_default();
+            assert_eq!(detail.contains("4111"), is_quoted, "{step}: {sql}: {error:?}");
+        }
+    }
+}

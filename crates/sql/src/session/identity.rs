@@ -69,6 +69,23 @@ impl Context {
         result
     }
 
+    /// Takes a child's `owner` as the role. The caller must give the result to [`Context::end_key_action`].
+    pub(crate) fn begin_key_action(&mut self, owner: Oid) -> [Option<Oid>; 2] {
+        let outer = self.session.behind_key_action;
+        self.session.behind_key_action = outer.or(Some(self.path.role));
+        [outer, self.set_definer(Some(owner))]
+    }
+
+    pub(crate) fn end_key_action(&mut self, [outer, definer]: [Option<Oid>; 2]) {
+        self.session.behind_key_action = outer;
+        self.set_definer(definer);
+    }
+
+    /// In a foreign key's action, the role that changed the first parent, and that will get any error.
+    pub(crate) fn role_behind_key_action(&self) -> Option<Oid> {
+        self.session.behind_key_action
+    }
+
     /// Makes `definer` the current role, or with `None` the session's own role again. Returns the
     /// previous definer, which the caller must put back whether or not its work succeeds.
     pub(crate) fn set_definer(&mut self, definer: Option<Oid>) -> Option<Oid> {
@@ -105,6 +122,7 @@ impl Context {
     /// code that switches back.
     pub(super) fn reset_identity(&mut self) {
         self.session.restricted = false;
+        self.session.behind_key_action = None;
         self.set_definer(None);
     }
 

@@ -41,6 +41,8 @@ pub struct State {
     pub(super) definer: Option<Oid>,
     /// Set inside [`Context::as_owner`], however many functions deep.
     pub(super) restricted: bool,
+    /// See [`Context::role_behind_key_action`].
+    pub(super) behind_key_action: Option<Oid>,
     /// True between `BEGIN` and its end, and in a query string of several statements.
     pub in_block: bool,
     pub(super) notices: Vec<Notice>,
@@ -168,6 +170,7 @@ impl State {
             settings,
             definer: None,
             restricted: false,
+            behind_key_action: None,
             in_block: false,
             notices: Vec::new(),
             notice_bytes: 0,

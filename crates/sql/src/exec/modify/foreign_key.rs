@@ -328,9 +328,9 @@ pub async fn meet(
     if let Some(sql) = change {
         // The child's defaults, checks and BEFORE triggers are its owner's code, which whoever
         // changed the parent never chose to run. AFTER triggers fire later, as in PostgreSQL 15.
-        let outer = cx.set_definer(Some(child.owner));
+        let outer = cx.begin_key_action(child.owner);
         let changed = run(cx, &child, sql, &types, &params, after).await;
-        cx.set_definer(outer);
+        cx.end_key_action(outer);
         changed?;
         if !may_keep_old_key(tables, key, action, &obligation.cause) {
             return Ok(());

@@ -17,8 +17,12 @@ fn about(cx: &Context, table: &Relation, error: SqlError) -> SqlError {
 
 /// An error's detail quotes values of a row, which a role must not learn unless it could read them.
 fn may_read(cx: &Context, table: &Relation, columns: impl IntoIterator<Item = ColumnId>) -> bool {
-    cx.catalog.shows_every_row(cx.path.role, table)
-        && cx.catalog.require_on_columns(cx.path.role, table, Privileges::SELECT, columns).is_ok()
+    let columns = Vec::from_iter(columns);
+    [cx.path.role].into_iter().chain(cx.role_behind_key_action()).all(|role| {
+        let columns = columns.iter().copied();
+        cx.catalog.shows_every_row(role, table)
+            && cx.catalog.require_on_columns(role, table, Privileges::SELECT, columns).is_ok()
+    })
 }
 
 /// An expression is taken to read every column.
@@ -132,7 +136,10 @@ pub fn duplicate_row(cx: &Context, table: &Relation, row: &[Value]) -> SqlError 
 #[cold]
 pub fn not_unique(cx: &Context, table: &Relation, index: &Index, key: &[Value]) -> SqlError {
     let error = error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name);
-    let detail = format!("{} is duplicated.", index_key(cx, table, &index.keys, key));
+    let detail = match may_read_key(cx, table, &index.keys) {
+        true => format!("{} is duplicated.", index_key(cx, table, &index.keys, key)),
+        false => "Duplicate keys exist.".to_owned(),
+    };
     about(cx, table, error).with_constraint(&index.name).with_detail(detail)
 }
 
