@@ -7,10 +7,13 @@ Row security and column privileges shipped after a partial review. Sizes, page c
 Recorded: the note on the release; `docs/security.md`.
 
 ## Cause
-As above. It has not been traced further.
+A comparison with a view's column passed the barrier as leakproof. Beneath it the column was replaced by its expression, which was then tested ahead of the view's joins and subqueries.
 
 ## Fix
-None yet.
+A condition stays above the barrier if it reads a column that is computed in a way which is not leakproof, also through `UNION ALL` and `WITH`.
+The cost is that such a condition no longer uses an expression index beneath a barrier view.
+
+Sizes, counts of pages and `pg_stat_…` still tell that hidden rows exist. So they do in PostgreSQL, whose manual (41.5) says that a barrier does not close such channels.
 
 ## Test
-`checks/known-bugs/N113-a-barrier-views-own-cast-quotes-a-hidden-row.py`, which is expected to fail.
+`guards::a_barrier_views_cast_meets_no_row_that_its_join_hides`, and `crates/sql/tests/scripts/hidden_rows.sql`.

@@ -10,7 +10,13 @@ Found by a model testing the planner and values.
 `lower_condition` in crates/planner/src/plan/lower.rs sorts terms by `may_write` and then by `waits`, which moves terms that can fail or have effects ahead of their guards. `plan_access` in access.rs and `tests` in recheck.rs do the same by `waits`.
 
 ## Fix
-None yet.
+`plan/guards.rs` owns the order. Keeping the written order alone would have broken `WHERE is_large(ref) AND ref ~ '^[0-9]+$'`, which works in PostgreSQL and
+in 0.2.0, and would have run a subquery for rows that a `LIKE` drops. So a cheap term is still tested early, as a *trial* that counts as true if it fails, and is tested
+again in its turn. An index can serve a trial. The same goes for a term that is moved beneath a view's computed guard, and for one after a volatile function.
+Conditions with effects keep their written order, so `pay(id) AND pg_try_advisory_lock(id)` is refused if `pay` writes, as the manual says of volatile conditions.
+
+It costs a second test of such a term for the rows that pass. Still ahead of a volatile function, by the rule for functions that write, are a later condition that itself has
+a call or a subquery, and an equality of two columns' expressions, which may be a join's key.
 
 ## Test
-`checks/known-bugs/Z3-guard-with-a-call-or-subquery-is-tested-last.py`, which is expected to fail.
+`crates/sql/tests/scripts/written_guards.sql`, and `guards.rs` in the server's tests.

@@ -10,7 +10,11 @@ Found by a model testing the planner and values.
 `Matcher::is_known` in crates/planner/src/plan/key_match.rs accepts a value that can fail, and the scan computes it before any filter. A condition that reads no column of the table stays a filter on rows, since `gate::take` lifts it only if the query may write. Hash keys (`as_keys`), a scan's `invariants` and pruning operands are computed early in the same way.
 
 ## Fix
-None yet.
+An operand that can fail, and reads no column of the table, is put in a `CASE` behind the earlier conditions that read none either. A null key finds no row.
+That is done where conditions enter the planner, so it serves an index's range, a hash key, a scan's invariants and the pruning of partitions at once. Lifting the guards into
+an operator above the scan was dropped, as it would not reach into the arms of an `OR`.
+
+A condition on the table's own rows still cannot guard its index's search value, nor can it in PostgreSQL. The manual now says so.
 
 ## Test
-`checks/known-bugs/Z4-index-key-is-computed-before-its-guard.py`, which is expected to fail.
+`crates/sql/tests/scripts/written_guards.sql`, and `guards::each_kind_of_guard_holds_in_each_kind_of_join`.

@@ -100,6 +100,7 @@ impl Expr {
             Kind::Outer(id) => scope.outer.get(id.0).cloned().ok_or_else(unplanned),
             Kind::Operand => Ok(scope.operand.clone()),
             Kind::Compare(_) => Ok(self.truth(scope)?.into()),
+            Kind::Trial => Ok(args[0].holds(scope).unwrap_or(true).into()),
             Kind::Int(operation, _) => {
                 let mut failure = None;
                 match (self.arithmetic(operation, scope, &mut failure), failure) {

@@ -72,6 +72,9 @@ pub enum Kind {
     /// A `CASE`, whose arguments are `[condition, result]…, otherwise`.
     Case,
     Coalesce,
+    /// Its argument's value, or true if that fails. The planner tests a condition so ahead
+    /// of its guards, and again in its turn (`plan/guards.rs`).
+    Trial,
 
     Not,
     /// `IS NULL`, `IS TRUE` or `IS FALSE`.
@@ -387,7 +390,7 @@ impl Expr {
             (Window(a), Window(b)) => a == b,
             (
                 a @ (Let | Operand | And | Or | Case | Coalesce | Not | Greatest | Least | Element
-                | SetElement | SetJsonPath | Grouping),
+                | SetElement | SetJsonPath | Grouping | Trial),
                 b,
             ) => std::mem::discriminant(a) == std::mem::discriminant(b),
             _ => false,

@@ -14,7 +14,7 @@ use super::cost::{SEEK_COST, SORT_COST};
 use super::estimate::{BOUND_SHARE, LEAST_ESTIMATED_ROWS, LEAST_GUESSED_ROWS, is_membership};
 use super::key_match::{End, Matcher};
 use super::{KeyRange, KeyTerm, Need, Op, PlanNode, Planner, Scan};
-use crate::expr::{ColId, ColumnSet, Expr, Kind, cannot_fail, implies};
+use crate::expr::{ColId, ColumnSet, Expr, Kind, implies};
 use crate::logical::{BoundIndex, SortKey, Table};
 
 /// Every table is taken to be large, because its plans may still be in use when it is.
@@ -335,14 +335,8 @@ impl Planner<'_> {
         layout.extend(with_key.then_some(table.key));
 
         rest.sort_by_cached_key(|filter| !guards.contains(filter));
-        let a_guard_waits = rest.iter().any(|filter| filter.waits && guards.contains(filter));
-        let (guarded, rest): (Vec<_>, Vec<_>) = rest.into_iter().partition(|filter| {
-            a_guard_waits && !guards.contains(filter) && !cannot_fail(self.env, filter)
-        });
-
         // A filter that may wait, for a subquery or a function, goes in an operator above the scan.
-        let (waiting, mut quick): (Vec<_>, Vec<_>) =
-            rest.into_iter().partition(|filter| filter.waits);
+        let [mut quick, waiting] = self.in_order(rest);
 
         // An operand that cannot change during the statement is computed once, and not for each row.
         let mut invariants = Vec::new();
@@ -372,20 +366,23 @@ impl Planner<'_> {
             direction: direction.unwrap_or(Direction::Forward),
             decoder,
             invariants,
-            filter: self.lower_condition(&quick, &layout)?,
+            filter: self.lower_in_turn(&quick, &layout)?,
             partitions: None,
         };
         scan.partitions = self.scan_partitions(&scan, need, merged_by, &given, &layout)?;
         let scanned = match self.estimator.has_statistics() && rows > 1.0 {
-            true => {
-                (rows / self.estimator.share(waiting.iter().chain(&guarded))).min(cost).max(rows)
-            }
+            true => (rows / self.estimator.share(waiting.iter().filter(|it| it.waits)))
+                .min(cost)
+                .max(rows),
             false => rows,
         };
         let node =
             PlanNode::new(Op::Scan(Box::new(scan)), layout, scanned, cost, direction.is_some());
-        let node = self.filter(node, &waiting)?;
-        Ok(PlanNode { rows, ..self.filter(node, &guarded)? })
+        let node = match self.lower_in_turn(&waiting, &node.layout)? {
+            Some(condition) => self.tested(node, condition),
+            None => node,
+        };
+        Ok(PlanNode { rows, ..node })
     }
 }
 

@@ -330,6 +330,7 @@ impl<'p> Explain<'p> {
             Kind::Column(id) | Kind::Outer(id) => self.name(*id),
             Kind::And => infix("AND"),
             Kind::Or => infix("OR"),
+            Kind::Trial => call("TRY"),
             Kind::Not => format!("(NOT {})", args[0]),
             Kind::Is(None) | Kind::AllFieldsNull(true) => format!("({} IS NULL)", args[0]),
             Kind::AllFieldsNull(false) => format!("({} IS NOT NULL)", args[0]),

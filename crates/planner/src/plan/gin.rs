@@ -75,7 +75,7 @@ impl Planner<'_> {
         matcher: &Matcher<'_>,
         need: &Need,
     ) -> Option<Access<'t>> {
-        let served = need.filters.iter().filter_map(|filter| {
+        let served = need.filters.iter().map(Expr::untried).filter_map(|filter| {
             let mut keys = index.gin_keys.iter().zip(&index.keys);
             Some((filter, keys.find_map(|(key, (it, _))| condition(matcher, filter, *key, it))?))
         });

@@ -170,9 +170,10 @@ impl Planner<'_> {
         need.columns = wanted.without(&late.iter().map(|(id, _)| *id).collect());
         need.columns = need.columns.and_read_by(late.iter().map(|(_, value)| value));
         let mut above = std::mem::take(&mut need.filters);
-        let mut on = self.simplified(on);
         let mut first = Side::new(left);
         let mut second = Side::new(right);
+        let both = first.made.union(&second.made);
+        let mut on = self.conditions(on, &both)?;
         // An outer join is an inner one if a filter above it drops the rows that it pads with nulls.
         let of_right = |expr: &Expr| expr.as_column().is_some_and(|id| second.made.contains(id));
         if kind == JoinKind::Left && above.iter().any(|filter| rejects_null(filter, &of_right)) {
@@ -184,7 +185,7 @@ impl Planner<'_> {
             let mut terms = Vec::new();
             flatten(left, &mut sides, &mut terms);
             flatten(right, &mut sides, &mut terms);
-            terms = self.simplified(&terms);
+            terms = self.conditions(&terms, &both)?;
             terms.extend(take_if(&mut on, |_| true));
             // A filter from above may be the condition of a look-up, which only a match must meet.
             once = gate::take(&mut terms, &[left, right]);

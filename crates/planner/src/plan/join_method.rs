@@ -175,6 +175,12 @@ impl Planner<'_> {
         needed: &ColumnSet,
     ) -> Result<PlanNode> {
         let Step { kind, right, on } = step;
+        let on = self.with_guarded_operands(on, &right.made)?;
+        // In any other join, the conditions on the right side alone have been given to it.
+        let on = &match kind {
+            JoinKind::Full => self.with_guarded_operands(&on, left_made)?,
+            _ => on,
+        };
         let (keys, residual): (Vec<_>, Vec<_>) =
             on.iter().partition(|term| as_keys(term, left_made, &right.made).is_some());
         let mut keys: Vec<_> =

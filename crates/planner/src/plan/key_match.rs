@@ -44,6 +44,11 @@ impl<'a> Matcher<'a> {
         Matcher { filters, taken: vec![false; filters.len()], own }
     }
 
+    /// A range leaves out only rows that a trial's own condition would not pass.
+    fn conditions(&self) -> impl Iterator<Item = &'a Expr> + use<'a> {
+        self.filters.iter().map(Expr::untried)
+    }
+
     /// Returns the filters that the range has not taken, and that each row must therefore still
     /// pass.
     pub fn remaining(&self) -> Vec<Expr> {
@@ -81,7 +86,7 @@ impl<'a> Matcher<'a> {
 
     /// Whether all rows that pass the filters have the same value of this key.
     pub fn is_fixed(&self, key: &Expr) -> bool {
-        self.filters.iter().any(|filter| self.equality(filter, key).is_some())
+        self.conditions().any(|filter| self.equality(filter, key).is_some())
     }
 
     /// Whether a value can be computed before the scan.
@@ -101,7 +106,7 @@ impl<'a> Matcher<'a> {
 
     /// Takes the first filter of which `test` makes something.
     fn take<T>(&mut self, mut test: impl FnMut(&Self, &'a Expr) -> Option<T>) -> Option<T> {
-        let mut filters = self.filters.iter().enumerate();
+        let mut filters = self.conditions().enumerate();
         let (at, found) = filters.find_map(|(at, filter)| Some((at, test(self, filter)?)))?;
         self.taken[at] = true;
         Some(found)
@@ -182,7 +187,7 @@ impl<'a> Matcher<'a> {
     /// one direction.
     fn row_bound(&self, keys: &[(Expr, Order)], end: End) -> Option<KeyBound> {
         let descending = keys.first()?.1.descending;
-        self.filters.iter().find_map(|filter| {
+        self.conditions().find_map(|filter| {
             let Kind::CompareRows(comparison) = filter.kind else { return None };
             let (left, right) = filter.args.split_at(filter.args.len() / 2);
             let usable = left.iter().zip(right).zip(keys).take_while(|((left, right), key)| {
@@ -198,7 +203,7 @@ impl<'a> Matcher<'a> {
     /// Derives a bound from `key LIKE 'abc%'`, all of whose matches lie from `abc` to just before
     /// `abd`.
     fn pattern_bound(&self, key: &Expr, end: End) -> Option<KeyBound> {
-        let prefix = self.filters.iter().find_map(|filter| like_prefix(filter, key))?;
+        let prefix = self.conditions().find_map(|filter| like_prefix(filter, key))?;
         let text = match end {
             End::Low => prefix.to_owned(),
             End::High => successor(prefix)?,
@@ -219,7 +224,7 @@ impl<'a> Matcher<'a> {
     /// has no time zone. The scan converts the value instead, which may give a slightly wider
     /// range.
     fn converted_time_bound(&self, key: &Expr, end: End) -> Option<KeyBound> {
-        self.filters.iter().find_map(|filter| {
+        self.conditions().find_map(|filter| {
             let converted = filter.args.iter().find(|arg| {
                 matches!((&arg.kind, &arg.args[..]), (Kind::Cast(_), [inner]) if inner == key)
                     && matches!(key.ty, Type::Date | Type::Timestamp)
@@ -237,7 +242,7 @@ impl<'a> Matcher<'a> {
 
     /// Whether no row in which this value is null passes the filters.
     pub fn rejects_null(&self, value: &Expr) -> bool {
-        self.filters.iter().any(|filter| rejects_null(filter, &|arg| arg == value))
+        self.conditions().any(|filter| rejects_null(filter, &|arg| arg == value))
     }
 }
 

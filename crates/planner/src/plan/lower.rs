@@ -7,7 +7,7 @@ use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Comparison, Result, Value, Volatility};
 
 use super::{Planner, Subplan};
-use crate::expr::{ColId, ColumnSet, Expr, Kind, cannot_fail, folded};
+use crate::expr::{ColId, ColumnSet, Expr, Kind, folded};
 use crate::logical::{Logical, Subquery, SubqueryTest};
 
 /// A volatile subquery without its outer columns, if only unread outputs have them. It then runs once.
@@ -137,6 +137,8 @@ impl Planner<'_> {
                 layout.iter().position(|other| other == id).map_or(Kind::Outer(*id), Kind::Slot)
             }
             Kind::Subquery(query) => Kind::Subplan(self.subplan(query)?),
+            // A column in it has been replaced by a call or a subquery, whose error could not be undone.
+            Kind::Trial if expr.waits => return Ok(Expr::constant(true, expr.ty.clone())),
             other => other.clone(),
         };
         let args = with_stack(|| self.lower_all(&expr.args, layout))?;
@@ -147,19 +149,22 @@ impl Planner<'_> {
         exprs.iter().map(|expr| self.lower(expr, layout)).collect()
     }
 
-    /// The terms that never wait are tested first, and those that may write last. Those that cannot
-    /// fail go before the others, so that they guard them whether or not an index is used.
     pub(super) fn lower_condition(
         &mut self,
         terms: &[Expr],
         layout: &[ColId],
     ) -> Result<Option<Expr>> {
-        let mut terms: Vec<_> = terms.iter().collect();
-        terms.sort_by_cached_key(|term| (term.may_write(), !cannot_fail(self.env, term)));
-        let mut terms: Vec<_> =
-            terms.into_iter().map(|term| self.lower(term, layout)).collect::<Result<_>>()?;
+        self.lower_in_turn(&self.in_order(terms.to_vec()).concat(), layout)
+    }
+
+    /// For terms that [`Planner::in_order`] has given.
+    pub(super) fn lower_in_turn(
+        &mut self,
+        terms: &[Expr],
+        layout: &[ColId],
+    ) -> Result<Option<Expr>> {
+        let mut terms = self.lower_all(terms, layout)?;
         terms.retain(|term| !term.as_constant().is_some_and(Value::is_true));
-        terms.sort_by_key(|term| term.waits);
         Ok(Expr::all_of(terms))
     }
 

@@ -20,6 +20,7 @@ mod fence;
 mod gate;
 mod gin;
 mod group;
+mod guards;
 mod hashed_scan;
 mod increments;
 mod join;
@@ -265,9 +266,13 @@ impl<'c> Planner<'c> {
     fn filter(&mut self, input: PlanNode, terms: &[Expr]) -> Result<PlanNode> {
         let Some(condition) = self.lower_condition(terms, &input.layout)? else { return Ok(input) };
         let rows = self.estimator.after_filters(input.rows, terms);
+        Ok(PlanNode { rows, ..self.tested(input, condition) })
+    }
+
+    fn tested(&self, input: PlanNode, condition: Expr) -> PlanNode {
         let subqueries = input.rows * self.cost_of_subqueries(&condition);
         let node = input.wrap(|input| Op::Filter(input, condition));
-        Ok(PlanNode { rows, cost: node.cost + subqueries, ..node })
+        PlanNode { cost: node.cost + subqueries, ..node }
     }
 
     /// Returns what an expression's correlated subqueries cost for each row, if that is known.
@@ -372,7 +377,7 @@ impl<'c> Planner<'c> {
             }
             Logical::Filter { input, terms } => {
                 let above = need.hold_back(|_| true);
-                let mut rest = self.simplified(terms);
+                let mut rest = self.conditions(terms, &input.made())?;
                 let once = gate::take(&mut rest, &[input]);
                 let node = match &rest[..] {
                     [only] if only.is_false() => PlanNode::empty(&input.made(), &need),
@@ -464,7 +469,10 @@ impl<'c> Planner<'c> {
             }
             Logical::Barrier { input } => {
                 self.shuns_statistics = true;
-                let mut above = need.hold_back(crate::expr::is_leakproof);
+                let computed = row_security::leaky_outputs(input);
+                let mut above = need.hold_back(|it| {
+                    crate::expr::is_leakproof(it) && !it.columns().intersects(&computed)
+                });
                 let node = match self.plan_secured_range(query, &need, &mut above)? {
                     Some(node) => node,
                     None => self.plan(input, need)?,
@@ -594,7 +602,7 @@ impl<'c> Planner<'c> {
         let keys = sort_keys.filter(|_| has_effects).unwrap_or_default();
         // No filter takes a row from the calls whose own `LIMIT` has picked it.
         let is_limited = owes_calls(input);
-        let above = need.hold_back(|filter| {
+        let passes = |filter: &Expr| {
             let copies = match filter.size() {
                 MAX_COPIED_NODES.. => &made,
                 _ if is_limited => return false,
@@ -602,7 +610,8 @@ impl<'c> Planner<'c> {
                 _ => &costly,
             };
             !filter.columns().intersects(copies) && !filter.columns().intersects(&keys)
-        });
+        };
+        let above = self.hold_back_in_order(&mut need, passes);
         let value_of =
             |id| exprs.iter().find(|(made, _)| *made == id).map(|(_, expr)| expr.clone());
         need.filters = need.filters.iter().map(|filter| filter.substitute(&value_of)).collect();

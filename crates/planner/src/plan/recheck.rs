@@ -8,6 +8,7 @@
 
 use ledgerline_value::{Result, Volatility};
 
+use super::guards::split_at_wait;
 use super::{PlanNode, Planner};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, JoinKind, Logical, SetCall, SubqueryTest};
@@ -127,11 +128,9 @@ impl Planner<'_> {
     }
 }
 
-/// The terms that never wait come first.
 pub(super) fn tests(terms: &[Expr], changing: &ColumnSet) -> Steps {
-    let mut terms: Vec<_> = terms.iter().filter(|it| it.columns().intersects(changing)).collect();
-    terms.sort_by_key(|term| term.waits);
-    terms.into_iter().cloned().map(Recheck::Test).collect()
+    let terms = terms.iter().filter(|it| it.columns().intersects(changing));
+    split_at_wait(terms.cloned().collect()).into_iter().flatten().map(Recheck::Test).collect()
 }
 
 fn computes<'e>(exprs: impl Iterator<Item = (ColId, &'e Expr)>, changing: &mut ColumnSet) -> Steps {

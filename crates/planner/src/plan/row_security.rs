@@ -4,12 +4,14 @@
 //! may give an index its range, since a range's ends are computed before the scan, from no row.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use ledgerline_value::Result;
+use ledgerline_value::stack::with_stack;
 
 use super::{Need, PlanNode, Planner};
-use crate::expr::{ColId, Expr, Kind, is_leakproof};
-use crate::logical::{Logical, Table};
+use crate::expr::{ColId, ColumnSet, Expr, Kind, is_leakproof};
+use crate::logical::{Branch, Logical, Table};
 use crate::write_rules::{PolicyChecks, Target};
 
 impl Logical {
@@ -39,6 +41,40 @@ impl Logical {
     }
 }
 
+/// The columns of a query that are computed in a way which is not leakproof. A condition on one would take
+/// that computation with it, ahead of the query's own conditions.
+pub(super) fn leaky_outputs(query: &Logical) -> ColumnSet {
+    let inputs = query.inputs().into_iter().map(|input| with_stack(|| leaky_outputs(input)));
+    let mut leaky = inputs.fold(ColumnSet::default(), |all, more| all.union(&more));
+    let renamed = |names: &[ColId], branch: &Branch, leaky: &ColumnSet| -> Vec<ColId> {
+        names
+            .iter()
+            .zip(&branch.columns)
+            .filter(|it| leaky.contains(*it.1))
+            .map(|it| *it.0)
+            .collect()
+    };
+    let more: Vec<_> = match query {
+        Logical::Compute { exprs, .. } => {
+            let leaks = |it: &Expr| !is_leakproof(it) || it.columns().intersects(&leaky);
+            exprs.iter().filter(|it| leaks(&it.1)).map(|it| it.0).collect()
+        }
+        Logical::Append { branches, columns } => {
+            branches.iter().flat_map(|branch| renamed(columns, branch, &leaky)).collect()
+        }
+        // Looking into each mention could take time that doubles with each `WITH` query.
+        Logical::Cte { cte, columns } => match &cte.body {
+            Some(body) if cte.mentions.load(Ordering::Relaxed) <= 1 => {
+                renamed(columns, body, &with_stack(|| leaky_outputs(&body.query)))
+            }
+            _ => columns.clone(),
+        },
+        _ => Vec::new(),
+    };
+    leaky.extend(more);
+    leaky
+}
+
 /// A null hides a row as false does, but would not end an `AND`.
 fn is_true(condition: Expr) -> Expr {
     Expr::test(Kind::Is(Some(true)), vec![condition])
@@ -57,7 +93,7 @@ impl Planner<'_> {
             return Ok(None);
         };
         let is_plain = |it: &&Expr| !it.is_volatile() && !it.may_write();
-        let policies = self.simplified(policies);
+        let policies = self.conditions(policies, &barrier.made())?;
         let mut need = need.clone();
         need.filters.splice(0..0, policies.iter().cloned());
         let without = self.choose_access(table, &need).score(&need);

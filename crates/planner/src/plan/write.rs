@@ -370,12 +370,13 @@ impl Planner<'_> {
         if table.relation.is_partitioned() && table.partitions.is_none() {
             return Ok(None);
         }
-        let mut filters = self.simplified(terms);
+        let own = input.made();
+        let mut filters = self.conditions(terms, &own)?;
         if !super::gate::take(&mut filters, &[input]).is_empty() {
             return Ok(None);
         }
         // A policy may give a part of the key. All of them are tested apart from the rest.
-        let policies = self.simplified(policies);
+        let policies = self.conditions(policies, &own)?;
         filters.extend_from_slice(&policies);
         let mut access = self.choose_access(table, &Need { filters, ..Need::default() });
         access.rest.retain(|it| !policies.contains(it));

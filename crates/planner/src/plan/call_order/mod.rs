@@ -70,6 +70,8 @@ pub(super) enum Action {
 struct Pending {
     items: Vec<Item>,
     terms: Vec<Expr>,
+    /// The conditions that a step guards. `terms` has their trials, and they come after all the steps.
+    tried: Vec<Expr>,
     steps: Vec<Step>,
     /// What each subquery, view or `WITH` query makes, and that with what it reads.
     subqueries: Vec<(ColumnSet, ColumnSet)>,
@@ -159,6 +161,11 @@ impl Step {
         }
     }
 
+    /// Whether it is a condition that may leave something behind, such as an advisory lock.
+    fn is_test_with_effects(&self) -> bool {
+        self.is_test && matches!(&self.work, Work::Value(_, value) if value.waits)
+    }
+
     /// Whether a condition has the same value for a row of this item wherever that row is joined.
     fn takes_inside(&self, term: &Expr, all: &ColumnSet) -> bool {
         let (read, made) = (term.columns(), self.made());
@@ -190,6 +197,9 @@ impl Planner<'_> {
         }
         let rest = std::mem::take(&mut pending.items);
         pending.join(rest);
+        if !pending.tried.is_empty() {
+            pending.actions.push(Action::Filter(pending.tried));
+        }
         for at in 0..pending.actions.len() {
             if let (earlier, [Action::Step(step), later @ ..]) = pending.actions.split_at_mut(at)
                 && !matches!(&step.work, Work::Value(_, it) if !it.is_volatile() && !it.has_calls())
@@ -292,7 +302,7 @@ impl Pending {
         self.actions.push(Action::Step(step));
     }
 
-    /// Chooses among steps that guard each other. One that cannot write loses nothing by going first,
+    /// Chooses among steps that guard each other. One that has no effect loses nothing by going first,
     /// and after those the conditions keep their written order. But a table that is found by a step's
     /// result waits for that, or every row of it would be paired with every input of the step.
     fn first_unfenced(&self, ready: Vec<usize>) -> usize {
@@ -312,7 +322,12 @@ impl Pending {
             let step = &self.steps[at];
             let is_guard = step.made().intersects(&tested)
                 || matches!(&step.work, Work::Rows { item, .. } if item.drops_rows());
-            (!is_guard, step.reads().intersects(&found), step.has_calls(), !step.is_test)
+            (
+                !is_guard,
+                step.reads().intersects(&found),
+                step.has_calls() || step.is_test_with_effects(),
+                !step.is_test,
+            )
         };
         ready.into_iter().min_by_key(rank).expect("an item reads only earlier ones")
     }

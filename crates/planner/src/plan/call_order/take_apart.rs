@@ -84,11 +84,15 @@ impl Planner<'_> {
         lateral: &ColumnSet,
         pending: &mut Pending,
     ) {
+        let mut is_guarded = false;
         for term in terms {
             if !term.is_volatile() && !term.has_calls() {
-                pending.terms.push(term.clone());
+                let trial = is_guarded.then(|| self.trial_of(term)).flatten();
+                pending.tried.extend(trial.is_some().then(|| term.clone()));
+                pending.terms.push(trial.unwrap_or_else(|| term.clone()));
                 continue;
             }
+            is_guarded = true;
             let (id, made, read) = (ColId(self.fresh_id()), query.made(), term.columns());
             let once_for = if read.intersects(&made) { read } else { made.union(&query.free()) };
             let once_for = once_for.and_read_by([term]);
