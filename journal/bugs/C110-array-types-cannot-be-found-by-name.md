@@ -10,7 +10,8 @@ Found by a model testing clients and drivers.
 `find_type` in `crates/catalog/src/types.rs`. Only `Type::from_name`, for built-in types, knows the underscore.
 
 ## Fix
-None yet.
+`Catalog::type_name` gives an array as many underscores as leave it no namesake, and both `pg_type` and the look-up use it. Stored SQL keeps the type as `name[]`.
+The name is computed, so it returns to one underscore when the namesake is dropped, where PostgreSQL's stays.
 
 ## Test
-`checks/known-bugs/C110-array-types-cannot-be-found-by-name.py`, which is expected to fail.
+`crates/sql/tests/scripts/described_objects.sql`.

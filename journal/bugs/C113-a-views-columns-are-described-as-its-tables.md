@@ -10,7 +10,7 @@ Found by a model testing clients and drivers.
 `describe` in `crates/planner/src/statement.rs` looks for the column among the tables that remain once views are written out.
 
 ## Fix
-None yet.
+The binder notes each mention of a view, and a result's field is described by the outermost one that has it, also in `RETURNING`.
 
 ## Test
-`checks/known-bugs/C113-a-views-columns-are-described-as-its-tables.py`, which is expected to fail.
+`descriptions::a_views_column_is_described_as_the_views`.

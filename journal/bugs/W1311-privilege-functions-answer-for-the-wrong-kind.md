@@ -9,7 +9,7 @@ Found by a model testing types and definitions.
 `holds` and `has_any` in `pg_catalog/rights.rs` tell neither kinds of relation nor their privileges apart.
 
 ## Fix
-None yet.
+Each function names the privileges of its kind of object. `has_sequence_privilege` refuses other relations, and an index has its table's owner and no grants.
 
 ## Test
-`checks/known-bugs/W1311-privilege-functions-answer-for-the-wrong-kind.py`, which is expected to fail.
+`crates/sql/tests/scripts/described_objects.sql`.

@@ -10,7 +10,7 @@ Found by a model testing the planner and values.
 crates/sql/src/session/monitor/locks.rs declares `transactionid` as always null.
 
 ## Fix
-None yet.
+`pg_locks` has a `transactionid` row for each session that has an id. `backend_xid` in `pg_stat_activity` was always null too, and has the same id.
 
 ## Test
-`checks/known-bugs/Z9-pg-locks-has-no-row-for-a-transaction.py`, which is expected to fail.
+`crates/sql/tests/scripts/described_objects.sql`.

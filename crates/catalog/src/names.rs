@@ -7,7 +7,7 @@ use ledgerline_value::{ObjectNames, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 
 use crate::parse::parse_expression;
-use crate::{Catalog, Function, Object, Oid, Relation, SearchPath};
+use crate::{Catalog, Function, Oid, Relation, SearchPath};
 
 /// Writes and reads names as one search path sees them.
 #[derive(Clone)]
@@ -73,18 +73,8 @@ impl Namer {
         format!("{}({})", self.function(function), types.join(","))
     }
 
-    /// Returns the schema and name of a user's type, or of the element of its array.
-    fn type_parts(&self, ty: &Type) -> Option<(Oid, &str)> {
-        match self.catalog.type_definition(ty.oid())? {
-            Object::Enum(ty) => Some((ty.schema, &ty.name)),
-            Object::Domain(domain) => Some((domain.schema, &domain.name)),
-            Object::Relation(relation) => Some((relation.schema, &relation.name)),
-            _ => None,
-        }
-    }
-
     pub fn type_is_visible(&self, ty: &Type) -> bool {
-        self.type_parts(ty).is_none_or(|(_, name)| {
+        self.catalog.type_parts(ty).is_none_or(|(_, name)| {
             let found = self.catalog.find_type(&self.path, "", name).ok().flatten();
             found.is_some_and(|found| found.oid() == ty.element().unwrap_or(ty).oid())
         })
@@ -92,7 +82,9 @@ impl Namer {
 
     /// Writes a type's name as `format_type` does.
     pub fn ty(&self, ty: &Type, typmod: i32) -> String {
-        let Some((schema, name)) = self.type_parts(ty) else { return ty.with_typmod(typmod) };
+        let Some((schema, name)) = self.catalog.type_parts(ty) else {
+            return ty.with_typmod(typmod);
+        };
         let brackets = if ty.element().is_some() { "[]" } else { "" };
         self.shown(self.type_is_visible(ty), schema, name) + brackets
     }

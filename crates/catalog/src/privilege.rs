@@ -103,7 +103,7 @@ impl Privileges {
     pub const ALL_ON_TABLE: Self = Self(0x7f);
     pub const ALL_ON_COLUMN: Self =
         Self::SELECT.with(Self::INSERT).with(Self::UPDATE).with(Self::REFERENCES);
-    pub(crate) const ALL_ON_SEQUENCE: Self = Self::SELECT.with(Self::UPDATE).with(Self::USAGE);
+    pub const ALL_ON_SEQUENCE: Self = Self::SELECT.with(Self::UPDATE).with(Self::USAGE);
     pub const ALL_ON_SCHEMA: Self = Self::USAGE.with(Self::CREATE);
     pub const ALL_ON_DATABASE: Self = Self::CREATE.with(Self::TEMPORARY).with(Self::CONNECT);
 

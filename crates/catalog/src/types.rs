@@ -206,11 +206,60 @@ impl Catalog {
             }
             _ => {}
         }
+        for underscores in 0..=name.len() - name.trim_start_matches('_').len() {
+            match self.find_defined_type(path, schema, &name[underscores..])? {
+                Some(ty) if underscores == 0 => return Ok(Some(ty)),
+                Some(ty) if self.type_name(&ty.clone().array()) == name => {
+                    return Ok(Some(ty.array()));
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_defined_type(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+    ) -> Result<Option<Type>> {
         if let Some(definition) = self.find_enum_or_domain(path, schema, name)? {
             return Ok(self.type_by_oid(definition.oid()));
         }
         let relation = self.find_class(path, schema, name)?.and_then(|oid| self.relation(oid));
         Ok(relation.map(|relation| relation.row_type()))
+    }
+
+    /// Returns the schema and name of a user's type, or of the element of its array.
+    pub(crate) fn type_parts(&self, ty: &Type) -> Option<(Oid, &str)> {
+        match self.type_definition(ty.oid())? {
+            Object::Enum(ty) => Some((ty.schema, &ty.name)),
+            Object::Domain(domain) => Some((domain.schema, &domain.name)),
+            Object::Relation(relation) => Some((relation.schema, &relation.name)),
+            _ => None,
+        }
+    }
+
+    /// Returns `pg_type.typname`. An array's is its element's, after as many underscores as leave it no
+    /// namesake. Of types whose names differ only in those, the shorter's array chooses first.
+    pub fn type_name(&self, ty: &Type) -> String {
+        let Some((schema, element)) = ty.element().and(self.type_parts(ty)) else {
+            return ty.name();
+        };
+        let is_defined = |name: &str| {
+            self.type_in(schema, name).is_some()
+                || self.class_in(schema, name).is_some_and(|oid| self.relation(oid).is_some())
+        };
+        let underscores = element.len() - element.trim_start_matches('_').len();
+        let mut name = String::new();
+        for each in (0..=underscores).rev().map(|at| &element[at..]).filter(|it| is_defined(it)) {
+            name = format!("_{}", if name.len() < each.len() { each } else { &name });
+            while is_defined(&name) {
+                name.insert(0, '_');
+            }
+        }
+        name
     }
 
     /// Returns the type and modifier that the parser's `name` means.

@@ -187,9 +187,13 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
 }
 
 fn describe(found: &Found, (name, expr): (String, Expr)) -> ResultColumn {
-    let origin = found.tables.iter().find_map(|table| {
-        let at = table.columns.iter().position(|id| Some(*id) == expr.as_column())?;
-        (table.relation.columns[at].ty == expr.ty).then_some((table.relation.oid, at as i16 + 1))
+    let origin = expr.as_column().and_then(|id| {
+        let views = found.views.iter().rev();
+        let views = views.map(|(view, ids)| (view, ids.iter().position(|it| *it == Some(id))));
+        let tables = found.tables.iter();
+        let tables = tables.map(|it| (&it.relation, it.columns.iter().position(|it| *it == id)));
+        let (relation, at) = views.chain(tables).find_map(|(it, at)| Some((it, at?)))?;
+        (relation.columns.get(at)?.ty == expr.ty).then_some((relation.oid, at as i16 + 1))
     });
     ResultColumn { name, ty: expr.ty, typmod: expr.typmod, origin: origin.unwrap_or_default() }
 }

@@ -520,6 +520,12 @@ impl Binder<'_> {
         }
         // Or a temporary type could stand in for a function that a more powerful role calls.
         match (args.pop(), self.env.catalog.find_type(&self.path, schema, name)?) {
+            // A stored call could not follow the array's name when that changes.
+            (_, Some(ty @ Type::Array(_))) if ty.oid() >= ledgerline_catalog::FIRST_USER_OID => {
+                Err(SqlError::unsupported(
+                    "a cast to a user's array type that is written as a call",
+                ))
+            }
             (Some(arg), Some(ty)) if args.is_empty() && !matches!(ty, Type::Composite(_)) => {
                 self.found.resolved.push(ty.oid());
                 self.try_coerce(arg, &ty, Coercion::Explicit)

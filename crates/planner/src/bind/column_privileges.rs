@@ -57,9 +57,10 @@ impl Binder<'_> {
         } else {
             return Ok(false);
         };
-        let mentions = self.found.tables.len();
+        let (tables, views) = (self.found.tables.len(), self.found.views.len());
         self.view(outermost, outermost.view().ok_or_else(malformed)?, None)?;
-        self.found.tables.truncate(mentions);
+        self.found.tables.truncate(tables);
+        self.found.views.truncate(views);
         Ok(true)
     }
 

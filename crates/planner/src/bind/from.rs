@@ -221,6 +221,9 @@ impl Binder<'_> {
         };
         let query = self.forbid_columns(&relation, query, &mut ids);
         self.note_relation_columns(relation.oid, &ids);
+        if relation.view().is_some() {
+            self.found.views.push((relation.clone(), ids.iter().copied().map(Some).collect()));
+        }
         if let Some(references) = self.references() {
             references.relations.push((relation.oid, ids.clone()));
         }

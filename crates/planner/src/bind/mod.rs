@@ -131,6 +131,8 @@ pub struct Found {
     /// columns.
     pub names: Vec<String>,
     pub tables: Vec<Arc<Table>>,
+    /// Each mention of a view, after those inside it, with the id that each of its columns has, if any.
+    pub views: Vec<(Arc<ledgerline_catalog::Relation>, Vec<Option<ColId>>)>,
     pub locks: Vec<(Oid, LockMode)>,
     pub uses: Vec<Oid>,
     /// What its names stand for, in order and with repeats. Built-in functions are left out.

@@ -123,6 +123,8 @@ impl Binder<'_> {
             let views;
             (item, views) = self.bind_layers(&path, item, &base.table, columns, command)?;
             self.forbid_written_columns(relation, &mut item);
+            let ids = item.columns.iter().map(|(_, value)| value.as_column());
+            self.found.views.push((relation.clone(), ids.collect()));
             self.level().written = Some(Arc::new(WrittenViews { path: Arc::new(path), views }));
         }
         self.level().items.push(aliased(item, name.alias.as_ref())?);

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use ledgerline_catalog::{Catalog, Grant, Object, ObjectClass, Oid, PUBLIC, Privileges, Secured};
+use ledgerline_catalog::{
+    Catalog, Grant, Object, ObjectClass, Oid, PUBLIC, Privileges, Relation, Secured,
+};
 use ledgerline_value::{ObjectNames, Result, Type, Value, bail, error};
 
 use super::info_functions::class_oid;
@@ -11,12 +13,14 @@ use crate::system_object::function::{oid, text};
 use crate::system_object::relation::attnum;
 use crate::system_object::{Function, builtins};
 
+const WITH_OPTION: &str = " WITH GRANT OPTION";
+
 pub(super) fn functions() -> Vec<Function> {
     let mut all = builtins! { |cx, args|
         Stable "has_table_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, class_oid, |it| matches!(it, Object::Relation(_)))?;
+        ] -> Bool = holds_on_table(cx, args)?;
         Stable "has_any_column_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
@@ -24,19 +28,22 @@ pub(super) fn functions() -> Vec<Function> {
         Stable "has_sequence_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, class_oid, |it| matches!(it, Object::Relation(_)))?;
+        ] -> Bool = holds_on_sequence(cx, args)?;
         Stable "has_function_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, function_oid, |it| matches!(it, Object::Function(_)))?;
+        ] -> Bool =
+            holds(cx, args, Privileges::EXECUTE, function_oid, |it| matches!(it, Object::Function(_)))?;
         Stable "has_schema_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, schema_oid, |it| matches!(it, Object::Schema(_)))?;
+        ] -> Bool =
+            holds(cx, args, Privileges::ALL_ON_SCHEMA, schema_oid, |it| matches!(it, Object::Schema(_)))?;
         Stable "has_database_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, database_oid, |it| matches!(it, Object::Database(_)))?;
+        ] -> Bool =
+            holds(cx, args, Privileges::ALL_ON_DATABASE, database_oid, |it| matches!(it, Object::Database(_)))?;
         Stable "has_column_privilege" [
             (Name, Text, Text, Text) (Name, Text, Int2, Text) (Name, Oid, Text, Text)
             (Name, Oid, Int2, Text) (Oid, Text, Text, Text) (Oid, Text, Int2, Text)
@@ -133,10 +140,11 @@ fn question<'a>(cx: &Context, args: &'a [Value]) -> Result<(Oid, &'a Value, Vec<
 fn holds(
     cx: &Context,
     args: &[Value],
+    known: Privileges,
     find: fn(&Context, &Value) -> Result<Oid>,
     is_of_kind: fn(&&Object) -> bool,
 ) -> Result<Option<bool>> {
-    let (role, object, asked) = question(cx, args)?;
+    let (role, object, asked) = question_among(cx, args, known)?;
     let Some(object) =
         cx.catalog.object(find(cx, object)?).filter(is_of_kind).and_then(|object| object.secured())
     else {
@@ -158,7 +166,7 @@ fn has_any(
     let options = cx.catalog.grant_options(role, object.owner(), &grants, object.all_privileges());
     let mut any = false;
     for word in asked {
-        let to_pass_on = word.strip_suffix(" WITH GRANT OPTION");
+        let to_pass_on = word.strip_suffix(WITH_OPTION);
         let Some(privilege) = Privileges::from_keyword(to_pass_on.unwrap_or(word)) else {
             bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\"");
         };
@@ -170,18 +178,49 @@ fn has_any(
     Ok(any)
 }
 
-/// As [`question`], for the privileges that a column can have.
-fn column_question<'a>(cx: &Context, args: &'a [Value]) -> Result<(Oid, &'a Value, Vec<String>)> {
+/// As [`question`], for a kind of object that has the `known` privileges.
+fn question_among<'a>(
+    cx: &Context,
+    args: &'a [Value],
+    known: Privileges,
+) -> Result<(Oid, &'a Value, Vec<String>)> {
     let (role, table, asked) = question(cx, args)?;
-    let is_known = |word: &str| Privileges::ALL_ON_COLUMN.keywords().any(|it| word.starts_with(it));
+    let is_known = |word: &str| {
+        Privileges::from_keyword(word.strip_suffix(WITH_OPTION).unwrap_or(word))
+            .is_some_and(|it| known.contains(it))
+    };
     if let Some(word) = asked.iter().find(|word| !is_known(word)) {
         bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\"");
     }
     Ok((role, table, asked))
 }
 
+fn holds_on_table(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
+    let (role, class, asked) = question_among(cx, args, Privileges::ALL_ON_TABLE)?;
+    let Some((table, _)) = cx.catalog.index(class_oid(cx, class)?) else {
+        let is_relation = |it: &&Object| matches!(it, Object::Relation(_));
+        return holds(cx, args, Privileges::ALL_ON_TABLE, class_oid, is_relation);
+    };
+    // An index has its table's owner, and no grants.
+    let index = Relation { acl: None, ..Relation::clone(table) };
+    has_any(cx, role, &index, cx.catalog.privileges(role, &index), &[], &asked).map(Some)
+}
+
+fn holds_on_sequence(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
+    let find = |cx: &Context, value: &Value| {
+        let oid = class_oid(cx, value)?;
+        let other =
+            cx.catalog.relation(oid).filter(|it| it.sequence().is_none()).map(|it| &it.name);
+        if let Some(name) = other.or(cx.catalog.index(oid).map(|(_, it)| &it.name)) {
+            bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a sequence");
+        }
+        Ok(oid)
+    };
+    holds(cx, args, Privileges::ALL_ON_SEQUENCE, find, |it| matches!(it, Object::Relation(_)))
+}
+
 fn holds_on_any_column(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
-    let (role, table, asked) = column_question(cx, args)?;
+    let (role, table, asked) = question_among(cx, args, Privileges::ALL_ON_COLUMN)?;
     let Some(table) = cx.catalog.relation(class_oid(cx, table)?) else { return Ok(None) };
     let grants: Vec<_> = table.column_grants().copied().collect();
     has_any(cx, role, &**table, cx.catalog.any_column_privileges(role, table), &grants, &asked)
@@ -195,7 +234,7 @@ fn holds_on_column(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
     const SYSTEM_COLUMNS: Range<i64> = -6..0;
     let mut args = args.to_vec();
     let column = args.remove(args.len() - 2);
-    let (role, table, asked) = column_question(cx, &args)?;
+    let (role, table, asked) = question_among(cx, &args, Privileges::ALL_ON_COLUMN)?;
     let Some(table) = cx.catalog.relation(class_oid(cx, table)?) else {
         return Ok(None);
     };

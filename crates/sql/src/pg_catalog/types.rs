@@ -134,7 +134,7 @@ fn describe(cx: &Context, ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> 
     };
     row![
         ty.oid(),
-        ty.name(),
+        cx.catalog.type_name(ty),
         schema,
         owner,
         ty.length(),

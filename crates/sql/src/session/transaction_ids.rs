@@ -5,7 +5,7 @@
 //! An id without a mark is in progress if the writer's memory says so, and otherwise never will commit.
 //! For snapshots and replicas, which cannot ask that memory, the writer stores it as an [`IdHorizon`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::ops::Range;
 use std::sync::Arc;
@@ -38,6 +38,8 @@ const MAX_SKIP: i64 = 1 << 62;
 pub(super) struct OpenIds {
     /// Each with its term, since an id of an earlier one can no longer commit.
     ids: Mutex<BTreeSet<(Option<Epoch>, i64)>>,
+    /// The id of each session that has one, by its pid.
+    holders: Mutex<BTreeMap<i32, i64>>,
     /// It is shared from before an id is drawn until that is in `ids`, so whoever has it alone misses none.
     /// It holds the term in which [`prepare`] has last succeeded.
     drawing: RwLock<Option<Epoch>>,
@@ -52,10 +54,19 @@ pub(crate) struct OpenId {
     node: Arc<SharedState>,
     epoch: Option<Epoch>,
     id: i64,
+    pid: i32,
+}
+
+impl OpenIds {
+    /// Returns the id of a session's transaction, as an `xid`.
+    pub(super) fn xid_of(&self, pid: i32) -> Option<u32> {
+        self.holders.lock().get(&pid).map(|&id| id as u32)
+    }
 }
 
 impl Drop for OpenId {
     fn drop(&mut self) {
+        self.node.open_ids.holders.lock().remove(&self.pid);
         self.node.open_ids.ids.lock().remove(&(self.epoch, self.id));
         self.node.open_ids.has_news.store(true, SeqCst);
     }
@@ -145,7 +156,9 @@ impl Context {
         let id = self.txn.next_counter(COUNTER, step).await.sql()?.unwrap_or_default();
         node.open_ids.ids.lock().insert((epoch, id));
         drop(drawing);
-        self.exec.transaction_id = Some(OpenId { node, epoch, id });
+        let pid = self.session.backend.pid;
+        node.open_ids.holders.lock().insert(pid, id);
+        self.exec.transaction_id = Some(OpenId { node, epoch, id, pid });
         Ok(id)
     }
 

@@ -17,7 +17,7 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
              application_name text, client_addr inet, client_hostname text=null, client_port int4, \
              backend_start timestamptz, xact_start timestamptz, query_start timestamptz, \
              state_change timestamptz, wait_event_type text, wait_event text, state text, \
-             backend_xid xid=null, backend_xmin xid=null, query_id int8=null, query text, \
+             backend_xid xid, backend_xmin xid=null, query_id int8=null, query text, \
              backend_type text=client backend",
             |cx| {
                 let locks = monitor::awaited_locks(cx);
@@ -100,6 +100,7 @@ fn activity(cx: &Context, backend: &Backend, awaited_lock: Option<&str>) -> Opti
         wait_type,
         wait,
         activity.state,
+        cx.session.node.open_ids.xid_of(backend.pid),
         if has_secret { monitor::for_log(query) } else { query.to_owned() },
     ];
     if !cx.catalog.acts_as(viewer, user.oid) && !cx.catalog.acts_as(viewer, READ_ALL_STATS) {

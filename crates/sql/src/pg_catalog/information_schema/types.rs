@@ -138,7 +138,7 @@ pub(super) fn data_type(ty: &Type) -> String {
 
 pub(super) fn type_name(cx: &Context, ty: &Type) -> Row {
     let schema = cx.catalog.type_definition(ty.oid()).and_then(|it| it.schema());
-    name(cx, schema.unwrap_or(PG_CATALOG), &ty.name())
+    name(cx, schema.unwrap_or(PG_CATALOG), &cx.catalog.type_name(ty))
 }
 
 /// Names the column's collation, unless it is the database's.

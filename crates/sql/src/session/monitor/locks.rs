@@ -17,12 +17,13 @@ pub(super) fn relation() -> SystemRelation {
         12901,
         "pg_locks",
         "locktype text, database oid, relation oid, page int4, tuple int2, virtualxid text=null, \
-         transactionid xid=null, classid oid, objid oid, objsubid int2, virtualtransaction text, \
+         transactionid xid, classid oid, objid oid, objsubid int2, virtualtransaction text, \
          pid int4, mode text, granted bool, fastpath bool=f, waitstart timestamptz",
         |cx| {
             let locks = cx.session.node.engine.locks();
             let (mut tables, now) = (Tables::default(), datetime::now());
-            locks.iter().map(|it| lock(&cx.session.node, it, &mut tables, now)).collect()
+            let rows = locks.iter().map(|it| lock(&cx.session.node, it, &mut tables, now));
+            rows.chain(locks_on_ids(&cx.session.node, &locks)).collect()
         },
     )
     .live()
@@ -94,6 +95,22 @@ pub(super) fn lock_type(name: Option<LockName>) -> &'static str {
     }
 }
 
+/// In PostgreSQL a transaction holds a lock on its own id, by which its other locks can be found.
+fn locks_on_ids(node: &SharedState, locks: &[LockInfo]) -> Vec<Row> {
+    let transactions: FxHashMap<_, _> =
+        locks.iter().map(|it| (it.client, it.transaction)).collect();
+    let of_session = |pid: i32| {
+        let id = row![node.open_ids.xid_of(pid)?];
+        let transaction = format!("{pid}/{}", transactions.get(&pid).unwrap_or(&0));
+        let holder = row![transaction, pid, "ExclusiveLock", true, Value::Null];
+        Some(
+            [row!["transactionid"], vec![Value::Null; 4], id, vec![Value::Null; 3], holder]
+                .concat(),
+        )
+    };
+    node.backends().iter().filter_map(|it| of_session(it.pid)).collect()
+}
+
 fn lock(node: &SharedState, lock: &LockInfo, tables: &mut Tables, now: i64) -> Row {
     let database = node.backend(lock.client).map(|it| it.database());
     let tree = lock.row.map(|(tree, _)| tree);
@@ -117,5 +134,6 @@ fn lock(node: &SharedState, lock: &LockInfo, tables: &mut Tables, now: i64) -> R
         (!lock.granted).then(|| Value::TimestampTz(now - lock.waited.as_micros() as i64)),
     ];
     let database = database.map(|id| id.0);
-    [row![lock_type(lock.name), database, relation, page, tuple], object, holder].concat()
+    [row![lock_type(lock.name), database, relation, page, tuple, Value::Null], object, holder]
+        .concat()
 }
