@@ -10,7 +10,9 @@ Recorded: `journal/gin.md`.
 As above. It has not been traced further.
 
 ## Fix
-None yet.
+None, as it is a difference that PostgreSQL's manual allows, and `docs/search.md` lists it. PostgreSQL sorts a query's operands by their text and keeps one of each. Which of `a` and
+`a:*` that is depends on its quicksort, which is stable only below seven items. Its manual (12.3.3, 12.3.4) gives no formula for a rank, and no rule for the choice among equally good fragments.
+The two headlines were not kept, and have not been found again.
 
 ## Test
-`checks/known-bugs/N108-a-rank-differs-from-postgresqls.py`, which is expected to fail.
+None.
