@@ -1,0 +1,40 @@
+CREATE ROLE guest;
+GRANT ALL ON SCHEMA public TO guest;
+CREATE FUNCTION detail_of(statement text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE detail text; BEGIN EXECUTE statement; RETURN 'no error'; EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL; RETURN detail; END $$;
+-- Assigning to a part of a column does not read it.
+CREATE TYPE pair AS (a int, b int);
+CREATE TABLE t (id int PRIMARY KEY, tags int[], doc jsonb, p pair);
+INSERT INTO t VALUES (1, '{0,1}', '{}', (0, 1)), (2, '{0,2}', '{}', (0, 2));
+CREATE TABLE u AS TABLE t;
+GRANT ALL ON t TO guest;
+GRANT UPDATE ON u TO guest;
+ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+CREATE POLICY reads ON t FOR SELECT USING (id = 1);
+CREATE POLICY writes ON t FOR UPDATE USING (true);
+SET ROLE guest;
+UPDATE t SET tags[1] = 5, tags[3] = 6, doc['k'] = '5', p.a = 5;
+UPDATE t SET tags[1] = tags[2];
+UPDATE u SET tags[1] = 5, doc['k'] = '5', p.a = 5;
+UPDATE u SET tags[id] = 5;
+UPDATE u SET p.a = (p).b;
+MERGE INTO u USING (SELECT) s ON true WHEN MATCHED THEN UPDATE SET tags[3] = 7;
+MERGE INTO u USING (SELECT) s ON true WHEN MATCHED THEN UPDATE SET tags[3] = id;
+RESET ROLE;
+SELECT * FROM t UNION ALL SELECT * FROM u ORDER BY 1, 2;
+-- A barrier view's own casts meet no hidden row.
+CREATE TABLE notes (tenant text, note text);
+INSERT INTO notes VALUES ('guest', '1'), ('other', 'a secret');
+CREATE TABLE tenants (name text PRIMARY KEY);
+INSERT INTO tenants VALUES ('guest');
+CREATE VIEW own WITH (security_barrier) AS SELECT note::int AS n FROM notes WHERE tenant = (SELECT current_user::text);
+GRANT SELECT ON own TO guest;
+SET ROLE guest;
+SELECT n FROM own WHERE n = 1;
+-- A failed index quotes no key that is hidden from the owner.
+CREATE TABLE cards (number text);
+INSERT INTO cards VALUES ('4111'), ('4111');
+SELECT detail_of('CREATE UNIQUE INDEX ON cards (number)');
+ALTER TABLE cards ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+SELECT detail_of('CREATE UNIQUE INDEX ON cards (number)');
+SELECT detail_of('ALTER TABLE cards ADD UNIQUE (number)');
+SELECT detail_of('ALTER TABLE cards ADD PRIMARY KEY (number)') LIKE '%4111%';
