@@ -10,7 +10,8 @@ Found by a model testing imports and change streams.
 `record_sum` in `crates/engine/src/transaction/changes.rs` records at the commit, with the description from the time of the increment. Only a dropped tree records its sums early. `SET SCHEMA` and renamed columns go the same way in the code.
 
 ## Fix
-None yet.
+After each DDL statement, any table with pending increments whose description has changed has those rows locked, and their sums written and recorded at once. Comparing descriptions covers
+a renamed schema, column or label too, none of which need lock the table. Giving the increment the new name was dropped, since PostgreSQL sends the old one.
 
 ## Test
-`checks/known-bugs/L8-increment-is-streamed-to-the-table-that-took-the-name.py`, which is expected to fail.
+`replication::an_increment_precedes_the_changes_of_whatever_takes_its_tables_name`.

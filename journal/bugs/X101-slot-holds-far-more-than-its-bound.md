@@ -13,7 +13,8 @@ every block and every overflow run stores its tables' descriptions again, and `c
 A description (`describe_if_captured` in `crates/catalog/src/description.rs`) has all of an enum's labels once for each column, and each added column's default. By reading, one of 256 kB is stored again for **each row**, as `Transaction::record` then ends a run at every change.
 
 ## Fix
-None yet.
+Descriptions now advance the position, by which the bound is counted: an overflow run's within its commit, and a block's as a gap after it. Both numbers were already stored, so the format is the same,
+and blocks of 0.2.0 keep their positions and their short count. A long description no longer ends a run by itself. Each block still stores its own.
 
 ## Test
-`checks/known-bugs/X101-slot-holds-far-more-than-its-bound.py`, which is expected to fail.
+`replication::a_slots_bound_counts_the_descriptions_of_its_tables`.

@@ -17,7 +17,7 @@ const PIECE_BYTES: usize = 2660;
 
 #[derive(Default)]
 pub(crate) struct Appender {
-    /// The length of all commits that the change log has ever had, once a round has needed it.
+    /// The length of all commits and descriptions that the change log has ever had, once a round has needed it.
     length: Option<u64>,
 }
 
@@ -50,6 +50,8 @@ impl Appender {
             for (piece, bytes) in (0..).zip(block.encode().chunks(PIECE_BYTES)) {
                 put(TreeId::CHANGES, &block_key(after.0 + length, piece), bytes);
             }
+            // The descriptions take room too, by which slots are bounded. They leave a gap in the positions.
+            length += known.iter().map(|it| it.len() as u64).sum::<u64>();
         }
         put(TreeId::CHANGES_LENGTH, &[0], &length.to_le_bytes());
         self.length = Some(length);

@@ -191,7 +191,7 @@ pub struct ChangeBlock {
     pub wall_micros: i64,
     /// The batch before that one.
     pub(crate) after: Lsn,
-    /// The length of all earlier commits.
+    /// The length of all earlier commits, and of their blocks' descriptions.
     pub(crate) offset: u64,
     /// That of the first commit. The others have none.
     pub(crate) overflow: Option<Overflow>,

@@ -4,6 +4,8 @@
 //! long becomes a row of a tree of the transaction's own. From then on it is spilled, staged and
 //! logged ahead like any other write, so a transaction of any size hands the applier little.
 
+use std::collections::BTreeMap;
+
 use super::Transaction;
 use crate::changes::{Change, Description, Overflow, Recorded, Run};
 use crate::commit::RowKey;
@@ -81,7 +83,9 @@ impl Transaction {
         let start = || Recorded { changes: Vec::with_capacity(FIRST_BYTES), ..Recorded::default() };
         let recorded = self.recording.recorded.get_or_insert_with(|| Box::new(start()));
         recorded.push(description, change);
-        if recorded.bytes() >= RUN_BYTES.min(self.client.engine().spill_bytes()) {
+        // The next run would begin with this description too, so a long one is no reason to end this one.
+        if recorded.bytes() - description.len() >= RUN_BYTES.min(self.client.engine().spill_bytes())
+        {
             Box::pin(self.move_run_to_overflow()).await?;
         }
         Ok(())
@@ -99,6 +103,11 @@ impl Transaction {
     /// Whether it has increments in `tree` whose sums are still to be recorded.
     pub fn has_unrecorded_increments(&self, tree: TreeId) -> bool {
         self.recording.description_of_increments(tree).is_some()
+    }
+
+    /// The trees in which it may have such increments, each with the description that they would get.
+    pub fn incremented_trees(&self) -> BTreeMap<TreeId, Description> {
+        self.recording.incremented.iter().cloned().collect()
     }
 
     /// Records what a row's increments come to, unless that was done when its tree was dropped.
@@ -120,7 +129,7 @@ impl Transaction {
             None => Overflow { tree: self.create_buffered_tree().await?, runs: 0, bytes: 0 },
         };
         let recorded = self.recording.recorded.as_ref().expect("it has a run");
-        let (mut run, bytes) = (Vec::new(), bytes + recorded.changes.len() as u64);
+        let (mut run, bytes) = (Vec::new(), bytes + recorded.bytes() as u64);
         recorded.encode_run(&mut Vec::new(), &mut run);
         self.buffer(RowKey::new(tree, &runs.to_be_bytes()), Some(&run), Hint::default())?;
         let overflow = Some(Overflow { tree, runs: runs + 1, bytes });

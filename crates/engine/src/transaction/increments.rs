@@ -364,6 +364,22 @@ impl Transaction {
         Ok(())
     }
 
+    /// Locks the rows that have increments in `tree`, which makes their sums final, and writes and records those.
+    pub async fn record_increments_now(&mut self, tree: TreeId) -> Result<()> {
+        let rows = self.increments.rows.iter().filter(|row| row.tree == tree);
+        for key in rows.map(|row| row.key.clone()).collect::<Vec<_>>() {
+            let row = RowKey::new(tree, &key);
+            if !self.writes.has(row, u32::MAX)?
+                && let Some(sum) =
+                    self.lock_row(tree, &key, RowLock::NoKeyUpdate, Wait::Block).await?
+            {
+                self.put(tree, &key, &sum).await?;
+                self.record_sum(row, &sum).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Records the sums in a tree now, so that they precede the changes to whichever tree takes its
     /// place. No other transaction can write to a tree that is being dropped, so they are final.
     pub(super) async fn record_increments_before_drop(&mut self, dropped: TreeId) -> Result<()> {

@@ -308,3 +308,47 @@ async fn a_replica_reaches_the_writers_position_and_serves_no_slot() {
     assert_eq!(code(reader.simple_query("SELECT pg_current_wal_lsn()").await), "55000");
     assert_eq!(code(reader.simple_query(CREATE).await), "0A000");
 }
+
+#[tokio::test]
+async fn an_increment_precedes_the_changes_of_whatever_takes_its_tables_name() {
+    for leave in [
+        "ALTER TABLE a.fees RENAME TO old",
+        "ALTER TABLE a.fees SET SCHEMA public",
+        "ALTER SCHEMA a RENAME TO b; CREATE SCHEMA a",
+        "SAVEPOINT p; ALTER TABLE a.fees RENAME n TO m; ROLLBACK TO p; ALTER TABLE a.fees RENAME TO old",
+    ] {
+        let (_node, client) = with_slot().await;
+        let create =
+            "CREATE TABLE a.fees (id int PRIMARY KEY, n int); INSERT INTO a.fees VALUES (1, 0)";
+        column(&client, &format!("CREATE SCHEMA a; {create}")).await;
+        column(&client, "ALTER TABLE a.fees ALTER n SET (commutative = true)").await;
+        column(&client, "CREATE VIEW first AS TABLE a.fees").await;
+        column(
+            &client,
+            &format!("BEGIN; UPDATE a.fees SET n = n + 5 WHERE id = 1; {leave}; {create}; COMMIT"),
+        )
+        .await;
+        let values = "SELECT right(data, 1) FROM pg_logical_slot_get_changes('s', NULL, NULL) WHERE data ~ 'a.fees'";
+        assert_eq!(column(&client, values).await, ["0", "5", "0"], "{leave}");
+        assert_eq!(column(&client, "SELECT n FROM first").await, ["5"], "{leave}");
+    }
+}
+
+#[tokio::test]
+async fn a_slots_bound_counts_the_descriptions_of_its_tables() {
+    let (_node, client) = with_slot().await;
+    column(&client, "ALTER TABLE t ADD terms text DEFAULT repeat('x', 300000)").await;
+    let left = async || -> u64 {
+        column(&client, "SELECT safe_wal_size FROM pg_replication_slots").await[0].parse().unwrap()
+    };
+    let before = left().await;
+    for first in [0, 100, 200, 300] {
+        column(
+            &client,
+            &format!("INSERT INTO t SELECT {first} + g, '' FROM generate_series(1, 50) g"),
+        )
+        .await;
+    }
+    // Each commit stores the description once, and not for each row.
+    until(async || (before - left().await) / 300_000 == 4).await;
+}

@@ -4,7 +4,8 @@
 
 use std::ops::RangeInclusive;
 
-use ledgerline_catalog::{Captured, Database};
+use ledgerline_catalog::encoding::decode;
+use ledgerline_catalog::{Captured, Database, EngineResult, TableDescription};
 use ledgerline_value::Result;
 
 use super::attempt;
@@ -13,6 +14,20 @@ use crate::Context;
 /// Captures more or less, but only as far as it takes to be within `bounds`.
 pub(crate) async fn keep_within(cx: &mut Context, bounds: RangeInclusive<Captured>) -> Result<()> {
     attempt::run(cx, &bounds, |cx, bounds| Box::pin(clamp(cx, bounds))).await
+}
+
+/// Call after DDL. An increment is otherwise recorded at the commit, as of the table that it was made in.
+/// If that has changed, it would then follow the changes of a table or a column that has taken its name.
+pub(super) async fn record_outdated_increments(cx: &mut Context) -> Result<()> {
+    for (tree, then) in cx.txn.incremented_trees() {
+        let table = cx.catalog.relation(decode::<TableDescription>(&then)?.oid);
+        // Those in a tree that was dropped have been recorded.
+        let table = table.filter(|it| it.table().is_some_and(|it| it.tree == tree));
+        if table.is_some_and(|it| cx.catalog.describe_if_captured(it) != Some(then)) {
+            cx.txn.record_increments_now(tree).await.sql()?;
+        }
+    }
+    Ok(())
 }
 
 async fn clamp(cx: &mut Context, bounds: &RangeInclusive<Captured>) -> Result<()> {

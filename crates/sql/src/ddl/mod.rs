@@ -114,6 +114,7 @@ pub fn execute<'a>(
                 cx.session.backend.move_to_slow_pool().await;
                 let request = Request { statement, arguments, tag: &tag };
                 let filled = attempt::run(cx, &request, attempt_change).await?;
+                captured::record_outdated_increments(cx).await?;
                 if let Some(rows) = filled {
                     return Ok(Tag::Counted("SELECT", rows));
                 }
