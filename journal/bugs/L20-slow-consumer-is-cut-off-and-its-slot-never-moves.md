@@ -10,7 +10,7 @@ Found by a model testing imports and change streams.
 `Sender::flush` gives one write `wal_sender_timeout` to end, whatever the consumer has said meanwhile. The kernel reports room only once a good part of its buffer has drained. Reading the last replies would mend L5, but not this.
 
 ## Fix
-None yet.
+As for L5. The wait for room times out only if the consumer has also been silent for all of `wal_sender_timeout`.
 
 ## Test
-`checks/known-bugs/L20-slow-consumer-is-cut-off-and-its-slot-never-moves.py`, which is expected to fail.
+`slow_consumers::each_confirmation_is_heard_while_the_socket_is_full`. The timeout itself was checked by the reproducer, which takes 80 s.

@@ -10,7 +10,8 @@ Found by a model testing imports and change streams.
 `Sender::flush` in `crates/sql/src/session/replication/sender.rs` reads no reply while it waits for room in the socket, and `stream_slot` drops the unread ones at the end.
 
 ## Fix
-None yet.
+While the sender waits for room it reads replies and stores the slot, ten times a second. It reads them once more when the stream ends, for whatever reason.
+A commit counts as sent once its messages are, and not only with its whole batch.
 
 ## Test
-`checks/known-bugs/L5-consumer-gets-again-what-it-had-confirmed.py`, which is expected to fail.
+`slow_consumers::each_confirmation_is_heard_while_the_socket_is_full`.

@@ -53,6 +53,7 @@ mod scripts;
 mod security;
 mod short_of_room;
 mod slot_moves;
+mod slow_consumers;
 mod spills;
 mod stable_deferred_triggers;
 mod stale_catalogs;

@@ -59,9 +59,14 @@ impl Raw {
     }
 
     pub async fn log_in(address: SocketAddr) -> Raw {
+        Raw::log_in_with(address, &[]).await
+    }
+
+    pub async fn log_in_with(address: SocketAddr, parameters: &[(&str, &str)]) -> Raw {
+        let parameters = [&[("user", USER), ("database", "ledgerline")], parameters].concat();
         let (mut raw, mut out) = (Raw::connect(address).await, BytesMut::new());
         let mut scram = ScramSha256::new(PASSWORD.as_bytes(), ChannelBinding::unsupported());
-        frontend::startup_message([("user", USER), ("database", "ledgerline")], &mut out).unwrap();
+        frontend::startup_message(parameters, &mut out).unwrap();
         frontend::sasl_initial_response("SCRAM-SHA-256", scram.message(), &mut out).unwrap();
         raw.send(&out.split()).await;
         raw.next().await.unwrap();

@@ -35,6 +35,8 @@ struct Sender<'a, O> {
     timeout: Option<Duration>,
     heard: Instant,
     has_asked_for_reply: bool,
+    /// Whether the consumer has ended the stream.
+    has_ended: bool,
     frame: Vec<u8>,
 }
 
@@ -58,7 +60,9 @@ impl Session {
         let (hold, slot) = self.cx.hold_slot(name).await?;
         let mut decoder = Decoder::new(&mut self.cx, (hold.clone(), &slot), options).await?;
         if start > slot.confirmed {
-            self.backend().interruptible(check_start(&self.cx.session.node, start)).await??;
+            self.backend()
+                .interruptible(check_start(&self.cx.session.node, slot.confirmed, start))
+                .await??;
         }
         decoder.position = start.max(slot.confirmed);
         decoder.last_commit = decoder.position;
@@ -75,14 +79,17 @@ impl Session {
             timeout: timeout.filter(|&limit| limit > 0).map(Duration::from_millis),
             heard: Instant::now(),
             has_asked_for_reply: false,
+            has_ended: false,
             frame: Vec::new(),
             hold,
             decoder,
         };
         let streamed = sender.run().await;
+        // However the stream has ended, what the consumer confirmed before that counts.
+        let heard = sender.take_replies();
         let stored = sender.store().await;
         sender.hold.show(None);
-        streamed.and(stored)?;
+        streamed.and(heard).and(stored)?;
         out.end_copy_out();
         out.complete(&Tag::Counted("COPY", 0));
         Ok(())
@@ -90,12 +97,16 @@ impl Session {
 }
 
 /// Fails if the consumer has commits that this volume lacks.
-async fn check_start(node: &SharedState, start: u64) -> Result<()> {
+async fn check_start(node: &SharedState, confirmed: u64, start: u64) -> Result<()> {
     let (newest, snapshot) = position_with_snapshot(node).await?;
-    // Some consumers ask for the position just after the last one that they have.
+    let is_annulled = async |at| begin_aside(node).is_annulled(&snapshot, at).await.sql();
+    // Some consumers ask for the position just after the last one that they have, which may be in a gap.
     let fault = if start > newest {
         format!("is ahead of this volume's position {}", PgLsn(newest))
-    } else if begin_aside(node).is_annulled(&snapshot, start - 1).await.sql()? {
+    } else if start - 1 > confirmed
+        && is_annulled(start - 1).await?
+        && is_annulled(start - 2).await?
+    {
         "is not in this volume's history".into()
     } else {
         return Ok(());
@@ -114,7 +125,13 @@ impl<O: Output> Sender<'_, O> {
         let (node, backend) = (self.cx.session.node.clone(), self.cx.session.backend.clone());
         let (mut messages, mut reported) = (Messages::default(), Instant::now());
         let mut exhausted_at = None;
-        while self.take_replies()? {
+        loop {
+            self.take_replies()?;
+            if self.has_ended {
+                return Ok(());
+            } else if self.has_asked_for_reply && self.is_late() {
+                return Err(self.time_out());
+            }
             let newest = Some((node.engine.position(), node.engine.is_writer()));
             if exhausted_at != newest {
                 let has_more = backend.interruptible(self.decoder.next(&mut messages)).await??;
@@ -134,7 +151,10 @@ impl<O: Output> Sender<'_, O> {
                 None => tokio::task::yield_now().await,
             }
         }
-        Ok(())
+    }
+
+    fn is_late(&self) -> bool {
+        self.timeout.is_some_and(|limit| self.heard.elapsed() >= limit / 2)
     }
 
     async fn send(&mut self, messages: &Messages) -> Result<()> {
@@ -148,6 +168,7 @@ impl<O: Output> Sender<'_, O> {
             self.frame.put_i64(now);
             self.frame.put_slice(message);
             self.out.copy_out(&self.frame)?;
+            self.progress.sent = self.progress.sent.max(position.min(self.decoder.position));
             if self.out.is_full() || index + 1 == messages.count() {
                 self.flush().await?;
             }
@@ -157,14 +178,25 @@ impl<O: Output> Sender<'_, O> {
         Ok(())
     }
 
+    /// Waits for room in the socket, and hears the consumer meanwhile: a slow one frees none for long.
     /// The decoder has waited for all that is sent to be durable.
     async fn flush(&mut self) -> Result<()> {
-        let (patience, started) = (self.timeout.unwrap_or(Duration::MAX), Instant::now());
-        let released = tokio::time::timeout(patience, self.out.release(Clearance::default()));
-        let released = self.cx.session.backend.interruptible(released).await?;
-        // No reply is read meanwhile, so this time is not held against the consumer.
-        self.heard += started.elapsed();
-        released.unwrap_or_else(|_| Err(self.time_out()))
+        let (backend, started) = (self.cx.session.backend.clone(), Instant::now());
+        loop {
+            let released =
+                tokio::time::timeout(REPORT_INTERVAL, self.out.release(Clearance::default()));
+            if let Ok(released) = backend.interruptible(released).await? {
+                // It could not be asked for a reply, so this time is not held against it.
+                self.heard += self.heard.max(started).elapsed();
+                return released;
+            }
+            self.take_replies()?;
+            if self.timeout.is_some_and(|limit| self.heard.max(started).elapsed() >= limit) {
+                return Err(self.time_out());
+            }
+            self.hold.show(Some(self.progress));
+            self.store().await?;
+        }
     }
 
     async fn report(&mut self) -> Result<()> {
@@ -172,8 +204,7 @@ impl<O: Output> Sender<'_, O> {
         if self.decoder.last_commit > self.stored {
             self.store().await?;
         }
-        let asks = !self.has_asked_for_reply
-            && self.timeout.is_some_and(|limit| self.heard.elapsed() >= limit / 2);
+        let asks = !self.has_asked_for_reply && self.is_late();
         if asks || self.announced < self.progress.sent {
             let mut keepalive = vec![b'k'];
             keepalive.put_u64(self.progress.sent);
@@ -196,18 +227,19 @@ impl<O: Output> Sender<'_, O> {
         Ok(())
     }
 
-    /// Reads all that the consumer has sent. False if it has ended the stream.
-    fn take_replies(&mut self) -> Result<bool> {
+    /// Reads all that the consumer has sent, up to its end of the stream.
+    fn take_replies(&mut self) -> Result<()> {
         let mut reply = Vec::new();
-        while let Some(goes_on) = self.out.copy_in(&mut reply).now_or_never() {
-            if !goes_on? {
-                return Ok(false);
+        while !self.has_ended
+            && let Some(goes_on) = self.out.copy_in(&mut reply).now_or_never()
+        {
+            self.has_ended = !matches!(goes_on, Ok(true));
+            if goes_on? {
+                self.take_reply(&std::mem::take(&mut reply))?;
+                (self.heard, self.has_asked_for_reply) = (Instant::now(), false);
             }
-            self.take_reply(&std::mem::take(&mut reply))?;
-            (self.heard, self.has_asked_for_reply) = (Instant::now(), false);
         }
-        let is_late = self.timeout.is_some_and(|limit| self.heard.elapsed() >= limit / 2);
-        if is_late && self.has_asked_for_reply { Err(self.time_out()) } else { Ok(true) }
+        Ok(())
     }
 
     fn take_reply(&mut self, reply: &[u8]) -> Result<()> {
