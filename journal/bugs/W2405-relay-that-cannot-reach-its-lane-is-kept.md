@@ -1,0 +1,16 @@
+# W2405: a relay that cannot reach its lane is kept, and every commit takes 0.8 s
+
+Found by a model testing recovery and repair on slow links.
+
+## How it showed
+**Promise:** the writer routes around a slow or dead relay in tens of milliseconds (P60, P11). **Needs:** relays, a zone out, and a cut among another zone's storage nodes.
+**Shows:** With zone c out, zone a's storage nodes cannot dial each other. The writer reaches them all. Commits go from about 10 ms to 820, and stay there (2 of 2). A cut of one node alone did the same, for two of the zone's four (one run). **Control:** the same faults with `fan_out = "direct"`: 7 to 13 ms. **In 0.2.0:** Yes (1 of 1).
+
+## Cause
+By reading: `Relays::handle_relayed` in `crates/protocol/src/relay.rs` takes the relay's own reply as proof that it works. `Leader::ship_new` in `leader/sending.rs` ignores `should_bypass`, and `ship_late` heeds it only from the second resend. Each of those two waits grows with `mean_wait`, to `MOST_PATIENCE`.
+
+## Fix
+None yet.
+
+## Test
+`checks/known-bugs/W2405-relay-that-cannot-reach-its-lane-is-kept.py`, which is expected to fail.
