@@ -1,7 +1,11 @@
 //! Running one statement, and recording all that a client can see of the result.
 
 use std::error::Error;
+use std::path::Path;
 
+use bytes::Bytes;
+use futures::SinkExt;
+use tokio::process::Command;
 use tokio_postgres::types::{FromSql, Kind, Type};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -95,6 +99,29 @@ pub async fn run_simply(client: &Client, sql: &str) -> Result<Answer, Failure> {
         }
     }
     Ok(answer)
+}
+
+/// Sorts the rows. A `COPY` has its rows in the lines after the first.
+pub async fn run_unordered(client: &Client, sql: &str) -> Result<Answer, Failure> {
+    if let Some((copy, rows)) = sql.split_once('\n').filter(|_| sql.starts_with("COPY")) {
+        let mut sink = std::pin::pin!(client.copy_in(copy).await?);
+        sink.send(Bytes::from(rows.to_owned())).await?;
+        return Ok(Answer { count: sink.finish().await?, ..Answer::default() });
+    }
+    let mut answer = run_simply(client, sql).await?;
+    answer.rows.sort();
+    Ok(answer)
+}
+
+pub async fn restore(dsn: &str, dump: &Path) -> Result<(), String> {
+    let mut psql = Command::new("psql");
+    psql.args(["-Xq1", "-v", "ON_ERROR_STOP=1", dsn, "-f"]).arg(dump);
+    let output = psql.output().await.expect("psql");
+    if output.status.success() {
+        Ok(())
+    } else {
+        Err(String::from_utf8_lossy(&output.stderr).into())
+    }
 }
 
 /// A binary value, less the bits that mean nothing: a NaN's sign, and an array's hint of nulls.

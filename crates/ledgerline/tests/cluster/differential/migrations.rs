@@ -1,15 +1,13 @@
 //! Chains of generated schema changes. After each change, every view, default, check and index must do what it
 //! does in PostgreSQL. So it must after the chain's dump has been restored, on either server.
 
-use std::path::Path;
-
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::process::Command;
 use tokio_postgres::Client;
 
 use super::Servers;
-use super::client::{Answer, Failure, Format, connect, run, run_simply};
+use super::client::{Answer, Failure, Format, connect, restore, run, run_simply};
 use super::migration::{Migrations, Relation, SCHEMAS, first_schema};
 use ledgerline_testbed::succeed;
 
@@ -77,13 +75,15 @@ impl Chain {
         for (dump, dsn) in [(&our_dump, servers.ours()), (&their_dump, servers.theirs())] {
             succeed(Command::new("pg_dump").arg("-Of").arg(dump).arg(dsn)).await;
         }
-        restore(&self.theirs, &servers.theirs(), &their_dump).await?;
+        clear(&self.theirs).await;
+        restore(&servers.theirs(), &their_dump).await?;
         let expected = observe(&self.theirs, &relations).await;
         for (name, client, dsn) in [
             ("Restored in Ledgerline", &self.ours, servers.ours()),
             ("Restored in PostgreSQL", &self.theirs, servers.theirs()),
         ] {
-            restore(client, &dsn, &our_dump).await.map_err(|error| format!("{name}: {error}"))?;
+            clear(client).await;
+            restore(&dsn, &our_dump).await.map_err(|error| format!("{name}: {error}"))?;
             compare(name, &observe(client, &relations).await, &expected)?;
         }
         Ok(())
@@ -113,18 +113,6 @@ impl Chain {
 async fn clear(client: &Client) {
     let drop = format!("DROP SCHEMA IF EXISTS {} CASCADE", SCHEMAS.join(", "));
     client.batch_execute(&drop).await.expect("an empty database");
-}
-
-async fn restore(client: &Client, dsn: &str, dump: &Path) -> Result<(), String> {
-    clear(client).await;
-    let mut psql = Command::new("psql");
-    psql.args(["-Xq1", "-v", "ON_ERROR_STOP=1", dsn, "-f"]).arg(dump);
-    let output = psql.output().await.expect("psql");
-    if output.status.success() {
-        Ok(())
-    } else {
-        Err(String::from_utf8_lossy(&output.stderr).into())
-    }
 }
 
 async fn relations_of(client: &Client) -> Vec<Relation> {

@@ -3,6 +3,7 @@
 mod client;
 mod concurrent;
 mod coverage;
+mod crossed;
 mod expression;
 mod generated;
 mod isolation;

@@ -1,15 +1,12 @@
 //! Generated writes to partition trees whose tables each have their columns in another order, under rules that
 //! take whole rows or read the tree. Every answer, and every row afterwards, must be PostgreSQL's.
 
-use bytes::Bytes;
-use futures::SinkExt;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use tokio_postgres::Client;
 
 use super::Servers;
-use super::client::{Answer, Failure, connect_in, run_simply};
+use super::client::{connect_in, run_unordered};
 
 const TREES: u64 = 40;
 const WRITES: usize = 25;
@@ -51,7 +48,7 @@ async fn play(servers: &Servers, seed: u64) -> Result<u64, String> {
     let mut history = String::new();
     let mut compare = async |sql: &str| {
         history += &format!("{sql};\n");
-        match tokio::join!(answer(&ours, sql), answer(&theirs, sql)) {
+        match tokio::join!(run_unordered(&ours, sql), run_unordered(&theirs, sql)) {
             (Ok(ours), Ok(theirs)) if ours == theirs => Ok(Some(ours.count)),
             // A write may break several rules, and either server may meet any of them first.
             (Err(ours), Err(theirs)) if ours.state[..2] == theirs.state[..2] => Ok(None),
@@ -69,22 +66,10 @@ async fn play(servers: &Servers, seed: u64) -> Result<u64, String> {
     }
     compare("SELECT tableoid::regclass, * FROM top").await?;
     compare("TABLE fired").await?;
-    match answer(&ours, "SELECT * FROM ledgerline_verify('top')").await {
+    match run_unordered(&ours, "SELECT * FROM ledgerline_verify('top')").await {
         Ok(problems) if problems.rows.is_empty() => Ok(written),
         problems => Err(format!("{history}ledgerline_verify: {problems:?}")),
     }
-}
-
-/// A `COPY` has its rows in the lines after the first.
-async fn answer(client: &Client, sql: &str) -> Result<Answer, Failure> {
-    if let Some((copy, rows)) = sql.split_once('\n').filter(|_| sql.starts_with("COPY")) {
-        let mut sink = std::pin::pin!(client.copy_in(copy).await?);
-        sink.send(Bytes::from(rows.to_owned())).await?;
-        return Ok(Answer { count: sink.finish().await?, ..Answer::default() });
-    }
-    let mut answer = run_simply(client, sql).await?;
-    answer.rows.sort();
-    Ok(answer)
 }
 
 fn tree(rng: &mut SmallRng) -> String {
