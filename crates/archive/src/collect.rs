@@ -58,12 +58,12 @@ impl Catalog {
     /// storage's. So one clock that is wrong, or was for a while, expires nothing early.
     async fn horizon(&self, retention: Duration) -> Result<Lsn, Error> {
         let Some(newest) = self.manifests.newest() else { return Ok(Lsn::ZERO) };
-        let retention = i64::try_from(retention.as_micros()).unwrap_or(i64::MAX);
         let now = self.archive.host().runtime.wall_micros();
-        let logged =
-            self.last_restorable_by(newest.time.min(now).saturating_sub(retention)).await?;
-        let logged = logged.map_or(Lsn::ZERO, |batch| batch.lsn);
-        let old = logged.min(self.last_stored_by(now.saturating_sub(retention)));
+        let pauses = self.archive.pauses(newest.time).await?;
+        let owed_from = pauses.go_back(newest.time.min(now), retention);
+        self.archive.collect_pauses(&pauses, owed_from).await?;
+        let logged = self.last_restorable_by(owed_from).await?.map_or(Lsn::ZERO, |batch| batch.lsn);
+        let old = logged.min(self.last_stored_by(pauses.go_back(now, retention)));
         let span = self.spans().into_iter().rfind(|span| *span.start() <= old);
         Ok(span.map_or(Lsn::ZERO, |span| old.min(*span.end())))
     }

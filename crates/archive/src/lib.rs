@@ -16,6 +16,7 @@ mod mixture;
 mod names;
 mod objects;
 mod pack;
+mod pause;
 mod plan;
 mod seal;
 mod settings;

@@ -6,6 +6,7 @@
 //! VOLUME/terms/NUMBER-NONCE
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
+//! VOLUME/pauses/FROM-UNTIL
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
 //! VOLUME/pieces/GROUP/UPTO-NOT_AFTER-KIND-NONCE-NUMBER
@@ -85,6 +86,14 @@ impl VolumeId {
     /// Returns the name of a blank object, which says that nothing from `lsn` on had expired by then.
     pub(crate) fn horizon(self, (lsn, seconds): (Lsn, u64)) -> String {
         format!("{}/{:016x}-{seconds:010x}", self.horizons(), lsn.0)
+    }
+
+    pub(crate) fn pauses(self) -> String {
+        format!("{self}/pauses")
+    }
+
+    pub(crate) fn pause(self, (from, until): (i64, i64)) -> String {
+        format!("{}/{from:016x}-{until:016x}", self.pauses())
     }
 
     pub(crate) fn packs(self) -> String {
@@ -173,6 +182,10 @@ pub fn parse_term(name: &str) -> Option<(u64, Option<u64>)> {
 
 pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {
     numbers(name).map(|[lsn, seconds]| (Lsn(lsn), seconds))
+}
+
+pub fn parse_pause(name: &str) -> Option<(i64, i64)> {
+    numbers(name).map(|[from, until]| (from as i64, until as i64))
 }
 
 pub fn parse_manifest(name: &str) -> Option<ManifestId> {

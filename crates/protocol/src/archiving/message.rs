@@ -40,6 +40,9 @@ pub enum ArchiveTask {
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         term: Option<u64>,
         manifest: Manifest,
+        /// The time of the last manifest, if nothing has been archived for long since then (R20).
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        paused_since: Option<i64>,
     },
 }
 

@@ -30,6 +30,8 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A round with no new slices only says that there were none, which is less pressing. It costs two
 /// requests, and a clone or an orderly stop waits for one.
 const IDLE_ROUND: Duration = Duration::from_secs(4);
+/// Manifests that are further apart have a pause between them, in which history does not age (R20).
+const LEAST_PAUSE_MICROS: i64 = 10_000_000;
 /// A step that has taken this long is worth explaining.
 const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 /// An archive that is less far behind is not what fills the disks, and a gap would gain nothing.
@@ -78,6 +80,8 @@ pub struct Archiving {
     current_at: Instant,
     inherited_lag: Duration,
     published_as_of: Option<i64>,
+    /// The time of the newest manifest, whichever leader published it.
+    newest_time: Option<i64>,
     /// The disks have run short, so storage folds what the archive lacks.
     has_given_way: bool,
     /// The last round that had to leave out some group's slices.
@@ -124,6 +128,7 @@ impl Archiving {
             current_at: now,
             inherited_lag: Duration::ZERO,
             published_as_of: None,
+            newest_time: None,
             has_given_way: false,
             last_gap: None,
             survey: None,
@@ -225,7 +230,15 @@ impl Archiving {
                     }
                 }
                 Step::Publishing { manifest } => {
-                    ArchiveTask::Publish { timeline, term, manifest: manifest.clone() }
+                    let is_long_ago =
+                        |it: &i64| manifest.time.saturating_sub(*it) > LEAST_PAUSE_MICROS;
+                    let paused_since = self.newest_time.filter(is_long_ago);
+                    ArchiveTask::Publish {
+                        timeline,
+                        term,
+                        manifest: manifest.clone(),
+                        paused_since,
+                    }
                 }
                 Step::Resuming | Step::Resting => ArchiveTask::Resume,
             };
@@ -266,6 +279,7 @@ impl Archiving {
                 }
                 (self.timeline, self.term, self.resumed_at) = (timeline, term, now);
                 (self.archived, self.previous) = (Tails::default(), None);
+                self.newest_time = newest.as_ref().map(|it| it.time);
                 if let Some(manifest) = newest {
                     let age = u64::try_from(wall_micros.saturating_sub(manifest.time)).unwrap_or(0);
                     (self.current_at, self.inherited_lag) = (now, Duration::from_micros(age));
@@ -303,6 +317,7 @@ impl Archiving {
                     self.last_gap = Some(manifest.id.lsn);
                 }
                 (self.published_as_of, self.has_given_way) = (Some(manifest.time), false);
+                self.newest_time = Some(manifest.time);
                 self.survey = survey.or(self.survey);
                 self.set_current_at(self.round_began.unwrap_or(now));
                 self.problem = None;

@@ -25,7 +25,7 @@ pub fn archived(plan: &mut Plan) {
 }
 
 /// The engine runs, so that batches have times.
-fn with_transactions(archive: ArchivePlan) -> impl Fn(&mut Plan) {
+pub fn with_transactions(archive: ArchivePlan) -> impl Fn(&mut Plan) {
     move |plan| {
         (plan.archive, plan.load) = (Some(archive), Load::Transactions { connections: 2 });
         (plan.limits.journal_bytes, plan.limits.queue_bytes) = (16 << 20, 16 << 20);
@@ -38,7 +38,7 @@ impl Stage {
         self.until("the batch is archived", is_archived).await;
     }
 
-    async fn restore(&self, target: Target) -> Result<Lsn, Error> {
+    pub async fn restore(&self, target: Target) -> Result<Lsn, Error> {
         let snapshot = self.catalog().await?.snapshot(target).await?;
         self.check_restore(&snapshot).await.map(|()| snapshot.batch().lsn)
     }

@@ -101,8 +101,12 @@ impl Archiver {
                 let archive = self.archive(order.epoch, *timeline, *term).await?;
                 self.pack(archive, durable.lsn, stretches).await
             }
-            ArchiveTask::Publish { timeline, term, manifest } => {
-                self.publish(self.archive(order.epoch, *timeline, *term).await?, manifest).await
+            ArchiveTask::Publish { timeline, term, manifest, paused_since } => {
+                let archive = self.archive(order.epoch, *timeline, *term).await?;
+                if let Some(since) = *paused_since {
+                    archive.record_pause(since, manifest.time).await?;
+                }
+                self.publish(archive, manifest).await
             }
         }
     }

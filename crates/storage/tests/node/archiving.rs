@@ -63,7 +63,8 @@ async fn archive_all(fleet: &Fleet) {
         parts,
         skipped: folded,
     };
-    carry_out(fleet, 3, ArchiveTask::Publish { timeline, term, manifest }).await;
+    carry_out(fleet, 3, ArchiveTask::Publish { timeline, term, manifest, paused_since: None })
+        .await;
 }
 
 #[test]
