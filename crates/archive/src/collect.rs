@@ -10,6 +10,7 @@ use std::time::Duration;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::ManifestId;
 
+use crate::hold::HOLD_LASTS;
 use crate::layer::{Kind, LayerId};
 use crate::objects::{BLANK, side_by_side};
 use crate::{Catalog, Error, GroupLayers, names};
@@ -61,10 +62,16 @@ impl Catalog {
         let now = self.archive.host().runtime.wall_micros();
         let pauses = self.archive.pauses(newest.time).await?;
         let owed_from = pauses.go_back(newest.time.min(now), retention);
-        self.archive.collect_pauses(&pauses, owed_from).await?;
+        let held_from = pauses.go_back(newest.time.min(now), HOLD_LASTS);
+        self.archive.collect_pauses(&pauses, owed_from.min(held_from)).await?;
         let logged = self.last_restorable_by(owed_from).await?.map_or(Lsn::ZERO, |batch| batch.lsn);
         let old = logged.min(self.last_stored_by(pauses.go_back(now, retention)));
-        let span = self.spans().into_iter().rfind(|span| *span.start() <= old);
+        let spans = self.spans();
+        // This comes last, to leave a new reader the least time in which it goes unseen.
+        let mut held = self.archive.held_since(held_from).await?;
+        held.retain(|lsn| spans.iter().any(|span| span.contains(lsn)));
+        let old = held.into_iter().fold(old, Lsn::min);
+        let span = spans.into_iter().rfind(|span| *span.start() <= old);
         Ok(span.map_or(Lsn::ZERO, |span| old.min(*span.end())))
     }
 

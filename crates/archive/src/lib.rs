@@ -9,6 +9,7 @@ mod catalog;
 mod chain;
 mod collect;
 mod error;
+mod hold;
 mod layer;
 mod manifests;
 mod merge;

@@ -7,6 +7,7 @@
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
 //! VOLUME/pauses/FROM-UNTIL
+//! VOLUME/holds/LSN-TIME
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
 //! VOLUME/pieces/GROUP/UPTO-NOT_AFTER-KIND-NONCE-NUMBER
@@ -94,6 +95,14 @@ impl VolumeId {
 
     pub(crate) fn pause(self, (from, until): (i64, i64)) -> String {
         format!("{}/{from:016x}-{until:016x}", self.pauses())
+    }
+
+    pub(crate) fn holds(self) -> String {
+        format!("{self}/holds")
+    }
+
+    pub(crate) fn hold(self, lsn: Lsn, time: i64) -> String {
+        format!("{}/{:016x}-{time:016x}", self.holds(), lsn.0)
     }
 
     pub(crate) fn packs(self) -> String {
@@ -186,6 +195,10 @@ pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {
 
 pub fn parse_pause(name: &str) -> Option<(i64, i64)> {
     numbers(name).map(|[from, until]| (from as i64, until as i64))
+}
+
+pub fn parse_hold(name: &str) -> Option<(Lsn, i64)> {
+    numbers(name).map(|[lsn, time]| (Lsn(lsn), time as i64))
 }
 
 pub fn parse_manifest(name: &str) -> Option<ManifestId> {

@@ -3,6 +3,7 @@
 mod costs;
 mod expiry;
 mod formats;
+mod holds;
 mod model;
 mod stores;
 mod timelines;

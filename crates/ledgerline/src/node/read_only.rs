@@ -42,6 +42,7 @@ impl ReadOnly {
         let volume = origin.volume.parse().map_err(|_| anyhow!("the origin names no volume"))?;
         let archive = Archive::open(host, &location_of(origin)?, volume).await?;
         let snapshot = archive.catalog().await?.snapshot(Target::Lsn(origin.lsn)).await?;
+        tokio::spawn(archive.clone().keep_holding(origin.lsn));
         let pages = ArchivedPages(Arc::new(Reader {
             snapshot,
             geometry: archive.geometry(),

@@ -114,7 +114,7 @@ impl Process {
     ) -> Result<(), Standing> {
         // Find out what is left to fetch.
         let store = self.assign(identity, state).await?;
-        let snapshot = self.open(origin).await?;
+        let (archive, snapshot) = self.open(origin).await?;
         let segments = store.segments();
         let weigh = |segment: &Arc<Segment>| snapshot.bytes(segment.group);
         let is_missing = |segment: &&Arc<Segment>| segment.stack().layers().is_empty();
@@ -133,10 +133,12 @@ impl Process {
         let threads = MAX_THREADS.min(THREADS_PER_CORE * self.host.runtime.cores());
         let mut ended = join_all((0..threads).map(start_thread).collect::<Vec<_>>());
         let pause = REPORT_PAUSE_PER_NODE * state.layout.nodes.len() as u32;
+        let mut holding = Box::pin(archive.keep_holding(origin.lsn));
         let outcomes = loop {
             report.done_bytes = fetch.done_bytes.load(Relaxed);
             self.report(report).await.ok();
-            if let Either::Left((outcomes, _)) = select(&mut ended, self.host.sleep(pause)).await {
+            let rest = select(&mut holding, self.host.sleep(pause));
+            if let Either::Left((outcomes, _)) = select(&mut ended, rest).await {
                 break outcomes;
             }
         };
@@ -172,16 +174,17 @@ impl Process {
         Ok(self.open_store(identity.clone(), &loaded).await.map_err(failed)?.0)
     }
 
-    async fn open(&self, origin: &Origin) -> Result<Snapshot, Standing> {
+    async fn open(&self, origin: &Origin) -> Result<(Archive, Snapshot), Standing> {
         let origins = self.config.origins.as_ref();
         let location = origins.ok_or_else(|| failed("it cannot reach archives"))?.locate(origin);
         let volume = origin.volume.parse().map_err(|_| failed("the plan names no volume"))?;
         let location = location.map_err(failed)?;
-        let snapshot = async {
-            let catalog = Archive::open(&self.host, &location, volume).await?.catalog().await?;
-            catalog.snapshot(Target::Lsn(origin.lsn)).await
+        let opening = async {
+            let archive = Archive::open(&self.host, &location, volume).await?;
+            let snapshot = archive.catalog().await?.snapshot(Target::Lsn(origin.lsn)).await?;
+            Ok((archive, snapshot))
         };
-        snapshot.await.map_err(archive_failed)
+        opening.await.map_err(archive_failed)
     }
 }
 

@@ -149,6 +149,9 @@ impl Args {
         let target = earlier.map_or(self.target(), |earlier| Target::Lsn(earlier.lsn));
         let snapshot = find(&archive, target).await?;
         let batch = snapshot.batch();
+        if let Err(error) = archive.hold(batch.lsn).await {
+            eprintln!("warning: cannot keep that moment from expiring meanwhile, since {error}");
+        }
         let time = batch.time.map(|time| format!(", logged at {}", Moment(time)));
         println!("Restoring volume {volume} to LSN {}{}.", batch.lsn, time.unwrap_or_default());
         let key_file = key_file.map(|path| path.to_str().context("the key's path is not UTF-8"));
