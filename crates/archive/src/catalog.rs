@@ -7,6 +7,7 @@ use ledgerline_protocol::archiving::Survey;
 use ledgerline_protocol::layout::MAX_GROUPS;
 use parking_lot::Mutex;
 
+use crate::chain::Chain;
 use crate::{Archive, Batch, Error, GroupLayers, Manifests};
 
 pub struct Catalog {
@@ -53,10 +54,20 @@ impl Catalog {
 
     /// Returns the ranges of LSNs as of which every group can be given, in order (R19).
     pub(crate) fn spans(&self) -> Vec<RangeInclusive<Lsn>> {
+        self.common_spans(Chain::span)
+    }
+
+    /// Returns the parts of those ranges that no known damage touches.
+    pub(crate) fn sound_spans(&self) -> Vec<RangeInclusive<Lsn>> {
+        self.common_spans(Chain::sound_span)
+    }
+
+    fn common_spans(&self, span_of: fn(&Chain) -> RangeInclusive<Lsn>) -> Vec<RangeInclusive<Lsn>> {
         let Some(newest) = self.newest() else { return Vec::new() };
         let mut common = vec![Lsn::ZERO..=newest.lsn];
         for group in &self.groups {
-            let mut own: Vec<_> = group.chains.iter().map(|chain| chain.span()).collect();
+            let mut own: Vec<_> =
+                group.chains.iter().map(span_of).filter(|span| !span.is_empty()).collect();
             own.dedup_by(|later, kept| {
                 let overlaps = later.start() <= kept.end();
                 if overlaps {
@@ -75,13 +86,13 @@ impl Catalog {
 
     /// Returns the groups that cannot be given as of `lsn`.
     pub(crate) fn groups_lacking(&self, lsn: Lsn) -> impl Iterator<Item = GroupId> {
-        self.groups.iter().filter(move |it| it.chain_at(lsn).is_none()).map(|it| it.group)
+        self.groups.iter().filter(move |it| it.lacks_base(lsn)).map(|it| it.group)
     }
 
     /// Sums the archive up for the leader's status.
     pub async fn survey(&self) -> Result<Survey, Error> {
         let upto = self.newest().map_or(Lsn::ZERO, |newest| newest.lsn);
-        let spans = self.spans();
+        let spans = self.sound_spans();
         let window_start = match spans.last() {
             Some(span) => match self.window(span).await {
                 Err(error) if error.is_of_an_object() => None,

@@ -28,6 +28,8 @@ pub struct GroupLayers {
     pub(crate) log: Vec<Layer>,
     /// One for the empty volume and one for each base, in order.
     pub(crate) chains: Vec<Chain>,
+    /// The nonces of the layers that are noted as damaged.
+    pub(crate) damaged: Vec<u64>,
 }
 
 pub(crate) struct Chain {
@@ -36,6 +38,8 @@ pub(crate) struct Chain {
     pub end: Lsn,
     /// The newest manifest at which that is the group's last slice.
     pub witness: Option<ManifestId>,
+    /// From this LSN on it needs a layer that is noted as damaged.
+    damaged_from: Option<Lsn>,
 }
 
 impl Chain {
@@ -46,6 +50,11 @@ impl Chain {
     /// Returns the LSNs as of which the chain can give the group.
     pub fn span(&self) -> RangeInclusive<Lsn> {
         self.start()..=self.witness.map_or(self.end, |witness| witness.lsn.max(self.end))
+    }
+
+    /// Returns the part of its span that no known damage touches, which may be empty.
+    pub fn sound_span(&self) -> RangeInclusive<Lsn> {
+        self.damaged_from.map_or(self.span(), |from| self.start()..=Lsn(from.0 - 1))
     }
 }
 
@@ -85,9 +94,18 @@ impl Archive {
         for head in listed.iter().flatten().filter_map(|it| names::parse_head(&it.name, it.bytes)) {
             heads.entry(head.id.stretch.group).or_default().push(head);
         }
+        let names = listed.iter().flatten().map(|it| &it.name);
+        let notes: Vec<_> = names.filter_map(|name| names::parse_damage_note(name)).collect();
         let layers = |&group: &GroupId| {
+            let damaged = notes.iter().filter(|it| it.0 == group).map(|it| it.1).collect();
             let parts = manifests.parts_of(group).map(|(lsn, part)| self.id().part(lsn, part));
-            GroupLayers::new(group, heads.remove(&group).unwrap_or_default(), parts, manifests)
+            GroupLayers::new(
+                group,
+                heads.remove(&group).unwrap_or_default(),
+                damaged,
+                parts,
+                manifests,
+            )
         };
         Ok(groups.iter().map(layers).collect())
     }
@@ -101,6 +119,7 @@ impl GroupLayers {
     fn new(
         group: GroupId,
         mut listed: Vec<Layer>,
+        damaged: Vec<u64>,
         parts: impl Iterator<Item = Layer>,
         manifests: &Manifests,
     ) -> Self {
@@ -115,11 +134,16 @@ impl GroupLayers {
 
         let mut bases: Vec<&Layer> = of_kind(Kind::Base).collect();
         bases.dedup_by_key(|base| base.id.stretch);
-        let mut layers = Self { group, listed: Vec::new(), log, chains: Vec::new() };
+        let mut layers = Self { group, listed: Vec::new(), log, chains: Vec::new(), damaged };
         for base in [None].into_iter().chain(bases.into_iter().rev().cloned().map(Some)) {
-            let mut chain = Chain { base, end: Lsn::ZERO, witness: None };
-            let last = layers.log_from(chain.start()).last();
-            chain.end = last.map_or(chain.start(), |layer| layer.id.stretch.upto);
+            let mut chain = Chain { base, end: Lsn::ZERO, witness: None, damaged_from: None };
+            let log = layers.log_from(chain.start());
+            let bad = chain.base.iter().chain(log).find(|layer| layers.is_damaged(layer));
+            chain.damaged_from = bad.map(|layer| match layer.id.kind {
+                Kind::Base => chain.start(),
+                _ => Lsn(layer.id.stretch.after.max(chain.start()).0 + 1),
+            });
+            chain.end = log.last().map_or(chain.start(), |layer| layer.id.stretch.upto);
             chain.witness = manifests.witness(group, chain.end);
             layers.chains.push(chain);
         }
@@ -136,9 +160,25 @@ impl GroupLayers {
         &later[..later.iter().take_while(links_up).count()]
     }
 
-    /// Returns the chain with the newest base that can give the group as of `lsn`.
+    pub(crate) fn is_damaged(&self, layer: &Layer) -> bool {
+        self.damaged.contains(&layer.id.nonce)
+    }
+
+    /// Returns the chain with the newest base that can give all of the group as of `lsn`.
+    pub(crate) fn sound_chain_at(&self, lsn: Lsn) -> Option<&Chain> {
+        self.chains.iter().rfind(|chain| chain.sound_span().contains(&lsn))
+    }
+
+    /// Returns the chain to read as of `lsn`. A damaged one is better than none.
     pub(crate) fn chain_at(&self, lsn: Lsn) -> Option<&Chain> {
-        self.chains.iter().rfind(|chain| chain.span().contains(&lsn))
+        let any = || self.chains.iter().rfind(|chain| chain.span().contains(&lsn));
+        self.sound_chain_at(lsn).or_else(any)
+    }
+
+    /// Returns the damaged base that a new one at the slice `upto` is to replace.
+    pub fn damaged_base_at(&self, upto: Lsn) -> Option<LayerId> {
+        let base = self.chains.iter().find(|chain| chain.start() == upto)?.base.as_ref()?;
+        self.is_damaged(base).then_some(base.id)
     }
 
     /// Returns the layers that bring the chain's base to `lsn`, oldest first.

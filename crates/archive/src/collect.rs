@@ -71,7 +71,7 @@ impl Catalog {
         let mut held = self.archive.held_since(held_from).await?;
         held.retain(|lsn| spans.iter().any(|span| span.contains(lsn)));
         let old = held.into_iter().fold(old, Lsn::min);
-        let span = spans.into_iter().rfind(|span| *span.start() <= old);
+        let span = self.sound_spans().into_iter().rfind(|span| *span.start() <= old);
         Ok(span.map_or(Lsn::ZERO, |span| old.min(*span.end())))
     }
 
@@ -150,6 +150,10 @@ impl Catalog {
         let heads = group.listed.iter().filter(|layer| is_needless(layer.id));
         let has_pieces = heads.clone().any(|layer| layer.bytes > layer.head.end);
         objects.delete_all(heads.map(|layer| layer.object.to_string()).collect()).await?;
+        let is_gone = |nonce: &&u64| group.listed.iter().all(|layer| layer.id.nonce != **nonce);
+        let notes =
+            group.damaged.iter().filter(is_gone).map(|&it| volume.damage_note(group.group, it));
+        objects.delete_all(notes.collect()).await?;
         if !has_pieces && !is_swept {
             return Ok(());
         }

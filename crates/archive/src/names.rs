@@ -10,6 +10,7 @@
 //! VOLUME/holds/LSN-TIME
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
+//! VOLUME/layers/GROUP/damaged-NONCE
 //! VOLUME/pieces/GROUP/UPTO-NOT_AFTER-KIND-NONCE-NUMBER
 //! ```
 //!
@@ -121,6 +122,11 @@ impl VolumeId {
         format!("{}/{:05x}", self.all_layers(), group.0)
     }
 
+    /// Returns the name of a blank object, which says that the layer with this nonce could not be read.
+    pub(crate) fn damage_note(self, group: GroupId, nonce: u64) -> String {
+        format!("{}/damaged-{nonce:016x}", self.layers(group))
+    }
+
     pub(crate) fn pieces(self, group: GroupId) -> String {
         format!("{self}/pieces/{:05x}", group.0)
     }
@@ -211,8 +217,16 @@ pub fn parse_pack(name: &str) -> Option<Lsn> {
     numbers(name).map(|[lsn, _, _]| Lsn(lsn))
 }
 
+fn parse_group(name: &str) -> Option<GroupId> {
+    u32::from_str_radix(name.rsplit('/').nth(1)?, 16).ok().map(GroupId)
+}
+
+pub fn parse_damage_note(name: &str) -> Option<(GroupId, u64)> {
+    Some((parse_group(name)?, u64::from_str_radix(name.rsplit_once("/damaged-")?.1, 16).ok()?))
+}
+
 pub fn parse_head(name: &str, object_bytes: u64) -> Option<Layer> {
-    let group = GroupId(u32::from_str_radix(name.rsplit('/').nth(1)?, 16).ok()?);
+    let group = parse_group(name)?;
     let [id @ .., bytes, made_seconds] = numbers::<6>(name)?;
     let id = layer_id(group, id)?;
     Some(Layer { id, object: name.into(), head: 0..object_bytes, bytes, made_seconds })

@@ -66,19 +66,20 @@ impl GroupLayers {
 
     /// Says whether the group cannot be restored as of `newest`, the LSN of the newest manifest.
     pub fn lacks_base(&self, newest: Lsn) -> bool {
-        self.chain_at(newest).is_none()
+        self.sound_chain_at(newest).is_none()
     }
 
-    /// Says whether a base at the slice `upto` would be newer than any other, and begin a chain that
+    /// Says whether a base at the slice `upto` would be newer than any sound one, and begin a chain that
     /// reaches the newest manifest.
     pub fn gains_by_base(&self, upto: Lsn, newest: &Manifest) -> bool {
         let end = self.log_from(upto).last().map_or(upto, |layer| layer.id.stretch.upto);
-        self.chains.iter().all(|chain| chain.start() < upto) && end >= newest.tail_of(self.group)
+        let mut sound = self.chains.iter().filter(|chain| !chain.sound_span().is_empty());
+        sound.all(|chain| chain.start() < upto) && end >= newest.tail_of(self.group)
     }
 
     /// Says whether a new base is due: to close a gap, to shorten a restore, or to let old log expire.
     pub fn wants_base(&self, newest: Lsn, settings: &Settings, wall_micros: i64) -> bool {
-        let Some(chain) = self.chain_at(newest) else { return true };
+        let Some(chain) = self.sound_chain_at(newest) else { return true };
         let log = self.log_from(chain.start());
         // Some of the first run may be from before the base, and nothing says how much.
         let straddles = |layer: &&Layer| layer.id.stretch.after < chain.start();

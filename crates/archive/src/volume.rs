@@ -103,12 +103,17 @@ impl Archive {
         }))
     }
 
-    /// Puts the marker back if it has been deleted, and says whether it had. Nothing can be restored
+    /// Puts the marker back if it has been deleted or damaged, and says whether it had. Nothing can be restored
     /// without it, however complete the rest is.
     pub async fn mend_marker(&self) -> Result<bool, Error> {
         let Shared { objects, id, key, geometry, .. } = &*self.0;
         match read_value::<Marker>(objects, None, &id.marker()).await {
             Err(Error::Missing(_)) => {}
+            // It could be read when the term was opened, so it is of no other version or key.
+            Err(Error::Damaged(..)) if self.term().is_some() => {
+                self.check_term().await?;
+                objects.delete_all(vec![id.marker()]).await?;
+            }
             outcome => return outcome.map(|_| false),
         }
         let marker = Marker { geometry: *geometry, key: key.as_ref().map(Key::fingerprint) };

@@ -45,7 +45,7 @@ impl Catalog {
     /// Returns what can be restored, oldest first. Between two windows there is a gap.
     pub async fn windows(&self) -> Result<Vec<Window>, Error> {
         let mut windows = Vec::new();
-        for span in self.spans() {
+        for span in self.sound_spans() {
             windows.push(self.window(&span).await?);
         }
         Ok(windows)

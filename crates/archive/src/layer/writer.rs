@@ -60,6 +60,12 @@ impl LayerWriter {
         }
     }
 
+    /// Makes every reader and collector prefer this layer to another of the same stretch (R20).
+    pub fn outrank(&mut self, other: LayerId) {
+        assert!(self.pieces.is_empty(), "pieces are named by the nonce");
+        self.id.nonce = other.nonce.wrapping_sub(1 + (self.id.nonce >> 24));
+    }
+
     pub(crate) fn paced(self) -> Self {
         Self { paced_from: Some(self.archive.host().now()), ..self }
     }

@@ -5,6 +5,7 @@ mod expiry;
 mod formats;
 mod holds;
 mod model;
+mod scrubbing;
 mod stores;
 mod timelines;
 mod upkeep;

@@ -8,6 +8,7 @@ mod adoption;
 mod allowances;
 mod archive;
 mod archive_costs;
+mod archive_damage;
 mod archive_expiry;
 mod archive_mounts;
 mod archive_veto;

@@ -6,6 +6,7 @@
 
 mod orders;
 mod scan;
+mod scrub;
 mod snapshot;
 mod timeline;
 mod upkeep;
@@ -14,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, Settings};
+use ledgerline_archive::{Archive, Catalog, Settings, VolumeId};
 use ledgerline_host::{Instant, Priority};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_meta as meta;
@@ -51,11 +52,17 @@ struct Duties {
     groups: BTreeMap<GroupId, (Instant, Lsn)>,
     /// An order has told of a gap since upkeep last looked at every group.
     has_gap: bool,
+    /// The last order told of one.
+    is_gap_open: bool,
     /// When an order last had this node publish.
     published: Option<Instant>,
+    /// When it last published new log, or began to publish.
+    busy_at: Instant,
     /// When this node first packed after it last read the manifests.
     unread_since: Option<Instant>,
     survey: Option<Survey>,
+    /// What the last survey listed, until the scrubber has taken it.
+    unscrubbed: Option<(VolumeId, Arc<Catalog>)>,
     /// The groups that are in `long_jobs`, or whose job is under way.
     queued: Vec<GroupId>,
 }
@@ -78,12 +85,19 @@ pub fn spawn(
     // The lag has a limit, so the orders do not yield to a busy node's other work.
     store.spawn("archiver", Priority::Foreground, archiver.clone().serve(orders));
     store.spawn("archive-upkeep", Priority::Background, archiver.clone().keep_up());
+    store.spawn("archive-scrub", Priority::Background, archiver.clone().scrub());
     store.spawn("archive-bases", Priority::Background, archiver.do_long_jobs());
 }
 
 impl Archiver {
     fn is_current(&self, named: Instant) -> bool {
         self.store.host.now().since(named) < DUTY_LAPSES_AFTER
+    }
+
+    /// Returns the archive, if this is the node that publishes to it.
+    fn published_archive(&self) -> Option<Archive> {
+        let duties = self.duties.lock();
+        duties.archive.clone().filter(|_| duties.published.is_some_and(|at| self.is_current(at)))
     }
 
     /// Returns the archive, and the groups whose upkeep falls to this node, with their last slices.

@@ -97,7 +97,7 @@ impl Archiver {
                 self.resume(geometry, &order.history).await
             }
             ArchiveTask::Pack { timeline, term, durable, stretches, has_gap } => {
-                self.duties.lock().has_gap |= has_gap;
+                self.hear_of_gap(*has_gap);
                 let archive = self.archive(order.epoch, *timeline, *term).await?;
                 self.pack(archive, durable.lsn, stretches).await
             }
@@ -109,6 +109,14 @@ impl Archiver {
                 self.publish(archive, manifest).await
             }
         }
+    }
+
+    fn hear_of_gap(&self, is_open: bool) {
+        let mut duties = self.duties.lock();
+        if is_open && !duties.is_gap_open {
+            self.upkeep_wanted.notify_one();
+        }
+        (duties.has_gap, duties.is_gap_open) = (duties.has_gap || is_open, is_open);
     }
 
     async fn pack(
@@ -165,6 +173,9 @@ impl Archiver {
         let last = duties.published.replace(self.store.host.now());
         if !last.is_some_and(|last| self.is_current(last)) {
             duties.survey = None;
+        }
+        if duties.survey.is_none() || !manifest.parts.is_empty() {
+            duties.busy_at = self.store.host.now();
         }
         if duties.survey.is_none() || !manifest.skipped.is_empty() {
             self.survey_wanted.notify_one();

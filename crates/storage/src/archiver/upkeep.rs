@@ -77,7 +77,7 @@ impl Archiver {
     }
 
     /// Counts and logs a failure, and returns that the work is not done.
-    fn report(&self, error: &Error) -> bool {
+    pub(super) fn report(&self, error: &Error) -> bool {
         // Every failover ends a term, and the next order brings the new one.
         if matches!(error, Error::Displaced(_)) {
             return false;
@@ -250,6 +250,9 @@ impl Archiver {
             && snapshot.folded <= upto
         {
             let mut base = archive.begin_base(group, upto, self.settings.tuning);
+            if let Some(damaged) = layers.damaged_base_at(upto) {
+                base.outrank(damaged);
+            }
             match scan::write_images(store, &snapshot, upto, &mut base).await {
                 Ok(()) => {
                     base.commit().await.map(|()| _ = self.store.metrics.archive_bases.inc())?
@@ -269,27 +272,21 @@ impl Archiver {
     /// Sums up the archive and collects it, if this is the node that publishes. Says whether all of
     /// the volume can be restored.
     async fn survey(&self) -> Result<bool, Error> {
-        let archive = {
-            let duties = self.duties.lock();
-            duties
-                .archive
-                .clone()
-                .filter(|_| duties.published.is_some_and(|at| self.is_current(at)))
-        };
-        let Some(archive) = archive else { return Ok(true) };
+        let Some(archive) = self.published_archive() else { return Ok(true) };
         if archive.mend_marker().await? {
             tracing::error!(
-                "something else deletes from the archive; its marker has been put back"
+                "something else deletes from the archive, or damages it; its marker has been put back"
             );
             self.store.metrics.archive_gaps.inc();
         }
-        let catalog = archive.catalog().await?;
+        let catalog = Arc::new(archive.catalog().await?);
         let survey = catalog.survey().await?;
         let Some(newest) = catalog.manifests().newest() else { return Ok(false) };
         if !self.may_build_on(&archive, newest).await? {
             return Ok(false);
         }
         self.duties.lock().survey = Some(survey);
+        self.duties.lock().unscrubbed = Some((archive.id(), catalog.clone()));
         catalog.collect(self.settings.retention).await?;
         Ok(survey.groups_without_base == 0)
     }

@@ -1,0 +1,73 @@
+//! Damage in the store is found, shown and mended with no operator (R19).
+
+use bytes::Bytes;
+use ledgerline_archive::Target;
+use ledgerline_sim::cluster::Kind;
+use ledgerline_sim::plan::{ArchivePlan, Plan};
+
+use crate::archive::archived;
+use crate::stage::{MILLISECOND, SECOND, Stage, play_times};
+
+/// Flips a bit in one of the objects that `is_meant` picks.
+fn damage(stage: &Stage, is_meant: impl Fn(&str) -> bool) {
+    let mut rng = stage.sim.rng();
+    stage.site().bucket.with_objects(|all| {
+        let names = Vec::from_iter(all.keys().filter(|name| is_meant(name)).cloned());
+        let object = all.get_mut(rng.pick(&names)).unwrap();
+        let mut bytes = object.to_vec();
+        bytes[rng.below(object.len())] ^= 1;
+        *object = Bytes::from(bytes);
+    });
+}
+
+/// Waits until the archive's end can be restored again, and says whether a gap showed meanwhile.
+async fn until_mended(stage: &Stage) -> bool {
+    assert!(stage.restore(Target::Latest).await.is_err(), "the damage does not matter");
+    let (deadline, mut has_shown) = (stage.sim.now() + 300 * SECOND, false);
+    while stage.restore(Target::Latest).await.is_err() {
+        assert!(stage.sim.now() < deadline, "the damage stays");
+        stage.wait(500 * MILLISECOND).await;
+        has_shown |= stage.archive_status().unwrap().has_open_gap;
+    }
+    stage.until("no gap is open", || !stage.archive_status().unwrap().has_open_gap).await;
+    has_shown
+}
+
+#[test]
+fn a_damaged_base_of_an_idle_volume_is_shown_and_replaced() {
+    let late = |plan: &mut Plan| {
+        plan.archive = Some(ArchivePlan { begins_late: true, ..ArchivePlan::LASTING });
+    };
+    play_times(4, late, async |stage| {
+        stage.longest_commit(20 * SECOND).await;
+        stage.site().switch_on();
+        stage.restart(&stage.of_kind(Kind::Storage));
+        stage.demand_whole_archive().await;
+        for _ in 0..3 {
+            stage.wait(10 * SECOND).await;
+            damage(stage, |name| name.contains("-ba-"));
+            assert!(until_mended(stage).await);
+            stage.demand_whole_archive().await;
+        }
+    });
+}
+
+#[test]
+fn a_damaged_run_is_shown_and_a_new_base_does_without_it() {
+    play_times(4, archived, async |stage| {
+        stage.until_archived(stage.commit().await).await;
+        stage.wait(10 * SECOND).await;
+        damage(stage, |name| name.contains("/layers/"));
+        assert!(until_mended(stage).await);
+    });
+}
+
+#[test]
+fn a_damaged_marker_is_put_back() {
+    play_times(2, archived, async |stage| {
+        stage.until_archived(stage.commit().await).await;
+        stage.wait(30 * SECOND).await;
+        damage(stage, |name| name.starts_with("volumes/"));
+        until_mended(stage).await;
+    });
+}
