@@ -6,7 +6,7 @@ No restore gave a mixture. The open finds have scripts in `checks/known-bugs`.
 | Id | What goes wrong | Needs | In 0.2.0 | State |
 |---|---|---|---|---|
 | W1501 | The original backs nothing up, which `status` shows, and a copy's commits veto its next failover | A copy of a running site, with new keys and its own etcd, but the same `etcd_prefix`. The manual says to change that | Yes | Open |
-| W1503 | A site that is put back opens unasked, without archived commits | A copy made after `overrule-archive` and before the next commit; the store away again | It never waited (N125) | Open |
+| W1503 | A site that is put back opens unasked, without archived commits | A copy made after `overrule-archive` and before the next commit; the store away again | It never waited (N125) | Mended |
 | W1500 | `backups --verify` passes without the first base | A volume that had data before its archive, such as a restored one | Yes | Mended |
 | W1502 | A cluster passes for its own copy, and begins a timeline. `restore` needs `--volume`, and the old timeline never expires | A change of authority, and later of `etcd_prefix` | No | Open |
 

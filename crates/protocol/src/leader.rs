@@ -329,7 +329,7 @@ impl Leader {
         if let Phase::Recovering(recovery) = &mut self.phase {
             let nodes = self.archiving.iter().flat_map(Archiving::nodes).copied();
             let overruled = self.registrations.values().filter_map(|it| it.overruled_archive);
-            recovery.veto.configure(nodes.collect(), overruled.collect());
+            recovery.veto.configure(self.state.epoch, nodes.collect(), overruled.collect());
         }
     }
 

@@ -182,15 +182,17 @@ pub async fn accept_tear(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
 }
 
 pub async fn overrule_archive(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
-    let end = match observer.observe(false).await.held_up_by {
+    let status = observer.observe(false).await;
+    let unknown = ArchiveEnd::unknown(ledgerline_log::Epoch(status.epoch.try_into()?), at);
+    let end = match status.held_up_by {
         Some(Reason::ArchiveAhead(end)) if end.lsn == at => end,
-        Some(Reason::ArchiveUnknown(cut)) if cut == at => ArchiveEnd::unknown(cut),
+        Some(Reason::ArchiveUnknown(cut)) if cut == at => unknown,
         _ => bail!(
             "recovery is not waiting for an archive that ends at {at}; see `ledgerline status`"
         ),
     };
     admin::overrule_archive(&*observer.meta, end).await?;
-    if end == ArchiveEnd::unknown(at) {
+    if end == unknown {
         println!(
             "The volume will open at {at}. If its archive has later commits, they stay there, and the \
              backup goes on in a new timeline."

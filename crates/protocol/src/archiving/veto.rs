@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
-use ledgerline_log::{GroupId, Lsn};
+use ledgerline_log::{Epoch, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest};
@@ -45,9 +45,11 @@ pub struct ArchiveEnd {
 }
 
 impl ArchiveEnd {
-    /// Stands for an end that cannot be learnt, in an operator's word to open at `cut` without it.
-    pub fn unknown(cut: Lsn) -> Self {
-        Self { timeline: 0, lsn: cut }
+    /// Stands for an end that cannot be learnt, in an operator's word to open at `cut` without it. The word
+    /// is for one epoch's recovery, since a later one may be of disks that have been put back meanwhile.
+    /// The epoch takes the timeline's place, counted down from the top, where no timeline is.
+    pub fn unknown(epoch: Epoch, cut: Lsn) -> Self {
+        Self { timeline: u32::MAX - epoch.0, lsn: cut }
     }
 }
 
@@ -77,6 +79,8 @@ pub struct Veto {
     newest: Option<(u32, Manifest)>,
     /// The ends without which an operator lets the volume open.
     overruled: Vec<ArchiveEnd>,
+    /// The epoch that this recovery is to open.
+    epoch: Epoch,
     /// When the wait for an answer ends, if no disk may have been put back.
     deadline: Option<Instant>,
     /// When a cut was first found.
@@ -95,8 +99,8 @@ impl Veto {
         self.deadline.get_or_insert(now + PATIENCE);
     }
 
-    pub fn configure(&mut self, nodes: BTreeSet<NodeId>, overruled: Vec<ArchiveEnd>) {
-        (self.nodes, self.overruled) = (nodes, overruled);
+    pub fn configure(&mut self, epoch: Epoch, nodes: BTreeSet<NodeId>, overruled: Vec<ArchiveEnd>) {
+        (self.epoch, self.nodes, self.overruled) = (epoch, nodes, overruled);
     }
 
     /// Returns the question to send now, if any. The node that was asked longest ago is next.
@@ -192,7 +196,7 @@ impl Veto {
         };
         let may_go_on = is_known
             || has_quorums(reports, facts, is_proven)
-            || self.overruled.contains(&ArchiveEnd::unknown(cut.lsn));
+            || self.overruled.contains(&ArchiveEnd::unknown(self.epoch, cut.lsn));
         (!may_go_on).then_some(Objection::Unknown(cut.lsn))
     }
 
@@ -232,8 +236,6 @@ fn has_quorums(
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_log::Epoch;
-
     use super::*;
     use crate::archiving::ManifestId;
     use crate::history::Cut;
@@ -284,9 +286,9 @@ mod tests {
             // An operator's word is for one end, and for no other.
             let others =
                 vec![ArchiveEnd { timeline: 2, ..end }, ArchiveEnd { lsn: lsn("1/1"), ..end }];
-            veto.configure(BTreeSet::new(), others);
+            veto.configure(Epoch(3), BTreeSet::new(), others);
             assert_eq!(veto.end_beyond(&cut, &history(own)).is_some(), is_vetoed, "{case}");
-            veto.configure(BTreeSet::new(), vec![end]);
+            veto.configure(Epoch(3), BTreeSet::new(), vec![end]);
             assert_eq!(veto.end_beyond(&cut, &history(own)), None, "{case}");
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_log::Lsn;
+use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::History;
 use ledgerline_protocol::archiving::veto::ArchiveEnd;
 use ledgerline_protocol::status::Reason;
@@ -37,10 +37,15 @@ impl Stage {
         self.veto().unwrap()
     }
 
+    fn claimed_epoch(&self) -> Epoch {
+        let databases = self.of_kind(Kind::Database);
+        databases.iter().filter_map(|node| Some(node.status()?.epoch)).max().unwrap()
+    }
+
     /// Returns the word that would let recovery go on, once it asks for one.
     pub async fn await_unknown_end(&self) -> ArchiveEnd {
         let word = || match self.blockage()?.reason {
-            Reason::ArchiveUnknown(cut) => Some(ArchiveEnd::unknown(cut)),
+            Reason::ArchiveUnknown(cut) => Some(ArchiveEnd::unknown(self.claimed_epoch(), cut)),
             _ => None,
         };
         self.until("recovery waits for the archive or an operator", || word().is_some()).await;
@@ -137,7 +142,12 @@ fn an_archive_that_is_long_away_after_a_power_cut_still_has_its_say() {
             stage.site().bucket.set_conditions(store);
             stage.start_site_on(&copy);
             assert_eq!(stage.await_unknown_end().await.lsn, copy.last);
-            admin::overrule_archive(&*stage.bystander, ArchiveEnd::unknown(last)).await.unwrap();
+            admin::overrule_archive(
+                &*stage.bystander,
+                ArchiveEnd::unknown(stage.claimed_epoch(), last),
+            )
+            .await
+            .unwrap();
             stage.always("recovery waits", 60 * SECOND, || stage.writer().is_none()).await;
             stage.site().bucket.set_conditions(FAIR_WEATHER);
             assert_eq!(stage.await_veto().await.lsn, last);
@@ -207,5 +217,29 @@ fn a_store_that_is_down_frozen_or_slow_delays_a_failover_briefly_and_an_attended
             let took = time_after(&cut_power, true).await;
             assert!(took < power_cut + 12 * SECOND, "{took:?} against {power_cut:?}");
         }
+    });
+}
+
+#[test]
+fn a_word_to_open_without_the_archive_is_not_good_for_a_later_recovery() {
+    play_times(2, archived, async |stage| {
+        let last = stage.commit().await;
+        stage.until_archived(last).await;
+        stage.site().bucket.set_conditions(DOWN);
+        stage.power_off(&stage.all());
+        stage.restart(&stage.all());
+        admin::overrule_archive(&*stage.bystander, stage.await_unknown_end().await).await.unwrap();
+        stage.await_writer().await;
+        stage.power_off(&stage.all());
+        let disks = stage.all().iter().map(|node| node.drive().image()).collect();
+        let copy = SiteCopy { disks, history: stage.recorded().unwrap().history.clone(), last };
+
+        stage.site().bucket.set_conditions(FAIR_WEATHER);
+        stage.heal_and_audit().await;
+        stage.until_archived(stage.commit().await).await;
+        stage.site().bucket.set_conditions(DOWN);
+        stage.start_site_on(&copy);
+        stage.always("recovery waits", 60 * SECOND, || stage.writer().is_none()).await;
+        assert_eq!(stage.await_unknown_end().await.lsn, last);
     });
 }
