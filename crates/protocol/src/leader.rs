@@ -294,6 +294,17 @@ impl Leader {
         self.archiving.as_ref().map_or(Lsn::MAX, Archiving::floor)
     }
 
+    /// Returns the share of the disks' room that has gone since the archive was last added to.
+    pub fn room_taken_unarchived(&self) -> f64 {
+        self.archiving.as_ref().map_or(0.0, Archiving::room_taken)
+    }
+
+    pub fn handle_room(&mut self, bytes: u64) {
+        if let Some(archiving) = &mut self.archiving {
+            archiving.handle_room(bytes);
+        }
+    }
+
     /// Takes note that the disks have so little room that writes may be refused.
     pub fn handle_shortage(&mut self, now: Instant) {
         self.archiving.iter_mut().for_each(|archiving| archiving.handle_shortage(now));

@@ -27,6 +27,9 @@ use crate::PointSet;
 
 /// The limit unless an operator sets another.
 pub const DEFAULT_LIMIT_BYTES: u64 = 16 << 30;
+/// Beyond the limit, a late archive holds log until this share of the disks' room has gone. The rest lets
+/// storage fold it, and commits go on meanwhile.
+pub const ARCHIVE_SHARE_OF_ROOM: f64 = 0.5;
 /// While a disk is full the snapshots' limit is no more than this, which leaves ordinary statements alone.
 const FULL_DISK_LIMIT_BYTES: u64 = 256 << 20;
 /// Marks are this fraction of the limit apart, which bounds their number and the horizon's error.
@@ -168,7 +171,7 @@ impl Retention {
         self.ended_below
     }
 
-    /// No log before this is kept for the archive.
+    /// Log before this is kept for the archive only while the disks have room to spare.
     pub fn log_start(&self) -> Lsn {
         self.log_start
     }

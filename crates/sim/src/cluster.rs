@@ -398,6 +398,8 @@ impl World {
             kept_cuts: self.plan.kept_cuts,
             snapshot_log_bytes: (self.plan.archive.and_then(|it| it.little_held_bytes))
                 .unwrap_or(self.plan.snapshot_log_bytes),
+            archive_share_of_room: (self.plan.archive.and_then(|it| it.little_held_bytes))
+                .map_or(ledgerline_protocol::retention::ARCHIVE_SHARE_OF_ROOM, |_| 0.0),
         };
         let host = process.host();
         let volume = Volume::new(host.clone(), self.store_for(node, &host), config);

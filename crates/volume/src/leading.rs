@@ -501,6 +501,7 @@ impl LeaderDriver<'_> {
         let fleet = self.leader.status(now);
         let room = self.leader.room(now);
         self.room.set(room);
+        self.leader.handle_room(room.for_growth);
         // A commit is refused before it would take the last of the room, so that may never be zero.
         if fleet.short_of_room
             || room.for_growth < SHORTAGE_BATCHES * self.leader.batch_bytes() as u64

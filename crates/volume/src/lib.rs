@@ -67,6 +67,8 @@ pub struct Config {
     pub repair: RepairPolicy,
     /// While this node is the writer, a snapshot that holds back more log than this is ended.
     pub snapshot_log_bytes: u64,
+    /// A late archive may hold back as much, and more until this share of the disks' room has gone (R21).
+    pub archive_share_of_room: f64,
     /// How many cuts the history keeps: at least two, and the same on every node for the volume's whole life.
     pub kept_cuts: usize,
     /// The size of the node's page cache, which bounds the log that it keeps for replicas.

@@ -395,6 +395,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
         },
         repair,
         kept_cuts: KEPT_CUTS,
+        archive_share_of_room: retention::ARCHIVE_SHARE_OF_ROOM,
         cache_bytes: cluster.cache_bytes(node),
         snapshot_log_bytes: (cluster.snapshot_log_mb)
             .map_or(retention::DEFAULT_LIMIT_BYTES, |megabytes| u64::from(megabytes) << 20),

@@ -81,8 +81,8 @@ pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
         problems.push(Problem {
             what: format!("{state}{cause}."),
             remedy:
-                "Commits go on. Storage keeps up to `snapshot_log_mb` of log for it; beyond that \
-                     it will have a gap."
+                "Commits go on. Storage keeps the log for it until half of the disks' free room has \
+                     gone, and at least `snapshot_log_mb`; beyond that it will have a gap."
                     .to_owned(),
         });
     }

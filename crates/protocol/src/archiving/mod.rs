@@ -84,6 +84,9 @@ pub struct Archiving {
     newest_time: Option<i64>,
     /// The disks have run short, so storage folds what the archive lacks.
     has_given_way: bool,
+    /// The disks' room for more log, and the most that they have had since the last manifest.
+    room_bytes: u64,
+    most_room_bytes: u64,
     /// The last round that had to leave out some group's slices.
     last_gap: Option<Lsn>,
     survey: Option<Survey>,
@@ -130,6 +133,8 @@ impl Archiving {
             published_as_of: None,
             newest_time: None,
             has_given_way: false,
+            room_bytes: 0,
+            most_room_bytes: 0,
             last_gap: None,
             survey: None,
             problem: None,
@@ -144,6 +149,18 @@ impl Archiving {
     /// Returns the point above which storage should fold nothing, as it is not yet archived (R21).
     pub fn floor(&self) -> Lsn {
         if self.has_given_way { Lsn::MAX } else { self.archived.lsn }
+    }
+
+    /// Takes note of the disks' room for more log, which is `u64::MAX` until some have reported it.
+    pub fn handle_room(&mut self, bytes: u64) {
+        if bytes < u64::MAX {
+            (self.room_bytes, self.most_room_bytes) = (bytes, self.most_room_bytes.max(bytes));
+        }
+    }
+
+    /// Returns the share of the disks' room that has gone since the last manifest.
+    pub fn room_taken(&self) -> f64 {
+        (self.most_room_bytes - self.room_bytes) as f64 / self.most_room_bytes.max(1) as f64
     }
 
     /// Takes note that writes are being refused for lack of room. If the store has long been away,
@@ -318,6 +335,7 @@ impl Archiving {
                 }
                 (self.published_as_of, self.has_given_way) = (Some(manifest.time), false);
                 self.newest_time = Some(manifest.time);
+                self.most_room_bytes = self.room_bytes;
                 self.survey = survey.or(self.survey);
                 self.set_current_at(self.round_began.unwrap_or(now));
                 self.problem = None;

@@ -11,6 +11,7 @@ mod archive_costs;
 mod archive_damage;
 mod archive_expiry;
 mod archive_mounts;
+mod archive_room;
 mod archive_veto;
 mod bulk;
 mod client;

@@ -163,6 +163,7 @@ fn start_database(machine: &Machine) -> (Volume, Arc<Opening>) {
         repair: Default::default(),
         cache_bytes: usize::MAX,
         snapshot_log_bytes: u64::MAX,
+        archive_share_of_room: 0.0,
         kept_cuts: ledgerline_protocol::history::KEPT_CUTS,
     };
     let volume = Volume::new(host.clone(), Arc::new(embedded::Client::new(&host, META)), config);

@@ -17,7 +17,10 @@ impl LeaderDriver<'_> {
         let retention = &mut self.replica.retention;
         retention.handle_readers(now, &readers);
         self.node.points.end_below(retention.ended_below());
-        let unarchived = self.leader.archive_floor().max(retention.log_start());
+        let mut unarchived = self.leader.archive_floor();
+        if self.leader.room_taken_unarchived() >= self.node.config.archive_share_of_room {
+            unarchived = unarchived.max(retention.log_start());
+        }
         let readers = readers.at_or_above(retention.ended_below());
         self.leader.set_needed(&readers.and_all_from(unarchived));
     }
