@@ -7,10 +7,12 @@ Found by a model testing the operator's tools.
 **Shows:** `restore` rightly waits, though with the words "waiting: no restore is under way". `status --config NEW` says HEALTHY for a volume that has no database node, and `psql --config NEW` is a superuser's session on the old volume (4 of 4). If the old epoch is lower, only `psql` is misled (1 of 1). **Control:** that node is restarted on the new file.
 
 ## Cause
-`Observer::poll` (`ledgerline/src/status/observer.rs`) knows a node by its name, and by its home only with `--dir`. No report's cluster id is compared with the store's.
+`status` knew a node by its name, and by its home only with `--dir`. No report's cluster id was compared with the store's.
 
 ## Fix
-None yet.
+A database node reports its cluster id, and `Records::disowns` drops a report whose id is not the store's. `status` names that node. Every command that finds
+the writer by the status gains, such as `psql`, `switchover` and `restore`. While a restore is under way, a node that serves and has not registered is dropped too.
+That covers a writer of 0.2.0, and the time before the new cluster has an id. While the store is empty or does not answer, nothing can be compared.
 
 ## Test
-`checks/known-bugs/W1210-status-and-psql-take-the-old-clusters-writer-for-their-own.py`, which is expected to fail.
+`commands_do_not_take_the_old_clusters_writer_for_the_restored_ones` in `crates/ledgerline/tests/cluster/restored.rs`.

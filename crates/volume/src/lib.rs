@@ -136,6 +136,11 @@ impl Volume {
         self.0.status()
     }
 
+    /// The cluster's id, once it has been read from the metadata store.
+    pub fn cluster(&self) -> Option<u64> {
+        self.0.shared_status.lock().cluster
+    }
+
     /// Whether this is a writer that reaches nobody who could tell it of a successor. Its clients
     /// would wait for as long as that lasts, and had better look elsewhere.
     pub fn is_cut_off(&self) -> bool {

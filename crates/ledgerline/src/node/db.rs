@@ -146,6 +146,7 @@ impl Db {
         DbReport {
             warming: volume.role == Role::Replica && !self.engine.is_warm(),
             volume,
+            cluster: self.volume.cluster(),
             readable: self.engine.check_readable().is_ok(),
             login_failure: self.login_failure.lock().clone(),
             oldest_commit: self.commit_ages.lock().oldest(Instant::now()),

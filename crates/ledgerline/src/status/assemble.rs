@@ -27,6 +27,9 @@ pub(super) fn status(
     records: Result<Records, String>,
     password: Option<&str>,
 ) -> Status {
+    let is_stranger =
+        |report: &mut super::Report| records.as_ref().is_ok_and(|it| it.disowns(report));
+    let strangers = Vec::from_iter(seen.iter_mut().filter_map(|it| it.report.take_if(is_stranger)));
     // Placement goes by the zone that a node registered, whatever the file says now.
     for Observation { known, .. } in &mut seen {
         if let Some(entry) = records.as_ref().ok().and_then(|it| it.storage.get(&known.name)) {
@@ -127,6 +130,7 @@ pub(super) fn status(
     status.problems.extend(records.iter().flat_map(|it| diagnose::applicants(it, disks)));
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
+    status.problems.extend(strangers.iter().map(|report| diagnose::stranger(&report.name)));
     status.problems.extend(archive.into_iter().flat_map(super::archive::problems));
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };

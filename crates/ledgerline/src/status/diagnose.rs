@@ -249,6 +249,13 @@ pub(super) fn old_snapshot(snapshot: &OldestSnapshot) -> Option<Problem> {
     ))
 }
 
+pub(super) fn stranger(name: &str) -> Problem {
+    problem(
+        format!("The node at {name}'s address belongs to another cluster."),
+        "Restart it with this cluster's file, or give this cluster another machine.",
+    )
+}
+
 pub(super) fn problem(what: impl Into<String>, remedy: impl Into<String>) -> Problem {
     Problem { what: what.into(), remedy: remedy.into() }
 }

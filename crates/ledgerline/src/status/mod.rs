@@ -73,6 +73,9 @@ pub struct Report {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DbReport {
     pub volume: NodeStatus,
+    /// The id of the cluster that the node belongs to.
+    #[serde(default)]
+    pub cluster: Option<u64>,
     /// This says whether the engine would serve a statement now.
     pub readable: bool,
     /// This says whether a replica is still fetching the pages that the writer uses.

@@ -32,12 +32,31 @@ pub(super) struct Observation {
 }
 
 pub(super) struct Records {
+    pub cluster: Option<u64>,
+    pub is_being_restored: bool,
     pub volume: Option<VolumeState>,
     pub storage: BTreeMap<String, Registration>,
     pub databases: BTreeMap<String, DatabaseNode>,
 }
 
 impl Records {
+    /// Says whether a report is from a database node of another cluster, which has the same secrets.
+    pub fn disowns(&self, report: &Report) -> bool {
+        // A node whose own store has been emptied or replaced says so, and that must be heard.
+        let Some(db) = report.db.as_ref().filter(|db| !db.volume.metadata_lost) else {
+            return false;
+        };
+        match db.cluster.zip(self.cluster) {
+            Some((its, ours)) => its != ours,
+            // A restore begins in an empty store, so each of its nodes has registered since.
+            None => {
+                self.is_being_restored
+                    && db.volume.serving
+                    && !self.databases.contains_key(&report.name)
+            }
+        }
+    }
+
     pub fn known_nodes(&self) -> Vec<KnownNode> {
         let known = |name: &String, role, zone: &String, address: &str, http: &Option<String>| {
             let (name, zone, http) = (name.clone(), Some(zone.clone()), http.clone());

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use ledgerline_host::{Host, real};
 use ledgerline_meta::{self as meta, Store};
-use ledgerline_protocol::metadata::{DATABASE_PREFIX, STORAGE_PREFIX, VOLUME_KEY};
+use ledgerline_protocol::metadata::{CLUSTER_KEY, DATABASE_PREFIX, STORAGE_PREFIX, VOLUME_KEY};
+use ledgerline_protocol::origin::RESTORE_KEY;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -143,15 +144,19 @@ impl Observer {
     }
 
     async fn read_records(&self) -> Result<Records, String> {
-        let reads = futures::future::try_join3(
+        let reads = futures::future::try_join5(
+            meta::read(&*self.meta, CLUSTER_KEY),
+            async { Ok(self.meta.get(RESTORE_KEY).await?) },
             meta::read(&*self.meta, VOLUME_KEY),
             meta::read_all(&*self.meta, STORAGE_PREFIX),
             meta::read_all(&*self.meta, DATABASE_PREFIX),
         );
         let late = |_| "the metadata store does not answer".to_owned();
-        let (volume, storage, databases) =
+        let (cluster, restore, volume, storage, databases) =
             timeout(ROUND_LIMIT, reads).await.map_err(late)?.map_err(|error| error.to_string())?;
         Ok(Records {
+            cluster: cluster.map(|it| it.value),
+            is_being_restored: restore.is_some(),
             volume: volume.map(|it| it.value),
             storage: storage.into_iter().map(|(name, it)| (name, it.value)).collect(),
             databases: databases.into_iter().map(|(name, it)| (name, it.value)).collect(),

@@ -28,6 +28,7 @@ mod operations;
 mod repair;
 mod replicas;
 mod replication;
+mod restored;
 mod rollback;
 mod schema_changes;
 mod slips;
