@@ -20,8 +20,9 @@ const ATTEMPTS: u32 = 6;
 /// The first attempt is given this long, and each later one twice as long as the last. So a lost
 /// request costs little, and a slow store is still served.
 const FIRST_LIMIT: Duration = Duration::from_secs(2);
-/// An attempt is also given this long for each byte: 2 MB a second.
-const NANOS_PER_BYTE: u64 = 500;
+/// An attempt is also given this long for each byte: 250 kB a second. Transfers share a link, and one
+/// that is cut off has used it in vain.
+const NANOS_PER_BYTE: u64 = 4000;
 const PAUSES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_secs(1));
 
 #[derive(Clone)]

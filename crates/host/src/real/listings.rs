@@ -57,7 +57,9 @@ pub struct CheckedListings;
 
 impl HttpConnector for CheckedListings {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(options)?)))
+        // The caller limits each request by its size. The library's fixed limit would cut a large one off.
+        let options = options.clone().with_timeout_disabled();
+        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(&options)?)))
     }
 }
 

@@ -279,6 +279,19 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn a_request_to_s3_may_take_as_long_as_its_caller_allows() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let settings =
+            [("endpoint", &*endpoint), ("access_key_id", "a"), ("secret_access_key", "b")];
+        let (bucket, path) = (s3("bucket", &settings).unwrap(), Path::from("piece"));
+        // The store never answers, and the library by itself would give up after 30 s.
+        let outcome =
+            tokio::time::timeout(Duration::from_secs(33), bucket.put(&path, "x".into())).await;
+        assert!(outcome.is_err(), "{outcome:?}");
+    }
+
+    #[tokio::test]
     async fn a_folders_large_files_are_deleted_in_turn() {
         let root = tempfile::tempdir().unwrap();
         let store = object_store(&format!("file://{}", root.path().display())).unwrap();
