@@ -5,12 +5,16 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
+use ledgerline_host::Host;
 use ledgerline_meta::{self as meta, Store};
+use ledgerline_protocol::message::{Reply, Request, RequestBody};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::origin::{
     FETCHED_PREFIX, Fetched, Origin, RESTORE_KEY, RestorePlan, Standing,
 };
 use ledgerline_protocol::rollback::OldMetadata;
+use ledgerline_protocol::{View, codec};
 
 use crate::claim::{Registrations, read_registrations};
 use crate::volume_key;
@@ -45,13 +49,15 @@ impl From<meta::Unavailable> for Error {
     }
 }
 
+pub type Reports = BTreeMap<String, Option<Fetched>>;
+
 /// How far a restore has come.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// These storage nodes have yet to start.
     Registering(Vec<String>),
     /// Each storage node, with its report if it has made one.
-    Fetching(BTreeMap<String, Option<Fetched>>),
+    Fetching(Reports),
     /// The volume exists, and a database node can open it.
     Recorded,
 }
@@ -91,7 +97,7 @@ fn refuse_old_copy(registrations: &Registrations) -> Result<(), Error> {
 /// Lays the volume out once all of `nodes` have registered, and records it once they have fetched it.
 /// If `impatient`, four whole copies of every group are enough. `nonce` is a random number.
 pub async fn advance(
-    store: &dyn Store,
+    (host, store): (&Host, &dyn Store),
     (origin, nodes): (&Origin, &[String]),
     impatient: bool,
     nonce: u64,
@@ -111,10 +117,17 @@ pub async fn advance(
             continue;
         }
         let mut state = plan.value.state.ok_or(Error::TooFewNodes)?;
+        let suffice = |reports: &Reports| {
+            reports.values().all(|it| it.as_ref().is_some_and(Fetched::is_finished))
+                || impatient && Fetched::suffice(&state, reports.values().flatten())
+        };
         let reports = read_reports(store, &state).await?;
-        let is_whole = reports.values().all(|it| it.as_ref().is_some_and(Fetched::is_finished));
-        if !(is_whole || impatient && Fetched::suffice(&state, reports.values().flatten())) {
+        if !suffice(&reports) {
             return Ok(Stage::Fetching(reports));
+        }
+        let confirmed = confirm(host, &reports, &registrations).await;
+        if !suffice(&confirmed) {
+            return Ok(Stage::Fetching(confirmed));
         }
         state.durable = origin.durable_point(reports.values().flatten());
         state.marks = Fetched::marks(reports.values().flatten(), &registrations);
@@ -122,6 +135,20 @@ pub async fn advance(
         _ = volume_key::write(store, None, &state).await?;
     }
     Ok(Stage::Recorded)
+}
+
+/// Keeps the reports whose disks answer now. A node that has stopped may come back with an empty folder,
+/// and would fetch nothing once the volume exists.
+async fn confirm(host: &Host, reports: &Reports, registrations: &Registrations) -> Reports {
+    let ask = async |name: &String, report: Option<Fetched>| {
+        let (report, address) = (report?, &registrations.get(name)?.address);
+        let question =
+            Request { to: report.disk, view: View::default(), body: RequestBody::Describe };
+        let answer = host.ask_address(address, codec::encode(&question)).await?;
+        (codec::decode::<Reply>(&answer).ok()?.from == report.disk).then_some(report)
+    };
+    let answers = join_all(reports.iter().map(|(name, report)| ask(name, report.clone()))).await;
+    reports.keys().cloned().zip(answers).collect()
 }
 
 /// Says whether the store has the volume that begins at the origin. It fails if that is another.
@@ -142,10 +169,7 @@ pub async fn end(store: &dyn Store) -> Result<(), Error> {
 }
 
 /// Reads the reports of the disks that are in the layout, and fails if one of them has.
-async fn read_reports(
-    store: &dyn Store,
-    state: &VolumeState,
-) -> Result<BTreeMap<String, Option<Fetched>>, Error> {
+async fn read_reports(store: &dyn Store, state: &VolumeState) -> Result<Reports, Error> {
     let nodes = &state.layout.nodes;
     let mut reports: BTreeMap<_, _> = nodes.values().map(|it| (it.name.clone(), None)).collect();
     for (name, report) in meta::read_all::<Fetched>(store, FETCHED_PREFIX).await? {

@@ -28,6 +28,7 @@ pub struct Observer {
     pub cluster: Cluster,
     /// The folder of a local cluster.
     pub dir: Option<PathBuf>,
+    pub host: Host,
     pub meta: Arc<dyn Store>,
     pub caller: ControlClient,
     /// These nodes were registered the last time that the metadata store answered.
@@ -45,6 +46,7 @@ impl Observer {
             meta: metadata::connect(&cluster, host)?,
             cluster,
             dir: dir.map(Path::to_owned),
+            host: host.clone(),
             caller: ControlClient::new(host),
             registered: Mutex::default(),
             last: tokio::sync::Mutex::default(),

@@ -199,7 +199,8 @@ async fn restore_under_faults(sim: &Sim, backup: &Backup) -> bool {
         (sim.machine(name), reach_archive(sim, backup, outage), outage)
     });
     let meta = (sim.machine("meta"), backup.location.clone(), Duration::ZERO);
-    let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
+    let host = sim.machine("operator").start().host();
+    let store = embedded::Client::new(&host, META);
     boot(&meta.0, &meta.1);
     let (volume, opening) = start_database(&sim.machine("db"));
     while origin::begin(&store, &backup.origin).await.is_err() {}
@@ -209,7 +210,9 @@ async fn restore_under_faults(sim: &Sim, backup: &Backup) -> bool {
     let (impatient, mut faults) = (rng.chance(0.75), 12);
     loop {
         assert!(sim.now() < 600 * SECOND, "the restore does not end");
-        match origin::advance(&store, (&backup.origin, &names), impatient, rng.next_u64()).await {
+        match origin::advance((&host, &store), (&backup.origin, &names), impatient, rng.next_u64())
+            .await
+        {
             Ok(Stage::Recorded) => break,
             Ok(_) | Err(Error::Meta(_)) => {}
             Err(error) => panic!("{error}"),
@@ -254,7 +257,8 @@ fn a_restore_that_goes_on_without_a_zone_opens_with_no_operators_word() {
     let (backup, sim) = (back_up(), Sim::new(0));
     sim.run(async {
         let names = ["a1", "a2", "b1", "b2", "c1", "c2"].map(str::to_owned);
-        let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
+        let host = sim.machine("operator").start().host();
+        let store = embedded::Client::new(&host, META);
         boot(&sim.machine("meta"), &backup.location);
         let (_volume, opening) = start_database(&sim.machine("db"));
         while origin::begin(&store, &backup.origin).await.is_err() {}
@@ -266,7 +270,7 @@ fn a_restore_that_goes_on_without_a_zone_opens_with_no_operators_word() {
         }
         sim.sleep(5 * SECOND).await;
         machines[4..].iter().for_each(Machine::power_off);
-        while origin::advance(&store, (&backup.origin, &names), true, 1).await
+        while origin::advance((&host, &store), (&backup.origin, &names), true, 1).await
             != Ok(Stage::Recorded)
         {
             assert!(sim.now() < 300 * SECOND, "the restore does not end");
@@ -328,10 +332,11 @@ fn metadata_from_any_step_of_a_restore_is_reported_as_old_once_the_volume_has_op
         let sim = Sim::new(0);
         sim.run(async {
             let names = ["a1", "a2", "b1", "b2", "c1", "c2"].map(str::to_owned);
-            let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
+            let host = sim.machine("operator").start().host();
+            let store = embedded::Client::new(&host, META);
             let (meta, location) = (sim.machine("meta"), reach_archive(&sim, &backup, 9 * SECOND));
             let advance =
-                async || origin::advance(&store, (&backup.origin, &names), false, 1).await;
+                async || origin::advance((&host, &store), (&backup.origin, &names), false, 1).await;
             boot(&meta, &location);
             while origin::begin(&store, &backup.origin).await.is_err() {}
             let machines = names.each_ref().map(|name| sim.machine(name));
@@ -362,4 +367,42 @@ fn metadata_from_any_step_of_a_restore_is_reported_as_old_once_the_volume_has_op
         });
         sim.shut_down();
     }
+}
+
+#[test]
+fn a_restore_does_not_count_on_disks_that_were_emptied_after_they_had_finished() {
+    let (backup, sim) = (back_up(), Sim::new(0));
+    sim.run(async {
+        let names = ["a1", "a2", "b1", "b2", "c1", "c2"].map(str::to_owned);
+        let host = sim.machine("operator").start().host();
+        let store = embedded::Client::new(&host, META);
+        let advance = async || {
+            origin::advance((&host, &store), (&backup.origin, &names), true, 1).await.unwrap()
+        };
+        boot(&sim.machine("meta"), &backup.location);
+        while origin::begin(&store, &backup.origin).await.is_err() {}
+        let machines = names.each_ref().map(|name| sim.machine(name));
+        machines
+            .iter()
+            .for_each(|machine| boot(machine, &reach_archive(&sim, &backup, 9 * SECOND)));
+        sim.sleep(5 * SECOND).await;
+        advance().await;
+        sim.sleep(100 * SECOND).await;
+        machines.iter().for_each(Machine::power_off);
+        machines[..4].iter().for_each(|machine| machine.drive().wipe());
+        assert_ne!(advance().await, Stage::Recorded);
+
+        machines.iter().for_each(|machine| boot(machine, &reach_archive(&sim, &backup, SECOND)));
+        let (volume, opening) = start_database(&sim.machine("db"));
+        while opening.first.lock().is_none() {
+            assert!(sim.now() < 600 * SECOND, "the volume does not open");
+            advance().await;
+            sim.sleep(SECOND).await;
+        }
+        let point = opening.point.lock().clone().unwrap();
+        for (id, page) in &backup.pages {
+            assert!(volume.pages().read(*id, point.clone()).await.unwrap() == *page, "{id:?}");
+        }
+    });
+    sim.shut_down();
 }

@@ -1,11 +1,10 @@
 //! Takes an empty cluster through a restore: this does the waiting, and says what it waits for.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ledgerline_meta::{self as meta, Store};
 use ledgerline_protocol::origin::{Fetched, Origin, Standing};
-use ledgerline_volume::origin::{self, Error, Stage};
+use ledgerline_volume::origin::{self, Error, Reports, Stage};
 use tokio::time::sleep;
 
 use super::progress::Progress;
@@ -22,8 +21,6 @@ const STRAGGLER_GRACE: Duration = Duration::from_secs(30);
 const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// A larger number of nodes is counted, and not named.
 const NAMED_NODES: usize = 5;
-
-type Reports = BTreeMap<String, Option<Fetched>>;
 
 pub struct Rollout {
     observer: Observer,
@@ -65,8 +62,15 @@ impl Rollout {
             let asked = Instant::now();
             let is_stalled = !reports.is_empty() && last_news.elapsed() > STRAGGLER_GRACE;
             let what = (&self.origin, &nodes[..]);
-            match patiently(|| origin::advance(self.store(), what, is_stalled, rand::random()))
-                .await?
+            match patiently(|| {
+                origin::advance(
+                    (&self.observer.host, self.store()),
+                    what,
+                    is_stalled,
+                    rand::random(),
+                )
+            })
+            .await?
             {
                 Stage::Registering(absent) => {
                     progress.say(format!("waiting for {} to start", name_some(absent.iter())));
