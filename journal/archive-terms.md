@@ -34,6 +34,6 @@ and so chose different timelines for one leader.
 ## What is left
 - Metadata with no record, as from 0.2.0 or a rebuild, still begins an archive in a bare mount point. Nothing is spliced when the
   mount comes, and another node makes the first rounds, so one machine alone is noticed. If no machine had the mount, there was no veto.
-- A copy that keeps the original's authority, or its metadata's address, competes for the timeline. The loser begins another, unless it takes the winner for its successor (W1501).
+- A copy that keeps the original's authority, or its metadata's address, competes for the timeline. The loser begins another, unless it takes the winner for its successor.
 - A mixture from 0.2.0 is found by manifests of two histories, or by layers that overlap and disagree on the clock page. Collection
   removes both, and a record names neither its history nor the page that it was made for, so an older mixture cannot be found.

@@ -1,14 +1,14 @@
 # Testing the archive's terms
 
 A model that had not written the fixes of B1 to B6, B8, B9, B11, B13, J1, J3 and N125 tried to break them on real processes.
-No restore gave a mixture. The open finds have scripts in `checks/known-bugs`.
+No restore gave a mixture.
 
 | Id | What goes wrong | Needs | In 0.2.0 | State |
 |---|---|---|---|---|
-| W1501 | The original backs nothing up, which `status` shows, and a copy's commits veto its next failover | A copy of a running site, with new keys and its own etcd, but the same `etcd_prefix`. The manual says to change that | Yes | Open |
+| W1501 | The original backs nothing up, which `status` shows, and a copy's commits veto its next failover | A copy of a running site, with new keys and its own etcd, but the same `etcd_prefix`. The manual says to change that | Yes | Mended |
 | W1503 | A site that is put back opens unasked, without archived commits | A copy made after `overrule-archive` and before the next commit; the store away again | It never waited (N125) | Mended |
 | W1500 | `backups --verify` passes without the first base | A volume that had data before its archive, such as a restored one | Yes | Mended |
-| W1502 | A cluster passes for its own copy, and begins a timeline. `restore` needs `--volume`, and the old timeline never expires | A change of authority, and later of `etcd_prefix` | No | Open |
+| W1502 | A cluster passes for its own copy, and begins a timeline. `restore` needs `--volume`, and the old timeline never expires | A change of authority, and later of `etcd_prefix` | No | Mended |
 
 ## Causes
 - **W1501.** `Cluster::site` knows etcd only by its prefix. `check_not_deposed` then takes the copy's longer history for a successor's.

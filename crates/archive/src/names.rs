@@ -4,6 +4,7 @@
 //! volumes/VOLUME
 //! VOLUME/terms/NUMBER
 //! VOLUME/terms/NUMBER-NONCE
+//! VOLUME/terms/NONCE-KEYS-METADATA
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
 //! VOLUME/pauses/FROM-UNTIL
@@ -24,6 +25,7 @@ use std::str::FromStr;
 use ledgerline_log::{Epoch, GroupId, Lsn, Malformed};
 use ledgerline_protocol::archiving::{ManifestId, Part, Stretch};
 
+use crate::SiteId;
 use crate::layer::{Kind, Layer, LayerId};
 
 pub const MARKERS: &str = "volumes";
@@ -71,6 +73,11 @@ impl VolumeId {
     /// Returns the name of a blank object by which a listing alone shows whose a term is.
     pub(crate) fn term_tag(self, number: u64, nonce: u64) -> String {
         format!("{}-{nonce:016x}", self.term(number))
+    }
+
+    /// Returns the name of a blank object, which says that the cluster has had this site in a term.
+    pub(crate) fn term_site(self, nonce: u64, SiteId { keys, metadata }: SiteId) -> String {
+        format!("{}/{nonce:016x}-{keys:016x}-{metadata:016x}", self.terms())
     }
 
     pub(crate) fn manifests(self) -> String {
@@ -193,6 +200,10 @@ fn layer_id(group: GroupId, [upto, not_after, kind, nonce]: [u64; 4]) -> Option<
 pub fn parse_term(name: &str) -> Option<(u64, Option<u64>)> {
     let tag = numbers(name).map(|[number, nonce]| (number, Some(nonce)));
     tag.or(numbers(name).map(|[number]| (number, None)))
+}
+
+pub fn parse_term_site(name: &str) -> Option<(u64, SiteId)> {
+    numbers(name).map(|[nonce, keys, metadata]| (nonce, SiteId { keys, metadata }))
 }
 
 pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {

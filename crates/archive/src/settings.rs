@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_host::ObjectStore;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Key, SiteId};
+use crate::{Key, Site};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
@@ -40,7 +40,7 @@ impl fmt::Debug for Location {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub location: Location,
-    pub site: SiteId,
+    pub site: Site,
     /// Every batch of this much of the past stays restorable.
     pub retention: Duration,
     pub tuning: Tuning,

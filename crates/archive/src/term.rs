@@ -11,30 +11,9 @@ use bytes::Bytes;
 use ledgerline_protocol::History;
 use serde::{Deserialize, Serialize};
 
-use crate::objects::Objects;
+use crate::objects::{BLANK, Objects};
 use crate::volume::{read_value, seal_value};
-use crate::{Archive, Error, Key, VolumeId, names};
-
-/// Tells a cluster from a copy of its disks, which has the same cluster id.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SiteId {
-    keys: u64,
-    metadata: u64,
-}
-
-impl SiteId {
-    /// Takes what names the cluster's keys, and its metadata store.
-    pub fn new(keys: &[u8], metadata: &[u8]) -> Self {
-        let [keys, metadata] = [keys, metadata].map(xxhash_rust::xxh3::xxh3_64);
-        Self { keys, metadata }
-    }
-
-    /// A cluster may change its keys, or move. Only a copy is given both anew at once.
-    pub(crate) fn is_other_than(self, other: Self) -> bool {
-        self.keys != other.keys && self.metadata != other.metadata
-    }
-}
+use crate::{Archive, Error, Key, SiteId, VolumeId, names};
 
 /// Says whose log is written to a timeline, from now until the next term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +23,23 @@ pub struct Term {
     pub(crate) site: SiteId,
     /// A random number, which tells this term from one with its number in another folder.
     pub(crate) nonce: u64,
+}
+
+impl Term {
+    /// Says whether `site` is other than every site that the term's cluster has had in it.
+    pub(crate) async fn is_foreign_to(
+        &self,
+        site: SiteId,
+        objects: &Objects,
+        id: VolumeId,
+    ) -> Result<bool, Error> {
+        if !self.site.is_other_than(site) {
+            return Ok(false);
+        }
+        let listed = objects.list(&id.terms()).await?;
+        let mut noted = listed.iter().filter_map(|it| names::parse_term_site(&it.name));
+        Ok(noted.all(|(nonce, later)| nonce != self.nonce || later.is_other_than(site)))
+    }
 }
 
 /// Returns the number of a timeline's last term, or zero, and the term unless it is damaged. The
@@ -83,6 +79,12 @@ impl Archive {
         read_value(objects, key, &name).await
     }
 
+    /// Records the cluster's site, which may have changed since the term began.
+    pub async fn note_site(&self, site: SiteId) -> Result<(), Error> {
+        let Some(nonce) = self.term() else { return Ok(()) };
+        self.put(&self.id().term_site(nonce, site), BLANK).await
+    }
+
     /// Fails unless the store shows the term in which this was opened as the timeline's last.
     pub async fn check_term(&self) -> Result<(), Error> {
         let Some(own) = self.term() else { return Ok(()) };
@@ -105,10 +107,15 @@ impl Archive {
 
     pub(crate) async fn collect_terms(&self) -> Result<(), Error> {
         let listed = self.0.objects.list(&self.id().terms()).await?;
-        let number = |name: &str| names::parse_term(name).map(|(number, _)| number);
-        let last = listed.iter().filter_map(|it| number(&it.name)).max().unwrap_or(0);
-        let names = listed.into_iter().map(|it| it.name);
-        let ended = names.filter(|name| number(name).is_some_and(|it| it < last)).collect();
+        let (last, nonce) =
+            listed.iter().filter_map(|it| names::parse_term(&it.name)).max().unwrap_or_default();
+        let has_ended = |name: &String| {
+            names::parse_term(name).is_some_and(|(number, _)| number < last)
+                || names::parse_term_site(name)
+                    .zip(nonce)
+                    .is_some_and(|((its, _), last)| its != last)
+        };
+        let ended = listed.into_iter().map(|it| it.name).filter(has_ended).collect();
         self.0.objects.delete_all(ended).await
     }
 }

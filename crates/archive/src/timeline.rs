@@ -32,7 +32,11 @@ impl Owner {
         ids.retain(|id| id.cluster == self.cluster);
         // The recorded one may have lost only its marker.
         if let Some(id) = self.absent_from(&ids)
-            && !objects.list(&id.terms()).await?.is_empty()
+            && objects
+                .list(&id.terms())
+                .await?
+                .iter()
+                .any(|it| names::parse_term(&it.name).is_some())
         {
             ids.insert(ids.partition_point(|&it| it < id), id);
         }
@@ -58,8 +62,9 @@ impl Owner {
                 break;
             }
             let (_, term) = last_term(objects, location.key.as_ref(), id).await?;
-            if !term.is_some_and(|term| term.site.is_other_than(self.site)) {
-                return Ok(Some(id));
+            match term {
+                Some(term) if term.is_foreign_to(self.site, objects, id).await? => {}
+                _ => return Ok(Some(id)),
             }
         }
         Ok(None)
@@ -151,7 +156,7 @@ impl Archive {
                     objects.put(&id.term_tag(number, term.nonce), BLANK).await?;
                     return Ok(Some(term.nonce));
                 }
-                Some(term) if term.site.is_other_than(site) => return Ok(None),
+                Some(term) if term.is_foreign_to(site, objects, id).await? => return Ok(None),
                 Some(term) if !history.extends(&term.history) => {
                     return check_not_deposed(history, &term.history).map(|()| None);
                 }

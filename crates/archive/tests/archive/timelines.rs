@@ -147,6 +147,20 @@ fn a_cluster_that_changes_its_keys_and_then_moves_keeps_its_timeline() {
 }
 
 #[test]
+fn keys_that_change_within_a_term_count_until_the_next() {
+    run(0, None, async |model| {
+        let at = |keys, store| Owner { site: SiteId::new(keys, store), ..model.owner() };
+        let first = model.resume(at(b"a", b"x"), &first_epoch()).await.unwrap();
+        first.note_site(SiteId::new(b"b", b"x")).await.unwrap();
+        first.catalog().await.unwrap().collect(model.settings.retention).await.unwrap();
+        let mut history = recovered(1);
+        assert_eq!(model.resume(at(b"b", b"y"), &history).await.unwrap().id().timeline, 1);
+        history.push(Cut { epoch: Epoch(3), at: lsn(5), ..Cut::default() });
+        assert_eq!(model.resume(at(b"c", b"x"), &history).await.unwrap().id().timeline, 2);
+    });
+}
+
+#[test]
 fn a_folder_that_lacks_the_recorded_timeline_is_neither_believed_nor_written_to() {
     run(0, None, async |model| {
         model.settings.location.url = "file:///archive".to_owned();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use jiff::{Span, SpanRelativeTo};
-use ledgerline_archive::{DEFAULT_RETENTION, Key, Location, Settings, SiteId};
+use ledgerline_archive::{DEFAULT_RETENTION, Key, Location, Settings, Site, SiteId};
 use ledgerline_host::real;
 use ledgerline_protocol::origin::Origin;
 
@@ -101,17 +101,28 @@ impl Cluster {
     }
 
     /// A cluster without TLS has no keys to tell it from its copy, so its embedded store does for both.
-    fn site(&self) -> anyhow::Result<SiteId> {
-        let embedded = self.with_role(Role::Meta).next().map(|it| it.advertised().to_string());
-        let keys = match self.secrets.as_ref().filter(|_| self.uses_tls()) {
-            Some(folder) => {
-                let path = folder.join(AUTHORITY);
-                std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?
-            }
-            None => embedded.unwrap_or_default().into_bytes(),
+    pub fn site(&self) -> anyhow::Result<Site> {
+        let mut etcd = self.etcd.clone();
+        etcd.sort_unstable();
+        etcd.extend(self.etcd_prefix.clone());
+        let metadata = self.meta.as_ref().map_or(etcd.join(" "), ToString::to_string);
+        let Some(folder) = self.secrets.as_ref().filter(|_| self.uses_tls()) else {
+            let embedded = self.with_role(Role::Meta).next().map(|it| it.advertised().to_string());
+            let id = SiteId::new(embedded.unwrap_or_default().as_bytes(), metadata.as_bytes());
+            return Ok(Site::new(move || id));
         };
-        let metadata = self.meta.as_ref().map(ToString::to_string).or(self.etcd_prefix.clone());
-        Ok(SiteId::new(&keys, metadata.unwrap_or_default().as_bytes()))
+        let path = folder.join(AUTHORITY);
+        let keys =
+            std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let last_keys = parking_lot::Mutex::new(keys);
+        Ok(Site::new(move || {
+            let mut keys = last_keys.lock();
+            // The file may be away for a moment while it is replaced.
+            if let Ok(read) = std::fs::read(&path) {
+                *keys = read;
+            }
+            SiteId::new(&keys, metadata.as_bytes())
+        }))
     }
 
     /// Fails with the key that is wrong, and how.
@@ -177,6 +188,22 @@ mod tests {
         for text in ["yesterday", "2027-01-31", "2027-01-31 14:05 PST", "1800000000"] {
             assert!(text.parse::<Moment>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_copy_is_known_by_its_own_etcd_as_soon_as_it_has_its_own_keys() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let set_keys =
+            |at: usize, keys| std::fs::write(folders[at].path().join(AUTHORITY), keys).unwrap();
+        let [original, copy] = [0, 1].map(|at| {
+            set_keys(at, "first");
+            let (secrets, etcd) =
+                (Some(folders[at].path().into()), vec![format!("http://127.0.0.1:{at}")]);
+            Cluster { secrets, etcd, ..Cluster::default() }.site().unwrap()
+        });
+        assert!(!copy.id().is_other_than(original.id()));
+        set_keys(1, "second");
+        assert!(copy.id().is_other_than(original.id()));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, Catalog, Settings, VolumeId};
+use ledgerline_archive::{Archive, Catalog, Settings, SiteId, VolumeId};
 use ledgerline_host::{Instant, Priority};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_meta as meta;
@@ -61,6 +61,8 @@ struct Duties {
     /// When this node first packed after it last read the manifests.
     unread_since: Option<Instant>,
     survey: Option<Survey>,
+    /// The site that this node has last noted in the term.
+    noted_site: Option<SiteId>,
     /// What the last survey listed, until the scrubber has taken it.
     unscrubbed: Option<(VolumeId, Arc<Catalog>)>,
     /// The groups that are in `long_jobs`, or whose job is under way.

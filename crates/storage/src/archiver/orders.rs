@@ -168,8 +168,13 @@ impl Archiver {
         archive: Archive,
         manifest: &Manifest,
     ) -> Result<ArchiveOutcome, Error> {
+        let site = self.settings.site.id();
+        if self.duties.lock().noted_site != Some(site) {
+            archive.note_site(site).await?;
+        }
         archive.publish(manifest).await?;
         let mut duties = self.duties.lock();
+        duties.noted_site = Some(site);
         let last = duties.published.replace(self.store.host.now());
         if !last.is_some_and(|last| self.is_current(last)) {
             duties.survey = None;

@@ -17,7 +17,7 @@ impl Archiver {
     async fn owner(&self) -> Result<Owner, Error> {
         let recorded = meta::read::<u32>(&*self.meta, &self.timeline_key()).await;
         let timeline = recorded.map_err(without_record)?.map(|it| it.value);
-        Ok(Owner { cluster: self.store.identity.cluster, site: self.settings.site, timeline })
+        Ok(Owner { cluster: self.store.identity.cluster, site: self.settings.site.id(), timeline })
     }
 
     pub(super) async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
@@ -74,7 +74,7 @@ impl Archiver {
         };
         let mut duties = self.duties.lock();
         (duties.archive, duties.epoch) = (Some(archive.clone()), epoch);
-        (duties.published, duties.survey) = (None, None);
+        (duties.published, duties.survey, duties.noted_site) = (None, None, None);
         Ok(archive)
     }
 
