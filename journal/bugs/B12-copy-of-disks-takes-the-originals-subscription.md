@@ -7,10 +7,17 @@ Found by a model testing backups.
 **Shows:** copy a subscribed cluster by the four steps, and run the copy while the original is still stopped. The source has 100 rows. The original stays at 1, with "slot "feed" is at …, ahead of the subscription", and the hint to empty its tables and begin again. 2 of 2. **Control:** the copy is not started.
 
 ## Cause
-`Subscription::is_restored_in` (`catalog/src/subscription.rs`) compares cluster ids, which a copy keeps, and the steps do not mention subscriptions.
+`Subscription::is_restored_in` (`catalog/src/subscription.rs`) compares cluster ids, which a copy keeps.
 
 ## Fix
-None yet.
+A subscription also stores its site, by which the archive knows a copy too (`sql/src/session/subscriber/site.rs`). At another site it counts as restored: it does not run,
+`DROP SUBSCRIPTION` leaves the slot, and `import` refuses. `CREATE`, `ENABLE` and each start of the worker store the site, so a cluster may change its keys and later move.
+The site has a key of its own, which 0.2.0 ignores.
+
+A copy of disks on which only 0.2.0 has run the subscription has no site, and still takes the slot. So does a copy that keeps the original's keys.
+
+## Cost
+A cluster that gets new keys and moves, with no start of the worker in between, needs `ENABLE`.
 
 ## Test
-`checks/known-bugs/B12-copy-of-disks-takes-the-originals-subscription.py`, which is expected to fail.
+`disks_with_both_new_keys_and_a_new_address_leave_the_originals_slot_alone` in `crates/ledgerline/tests/cluster/restored.rs`.

@@ -13,6 +13,7 @@ pub struct Config {
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
     pub superuser: Superuser,
+    pub site: ledgerline_log::site::Site,
     /// The superuser logs in with the password above, whichever the volume has. This is for a node
     /// that serves another cluster's archive.
     pub superuser_password_overrides: bool,
@@ -55,6 +56,7 @@ impl Config {
             listen,
             tls: None,
             superuser,
+            site: Default::default(),
             superuser_password_overrides: false,
             max_connections: 10_000 + SUPERUSER_RESERVED_CONNECTIONS,
             max_sockets: usize::MAX,

@@ -85,6 +85,7 @@ impl Server {
         let address = listener.local_addr()?;
         let authenticator = login::Authenticator::new(&config);
         let node = SharedState::new(engine, config.max_connections);
+        node.site.get_or_init(|| config.site.clone());
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;
         let shared = Arc::new(Shared {
             node,

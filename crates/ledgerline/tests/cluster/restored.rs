@@ -1,6 +1,7 @@
 //! A restored volume is a cluster of its own.
 
-use ledgerline_testbed::{Cluster, ledgerline, query, run, until};
+use ledgerline_testbed::{Cluster, connect, ledgerline, query, run, until};
+use tokio_postgres::error::SqlState;
 
 use crate::backups::{archived, until_archived};
 
@@ -39,4 +40,45 @@ async fn commands_do_not_take_the_old_clusters_writer_for_the_restored_ones() {
             .then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_with_both_new_keys_and_a_new_address_leave_the_originals_slot_alone() {
+    let (cluster, ..) = archived(&format!("{SMALL} --groups 4")).await;
+    let elsewhere = cluster.annex(1);
+    let ask = async |sql: &str| {
+        query(&connect(&cluster.until_healthy().await.dsn).await.unwrap(), sql).await
+    };
+    let is_restored =
+        async || ask("SELECT restored FROM pg_stat_subscription_stats").await.unwrap();
+    let last_error = async || {
+        ask("SELECT coalesce(last_error, '') FROM pg_stat_subscription_stats").await.unwrap()
+    };
+    ask("CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false)").await.unwrap();
+    let own_port = cluster.site.first_port;
+    ask(&format!("ALTER SUBSCRIPTION s CONNECTION 'host=127.0.0.1 port={own_port} user=nobody'"))
+        .await
+        .unwrap();
+    ask("ALTER SUBSCRIPTION s ENABLE").await.unwrap();
+
+    // A move alone is no copy.
+    cluster.run("down").await;
+    cluster.run(&format!("up --detach --port {}", elsewhere.site.first_port)).await;
+    until("the worker has run", async || last_error().await.find(':')).await;
+    assert_eq!(is_restored().await, "f");
+
+    cluster.run("down").await;
+    for entry in std::fs::read_dir(cluster.dir.join("secrets")).unwrap().map(Result::unwrap) {
+        if ["ca.", "node."].iter().any(|it| entry.file_name().to_string_lossy().starts_with(it)) {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.run(&format!("up --detach --port {own_port}")).await;
+    until("the subscription stops", async || last_error().await.find("copied with the disks"))
+        .await;
+    assert_eq!(is_restored().await, "t");
+    let refusal = ask("DROP SUBSCRIPTION s").await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
+    ask("ALTER SUBSCRIPTION s ENABLE").await.unwrap();
+    assert_eq!(is_restored().await, "f");
 }

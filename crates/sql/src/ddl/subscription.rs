@@ -17,6 +17,7 @@ use crate::Context;
 use crate::session::settings::table::parse_bool;
 use crate::session::subscriber::progress::Progress;
 use crate::session::subscriber::publisher;
+use crate::session::subscriber::site;
 
 const HOW_TO_LEAVE_SLOT: &str =
     "To leave the slot, use ALTER SUBSCRIPTION ... DISABLE and then SET (slot_name = NONE).";
@@ -129,6 +130,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateSubscriptionStmt)
     options.set(&mut subscription)?;
     options.finish()?;
     add_publications(&mut subscription, &statement.publication)?;
+    site::claim(cx, &subscription).await?;
     if creates_slot && subscription.slot.is_none() {
         bail!(SYNTAX_ERROR, "subscription with slot_name = NONE must also set create_slot = false");
     } else if !connects {
@@ -160,6 +162,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterSubscriptionStmt) -
             // A restored copy that only disables it gains no right to drop the original's slot.
             if subscription.is_enabled {
                 subscription.cluster = cx.txn.cluster();
+                site::claim(cx, &subscription).await?;
             }
         }
         AlterSubscriptionSkip => options.position("lsn", &mut subscription.skipped)?,
@@ -193,9 +196,10 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterSubscriptionStmt) -
 pub(super) async fn drop(cx: &mut Context, statement: &DropSubscriptionStmt) -> Result<()> {
     let found = find(cx, &statement.subname);
     let Some(subscription) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
+    let is_restored = site::is_restored(cx, &subscription).await?;
     remove(cx, &subscription).await?;
     let Some(slot) = &subscription.slot else { return Ok(()) };
-    if subscription.is_restored_in(cx.txn.cluster()) {
+    if is_restored {
         return Err(error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
             "slot \"{slot}\" belongs to the cluster that this one was restored from"

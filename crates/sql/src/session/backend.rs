@@ -31,6 +31,8 @@ pub struct SharedState {
     pub(super) other_catalogs: super::databases::OtherCatalogs,
     pub max_connections: usize,
     pub started: i64,
+    /// Where the cluster runs. The server sets it before the first session.
+    pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
     pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
@@ -134,6 +136,7 @@ impl SharedState {
             other_catalogs: Default::default(),
             max_connections,
             started: datetime::now(),
+            site: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),
             next_pid: AtomicI32::new(1),

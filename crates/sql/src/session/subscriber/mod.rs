@@ -8,6 +8,7 @@ mod launcher;
 pub(crate) mod progress;
 pub(crate) mod publisher;
 mod receiver;
+pub(crate) mod site;
 mod views;
 mod worker;
 

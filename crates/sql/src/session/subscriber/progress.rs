@@ -4,12 +4,14 @@
 use ledgerline_catalog::encoding::{decode, encode};
 use ledgerline_catalog::{EngineResult, Oid, SourceHistory, SourcePosition};
 use ledgerline_engine::{Error, RowLock, Transaction, TreeId, Wait};
+use ledgerline_log::site::SiteId;
 use ledgerline_value::Result;
 
 /// Keeps these rows apart from the others of their tree.
 const KEY_PREFIX: u8 = 1;
 /// Follows a position's key in that of its history.
 const HISTORY_SUFFIX: u8 = 0;
+const SITE_SUFFIX: u8 = u8::MAX;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Progress {
@@ -36,6 +38,20 @@ impl Progress {
 
     pub async fn store_history(self, txn: &mut Transaction, history: &SourceHistory) -> Result<()> {
         txn.put(TreeId::SLOTS, &self.history_key(), &encode(history)).await.sql()
+    }
+
+    fn site_key(self) -> Vec<u8> {
+        [self.key(), vec![SITE_SUFFIX]].concat()
+    }
+
+    pub async fn read_site(self, txn: &mut Transaction) -> Result<Option<SiteId>> {
+        let latest = txn.latest().sql()?;
+        let stored = txn.get(&latest, TreeId::SLOTS, &self.site_key()).await.sql()?;
+        stored.as_deref().map(decode).transpose()
+    }
+
+    pub async fn store_site(self, txn: &mut Transaction, site: SiteId) -> Result<()> {
+        txn.put(TreeId::SLOTS, &self.site_key(), &encode(&site)).await.sql()
     }
 
     pub async fn read(self, txn: &mut Transaction) -> Result<Option<SourcePosition>> {
@@ -65,6 +81,9 @@ impl Progress {
     pub async fn erase(self, txn: &mut Transaction) -> Result<()> {
         if self.read_history(txn).await?.is_some() {
             txn.delete(TreeId::SLOTS, &self.history_key()).await.sql()?;
+        }
+        if self.read_site(txn).await?.is_some() {
+            txn.delete(TreeId::SLOTS, &self.site_key()).await.sql()?;
         }
         match self.read(txn).await? {
             Some(_) => txn.delete(TreeId::SLOTS, &self.key()).await.sql(),

@@ -103,13 +103,14 @@ async fn read_progress(worker: &mut Worker) -> Result<Resumption> {
     let (mut starts, mut uncopied) = (FxHashMap::default(), Vec::new());
     worker.begin().await?;
     worker.hold_definition().await?;
-    if worker.run.subscription.is_restored_in(worker.session.cx.txn.cluster()) {
+    if super::site::is_restored(&mut worker.session.cx, &worker.run.subscription).await? {
         return Err(error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the subscription was restored from a backup"
+            "the subscription was restored from a backup, or copied with the disks"
         )
         .with_hint("If no other cluster reads its slot, run ALTER SUBSCRIPTION ... ENABLE."));
     }
+    super::site::claim(&mut worker.session.cx, &worker.run.subscription).await?;
     for (&oid, table) in &worker.run.subscription.tables {
         match worker.progress(Some(oid)).read(&mut worker.session.cx.txn).await? {
             None if table.wants_copy => uncopied.push(oid),

@@ -37,12 +37,12 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
              latest_end_lsn pg_lsn, latest_end_time timestamptz, copied_rows int8",
             |cx| cx.catalog.subscriptions().flat_map(|it| worker_rows(cx, it)).collect(),
         ),
-        SystemRelation::new(
+        SystemRelation::reading(
             12954,
             "pg_stat_subscription_stats",
             "subid oid, subname name, apply_error_count int8, sync_error_count int8, \
              stats_reset timestamptz=null, last_error text, restored bool",
-            |cx| cx.catalog.subscriptions().map(|it| errors_row(cx, it)).collect(),
+            |cx| Box::pin(errors_rows(cx)),
         ),
         SystemRelation::reading(
             12955,
@@ -133,7 +133,16 @@ fn worker_rows(cx: &Context, subscription: &Subscription) -> Vec<Row> {
     }
 }
 
-fn errors_row(cx: &Context, subscription: &Subscription) -> Row {
+async fn errors_rows(cx: &mut Context) -> Result<Vec<Row>> {
+    let (catalog, mut rows) = (cx.catalog.clone(), Vec::new());
+    for subscription in catalog.subscriptions().collect::<Vec<_>>() {
+        let is_restored = super::site::is_restored(cx, subscription).await?;
+        rows.push(errors_row(cx, subscription, is_restored));
+    }
+    Ok(rows)
+}
+
+fn errors_row(cx: &Context, subscription: &Subscription, is_restored: bool) -> Row {
     let histories = cx.session.node.subscribers.0.lock();
     let history = histories.get(&subscription.oid);
     let failure = history.and_then(|it| it.failure.as_ref()).filter(|_| may_see_secrets(cx));
@@ -143,7 +152,7 @@ fn errors_row(cx: &Context, subscription: &Subscription) -> Row {
         history.map_or(0, |it| it.apply_errors),
         history.map_or(0, |it| it.copy_errors),
         failure.map(|it| spell_out(&it.error)),
-        subscription.is_restored_in(cx.txn.cluster()),
+        is_restored,
     ]
 }
 
