@@ -333,11 +333,12 @@ pub async fn adopt_superuser(engine: &Arc<Engine>, user: &str, password: &str) -
     let Some(Object::Role(role)) = stored.map(|bytes| decode(&bytes)).transpose()? else {
         return Ok(());
     };
-    if role.name != user || role.verifier.as_ref().is_some_and(|it| it.is_of(password)) {
+    let has_password = role.verifier.as_ref().is_some_and(|it| it.is_of(password));
+    if role.name != user || (has_password && role.valid_until.is_none()) {
         return Ok(());
     }
     let verifier = Some(ScramVerifier::from_password(password, rand::random()));
-    let role = Object::from(Role { verifier, ..Role::clone(&role) });
+    let role = Object::from(Role { verifier, valid_until: None, ..Role::clone(&role) });
     txn.put(TreeId::CATALOG, &key, &encode(&role)).await.sql()?;
     txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?;
     txn.commit().await.sql()?.wait().await.sql()

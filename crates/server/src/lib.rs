@@ -86,6 +86,9 @@ impl Server {
         let authenticator = login::Authenticator::new(&config);
         let node = SharedState::new(engine, config.max_connections);
         node.site.get_or_init(|| config.site.clone());
+        if config.superuser_password_overrides {
+            node.archive_superuser.get_or_init(|| config.superuser.name.clone());
+        }
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;
         let shared = Arc::new(Shared {
             node,

@@ -82,3 +82,16 @@ async fn disks_with_both_new_keys_and_a_new_address_leave_the_originals_slot_alo
     ask("ALTER SUBSCRIPTION s ENABLE").await.unwrap();
     assert_eq!(is_restored().await, "f");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_superusers_new_password_does_not_end_with_the_old_one() {
+    let (original, url, _) = archived(&format!("{SMALL} --groups 4")).await;
+    let client = original.writer().await;
+    query(&client, "CREATE ROLE vault SUPERUSER LOGIN PASSWORD 'sealed'").await.unwrap();
+    query(&client, "ALTER ROLE ledgerline VALID UNTIL '2001-01-01'").await.unwrap();
+    until_archived(&client, &format!("--from {url}")).await;
+    for (annex, kind) in [(1, SMALL), (2, "--read-only")] {
+        let restored = original.annex(annex).restore_from(&format!("--from {url} {kind}")).await;
+        assert_eq!(query(&connect(&restored.dsn).await.unwrap(), "SELECT 1").await.unwrap(), "1");
+    }
+}

@@ -33,6 +33,8 @@ pub struct SharedState {
     pub started: i64,
     /// Where the cluster runs. The server sets it before the first session.
     pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
+    /// Set on a node that serves another cluster's archive: the role that logs in with this node's password.
+    pub archive_superuser: std::sync::OnceLock<String>,
     pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
@@ -137,6 +139,7 @@ impl SharedState {
             max_connections,
             started: datetime::now(),
             site: Default::default(),
+            archive_superuser: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),
             next_pid: AtomicI32::new(1),
