@@ -6,10 +6,10 @@ Found by a model testing the operator's tools.
 **Promise:** P214. **Needs:** plain use: a volume that has grown. **Shows:** 24 of 32 (3 of 3). Only empty groups should be concerned. **Control:** no growth under the load.
 
 ## Cause
-`Snapshot::groups` (`archive/src/snapshot.rs`) counts the groups that the archive knows, which seem to end at the last that was written to.
+A restore counts the groups that the newest manifest lists, and a leader listed none after the last that it had written to.
 
 ## Fix
-None yet.
+A manifest lists every group of the layout. One that was never written to has a tail of zero, as it always could.
 
 ## Test
-`checks/known-bugs/W1209-a-restored-volume-has-fewer-groups.py`, which is expected to fail.
+`groups_that_were_added_and_never_written_to_are_restored` in `crates/ledgerline/tests/cluster/restored.rs`.

@@ -95,3 +95,17 @@ async fn the_superusers_new_password_does_not_end_with_the_old_one() {
         assert_eq!(query(&connect(&restored.dsn).await.unwrap(), "SELECT 1").await.unwrap(), "1");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn groups_that_were_added_and_never_written_to_are_restored() {
+    let (original, url, _) = archived(&format!("{SMALL} --groups 4 --group-mb 1")).await;
+    let client = original.writer().await;
+    query(&client, "CREATE TABLE t AS SELECT n, md5(n::text) FROM generate_series(1, 200000) n")
+        .await
+        .unwrap();
+    let grown = original.until_status("it has grown ahead", |it| it.groups.total >= 28).await;
+    query(&client, "INSERT INTO t VALUES (0, '')").await.unwrap();
+    until_archived(&client, &format!("--from {url}")).await;
+    let restored = original.annex(1).restore_from(&format!("--from {url} {SMALL}")).await;
+    assert!(restored.until_healthy().await.groups.total >= grown.groups.total);
+}

@@ -23,7 +23,7 @@ pub use self::message::{
 use crate::metadata::Registration;
 use crate::recovery::Facts;
 use crate::status::ArchiveStatus;
-use crate::{DurablePoint, History, Layout, NodeId};
+use crate::{DurablePoint, Layout, NodeId};
 
 /// Rounds begin this far apart. Each costs a request of the store from every node that archives.
 const ROUND: Duration = Duration::from_secs(1);
@@ -186,21 +186,23 @@ impl Archiving {
             && is_due
             && let Some(confirmed_at) = moment.confirmed_at
         {
-            self.begin_round(moment, confirmed_at, facts.history);
+            self.begin_round(moment, confirmed_at, facts);
         }
         self.calls.pass_over_late(now, self.lag(now), |node| facts.roster.answers(now, node));
         self.delegate(now, facts);
         self.calls.poll_due(now)
     }
 
-    fn begin_round(&mut self, moment: &Moment<'_>, confirmed_at: Instant, history: &History) {
-        let Tails { lsn, groups: tails } = moment.durable.clone();
+    fn begin_round(&mut self, moment: &Moment<'_>, confirmed_at: Instant, facts: Facts<'_>) {
+        let Tails { lsn, groups: mut tails } = moment.durable.clone();
         let round = self.calls.begin_round();
         let waiting = (0..tails.len() as u32).map(GroupId).collect();
+        // A restore makes as many groups as the manifest lists, so it lists the unwritten ones too.
+        tails.resize(tails.len().max(facts.layout.groups.len()), Lsn::ZERO);
         let manifest = Manifest {
             id: ManifestId { lsn, epoch: moment.epoch, round },
             previous: self.previous,
-            history: history.clone(),
+            history: facts.history.clone(),
             time: moment.wall_micros - moment.now.since(confirmed_at).as_micros() as i64,
             tails,
             parts: Vec::new(),
