@@ -1,10 +1,13 @@
 //! The state of continuous backup, as `status` and the console show it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::status::ArchiveStatus;
 use serde::Serialize;
 
+use super::observation::Records;
 use super::render::{count, size, span};
 use super::{Problem, unix_ms};
 
@@ -63,6 +66,26 @@ impl From<&ArchiveStatus> for Archive {
 /// from its own start, which would make a failover look like the end of the store's outage.
 fn is_lag_known(status: &ArchiveStatus) -> bool {
     status.published_as_of.is_some()
+}
+
+/// Says whether a change of `archive` has reached only some storage nodes, so that no archive has a copy of
+/// every group. Only more restarts can end that.
+pub(super) fn is_partly_set(records: &Records) -> bool {
+    let Some(VolumeState { layout, .. }) = &records.volume else { return false };
+    let settings = records.storage.values().filter_map(|entry| Some((entry.id, entry.archive?)));
+    let settings = BTreeMap::from_iter(settings);
+    let has_every_group = |archive: &u64| {
+        let mut groups = layout.groups.iter();
+        groups.all(|members| members.iter().any(|it| settings.get(&it.voter.node) == Some(archive)))
+    };
+    !settings.is_empty() && !BTreeSet::from_iter(settings.values()).into_iter().any(has_every_group)
+}
+
+pub(super) fn partly_set() -> Problem {
+    super::diagnose::problem(
+        "Nothing is being backed up, as too few storage nodes have the same `archive`.",
+        "Go on restarting them with the same settings, one at a time.",
+    )
 }
 
 pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {

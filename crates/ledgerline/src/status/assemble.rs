@@ -131,7 +131,11 @@ pub(super) fn status(
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
     status.problems.extend(strangers.iter().map(|report| diagnose::stranger(&report.name)));
-    status.problems.extend(archive.into_iter().flat_map(super::archive::problems));
+    if archive.is_some() && records.as_ref().is_ok_and(super::archive::is_partly_set) {
+        status.problems.push(super::archive::partly_set());
+    } else {
+        status.problems.extend(archive.into_iter().flat_map(super::archive::problems));
+    }
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }

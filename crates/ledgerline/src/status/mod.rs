@@ -343,6 +343,13 @@ pub struct Groups {
 }
 
 impl Status {
+    /// Says whether the cluster is healthy, or lacks only the rest of a rolling restart to be so.
+    pub fn allows_next_restart(&self) -> bool {
+        let needs_restarts = |problem: &Problem| problem.what == archive::partly_set().what;
+        self.health == Health::Healthy
+            || self.health == Health::Degraded && self.problems.iter().all(needs_restarts)
+    }
+
     pub fn writer(&self) -> Option<&NodeView> {
         self.nodes.iter().find(|node| node.role == NodeRole::Writer)
     }

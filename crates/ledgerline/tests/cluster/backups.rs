@@ -594,3 +594,18 @@ async fn nodes_that_are_started_by_hand_fetch_their_own_segments_and_meet_in_etc
     assert_eq!(payments(&fleet).await, payments(&cluster).await);
     assert!(complaint(&mut restore()).await.contains("already has a volume"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_that_turns_backups_on_can_wait_after_its_first_node() {
+    let cluster =
+        Cluster::up_at(Site::reserve().await, "--storage-nodes 9 --replicas 0 --groups 12").await;
+    let (file, folder) = (cluster.dir.join("cluster.toml"), cluster.site.path("archive"));
+    let settings = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, format!("archive = 'file://{}'\n{settings}", folder.display())).unwrap();
+    cluster.kill(&["store-a1"]).await;
+    cluster.start(&["store-a1"]).await;
+    cluster
+        .until_status("the lack shows", |it| it.complaints().contains("Nothing is being backed up"))
+        .await;
+    assert!(cluster.run("status --wait 120").await.starts_with("DEGRADED"));
+}
