@@ -214,6 +214,25 @@ impl Registration {
         self.lost_commits.filter(|lost| !lost.acknowledged)
     }
 
+    /// Turns the node's word against a cut into a report of a loss, once the volume has committed after
+    /// that cut. The node does so itself, unless it has stopped. How far its log went is then unknown.
+    pub fn settle_objection(&mut self, volume: &VolumeState) {
+        let Some(OldMetadata { stored, seen }) = self.old_metadata else { return };
+        let place = stored.cuts.saturating_add(1);
+        let Some(&cut) = volume.history.since(stored.cuts).first() else { return };
+        // A refusal of old metadata names the layout that the disk has seen, and an objection does not.
+        let is_objected_to = seen.layout_version == 0
+            && !volume.history.has_outrun(place)
+            && place <= seen.cuts
+            && cut.epoch <= stored.epoch
+            && cut.epoch < seen.epoch;
+        let has_served = cut.epoch <= volume.durable.lsn.epoch();
+        if is_objected_to && has_served && self.lost_commits.is_none() {
+            let lost = LostCommits { disk: self.id, durable: Lsn::ZERO, cut, acknowledged: false };
+            (self.lost_commits, self.old_metadata) = (Some(lost), None);
+        }
+    }
+
     /// A loss that may yet prove to be old metadata. Its disk is kept until that is settled.
     pub fn disputed_loss(&self) -> Option<LostCommits> {
         // The report of a disk that has been given up may stand beside its successor's refusal to start.

@@ -132,6 +132,13 @@ impl fmt::Display for OldMetadata {
 impl fmt::Display for LostCommits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (durable, Cut { epoch, at, .. }) = (self.durable, self.cut);
+        if durable == Lsn::ZERO {
+            return write!(
+                f,
+                "a disk has a later epoch's log, but epoch {} went on from {at}",
+                epoch.0
+            );
+        }
         write!(f, "the log was durable up to {durable}, but epoch {} went on from {at}", epoch.0)
     }
 }

@@ -93,6 +93,7 @@ pub async fn overrule_archive(store: &dyn Store, end: ArchiveEnd) -> Result<(), 
 /// Ends the node's alarm over lost commits (R13). It then deletes them, and is rebuilt from its peers.
 pub async fn acknowledge_loss(store: &dyn Store, name: &str) -> Result<LostCommits, Error> {
     let mut reported = None;
+    settle_objection(store, name).await?;
     amend(store, name, |entry| {
         if let Some(lost) = &mut entry.lost_commits {
             lost.acknowledged = true;
@@ -101,6 +102,18 @@ pub async fn acknowledge_loss(store: &dyn Store, name: &str) -> Result<LostCommi
     })
     .await?;
     reported.ok_or_else(|| Error::NoLoss(name.to_owned()))
+}
+
+/// Records the loss that a node would have reported by now, had it not stopped.
+async fn settle_objection(store: &dyn Store, name: &str) -> Result<(), Error> {
+    let Some(volume) = meta::read::<VolumeState>(store, VOLUME_KEY).await? else { return Ok(()) };
+    let settle = |stored: Option<Registration>| {
+        let mut entry = stored.clone()?;
+        entry.settle_objection(&volume.value);
+        Some(entry).filter(|entry| Some(entry) != stored.as_ref())
+    };
+    meta::update(store, &format!("{STORAGE_PREFIX}{name}"), settle).await?;
+    Ok(())
 }
 
 /// How many segments, voting or being built, the recorded layout has on the node.
@@ -122,6 +135,7 @@ pub async fn segments_on(store: &dyn Store, name: &str) -> Result<usize, Error> 
 /// Forgets a node that has been drained and stopped.
 pub async fn remove(store: &dyn Store, name: &str) -> Result<(), Error> {
     let key = format!("{STORAGE_PREFIX}{name}");
+    settle_objection(store, name).await?;
     while let Some(entry) = meta::read::<Registration>(store, &key).await? {
         if entry.value.unacknowledged_loss().is_some() {
             return Err(Error::UnacknowledgedLoss(name.to_owned()));

@@ -534,7 +534,11 @@ impl LeaderDriver<'_> {
     /// the nodes that raised it have been stopped.
     fn report_losses(&self, registrations: &Registrations) {
         let losses: Vec<_> = (registrations.iter())
-            .filter_map(|(name, entry)| Some((name, entry.unacknowledged_loss()?)))
+            .filter_map(|(name, entry)| {
+                let mut entry = entry.clone();
+                entry.settle_objection(self.leader.state());
+                Some((name, entry.unacknowledged_loss()?))
+            })
             .collect();
         if losses.len() as i64 > self.gauges.loss_reports.get() {
             for (name, lost) in &losses {

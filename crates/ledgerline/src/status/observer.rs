@@ -156,12 +156,16 @@ impl Observer {
         let late = |_| "the metadata store does not answer".to_owned();
         let (cluster, restore, volume, storage, databases) =
             timeout(ROUND_LIMIT, reads).await.map_err(late)?.map_err(|error| error.to_string())?;
-        Ok(Records {
+        let mut records = Records {
             cluster: cluster.map(|it| it.value),
             is_being_restored: restore.is_some(),
             volume: volume.map(|it| it.value),
             storage: storage.into_iter().map(|(name, it)| (name, it.value)).collect(),
             databases: databases.into_iter().map(|(name, it)| (name, it.value)).collect(),
-        })
+        };
+        if let Some(volume) = &records.volume {
+            records.storage.values_mut().for_each(|entry| entry.settle_objection(volume));
+        }
+        Ok(records)
     }
 }

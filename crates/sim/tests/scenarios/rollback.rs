@@ -15,6 +15,7 @@ use ledgerline_protocol::metadata::{
 use ledgerline_protocol::rollback::{LostCommits, Revision};
 use ledgerline_protocol::{BootNumber, codec};
 use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_sim::wire::Sent;
 use ledgerline_simhost::{DiskImage, Fate};
 use ledgerline_volume::admin;
@@ -312,37 +313,79 @@ fn an_acknowledged_disk_is_judged_again_as_soon_as_the_store_lacks_the_cut() {
     });
 }
 
+/// Returns the nodes that have the lost commits, which are off. If their history `skips_an_epoch`, they must
+/// ask the voters whether the new cut has served.
+async fn open_an_earlier_epoch_without_commits(stage: &Stage, skips_an_epoch: bool) -> Vec<Node> {
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    let restored = stage.nodes("meta a1 a2");
+    let images: Vec<_> = restored.iter().map(|node| node.drive().image()).collect();
+    let history = stored_volume(stage).await.history;
+    stage.power_off(&stage.storage_in(2));
+    if skips_an_epoch {
+        let claimed = stage.epoch().next();
+        // The claim is the first write, and no cut follows it.
+        let mut writes = 0;
+        *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+            writes += u32::from(key == VOLUME_KEY);
+            (key == VOLUME_KEY && writes > 1).then_some(Unsure::ArrivesAfter(1000 * SECOND))
+        }));
+        stage.restart(&[stage.writer().unwrap()]);
+        stage.until("it is claimed", || stage.recorded().unwrap().epoch == claimed).await;
+        stage.power_off(&stage.of_kind(Kind::Database));
+        *stage.write_fault.lock() = None;
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.commit().await;
+    }
+    for _ in 0..3 {
+        stage.restart(&[stage.writer().unwrap()]);
+        stage.commit().await;
+    }
+    let witnessed = stage.epoch();
+    stage.wait(SECOND).await;
+
+    let witnesses = stage.storage_in(1);
+    stage.power_off(&stage.all());
+    restored.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+    stage.referee().lose_commits_after(kept);
+    stage.referee().log.forget_cuts_after(&history);
+    let database = stage.of_kind(Kind::Database).remove(0);
+    // The referee would hold its lease against the later epochs that the restore has undone.
+    stage.referee().stopped_clocks.insert(database.id());
+    stage.restart(&[&restored[..], &stage.storage_in(2), &[database]].concat());
+    stage.vouch(&stage.nodes("a1 a2 c1 c2")).await;
+    stage.await_writer().await;
+    assert!(stage.epoch() < witnessed);
+    witnesses
+}
+
+#[test]
+fn a_witness_that_dies_as_it_asks_the_voters_still_raises_the_alarm() {
+    play(six_nodes, async |stage| {
+        let witness = open_an_earlier_epoch_without_commits(stage, true).await.remove(0);
+        let voter = stage.named("a1");
+        voter.pause();
+        stage.boot(&witness);
+        stage.wait(200 * MILLISECOND).await;
+        witness.power_off();
+        voter.resume();
+        let entry = registration(stage, &witness).await;
+        assert!(entry.old_metadata.is_some() && entry.lost_commits.is_none(), "{entry:?}");
+
+        stage.commit().await;
+        stage.until("the alarm is raised", || stage.gauge("loss_reports") == 1).await;
+        admin::acknowledge_loss(&*stage.bystander, witness.name()).await.unwrap();
+        stage.until("the alarm ends", || stage.gauge("loss_reports") == 0).await;
+        assert_eq!(registration(stage, &witness).await.old_metadata, None);
+    });
+}
+
 /// The witnesses find what those of an abandoned cut do: a fork with a lower epoch than theirs, and no commit on it.
 /// But this one is open (W504).
 #[test]
 fn a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_earlier_epoch() {
     play(six_nodes, async |stage| {
-        let kept = stage.commit().await;
-        stage.wait(2 * SECOND).await;
-        let restored = stage.nodes("meta a1 a2");
-        let images: Vec<_> = restored.iter().map(|node| node.drive().image()).collect();
-        let history = stored_volume(stage).await.history;
-        stage.power_off(&stage.storage_in(2));
-        for _ in 0..3 {
-            stage.restart(&[stage.writer().unwrap()]);
-            stage.commit().await;
-        }
-        let witnessed = stage.epoch();
-        stage.wait(SECOND).await;
-
-        let witnesses = stage.storage_in(1);
-        stage.power_off(&stage.all());
-        restored.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
-        stage.referee().lose_commits_after(kept);
-        stage.referee().log.forget_cuts_after(&history);
-        let database = stage.of_kind(Kind::Database).remove(0);
-        // The referee would hold its lease against the later epochs that the restore has undone.
-        stage.referee().stopped_clocks.insert(database.id());
-        stage.restart(&[&restored[..], &stage.storage_in(2), &[database]].concat());
-        stage.vouch(&stage.nodes("a1 a2 c1 c2")).await;
-        stage.await_writer().await;
-        assert!(stage.epoch() < witnessed);
-
+        let witnesses = open_an_earlier_epoch_without_commits(stage, false).await;
         stage.restart(&witnesses);
         stage.wait(200 * MILLISECOND).await;
         for node in &witnesses {

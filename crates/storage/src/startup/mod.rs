@@ -539,7 +539,10 @@ impl Process {
         let room_bytes = if volume.is_none() { self.room_for_segments().await } else { 0 };
         let next = |old: Option<Registration>| {
             let first = self.first_registration(id, volume);
-            let old = old.unwrap_or_else(|| first.clone());
+            let mut old = old.unwrap_or_else(|| first.clone());
+            if let Some(volume) = volume.filter(|_| old.id != id) {
+                old.settle_objection(volume);
+            }
             if old.id != id {
                 local_mark::revoke(&*self.disk, &self.config, cluster, old.id);
             }
