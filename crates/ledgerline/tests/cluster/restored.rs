@@ -109,3 +109,15 @@ async fn groups_that_were_added_and_never_written_to_are_restored() {
     let restored = original.annex(1).restore_from(&format!("--from {url} {SMALL}")).await;
     assert!(restored.until_healthy().await.groups.total >= grown.groups.total);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_only_restore_shows_the_originals_slots_as_lost() {
+    let (original, url, _) = archived(&format!("{SMALL} --groups 4")).await;
+    let client = original.writer().await;
+    query(&client, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')").await.unwrap();
+    query(&client, "CREATE TABLE later ()").await.unwrap();
+    until_archived(&client, &format!("--from {url}")).await;
+    let past = original.annex(1).restore_from(&format!("--from {url} --read-only")).await;
+    let state = query(&past.writer().await, "SELECT wal_status FROM pg_replication_slots").await;
+    assert_eq!(state.unwrap(), "lost");
+}

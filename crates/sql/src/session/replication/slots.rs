@@ -132,7 +132,12 @@ pub(super) async fn read(
     snapshot: &Snapshot,
 ) -> Result<Vec<Slot>> {
     let stored = txn.get(snapshot, TreeId::SLOTS, LIST_KEY).await.sql()?;
-    node.slot_holders.decode(stored.as_deref(), txn.cluster())
+    let mut slots = node.slot_holders.decode(stored.as_deref(), txn.cluster())?;
+    // A node that serves an archive has only the original's slots.
+    if node.archive_superuser.get().is_some() {
+        slots.iter_mut().for_each(|slot| slot.state = SlotState::Lost);
+    }
+    Ok(slots)
 }
 
 pub(super) async fn have_ever_existed(txn: &mut Transaction) -> Result<bool> {
