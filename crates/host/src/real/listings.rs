@@ -43,7 +43,7 @@ fn unless_absent<T>(path: &Path, outcome: io::Result<T>) -> ObjectResult<Option<
     }
 }
 
-fn failure(path: &Path, error: &io::Error) -> ObjectError {
+pub fn failure(path: &Path, error: &io::Error) -> ObjectError {
     let why = format!("{}: {error}", path.display());
     match error.kind() {
         io::ErrorKind::PermissionDenied => ObjectError::Refused(why),

@@ -1,6 +1,7 @@
 //! An S3-compatible bucket or a folder, through the `object_store` crate.
 
 use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
-use super::listings::{CheckedListings, list_files};
+use super::listings::{CheckedListings, failure, list_files};
 use crate::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 
 /// Signing and encrypting a large upload takes milliseconds, which must not be spent on a thread
@@ -138,7 +139,14 @@ impl Store {
 impl ObjectStore for Store {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, ObjectResult<()>> {
         let (path, file) = (Path::from(name), self.folder.as_ref().map(|root| root.join(name)));
+        let root = self.folder.clone();
         self.run(|objects| async move {
+            if let Some(root) = root {
+                let made = THREADS
+                    .spawn_blocking(move || make_root(&root).map_err(|it| failure(&root, &it)))
+                    .await;
+                made.map_err(|it| ObjectError::Unavailable(it.to_string()))??;
+            }
             match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
                 Ok(_) => Ok(()),
                 Err(Error::AlreadyExists { .. }) => Err(match file {
@@ -226,6 +234,13 @@ impl ObjectStore for Store {
     }
 }
 
+/// Makes the folder if there is none, closed to all but its owner and group. One that exists is the operator's.
+fn make_root(root: &std::path::Path) -> std::io::Result<()> {
+    let missing = root.ancestors().take_while(|it| !it.exists()).count();
+    std::fs::DirBuilder::new().recursive(true).mode(0o770).create(root)?;
+    root.ancestors().skip(1).take(missing).try_for_each(|it| std::fs::File::open(it)?.sync_all())
+}
+
 /// Decides what a put that collided may say. `Exists` lets the caller count the object as durable.
 async fn taken_file(file: PathBuf) -> ObjectError {
     // Whoever made the file may have died before it synced the name.
@@ -289,6 +304,20 @@ mod tests {
         let outcome =
             tokio::time::timeout(Duration::from_secs(33), bucket.put(&path, "x".into())).await;
         assert!(outcome.is_err(), "{outcome:?}");
+    }
+
+    #[tokio::test]
+    async fn a_new_folder_is_closed_to_other_users_and_an_old_one_keeps_its_mode() {
+        use std::os::unix::fs::PermissionsExt;
+        let parent = tempfile::tempdir().unwrap();
+        let root = parent.path().join("archive");
+        let store = object_store(&format!("file://{}", root.display())).unwrap();
+        let for_others = || root.metadata().unwrap().permissions().mode() & 0o7;
+        store.put("volumes/a", "x".into()).await.unwrap();
+        assert_eq!(for_others(), 0);
+        std::fs::set_permissions(&root, PermissionsExt::from_mode(0o755)).unwrap();
+        store.put("volumes/b", "x".into()).await.unwrap();
+        assert_eq!(for_others(), 0o5);
     }
 
     #[tokio::test]
