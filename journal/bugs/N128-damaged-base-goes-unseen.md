@@ -13,6 +13,7 @@ Upkeep and the survey went by listings alone.
 The node that publishes scrubs every base and run that a restore could need (`archive/src/scrub.rs`), and puts a note beside one that is damaged or lacks a piece.
 Readers then prefer a chain without it. If there is none, the survey shows a gap, and the group's archiver writes a base at once. An idle group's new base has
 the old one's stretch, so it takes a lower nonce, by which every release prefers it. A damaged marker, which failed every restore and every survey, is put back too.
+And `status` is no longer healthy between a failover and the new writer's first survey, when a gap was forgotten.
 
 Declaring the layer lost was dropped: that is for good, so an object that was away for a moment, or is put back, would have cost history.
 

@@ -121,5 +121,32 @@ pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
                     .to_owned(),
         });
     }
+    // A new writer knows nothing of a gap that its predecessor showed.
+    if problems.is_empty() && status.survey.is_none() {
+        problems.push(super::diagnose::problem(
+            "It is not yet known whether the archive can be restored.",
+            "Storage is listing it. If this lasts, see ArchiveUpkeepFailing in the runbook.",
+        ));
+    }
     problems
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archive_is_not_called_sound_until_it_has_been_surveyed() {
+        let mut status = ArchiveStatus {
+            archived: Default::default(),
+            lag: Duration::ZERO,
+            published_as_of: Some(1),
+            has_open_gap: false,
+            survey: None,
+            problem: None,
+        };
+        assert_eq!(problems(&status).len(), 1);
+        status.survey = Some(Default::default());
+        assert!(problems(&status).is_empty());
+    }
 }

@@ -180,7 +180,8 @@ impl Archiving {
         if matches!(self.step, Step::Resting) && wants_term {
             self.enter(now, Step::Resuming);
         }
-        let period = if is_idle { IDLE_ROUND } else { ROUND };
+        // A survey comes with a round's answer.
+        let period = if is_idle && self.survey.is_some() { IDLE_ROUND } else { ROUND };
         let is_due = self.round_began.is_none_or(|began| now.since(began) >= period);
         if matches!(self.step, Step::Resting)
             && is_due
