@@ -3,7 +3,9 @@
 mod costs;
 mod expiry;
 mod formats;
+mod holds;
 mod model;
+mod scrubbing;
 mod stores;
 mod timelines;
 mod upkeep;

@@ -43,7 +43,7 @@ fn unless_absent<T>(path: &Path, outcome: io::Result<T>) -> ObjectResult<Option<
     }
 }
 
-fn failure(path: &Path, error: &io::Error) -> ObjectError {
+pub fn failure(path: &Path, error: &io::Error) -> ObjectError {
     let why = format!("{}: {error}", path.display());
     match error.kind() {
         io::ErrorKind::PermissionDenied => ObjectError::Refused(why),
@@ -57,7 +57,9 @@ pub struct CheckedListings;
 
 impl HttpConnector for CheckedListings {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(options)?)))
+        // The caller limits each request by its size. The library's fixed limit would cut a large one off.
+        let options = options.clone().with_timeout_disabled();
+        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(&options)?)))
     }
 }
 

@@ -146,6 +146,7 @@ impl Db {
         DbReport {
             warming: volume.role == Role::Replica && !self.engine.is_warm(),
             volume,
+            cluster: self.volume.cluster(),
             readable: self.engine.check_readable().is_ok(),
             login_failure: self.login_failure.lock().clone(),
             oldest_commit: self.commit_ages.lock().oldest(Instant::now()),
@@ -341,6 +342,7 @@ pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::C
     let superuser = Superuser { name: SUPERUSER.to_owned(), password: cluster.password()? };
     let mut config =
         server::Config::new(resolved.context(format!("cannot resolve {address}"))?, superuser);
+    config.site = cluster.site()?;
     config.threads = cluster.threads.map_or(config.threads, usize::from);
     let (sockets, wanted) = (descriptors::for_clients(config.threads), config.max_connections);
     let open_files = descriptors::limit();
@@ -395,6 +397,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
         },
         repair,
         kept_cuts: KEPT_CUTS,
+        archive_share_of_room: retention::ARCHIVE_SHARE_OF_ROOM,
         cache_bytes: cluster.cache_bytes(node),
         snapshot_log_bytes: (cluster.snapshot_log_mb)
             .map_or(retention::DEFAULT_LIMIT_BYTES, |megabytes| u64::from(megabytes) << 20),

@@ -1,10 +1,13 @@
 //! The state of continuous backup, as `status` and the console show it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::status::ArchiveStatus;
 use serde::Serialize;
 
+use super::observation::Records;
 use super::render::{count, size, span};
 use super::{Problem, unix_ms};
 
@@ -65,6 +68,26 @@ fn is_lag_known(status: &ArchiveStatus) -> bool {
     status.published_as_of.is_some()
 }
 
+/// Says whether a change of `archive` has reached only some storage nodes, so that no archive has a copy of
+/// every group. Only more restarts can end that.
+pub(super) fn is_partly_set(records: &Records) -> bool {
+    let Some(VolumeState { layout, .. }) = &records.volume else { return false };
+    let settings = records.storage.values().filter_map(|entry| Some((entry.id, entry.archive?)));
+    let settings = BTreeMap::from_iter(settings);
+    let has_every_group = |archive: &u64| {
+        let mut groups = layout.groups.iter();
+        groups.all(|members| members.iter().any(|it| settings.get(&it.voter.node) == Some(archive)))
+    };
+    !settings.is_empty() && !BTreeSet::from_iter(settings.values()).into_iter().any(has_every_group)
+}
+
+pub(super) fn partly_set() -> Problem {
+    super::diagnose::problem(
+        "Nothing is being backed up, as too few storage nodes have the same `archive`.",
+        "Go on restarting them with the same settings, one at a time.",
+    )
+}
+
 pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
     let mut problems = Vec::new();
     let behind = span(status.lag.as_secs());
@@ -81,8 +104,8 @@ pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
         problems.push(Problem {
             what: format!("{state}{cause}."),
             remedy:
-                "Commits go on. Storage keeps up to `snapshot_log_mb` of log for it; beyond that \
-                     it will have a gap."
+                "Commits go on. Storage keeps the log for it until half of the disks' free room has \
+                     gone, and at least `snapshot_log_mb`; beyond that it will have a gap."
                     .to_owned(),
         });
     }
@@ -98,5 +121,32 @@ pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
                     .to_owned(),
         });
     }
+    // A new writer knows nothing of a gap that its predecessor showed.
+    if problems.is_empty() && status.survey.is_none() {
+        problems.push(super::diagnose::problem(
+            "It is not yet known whether the archive can be restored.",
+            "Storage is listing it. If this lasts, see ArchiveUpkeepFailing in the runbook.",
+        ));
+    }
     problems
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archive_is_not_called_sound_until_it_has_been_surveyed() {
+        let mut status = ArchiveStatus {
+            archived: Default::default(),
+            lag: Duration::ZERO,
+            published_as_of: Some(1),
+            has_open_gap: false,
+            survey: None,
+            problem: None,
+        };
+        assert_eq!(problems(&status).len(), 1);
+        status.survey = Some(Default::default());
+        assert!(problems(&status).is_empty());
+    }
 }

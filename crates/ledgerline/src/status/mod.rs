@@ -73,6 +73,9 @@ pub struct Report {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DbReport {
     pub volume: NodeStatus,
+    /// The id of the cluster that the node belongs to.
+    #[serde(default)]
+    pub cluster: Option<u64>,
     /// This says whether the engine would serve a statement now.
     pub readable: bool,
     /// This says whether a replica is still fetching the pages that the writer uses.
@@ -340,6 +343,13 @@ pub struct Groups {
 }
 
 impl Status {
+    /// Says whether the cluster is healthy, or lacks only the rest of a rolling restart to be so.
+    pub fn allows_next_restart(&self) -> bool {
+        let needs_restarts = |problem: &Problem| problem.what == archive::partly_set().what;
+        self.health == Health::Healthy
+            || self.health == Health::Degraded && self.problems.iter().all(needs_restarts)
+    }
+
     pub fn writer(&self) -> Option<&NodeView> {
         self.nodes.iter().find(|node| node.role == NodeRole::Writer)
     }

@@ -31,6 +31,10 @@ pub struct SharedState {
     pub(super) other_catalogs: super::databases::OtherCatalogs,
     pub max_connections: usize,
     pub started: i64,
+    /// Where the cluster runs. The server sets it before the first session.
+    pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
+    /// Set on a node that serves another cluster's archive: the role that logs in with this node's password.
+    pub archive_superuser: std::sync::OnceLock<String>,
     pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
@@ -134,6 +138,8 @@ impl SharedState {
             other_catalogs: Default::default(),
             max_connections,
             started: datetime::now(),
+            site: Default::default(),
+            archive_superuser: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),
             next_pid: AtomicI32::new(1),
