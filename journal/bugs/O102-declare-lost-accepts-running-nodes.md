@@ -10,7 +10,13 @@ Found by a model testing the operator's tools.
 `declare_lost` in `crates/ledgerline/src/commands/admin.rs` tests `up`, which is one answer within 0.8 s, and neither `pid` nor the writer's word. A node that waits in its start does not listen, so it is never `up`. With `--config`, the test in `rebuild_metadata` in `offline.rs` is as blind.
 
 ## Fix
-None yet.
+`commands/running.rs` answers for `declare-lost` and `rebuild-metadata` alike. A local cluster has process ids. Elsewhere a node runs if it answers, or if its metrics port accepts a connection
+and holds it. That port is open from before the node judges its disk, and the kernel accepts for a paused process. A proxy in front of a dead node hangs up, and another node that has the address now says so.
+
+`declare-lost` also refuses a node that the writer hears, and one whose report of lost commits has not been acknowledged. A node that neither the command nor the writer can reach still rests on the operator's word.
+
+## Cost
+The commands take up to five seconds longer for a silent machine. Another program that holds a dead node's metrics port must be stopped first.
 
 ## Test
-`checks/known-bugs/O102-declare-lost-accepts-running-nodes.py`, which is expected to fail.
+`a_node_that_is_paused_or_waits_in_its_start_is_not_taken_for_stopped` in `crates/ledgerline/tests/cluster/giving_up.rs`.

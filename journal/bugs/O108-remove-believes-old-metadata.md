@@ -10,7 +10,13 @@ Found by a model testing the operator's tools.
 `segments_on` in `crates/volume/src/admin.rs` believes the store's layout. `check_room`, `drain` and `remove` in `crates/ledgerline/src/commands/admin.rs` have the status in hand, and look at neither its old metadata nor the writer's count of segments.
 
 ## Fix
-None yet.
+`drain`, `remove`, `declare-lost` and `adopt` get their status from one function, which refuses metadata that is known to be old. The copy may be too fresh for anyone to have noticed,
+so a node is called empty only once the leader, from its own memory, agrees. `remove` also looks for a report of lost commits before it stops the node, and not only after.
+
+`vouch`, `accept-tear`, `overrule-archive` and `acknowledge-loss` were left alone. Each word is for one boot, position or cut, and no leader acts on a store that it knows to be old.
+
+## Cost
+While no database node leads the volume, `drain` and `remove` of a storage node wait a minute and fail, even if it is empty.
 
 ## Test
-`checks/known-bugs/O108-remove-believes-old-metadata.py`, which is expected to fail.
+`no_node_is_given_up_on_old_metadata` in `crates/ledgerline/tests/cluster/giving_up.rs`.

@@ -10,7 +10,8 @@ Found by a model testing the operator's tools.
 `segments_on` and `remove` in `crates/volume/src/admin.rs` look at the layout and not at `former_voters`. `is_lost_witness` in `crates/protocol/src/leader/witnessing.rs` needs the registration that `remove` deletes.
 
 ## Fix
-None yet.
+`drain` calls a node empty, and `remove` stops and forgets it, only once no disk of its name is among the recorded former voters (`check_witnessed`). That covers a new disk which stands in
+for the name's last one too. They wait a minute for it, and then say what is missing.
 
 ## Test
-`checks/known-bugs/O115-remove-forgets-a-node-that-commits-wait-for.py`, which is expected to fail.
+`a_node_is_not_removed_while_the_move_of_its_segments_needs_it_as_a_witness` in `crates/sim/tests/scenarios/membership.rs`.

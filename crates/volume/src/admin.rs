@@ -22,6 +22,11 @@ pub enum Error {
     NoSuchNode(String),
     #[error("{0} still holds segments; drain it first")]
     StillHoldsSegments(String),
+    #[error(
+        "{0} is still needed, as too few of the old copies have confirmed the move of its segments; \
+         see `ledgerline status`, and then try again"
+    )]
+    AwaitedAsWitness(String),
     #[error("{0} reports lost commits; see `ledgerline status`, and acknowledge that first")]
     UnacknowledgedLoss(String),
     #[error("{0} reports no lost commits")]
@@ -119,16 +124,36 @@ pub async fn segments_on(store: &dyn Store, name: &str) -> Result<usize, Error> 
     Ok(segments.filter(|segment| layout.nodes[&segment.node].name == name).count())
 }
 
+/// Fails while a change of voters may need the node as a witness, or its registration to say that its
+/// disk is lost (R13). A node that has no segments, and then passes this, is needed for nothing.
+pub async fn check_witnessed(store: &dyn Store, name: &str) -> Result<(), Error> {
+    let Some(state) = meta::read::<VolumeState>(store, VOLUME_KEY).await? else { return Ok(()) };
+    let VolumeState { layout, former_voters, .. } = state.value;
+    let mut former = former_voters.iter().flatten().filter_map(|disk| layout.nodes.get(disk));
+    match former.any(|node| node.name == name) {
+        true => Err(Error::AwaitedAsWitness(name.to_owned())),
+        false => Ok(()),
+    }
+}
+
+/// Fails while the node reports lost commits, of which its folder may have the only copy.
+pub async fn check_no_loss(store: &dyn Store, name: &str) -> Result<(), Error> {
+    let entry = meta::read::<Registration>(store, &format!("{STORAGE_PREFIX}{name}")).await?;
+    match entry.and_then(|it| it.value.unacknowledged_loss()) {
+        Some(_) => Err(Error::UnacknowledgedLoss(name.to_owned())),
+        None => Ok(()),
+    }
+}
+
 /// Forgets a node that has been drained and stopped.
 pub async fn remove(store: &dyn Store, name: &str) -> Result<(), Error> {
     let key = format!("{STORAGE_PREFIX}{name}");
     while let Some(entry) = meta::read::<Registration>(store, &key).await? {
-        if entry.value.unacknowledged_loss().is_some() {
-            return Err(Error::UnacknowledgedLoss(name.to_owned()));
-        }
+        check_no_loss(store, name).await?;
         if segments_on(store, name).await? > 0 {
             return Err(Error::StillHoldsSegments(name.to_owned()));
         }
+        check_witnessed(store, name).await?;
         let _ = store.delete_if(&key, entry.version).await.map_err(meta::Error::from)?;
     }
     Ok(())

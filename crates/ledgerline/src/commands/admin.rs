@@ -10,11 +10,12 @@ use ledgerline_meta as meta;
 use ledgerline_protocol::archiving::veto::ArchiveEnd;
 use ledgerline_protocol::layout::COPIES_PER_ZONE;
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, Registration, STORAGE_PREFIX};
-use ledgerline_protocol::status::Reason;
+use ledgerline_protocol::status::{Reason, StorageState};
 use ledgerline_volume::admin;
 use tokio::time::sleep;
 
 use super::local;
+use super::running::is_running;
 use super::switchover::switchover;
 use crate::status::control::ControlRequest;
 use crate::status::{NodeRole, NodeView, Observer, Status};
@@ -29,10 +30,21 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 #[error("{} did not answer", .0.join(", "))]
 struct SilentNodes(Vec<String>);
 
+/// Says that the leader does not bear out what a command rests on. It may only be a moment behind.
+#[derive(Debug, thiserror::Error)]
+enum Unconfirmed {
+    #[error("no writer confirms that {0} is empty; see `ledgerline status`")]
+    Empty(String),
+    #[error("{0} is running, as the writer hears it; `ledgerline remove` takes a running node out")]
+    Stopped(String),
+}
+
 /// Repeats `step`, which must be safe to repeat, while it fails only for lack of an answer.
 async fn outlast_silence<T>(mut step: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let is_silence = |error: &anyhow::Error| {
         error.is::<SilentNodes>()
+            || error.is::<Unconfirmed>()
+            || matches!(error.downcast_ref(), Some(admin::Error::AwaitedAsWitness(_)))
             || error.is::<meta::Unavailable>()
             || matches!(error.downcast_ref(), Some(meta::Error::Unavailable(_)))
             || matches!(error.downcast_ref(), Some(admin::Error::Meta(meta::Error::Unavailable(_))))
@@ -53,10 +65,20 @@ fn may_be_running(observer: &Observer, node: &NodeView) -> bool {
     node.pid.is_some() || observer.dir.is_none()
 }
 
+/// The status, for a command that gives something up. An old copy of the metadata does not show what a
+/// node holds, and no leader would act on what is written to it (R13).
+async fn observe_current(observer: &Observer) -> anyhow::Result<Status> {
+    let status = observer.observe(false).await;
+    match status.old_metadata {
+        Some(old) => bail!("{old}; see OldMetadata in the runbook"),
+        None => Ok(status),
+    }
+}
+
 pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Result<()> {
     let store = &*observer.meta;
     let status = outlast_silence(async || {
-        let status = observer.observe(false).await;
+        let status = observe_current(observer).await?;
         check_room(observer, &status, name).await?;
         admin::drain(store, name).await?;
         Ok(status)
@@ -85,7 +107,21 @@ pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Resul
         sleep(DRAIN_POLL).await;
     }
     bar.finish_and_clear();
+    outlast_silence(async || confirm_empty(observer, name).await).await?;
     println!("{name} is empty: {total} segments moved in {:.1} s", bar.elapsed().as_secs_f64());
+    Ok(())
+}
+
+/// The store may be an old copy that nobody has noticed yet, so the leader must agree with it.
+async fn confirm_empty(observer: &Observer, name: &str) -> anyhow::Result<()> {
+    let status = observe_current(observer).await?;
+    admin::check_witnessed(&*observer.meta, name).await?;
+    let is_empty = status.disks.is_some_and(|disks| {
+        let mut own = disks.iter().filter(|disk| disk.name == name);
+        own.all(|disk| disk.segments + disk.learners == 0)
+    });
+    let has_volume = status.epoch > 0;
+    ensure!(is_empty || !has_volume, Unconfirmed::Empty(name.to_owned()));
     Ok(())
 }
 
@@ -97,13 +133,13 @@ async fn check_room(observer: &Observer, status: &Status, name: &str) -> anyhow:
     if admin::segments_on(&*observer.meta, name).await? == 0 {
         return Ok(());
     }
-    // The writer, and so `status`, learns of a drain only a moment later.
+    // The writer, and so `status`, learns of a drain or its end only a moment later.
     let registered = meta::read_all::<Registration>(&*observer.meta, STORAGE_PREFIX).await?;
     let is_draining = |name: &str| registered.iter().any(|it| it.0 == name && it.1.value.draining);
     let others = status.nodes.iter().filter(|other| {
         other.role == NodeRole::Storage && other.zone == node.zone && other.name != name
     });
-    let others = others.filter(|other| !other.draining && !is_draining(&other.name));
+    let others = others.filter(|other| !is_draining(&other.name));
     let running = others.filter(|other| may_be_running(observer, other));
     let (up, silent): (Vec<_>, Vec<_>) = running.partition(|other| other.up);
     let need = format!(
@@ -122,6 +158,7 @@ pub async fn undrain(observer: &Observer, name: &str) -> anyhow::Result<()> {
 }
 
 pub async fn adopt(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    observe_current(observer).await?;
     for name in names {
         let address = admin::adopt(&*observer.meta, name).await?;
         println!("{name} now belongs to the machine at {address}.");
@@ -154,14 +191,26 @@ pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
     .await
 }
 
-/// The disk of a node that answers is not lost, and the verdict cannot be taken back.
+/// The disk of a node that runs is not lost, and the verdict cannot be taken back.
 pub async fn declare_lost(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
-    let status = observer.observe(false).await;
-    for name in names {
-        let node = status.node(name)?;
-        ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
-        ensure!(!node.up, "{name} is running; `ledgerline remove` takes a running node out");
-    }
+    outlast_silence(async || {
+        let status = observe_current(observer).await?;
+        for name in names {
+            let node = status.node(name)?;
+            ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
+            ensure!(
+                !is_running(observer, node).await,
+                "{name} is running; `ledgerline remove` takes a running node out"
+            );
+            let mut own = status.disks.iter().flatten().filter(|disk| disk.name == *name);
+            let is_heard =
+                own.any(|it| matches!(it.state, StorageState::Up | StorageState::DiskFull));
+            ensure!(!is_heard, Unconfirmed::Stopped(name.clone()));
+            admin::check_no_loss(&*observer.meta, name).await?;
+        }
+        Ok(())
+    })
+    .await?;
     for name in names {
         admin::declare_lost(&*observer.meta, name).await?;
         println!("{name} has lost its vote. Empty its folder before it starts again.");
@@ -218,7 +267,11 @@ pub async fn remove(observer: &Observer, name: &str) -> anyhow::Result<()> {
     let node = status.node(name)?;
     match node.role {
         NodeRole::Meta => bail!("a cluster cannot do without its metadata store"),
-        NodeRole::Storage => drain(observer, name, true).await?,
+        NodeRole::Storage => {
+            drain(observer, name, true).await?;
+            outlast_silence(async || Ok(admin::check_no_loss(&*observer.meta, name).await?))
+                .await?;
+        }
         NodeRole::Writer => switchover(observer, None).await?,
         NodeRole::Replica => {}
     }

@@ -8,6 +8,7 @@ mod demo;
 mod import;
 mod local;
 mod offline;
+mod running;
 mod switchover;
 mod verify;
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
 use ledgerline_host::real::Folder;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Error::Unavailable;
@@ -18,6 +19,7 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use super::local;
+use super::running::is_running;
 use crate::config::Role;
 use crate::status::{NodeRole, Observer};
 
@@ -54,12 +56,14 @@ pub async fn rebuild_metadata(
     };
     let lost = lost.iter().map(describe).collect::<anyhow::Result<Vec<_>>>()?;
     // A running writer could still be adding to what the disks say.
-    for node in observer.observe(false).await.nodes {
+    let nodes = observer.observe(false).await.nodes;
+    let running = join_all(nodes.iter().map(|node| is_running(observer, node))).await;
+    for (node, is_running) in nodes.iter().zip(running) {
         match (node.role, node.pid, &observer.dir) {
             (NodeRole::Meta, None, Some(dir)) => local::start(dir, &node.name).await?,
             (NodeRole::Meta, ..) => {}
-            (_, pid, _) => ensure!(
-                pid.is_none(),
+            _ => ensure!(
+                !is_running,
                 "{} is running; stop every database and storage node first",
                 node.name
             ),

@@ -94,6 +94,8 @@ pub(super) fn status(
             .unwrap_or_default(),
         other_home: seen.iter().find_map(|it| it.other_home.clone()),
         held_up_by: fleet.and_then(|fleet| Some(fleet.blockage.as_ref()?.reason)),
+        old_metadata: None,
+        disks: fleet.map(|fleet| fleet.storage.clone()),
     };
     if let Some(origin) = cluster.origin.as_ref().filter(|_| cluster.read_only) {
         return read_only(status, origin);
@@ -106,6 +108,11 @@ pub(super) fn status(
     let old_metadata = (databases.iter().map(|db| db.volume.old_metadata))
         .chain(registrations.filter(|it| it.disputed_loss().is_none()).map(|it| it.old_metadata))
         .find_map(|old| old);
+    // A node's refusal stays in its registration until it starts again, which a dead one never does.
+    let writer = leader.filter(|db| db.volume.role == VolumeRole::Writer);
+    let cuts = recorded.map_or(0, |volume| volume.history.length());
+    let standing = old_metadata.filter(|old| old.stored.cuts >= cuts);
+    status.old_metadata = writer.map_or(standing, |db| db.volume.old_metadata);
     let is_local = !seen.is_empty() && seen.iter().all(|it| it.is_local);
     let findings = diagnose::Findings { leader, blockage, old_metadata, is_local };
     status.problems = diagnose::problems(&status, findings, records.as_ref());

@@ -244,6 +244,12 @@ pub struct Status {
     /// What recovery, or a stalled commit, waits for.
     #[serde(skip)]
     pub held_up_by: Option<ledgerline_protocol::status::Reason>,
+    /// Set if the metadata store is known to be an old copy now.
+    #[serde(skip)]
+    pub old_metadata: Option<ledgerline_protocol::rollback::OldMetadata>,
+    /// The disks as the leader knows them, whatever the store says. Absent if no leader answers.
+    #[serde(skip)]
+    pub disks: Option<Vec<ledgerline_protocol::status::StorageStatus>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]

@@ -16,6 +16,7 @@ mod differential;
 mod exported_snapshots;
 mod failover;
 mod formats;
+mod giving_up;
 mod haproxy;
 mod health;
 mod large;

@@ -272,3 +272,29 @@ fn a_node_that_returns_is_said_to_be_catching_up_until_it_has() {
         stage.until("it has caught up", || catching_up().is_empty()).await;
     });
 }
+
+/// Zone c is away, so the move has four witnesses only with the node that leaves.
+#[test]
+fn a_node_is_not_removed_while_the_move_of_its_segments_needs_it_as_a_witness() {
+    play(spare_nodes, async |stage| {
+        let (store, node) = (&*stage.bystander, stage.voters(0).remove(0));
+        stage.commit().await;
+        stage.power_off(&stage.storage_in(2));
+        stage.wait(2 * SECOND).await;
+        let (world, leaving) = (std::sync::Arc::clone(stage), node.id());
+        let generation = stage.recorded().unwrap().generation;
+        stage.lose(move |sent| {
+            sent.to == leaving && world.recorded().unwrap().generation != generation
+        });
+        admin::drain(store, node.name()).await.unwrap();
+        stage.until("the move is recorded", || stage.segments_on(&node) == 0).await;
+        node.power_off();
+
+        let refusal = admin::Error::AwaitedAsWitness(node.name().to_owned());
+        assert_eq!(admin::remove(store, node.name()).await, Err(refusal));
+        stage.declare_lost(&node).await;
+        stage.commit().await;
+        stage.until("it is witnessed", || stage.recorded().unwrap().former_voters.is_empty()).await;
+        admin::remove(store, node.name()).await.unwrap();
+    });
+}
