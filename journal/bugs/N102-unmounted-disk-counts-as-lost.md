@@ -7,10 +7,28 @@ An unmounted disk counts as a lost one. A node that starts on an empty mount poi
 Recorded: `journal/silent-nodes.md`, "What it does not save"; W620. Cure: `RequiresMountsFor` in the unit.
 
 ## Cause
-As above. It has not been traced further.
+Two things together. Recovery does not wait for a disk whose node has started on an empty folder (`Roster::is_lost`), unless two of the others are known to be copies. And files that were overwritten
+in place were not known to be copies, since they keep their births.
 
 ## Fix
-None yet.
+**Mended for every restore of files, and open for snapshots of the device.**
+
+A copy over the files now shows in their times (`Folder::is_overwritten` in `protocol/src/trust/name.rs`). A node writes `identity` only before `surroundings`, and never sets its journal's times.
+A plain `cp` leaves `identity` written after `surroundings` was born. `cp -a` and `rsync -a --inplace` leave the journal changed later than it was written. Nothing new is stored, so it holds for folders of 0.2.0.
+Such a disk is a copied folder, and with two of them recovery needs all six disks, so an empty folder ends no wait.
+
+Three devices that are put back to snapshots leave no trace. Take a power cut that destroys b2's disk, which is replaced by an empty one. Now take one after which a1, a2 and b1 are put back, and b2 starts unmounted.
+Every byte that the nodes can read in their folders is the same, so both open or neither does.
+
+| Considered | Why not |
+|---|---|
+| An empty folder never ends the wait | It mends all of this, but a power cut that kills one disk would need an operator, where the failure model promises that it opens. |
+| Record the folder's mount point, and refuse an empty folder that is not on it | The runbook's remedy for a dead disk is just that: to start the node on an empty folder. The shipped unit has `RequiresMountsFor`, which knows what should be mounted. |
+
+## Cost
+`chown`, `chmod` or a hard link on a stopped node's journal looks like a copy, which is why [W620](W620-files-copied-into-the-old-folder.md) left this out. It lasts until a writer has checked the disk, and never makes
+a new address need a word. Where that is done at every start, as Kubernetes does for `fsGroup` by default, a power cut with a dead disk now needs `vouch`.
 
 ## Test
-`checks/known-bugs/N102-unmounted-disk-counts-as-lost.py`, which is expected to fail.
+`files_that_are_overwritten_in_place_are_known_for_a_copy_and_no_others_are` in `crates/ledgerline/tests/cluster/overwritten.rs`.
+`three_disks_from_snapshots_lose_no_commit_that_an_unmounted_one_has` in `crates/protocol/tests/rules/doubting.rs` shows what remains, and is expected to fail.

@@ -29,3 +29,6 @@ Such a restore now costs what W470 says. If the node's address has changed as we
 ## Test
 `three_old_disks_whose_files_were_copied_into_the_old_folders_lose_no_commit` in `sim/tests/scenarios/doubt.rs` fails on the old code. The test after it shows
 that power cuts, new addresses and a dead disk need no operator. `a_file_keeps_its_birth_until_a_copy_takes_its_name` in `host/src/real/disk.rs` uses a real file system.
+
+## Since then
+Files that are overwritten in place [are noticed](N102-unmounted-disk-counts-as-lost.md), at that cost.

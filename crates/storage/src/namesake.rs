@@ -14,7 +14,7 @@ use ledgerline_protocol::message::{Reply, ReplyBody, Request, RequestBody};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::trust::name;
 use ledgerline_protocol::trust::name::{
-    Applicant, Folder, JournalBirth, Namesake, Surroundings, Verdict,
+    Applicant, Folder, JournalBirth, Namesake, Surroundings, Times, Verdict,
 };
 use ledgerline_protocol::{BootNumber, NodeId, codec};
 use serde::de::DeserializeOwned;
@@ -173,7 +173,12 @@ async fn read_folder(
     let Some(now) = surroundings(folder, config, disk) else { return Ok(None) };
     let origin = read_if_whole(folder, ORIGIN).await?;
     let before = read_if_whole(folder, SURROUNDINGS).await?.unwrap_or_default();
-    Ok(Some(Folder { origin, before, now }))
+    let times = Times {
+        identity: folder.times(IDENTITY),
+        surroundings: folder.times(SURROUNDINGS),
+        journal: folder.times(&journal_file(disk)),
+    };
+    Ok(Some(Folder { origin, before, now, times }))
 }
 
 /// A full disk is no reason not to start, and the next start tries again.

@@ -26,6 +26,7 @@ mod main_job;
 mod monitoring;
 mod notify;
 mod operations;
+mod overwritten;
 mod repair;
 mod replicas;
 mod replication;

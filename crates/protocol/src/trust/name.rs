@@ -3,6 +3,7 @@
 //! A copy of a node can have every byte that the node has, and the node may be silent just then. So a name
 //! is bound to something that a copy does not take along, the machine's id, and only an operator moves it.
 
+use ledgerline_host::FileTimes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::is_default;
@@ -65,6 +66,15 @@ pub struct Folder {
     pub origin: Option<u64>,
     pub before: Surroundings,
     pub now: Surroundings,
+    pub times: Times,
+}
+
+/// The times of three of a folder's files. A copy that is written over them changes no birth, but shows here.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Times {
+    pub identity: Option<FileTimes>,
+    pub surroundings: Option<FileTimes>,
+    pub journal: Option<FileTimes>,
 }
 
 /// A process that answers under the name at another address.
@@ -163,7 +173,7 @@ impl Registration {
 impl Folder {
     /// Whether this is a copy that uses the same metadata store as the folder that it was made from.
     fn may_have_an_original(&self) -> bool {
-        let Self { origin: Some(origin), before, now } = self else { return false };
+        let Self { origin: Some(origin), before, now, .. } = self else { return false };
         let is_copy = match now.fingerprint {
             Some(fingerprint) if *origin != NO_FINGERPRINT => fingerprint != *origin,
             _ => differ(before.serial, now.serial),
@@ -174,7 +184,20 @@ impl Folder {
 
     /// Whether the files are new since the last start, so that they may be from any time before it (R9).
     pub fn is_newly_copied(&self) -> bool {
-        differ(self.before.fingerprint, self.now.fingerprint) || self.is_journal_copied()
+        differ(self.before.fingerprint, self.now.fingerprint)
+            || self.is_journal_copied()
+            || self.is_overwritten()
+    }
+
+    /// A node writes a disk's identity only before its surroundings, and never sets its journal's times.
+    /// A tool that copies does the one or the other. A new owner or mode looks the same, so this only adds doubt.
+    fn is_overwritten(&self) -> bool {
+        let Times { identity, surroundings, journal } = self.times;
+        let is_same_disk =
+            self.before.journal.zip(self.now.journal).is_some_and(|(was, is)| was.disk == is.disk);
+        let noted = surroundings.and_then(|it| it.born).filter(|_| is_same_disk);
+        identity.zip(noted).is_some_and(|(identity, noted)| identity.written > noted)
+            || journal.is_some_and(|it| it.changed > it.written)
     }
 
     /// What to record as the origin at this start.

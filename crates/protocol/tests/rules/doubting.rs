@@ -138,6 +138,15 @@ fn three_old_disks_lose_no_commit_if_two_are_in_copied_folders() {
     }
 }
 
+/// A known limit (N102): these replies are just those of a power cut that has destroyed one disk.
+#[test]
+#[should_panic(expected = "the commit is lost")]
+fn three_disks_from_snapshots_lose_no_commit_that_an_unmounted_one_has() {
+    let old = RebootedAndPutBack;
+    let fates = [old, old, old, Emptied, Rebooted, Rebooted];
+    assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost");
+}
+
 #[test]
 fn copied_folders_need_all_six_only_until_a_writer_has_checked_them() {
     let five = |fate| [Emptied, fate, fate, fate, fate, fate];

@@ -68,7 +68,7 @@ impl NameCase {
             is_empty: false,
             namesakes: Vec::new(),
             has_moved: false,
-            folder: Folder { origin: Some(1), before: now.clone(), now },
+            folder: Folder { origin: Some(1), before: now.clone(), now, ..Folder::default() },
         }
     }
 }
