@@ -7,10 +7,20 @@ Metadata from before the upgrade to 0.2.0 is not reliably refused. It has no gen
 Recorded: `CHANGELOG.md`, step 4 of the upgrade. Cure: "discard the older ones".
 
 ## Cause
-As above. It has not been traced further.
+0.1.0 changed voters without witnesses, so only three of a group's former voters may know that a copy of its metadata is old. Recovery went on from such a copy as from any other,
+with five replies and an empty disk.
 
 ## Fix
-None yet.
+**Mended while any voter of the copy still has a disk that knows better, or has lost its disk.**
+
+Only 0.1.0 wrote `store_mark`, so that field marks such metadata. A recovery now keeps it until its cut, and meanwhile no empty disk answers for a voter (`Roster::set_predates_witnesses`). Every disk is doubtful after
+that upgrade, so all six must reply. The two old disks of the script are now also [known for copies](N102-unmounted-disk-counts-as-lost.md).
+
+If *all three* voters that knew are put back with the metadata, the six disks and the store are a whole cluster of 0.1.0, and the nodes that replaced the others are strangers to it. Only a word for every upgrade from 0.1.0
+would refuse that, and a stored volume must open unaided. Metadata of later releases has the same limit, at four disks.
+
+## Cost
+An upgrade from 0.1.0 during which a disk is emptied needs `vouch`.
 
 ## Test
-`checks/known-bugs/N103-metadata-from-before-the-upgrade.py`, which is expected to fail.
+`no_empty_disk_answers_for_a_voter_of_metadata_from_before_there_were_witnesses` in `crates/protocol/tests/rules/witnessing.rs`.

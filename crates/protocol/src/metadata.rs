@@ -63,7 +63,8 @@ pub struct VolumeState {
     /// The voters from before that change, until they have witnessed it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub former_voters: Voters,
-    /// Ignored. Stored values may have it.
+    /// Only release 0.1.0 set this, so it marks metadata after which voters may have changed without
+    /// witnesses (R13). The next cut clears it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub store_mark: Option<u64>,
     /// Earlier builds set this while commits were stalled. It is ignored, as it may be from an old copy.

@@ -85,6 +85,8 @@ pub struct Roster {
     vouching: bool,
     /// Recovery has found no cut yet, so the disks that answer may still be exchanged for newer copies.
     is_looking: bool,
+    /// The metadata is from a release whose changes of voters had no witnesses (R13).
+    predates_witnesses: bool,
 }
 
 impl Contact {
@@ -105,7 +107,14 @@ impl Roster {
             attentive_since: now,
             vouching: false,
             is_looking: false,
+            predates_witnesses: false,
         }
+    }
+
+    /// A single voter may then be the only one to know that the metadata is old, so an empty disk does
+    /// not answer for it.
+    pub fn set_predates_witnesses(&mut self, predates_witnesses: bool) {
+        self.predates_witnesses = predates_witnesses;
     }
 
     /// Until [`Self::start_counting`], a disk's frames raise its mark, but say nothing against a copy
@@ -242,7 +251,7 @@ impl Roster {
     }
 
     pub fn start_vouching(&mut self) {
-        self.vouching = true;
+        (self.vouching, self.predates_witnesses) = (true, false);
         for contact in self.contacts.values_mut() {
             (contact.mark.checked, contact.mark.last_checked) = (true, None);
         }
@@ -290,7 +299,7 @@ impl Roster {
 
     /// Whether the disk has been condemned, or its node has started on another.
     pub fn is_lost(&self, node: NodeId) -> bool {
-        self.get(node).is_some_and(|contact| contact.condemned || contact.superseded)
+        self.get(node).is_some_and(|it| it.condemned || it.superseded && !self.predates_witnesses)
     }
 
     /// Whether the node has answered lately, so that it can be asked for its files.

@@ -230,6 +230,7 @@ impl Leader {
             self.state.inherited_layout.filter(|_| history == self.state.history);
         let rebuilt_from =
             self.state.rebuilt_from.clone().filter(|_| history == self.state.history);
+        let store_mark = self.state.store_mark.filter(|_| history == self.state.history);
         let durable = match &self.phase {
             Phase::Open(shipping) => shipping.durable_point(),
             Phase::Recovering(_) => self.state.durable,
@@ -248,7 +249,7 @@ impl Leader {
             rebuilt_from,
             generation,
             former_voters,
-            store_mark: None,
+            store_mark,
             sealed: false,
         };
         if next != self.state {

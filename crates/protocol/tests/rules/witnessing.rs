@@ -163,3 +163,27 @@ fn one_node_with_a_later_or_a_rival_generation_ends_the_claim() {
         assert!(actions.iter().any(is_refuted), "{stored:?}");
     }
 }
+
+/// Release 0.1.0 could replace three voters with only the other three knowing. Two of those may be old now.
+#[test]
+fn no_empty_disk_answers_for_a_voter_of_metadata_from_before_there_were_witnesses() {
+    let recover = |state: VolumeState, is_emptied: bool| {
+        let mut entries = registrations(6);
+        if is_emptied {
+            entries.get_mut("store-5").unwrap().id = NodeId(100);
+        }
+        let mut leader =
+            Leader::new(at(0), state, entries, FanOut::Direct, Default::default(), true);
+        let answering = Vec::from_iter(0..if is_emptied { 5 } else { 6 });
+        for start in (0..5000).step_by(500) {
+            hear(&mut leader, start, &answering, Generation::default());
+        }
+        leader.state().clone()
+    };
+    let early = VolumeState { store_mark: Some(7), ..state() };
+    assert_eq!(recover(state(), true).history.cuts().len(), 2);
+    let waiting = recover(recover(early.clone(), true), true);
+    assert_eq!(waiting.history, early.history);
+    let opened = recover(early, false);
+    assert_eq!((opened.history.cuts().len(), opened.store_mark), (2, None));
+}
