@@ -3,9 +3,11 @@
 //! An operator relies on it before replacing another disk, so a restart must not make the node forget
 //! any. And a marked layer is given to no peer, so the mark must not outlast a fault that has passed.
 
+use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use crate::format::damage_note::DamageNote;
 use crate::layer::{ALL_PAGES, BadBlock, Cursor, Layer, PageInput, ReadFrom};
 use crate::store::Store;
 
@@ -14,14 +16,37 @@ const RECORD_RETRY: Duration = Duration::from_secs(1);
 /// times as long.
 const REST_PER_ROUND: u32 = 16;
 
-/// Has the manifest say which layers are marked.
+/// Marks the layers that an earlier boot could list only in its note.
+pub async fn recall(store: &Store) {
+    let Ok(note) = DamageNote::open(&*store.disk, &store.identity).await else { return };
+    let listed = note.read().await;
+    for segment in store.segments().values() {
+        for layer in segment.stack().layers().iter().filter(|it| listed.contains(&it.id())) {
+            layer.mark_damaged();
+        }
+    }
+}
+
+/// Has the manifest say which layers are marked, or the note for as long as the manifest cannot.
 pub async fn record(store: Arc<Store>) {
     while !store.is_stopped() {
         store.damage_changed.notified().await;
         while store.record_damage().await.is_err() {
+            let marked = marked_layers(&store);
+            let ids = Vec::from_iter(marked.iter().filter_map(|it| Some(it.upgrade()?.id())));
+            write_note(&store, &ids).await.ok();
             store.host.sleep(RECORD_RETRY).await;
         }
+        write_note(&store, &[]).await.ok();
     }
+}
+
+async fn write_note(store: &Store, layers: &[(u64, u64)]) -> io::Result<()> {
+    let note = DamageNote::open(&*store.disk, &store.identity).await?;
+    if note.read().await == layers.iter().copied().collect() {
+        return Ok(());
+    }
+    note.write(&store.host, layers).await
 }
 
 /// Takes the mark off layers that pass every check again.

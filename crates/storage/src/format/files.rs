@@ -93,6 +93,10 @@ impl Identity {
         format!("{:016x}-scrub", self.id.0)
     }
 
+    pub fn damage_file(&self) -> String {
+        format!("{:016x}-scrub-damage", self.id.0)
+    }
+
     /// Returns the number of one of this disk's layer files, or of a file that goes with one.
     pub fn layer_file_number(&self, name: &str) -> Option<u64> {
         let (owner, rest) = split_name(name)?;
@@ -170,7 +174,7 @@ pub fn seal(value: &impl Serialize) -> Vec<u8> {
     [&length.to_le_bytes()[..], &body, &crc32c::crc32c(&body).to_le_bytes()].concat()
 }
 
-fn unseal(bytes: &[u8]) -> Option<(&u8, &[u8])> {
+pub(super) fn unseal(bytes: &[u8]) -> Option<(&u8, &[u8])> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let checksum = u32::from_le_bytes(*rest.first_chunk()?);

@@ -3,6 +3,7 @@
 //! The journal's frames and a layer's blocks are defined beside the code that reads them, in
 //! `journal` and `layer`.
 
+pub mod damage_note;
 pub mod files;
 pub mod hard_state;
 pub mod manifest;

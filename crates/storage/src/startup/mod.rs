@@ -655,6 +655,7 @@ impl Process {
         store.metrics.torn_tails.inc_by(replayed.torn.into());
         *store.segments.lock() =
             Arc::new(segments.iter().map(|it| (it.group, it.clone())).collect());
+        damage::recall(&store).await;
 
         // What was read may have been only in the kernel's cache, and is about to be reported.
         replayed.journal.secure_last_frame(&store).await?;

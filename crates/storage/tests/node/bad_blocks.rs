@@ -430,9 +430,7 @@ fn damage_that_is_found_on_a_full_disk_is_recorded_once_there_is_room() {
     });
 }
 
-/// A known limit (W285): only the manifest records damage, and a full disk takes no new one.
 #[test]
-#[should_panic(expected = "the damage is forgotten")]
 fn a_node_that_restarts_on_a_full_disk_still_knows_of_its_damaged_layers() {
     simulate(13, 1, async |fleet| {
         fill(fleet, &[0]).await;
