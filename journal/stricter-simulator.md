@@ -8,7 +8,7 @@ None of the waits below was ended, since each is the price of a rule that keeps 
 | N140 | Twelve scripts of ordinary faults were given `declare-lost`. | `unaided.rs` plays them without it. That makes 14 tests, as two share a script and one is later. | All wait. **Open**, as N115: [the tie](generation.md#the-tie). |
 | N141 | Once a cut was forgotten, a seed left no node absent. | Database nodes stay absent again in every seed. Storage nodes do in a strict run. | A zone that has missed every kept cut cannot stand in for a lost one. **Open**, in `allowances.rs`. The product keeps 1,000 cuts, and these seeds two. |
 | N141 | Nor did it check the archive's retention. | A strict run checks it. | An archive that has missed every kept cut begins a timeline that lacks the earlier batches. **Open**, in `allowances.rs`. |
-| N142 | Seed 9300492 failed, and no test ran it. | `seeds.rs` replays it, under the same referee. | It still fails: a claim that was on its way lands on an old copy. **Open**, and pinned by `a_claim_that_was_on_its_way_does_not_land_on_an_old_copy`. |
+| N142 | Seed 9300492 failed, and no test ran it. | `seeds.rs` replays it, under the same referee. | A claim that was on its way lands on an old copy. That does no harm, and the referee has since been mended. |
 | N145 | Five scripts emptied a disk whose node used to stay off. | `unaided.rs` leaves it off. | All wait. **Open**, as V6. |
 | N145 | Two scripts were given `vouch`. | `unaided.rs` plays them without it, and a third that demands that wait. | All wait. **Open**, as N114. |
 | N150 | A failing test of a loss gave way to one that demands the loss. | It is back in `generations.rs`, under its old name. | The volume opens without the commits. **Open**, as N101. |

@@ -62,4 +62,4 @@ Seed 9300492, of edition 6, fails with the same words at e90ff1c1. The store is 
 We first blamed the replica, since its page reads already carried the third cut. The trace clears it. It read the true store at 3.367 s, 20 ms before the cut was recorded, and then sent nothing until 3.549 s.
 Its conditional write left before it heard of the cut, and the copy had just the version that it had read. So this is the neighbouring case above, with a claim in place of a cut.
 With a referee that passes over shorter histories, the claimant never becomes the writer, and the seed passes every other check, so it loses no commit. That referee was not kept.
-[The tests now replay it](../stricter-simulator.md), and `a_claim_that_was_on_its_way_does_not_land_on_an_old_copy` is expected to fail.
+[The tests now replay it](../stricter-simulator.md), and it was a fault of the referee (N142).

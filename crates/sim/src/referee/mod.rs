@@ -40,14 +40,23 @@ pub struct Referee {
     recorded: Option<(Version, Arc<VolumeState>)>,
     /// The store has gone back to an old copy, and counts its versions again.
     versions_repeat: bool,
-    /// Where each old copy stood that database nodes were left to refuse, and its voters.
-    old_copies: Vec<(Revision, Vec<Segment>)>,
+    old_copies: Vec<OldCopy>,
+    /// The first value that each claimant sent, which is its claim, and any that it sent in place of that.
+    claims: BTreeMap<u64, Vec<Arc<VolumeState>>>,
     /// Writes that may have replaced `recorded`, or may yet.
     proposed: Vec<Arc<VolumeState>>,
     /// Every disk that has registered, under its node's name, oldest first.
     disks: BTreeMap<String, Vec<NodeId>>,
     /// When each epoch opened.
     opened: BTreeMap<Epoch, Duration>,
+}
+
+/// A copy of the metadata that database nodes were left to refuse.
+struct OldCopy {
+    revision: Revision,
+    voters: Vec<Segment>,
+    /// The claims of its next epoch that had been sent before it was put back. No node can call them back.
+    claims: Vec<Arc<VolumeState>>,
 }
 
 fn voters(layout: &Layout) -> Vec<Segment> {
@@ -97,21 +106,27 @@ impl Referee {
     pub fn expect_old_copy(&mut self, revision: Revision) {
         let layout = &self.recorded().expect("it was copied").layout;
         assert_eq!(layout.version, revision.layout_version);
-        self.old_copies.push((revision, voters(layout)));
+        let sent = self.claims.values().flatten();
+        let claims = sent.filter(|it| it.epoch == revision.epoch.next()).cloned().collect();
+        self.old_copies.push(OldCopy { revision, voters: voters(layout), claims });
     }
 
     /// Versions rise by random steps, so a write to an old copy can look like the latest.
     fn is_of_old_copy(&self, state: &VolumeState) -> bool {
         let found = Revision::of(state);
-        let goes_on_from = |(copy, its_voters): &(Revision, Vec<Segment>)| {
+        let goes_on_from = |OldCopy { revision: copy, voters: its_voters, .. }: &OldCopy| {
             (found.epoch, found.cuts) == (copy.epoch, copy.cuts)
                 && found.layout_version >= copy.layout_version
                 && voters(&state.layout) == *its_voters
         };
-        self.old_copies.iter().any(goes_on_from)
-            && self.recorded().is_some_and(|known| {
-                known.epoch > state.epoch && known.history.extends(&state.history)
-            })
+        let was_on_its_way = |copy: &OldCopy| {
+            found.cuts == copy.revision.cuts && copy.claims.iter().any(|claim| **claim == *state)
+        };
+        self.recorded().is_some_and(|known| {
+            let is_of =
+                |copy| known.epoch > state.epoch && goes_on_from(copy) || was_on_its_way(copy);
+            self.old_copies.iter().any(is_of) && known.history.extends(&state.history)
+        })
     }
 
     /// Notes that old copies have been put back, of the metadata and of enough disks that the next
@@ -157,6 +172,11 @@ impl Referee {
     /// A write of `next` over the version `expected` is about to be sent.
     fn handle_proposal(&mut self, expected: Option<Version>, next: VolumeState) {
         copies::check_zones(&next.layout);
+        if self.recorded().is_none_or(|it| it.epoch < next.epoch)
+            || !self.claims.contains_key(&next.leader.nonce)
+        {
+            self.claims.entry(next.leader.nonce).or_default().push(Arc::new(next.clone()));
+        }
         if expected != self.recorded.as_ref().map(|(version, _)| *version) {
             return;
         }

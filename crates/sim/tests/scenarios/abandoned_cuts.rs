@@ -205,11 +205,16 @@ fn a_disk_that_has_stored_an_abandoned_cut_is_set_aside_and_repaired() {
     });
 }
 
-/// A known limit: the store goes back to between a claim and its cut, while a rival's claim is on its way.
-/// No node can call that back, and the referee objects to it (N142).
+/// The store goes back to between a claim and its cut, while a rival's claim is on its way. No node can
+/// call that back.
 #[test]
-#[should_panic(expected = "OneHistory: a cut was taken back")]
-fn a_claim_that_was_on_its_way_does_not_land_on_an_old_copy() {
+fn nothing_comes_of_a_claim_that_was_on_its_way_and_lands_on_an_old_copy() {
+    for claimant_wakes in [false, true] {
+        land_a_claim_on_an_old_copy(claimant_wakes);
+    }
+}
+
+fn land_a_claim_on_an_old_copy(claimant_wakes: bool) {
     play(six_nodes, async |stage| {
         let (writer, rivals) = (stage.writer().unwrap(), stage.replicas());
         stage.commit().await;
@@ -237,6 +242,13 @@ fn a_claim_that_was_on_its_way_does_not_land_on_an_old_copy() {
         stage.referee().expect_old_copy(Revision::of(&old));
         let current_image = swap_store(stage, &old_image);
         stage.longest_commit(10 * SECOND).await;
+        let claimed = stored_volume(stage).await;
+        assert_eq!((claimed.epoch, &claimed.history), (old.epoch.next(), &old.history));
+        if claimant_wakes {
+            rivals[1].resume();
+            stage.wait(30 * SECOND).await;
+            assert_eq!(stored_volume(stage).await, claimed);
+        }
         swap_store(stage, &current_image);
         stage.restart(&rivals[1..]);
         stage.heal_and_audit().await;

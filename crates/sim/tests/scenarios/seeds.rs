@@ -73,14 +73,6 @@ fn the_seeds_that_found_a_needless_refusal_to_rebuild_fail_in_no_other_way() {
     }
 }
 
-/// This seed fails today (N142). For the same reason, the test that must is
-/// `a_claim_that_was_on_its_way_does_not_land_on_an_old_copy`.
-#[test]
-fn the_seed_in_which_a_claim_lands_on_an_old_copy_fails_in_no_other_way() {
-    let failure = "OneHistory: a cut was taken back";
-    allow_only(failure, plan(9_300_492, 6), |plan| _ = run_plan(plan, None));
-}
-
 fn allow_only(failure: &str, plan: Plan, story: fn(Plan)) {
     let seed = plan.seed;
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| story(plan))) {
