@@ -5,7 +5,8 @@
 //! copies nothing can be recovered anyway (P5), so waiting costs nothing and keeps what is left.
 //! The others may also be old copies that pass old marks, so they must have what the disk knows to be durable.
 //! So may the metadata be old (R13). Neither a disk's want of a seat in it, nor a complete point that is past a cut
-//! which it lacks, shows that the volume has anything.
+//! which it lacks, shows that the volume has anything. Or it may be newer than all the disks, and is then rebuilt
+//! from them, which needs even those that it has no seat for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,8 +35,8 @@ const ROUNDS_PER_POLL: u64 = 8;
 /// The complete points of the disks that have passed their own checks, which they show by listening.
 type Answers = BTreeMap<NodeId, (View, Vec<Progress>)>;
 
-/// Returns once each group in which `disk` votes has three other sound voters, and some voter of
-/// every group has the disk's `log`, and gives the history under which that is so. Fails if the volume has
+/// Returns once each group in which `disk` votes or has a segment has three other sound voters, and some
+/// voter of every group has the disk's `log`, and gives the history under which that is so. Fails if the volume has
 /// gone on without those.
 ///
 /// If the verdict `rests_on` a cut, this also returns any history that lacks it, which voids the verdict.
@@ -111,17 +112,18 @@ fn voters_to_ask(layout: &Layout, disk: NodeId, log: &Prefix, sound: &Answers) -
     for (group, members) in layout.iter() {
         let voters = members.map(|member| member.voter);
         let votes = voters.iter().any(|voter| voter.node == disk);
-        let ours = log.tails.get(&group).copied().unwrap_or_default();
-        if !votes && ours == Lsn::ZERO {
+        // The first group stands for the volume, for a disk that has no part in any.
+        if !votes && !log.tails.contains_key(&group) && group.index() > 0 {
             continue;
         }
+        let ours = log.tails.get(&group).copied().unwrap_or_default();
         let answering = voters.iter().filter_map(|voter| {
             let progress = sound.get(&voter.node)?.1.iter().find(|it| it.segment == voter.id);
             Some(progress.map_or(Lsn::ZERO, |it| it.complete))
         });
         let complete = Vec::from_iter(answering);
         let is_unmatched = complete.iter().all(|&theirs| theirs < ours);
-        if is_unmatched || votes && complete.len() < READ_QUORUM {
+        if is_unmatched || complete.len() < READ_QUORUM {
             let nodes = voters.iter().map(|voter| voter.node);
             wanted.extend(nodes.filter(|node| is_unmatched || !sound.contains_key(node)));
         }
