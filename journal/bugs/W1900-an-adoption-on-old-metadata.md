@@ -9,7 +9,8 @@ Seed 7800045 left some groups with five copies, on 0.2.0's code too. It has not 
 By reading, `is_stale` in `storage/src/background/registration.rs` keeps the node from registering or applying again once the current store is back.
 
 ## Fix
-None yet.
+A running node that no leader hears, and whose registration is bound to another machine, starts again, and so applies for the name. It is the rule that tells a node that it was
+[written off](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md). `adopt` also refuses metadata that is known to be old.
 
 ## Test
-`a_machine_that_was_adopted_on_old_metadata_applies_again_when_the_store_is_back`, which is expected to fail.
+`a_machine_that_was_adopted_on_old_metadata_applies_again_when_the_store_is_back` in `crates/sim/tests/scenarios/adoption.rs`.

@@ -34,7 +34,8 @@ pub enum Trust {
     /// It has all that it acknowledged and that still matters, or an operator has said so.
     Whole,
     /// It restarted unseen, and its machine says that it has lost nothing. That is false if the machine
-    /// was put back too, or old metadata hides a stay elsewhere. So one such disk of a group may be old.
+    /// was put back too, or old metadata hides that it ran elsewhere or was written off. So one such disk
+    /// of a group counts as old.
     Restarted,
     /// It restarted unseen, and may have lost what it acknowledged after its last recorded mark.
     Doubtful,

@@ -157,6 +157,11 @@ impl Registration {
             || self.id != disk && (answers(self.id) || self.condemned.contains(&self.id))
     }
 
+    /// Whether others may count on it that `disk` never runs on `machine` again.
+    pub fn has_written_off(&self, disk: NodeId, machine: MachineId) -> bool {
+        self.condemned.contains(&disk) || !self.machine.admits(machine)
+    }
+
     /// Moves the name to the applicant's machine, and gives the applicant.
     pub fn adopt(&mut self) -> Option<&Applicant> {
         let applicant = self.applicant.as_ref()?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::generation::voters;
 use crate::cut::Reports;
-use crate::doubt::{OLD_DISKS, Trust, replies_needed_with_copies};
+use crate::doubt::{OLD_DISKS, Trust, replies_needed, replies_needed_with_copies};
 use crate::layout::{COPIES, Members, READ_QUORUM};
 use crate::message::Report;
 use crate::roster::Roster;
@@ -84,8 +84,9 @@ impl Tally {
     }
 
     fn needed(&self) -> usize {
-        let least =
-            replies_needed_with_copies(self.doubtful.max(self.restarted.min(1)), self.copied);
+        // One of the restarted disks may have been written off while it was stopped, beside any that is old.
+        let least = replies_needed_with_copies(self.doubtful, self.copied)
+            .max(replies_needed(self.doubtful + self.restarted.min(1)));
         if self.may_hide_a_commit() { least.max(self.votes() + self.silent) } else { least }
     }
 

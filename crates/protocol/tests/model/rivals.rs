@@ -50,6 +50,8 @@ enum Return {
     AfterItsCopy,
     /// An empty folder of the machine had taken the node's name, so the successor counts it as lost.
     AfterReplacement,
+    /// The same, but on an operator's word while the node was stopped, so its machine knows nothing.
+    AfterWord,
 }
 
 /// A rule that is left out, by keeping from it what it would go by.
@@ -135,7 +137,8 @@ enum Step {
 
 impl Scope {
     fn replaced(&self) -> Option<usize> {
-        self.put_back.iter().find(|(_, how)| *how == Return::AfterReplacement).map(|it| it.0)
+        let is_replaced = |how| matches!(how, Return::AfterReplacement | Return::AfterWord);
+        self.put_back.iter().find(|it| is_replaced(it.1)).map(|it| it.0)
     }
 
     fn bring_back(&self, latest: &StorageNode, copy: StorageNode, how: Return) -> StorageNode {
@@ -144,6 +147,7 @@ impl Scope {
             Return::Overwritten => (Some(latest.local_mark()), latest.local_mark().boot),
             Return::AfterItsCopy => (Some(copy.local_mark()), BootNumber(100)),
             Return::AfterReplacement => (Some(copy.local_mark()), REVOKED),
+            Return::AfterWord => (Some(copy.local_mark()), copy.local_mark().boot),
         };
         let memory = Memory { last, latest_boot, is_from_snapshot: false };
         match self.mutant {
@@ -423,9 +427,15 @@ const REPLACED: Scope = Scope {
 
 #[test]
 fn a_disk_that_an_empty_folder_has_replaced_confirms_no_old_metadata() {
-    for is_claimed_anew in [false, true] {
-        check(Scope { is_claimed_anew, ..REPLACED }, &[Mutant::FoldersShareNoMemo]);
-    }
+    check(REPLACED, &[Mutant::FoldersShareNoMemo]);
+    // A new claimant does not need the memo, as the next test shows.
+    check(Scope { is_claimed_anew: true, ..REPLACED }, &[]);
+}
+
+#[test]
+fn a_disk_that_was_written_off_while_stopped_gives_a_new_claimant_no_cut_on_old_metadata() {
+    let put_back = &[(2, Return::AfterWord), (3, Return::Rebooted)];
+    check(Scope { is_claimed_anew: true, put_back, ..REPLACED }, &[]);
 }
 
 /// The successor hears the empty folder alone, and by its clock that still answers in its next turn.

@@ -183,6 +183,18 @@ fn two_old_disks_that_fit_their_local_marks_lose_no_commit() {
     assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost");
 }
 
+/// The restarted disk may have been declared lost meanwhile, which is to have forgotten a change of voters.
+#[test]
+fn an_old_disk_and_one_that_fits_its_local_mark_lose_no_commit_together() {
+    let all = [Silent, Emptied, Running, Killed, RebootedAndPutBack, KilledAndPutBackToItsMark];
+    for fates in every_cast(all) {
+        let count = |fate| fates.iter().filter(|&&it| it == fate).count();
+        if count(RebootedAndPutBack) <= 1 && count(KilledAndPutBackToItsMark) <= 1 {
+            assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
+        }
+    }
+}
+
 #[test]
 fn killed_processes_cost_no_fifth_reply_and_no_grace() {
     assert_eq!(recover([Killed, Killed, Silent, Silent, Killed, Killed], 0), Ok(true));

@@ -206,10 +206,7 @@ fn a_clone_with_the_same_machine_id_does_not_take_the_place_of_an_original_that_
     });
 }
 
-/// A known limit: the node goes on running, uncalled and unannounced, until it is restarted. The groups
-/// have five copies meanwhile.
 #[test]
-#[should_panic(expected = "it does not apply again")]
 fn a_machine_that_was_adopted_on_old_metadata_applies_again_when_the_store_is_back() {
     play(six_nodes, async |stage| {
         let (meta, node) = (stage.named("meta"), stage.named("a1"));
@@ -235,5 +232,7 @@ fn a_machine_that_was_adopted_on_old_metadata_applies_again_when_the_store_is_ba
         stage.wait(90 * SECOND).await;
         let entry = registration(stage, "a1").await;
         assert!(entry.waiting_applicant().is_some(), "it does not apply again");
+        adopt(stage, &stage.named("a1")).await;
+        stage.heal_and_audit().await;
     });
 }

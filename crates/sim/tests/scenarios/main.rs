@@ -44,3 +44,4 @@ mod storms;
 mod stripes;
 mod unaided;
 mod witnesses;
+mod written_off;

@@ -529,7 +529,9 @@ async fn hear_a_writer_over_old_metadata(stage: &Stage, heard: Heard, gets_map: 
         let crosses = |from, to| inside.contains(from) && outside.contains(to);
         crosses(&sent.from, &sent.to) || crosses(&sent.to, &sent.from)
     };
-    stage.lose(is_parted.clone());
+    // A node that read of the word against it would keep the volume closed by itself.
+    let (is_lost, declared) = (is_parted.clone(), replaced[0].id());
+    stage.lose(move |sent| is_lost(sent) || (sent.from, sent.to) == (meta_id, declared));
     let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
     stage.until("they are replaced", is_repaired).await;
     stage.commit_many(3).await;

@@ -1,6 +1,8 @@
-//! Noticing that the metadata store has forgotten this boot, as when an old copy of it is put back.
+//! Noticing that the metadata store has forgotten this boot, as when an old copy of it is put back, or has
+//! written it off.
 //!
-//! The leader may then call for the node's former disk or address, and `vouch` names the wrong boot.
+//! The leader may then call for the node's former disk or address, and `vouch` names the wrong boot. And a
+//! disk that others have taken for lost must not answer older metadata as if nothing had happened (R13).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +25,7 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, config: Config, 
     loop {
         store.host.sleep(jitter(LOOK_EVERY, store.host.random())).await;
         let was_called = store.was_called.swap(false, Relaxed);
+        let was_led = store.was_led.swap(false, Relaxed);
         let is_admitted = store.is_admitted.load(Relaxed);
         let Ok(Some(stored)) = meta::read::<Registration>(&*meta, &key).await else { continue };
         let entry = stored.value;
@@ -42,6 +45,10 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, config: Config, 
                 ..own.clone()
             };
             _ = meta::write_if(&*meta, &key, Some(stored.version), &entry).await;
+        } else if !was_led && entry.has_written_off(own.id, own.machine) {
+            tracing::warn!("this disk was declared lost, or its name has moved; starting again");
+            local_mark::revoke(&*store.disk, &config, store.identity.cluster, own.id);
+            return store.events.push(Event::Unregistered);
         } else if !is_admitted && is_stale(&*meta, &entry, &own, was_called).await {
             tracing::warn!("this node drew its boot's number from old metadata; starting again");
             return store.events.push(Event::Unregistered);

@@ -199,6 +199,7 @@ impl StorageNode {
         if rises || is_overruled {
             self.leader = OwedToLeader::default();
             self.heard = self.store.host.now();
+            self.store.was_led.store(true, std::sync::atomic::Ordering::Relaxed);
         }
         if let Some(history) = longer {
             self.intake.annul(history);
@@ -255,6 +256,7 @@ impl StorageNode {
         self.leader.wants_all |= append.ack_all;
         if append.hears_you {
             self.heard = self.store.host.now();
+            self.store.was_led.store(true, std::sync::atomic::Ordering::Relaxed);
         }
         self.raise_durable(append.durable, append.digest, append.floor);
         if !append.gaps.is_empty() {

@@ -130,6 +130,8 @@ pub struct Store {
     pub stripe_groups: AtomicU32,
     /// Set by every request that arrives, for whichever disk.
     pub was_called: AtomicBool,
+    /// The same for a message from the leader.
+    pub was_led: AtomicBool,
     pub room: Room,
     /// That of the journal which this boot has open.
     pub journal_inode: Option<u64>,
@@ -191,6 +193,7 @@ impl Store {
             is_admitted: AtomicBool::new(false),
             stripe_groups: AtomicU32::new(u32::MAX),
             was_called: AtomicBool::new(false),
+            was_led: AtomicBool::new(false),
             journal_inode: None,
             flush_wanted: Notify::new(),
             journal_freed: Notify::new(),
