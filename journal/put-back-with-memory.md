@@ -29,6 +29,23 @@ messages in both histories, and recovery does the same in both. The first has on
 
 So a rule can see some of these restores, with help from a hypervisor or a trusted clock, and none can see them all.
 
+## A second reader's attempts
+A model that had not written the proof tried again. It stands, for these reasons.
+
+In the first row no copy of commit 10 is left: three are lost, and the fourth is put back. No rule can keep it, and the most that one could do is to stay closed. In the second row zone b may be only silent, so waiting would keep it.
+Either way the rule must also wait in the first history.
+
+| Attempt | Finding |
+|---|---|
+| P1 says that commits survive, and not that the volume opens unaided. So always wait for five or six replies. | This is sound, and is the only way out that we found. Every failover while a zone is away would then need `vouch`, a word about snapshots that the operator would give by habit. |
+| Wait only if the replies rest on one zone, because the other was behind | Nothing shows that zone c is behind: all the replies end at commit 9, as in an idle cluster. |
+| Have the store record that a commit *was made* without zone c, before the first such is acknowledged | That catches a snapshot from before commit 10. Take one from after it, and commit 11 is lost instead. |
+| Wait if zone c lost the writer earlier than a1 did | The snapshot can be from the moment of the partition, and both then last heard the same round. |
+| Have a1 keep a connection or a counter with zone c or the store, which a restore breaks | The partition that keeps commit 10 from zone c keeps these from moving on too. |
+| Draw fresh randomness from the processor, which no snapshot holds | It differs after a restore, but only the lost nodes saw what was drawn before. |
+
+The proof did hide a third case, which is mended: one machine that is put back with its memory and whose process restarts, beside one ordinary old disk. Those two now need five replies.
+
 ## How narrow it is
 The commit must be younger than the recorded marks, which are about a second old while the store works. No replier and no claimant may have heard that it was durable. In a fleet of more than six nodes the
 others hear that within about 50 ms, and no cut is made below it. And every other copy must be lost or silent.

@@ -80,3 +80,13 @@ and `the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address` and
 
 ## Since then
 Clones are mended too: a name moves to another machine only by [`adopt`](../adopt.md).
+
+## A further attempt on clones with the same id
+**Still open.** A clone that shows the original's id differs from it only by its address, so each rule that is left refuses some ordinary start. These were argued, and not built.
+
+| Rule | The ordinary event that would need `adopt` |
+|---|---|
+| An empty disk at a new address waits | A container that is made anew with a fresh volume. It would pass the test that is expected to fail, and stop no clone of a whole device. |
+| A new address waits, unless the firmware's id or the local mark vouches for the machine | A reboot with a new lease, of a container or of a node that cannot read the firmware. |
+| Three voters of a group wait if they move together, as only that many can take a commit away | A stopped cluster that starts at new addresses. Clones that start one at a time pass. |
+| A secret outside the data folder | None, but a clone of the image has it, as it has `/etc/machine-id`. |
