@@ -16,3 +16,7 @@ the claimant writes next. The seed is in `seeds-that-failed.txt`.
 ## Test
 `nothing_comes_of_a_claim_that_was_on_its_way_and_lands_on_an_old_copy` in `crates/sim/tests/scenarios/abandoned_cuts.rs` has the script of the test that was expected to fail. It now also demands that the claim lands,
 and wakes the claimant on the old copy.
+
+## What remains
+The other change that was left out counted a disk that has missed every kept cut as harmed. It is still left out, since that wait is N141. Seeds 52000370 and 52001209 met it when this was written:
+two cuts are kept, a disk misses both, a zone is then destroyed, and the volume stays closed.
