@@ -24,3 +24,4 @@ An upgrade from 0.1.0 during which a disk is emptied needs `vouch`.
 
 ## Test
 `no_empty_disk_answers_for_a_voter_of_metadata_from_before_there_were_witnesses` in `crates/protocol/tests/rules/witnessing.rs`.
+`checks/known-bugs/N103-metadata-from-before-the-upgrade.py` now puts all three disks back, and is expected to fail.
