@@ -47,3 +47,4 @@ mod storms;
 mod stripes;
 mod unaided;
 mod witnesses;
+mod written_off;
