@@ -10,7 +10,8 @@ Found by a model testing the paths of writes and of DDL.
 ddl/drop.rs, `remove_all`, calls `require_idle` only for whole tables, not for indexes or columns. The fallback, `Catalog::confirm_in_place`, looks at the named table's trees and not its leaves'. Later rows go into a dropped tree.
 
 ## Fix
-None yet.
+The function that copies a table's rows itself requires the table to be unused, so no statement can forget it, and a function that catches the
+error leaves its caller unharmed. The test at the end of a write now covers each leaf, which finds a partition's dropped index too.
 
 ## Test
-`checks/known-bugs/M101-functions-ddl-loses-the-rows-of-its-write.py`, which is expected to fail.
+`crates/sql/tests/schedules/ddl_under_writes.txt`.

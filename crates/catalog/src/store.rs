@@ -223,6 +223,16 @@ impl Catalog {
     /// writing to it, as a trigger's could. No lock keeps a transaction out of its own way.
     #[inline]
     pub fn confirm_in_place(&self, table: &Relation) -> Result<()> {
+        self.confirm_stored_as(table, Some(table.columns.len()))
+    }
+
+    /// The same for a partition whose columns are numbered as its parent's, so that only its trees count.
+    pub fn confirm_leaf_in_place(&self, leaf: &Relation) -> Result<()> {
+        self.confirm_stored_as(leaf, None)
+    }
+
+    #[inline]
+    fn confirm_stored_as(&self, table: &Relation, width: Option<usize>) -> Result<()> {
         let trees = |table: &Relation| -> Vec<TreeId> {
             table
                 .table()
@@ -232,7 +242,7 @@ impl Catalog {
                 .collect()
         };
         let same = |now: &Arc<Relation>| {
-            trees(now) == trees(table) && now.columns.len() == table.columns.len()
+            trees(now) == trees(table) && width.is_none_or(|it| now.columns.len() == it)
         };
         if self.has_changed(table.oid) && !self.relation(table.oid).is_some_and(same) {
             bail!(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Layout, split_leaf_key};
 use ledgerline_catalog::{
-    ColumnId, ColumnMap, Description, ForeignKey, Oid, Relation, RowLock, TreeId, Trigger,
+    Catalog, ColumnId, ColumnMap, Description, ForeignKey, Oid, Relation, RowLock, TreeId, Trigger,
 };
 use ledgerline_value::key::Order;
 use ledgerline_value::{SqlError, Type, Value};
@@ -171,6 +171,16 @@ impl TriggerRule {
 impl Target {
     pub fn leaves(&self) -> &[Target] {
         self.routes.as_ref().map_or(&[], |routes| &routes.leaves)
+    }
+
+    /// Fails if the transaction's own DDL has changed how the table, or a leaf of it, is stored.
+    #[inline]
+    pub fn confirm_in_place(&self, catalog: &Catalog) -> Result<(), SqlError> {
+        if !catalog.is_changed() {
+            return Ok(());
+        }
+        catalog.confirm_in_place(&self.relation)?;
+        self.leaves().iter().try_for_each(|it| catalog.confirm_leaf_in_place(&it.relation))
     }
 
     /// Returns the rules for the row to which a scan gave this key, and the row's key in its tree.

@@ -134,6 +134,8 @@ async fn copy_rows(
     new: &mut Relation,
     computed: &[(ColumnId, Scalar)],
 ) -> Result<()> {
+    // A running write would go on into the old trees, however the DDL came to this table.
+    cx.require_unused(old, "rewrite")?;
     let source = table_of(old)?.tree;
     renew_trees(cx, new).await?;
     for tree in trees(new) {

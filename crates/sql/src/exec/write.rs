@@ -157,7 +157,7 @@ pub async fn finish_write(
     run: &mut Run<'_>,
     scratch: &mut Scratch,
 ) -> Result<()> {
-    run.cx.catalog.confirm_in_place(&plan.target.relation)?;
+    plan.target.confirm_in_place(&run.cx.catalog)?;
     let after = &mut scratch.writing.after;
     if after.is_empty() && !plan.has_statement_triggers() {
         return Ok(());

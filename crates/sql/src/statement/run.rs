@@ -290,7 +290,7 @@ impl Plan {
         *after = *run.state.after.take().unwrap_or_default();
         after.keys_losing_parents = std::mem::take(&mut run.state.keys_losing_parents);
         for write in self.writes.iter().map(|(_, write)| &**write).chain(main) {
-            run.cx.catalog.confirm_in_place(&write.target.relation)?;
+            write.target.confirm_in_place(&run.cx.catalog)?;
         }
         Ok(count)
     }

@@ -247,7 +247,7 @@ impl TableWriter {
     /// Checks foreign keys and fires `AFTER` triggers.
     pub async fn finish(mut self, cx: &mut Context) -> Result<()> {
         if self.in_catalog {
-            cx.catalog.confirm_in_place(&self.target.relation)?;
+            self.target.confirm_in_place(&cx.catalog)?;
         }
         let run = &mut Run::new(cx, &[], &mut self.state);
         queue_after_statement(&self.target, run, &mut self.writing.after).await?;
