@@ -10,7 +10,7 @@ Found by a model testing the paths of writes and of DDL.
 the arbiters come from the indexes that may be read (crates/planner/src/bind/from.rs keeps only `valid` ones), while `IndexRule::takes_entries` decides which are enforced.
 
 ## Fix
-None yet.
+With no target, the arbiters are all the indexes that `refuses_duplicates`, in a table and in each leaf. A named target still needs a valid index, as in PostgreSQL.
 
 ## Test
-`checks/known-bugs/M108-do-nothing-fails-on-an-index-being-built.py`, which is expected to fail.
+`crates/sql/tests/schedules/invalid_indexes.txt`.

@@ -10,7 +10,8 @@ Found by a model testing the newer SQL features.
 crates/sql/src/ddl/rewrite.rs, `copy_rows`, tests the checks of each converted column again. Documenting it may be enough.
 
 ## Fix
-None yet.
+The copy that follows a change of fields tests no check, since PostgreSQL makes none. An old row may then break its check, as it does there, and `verify` says so.
+So an update no longer skips a check that reads a composite value.
 
 ## Test
-`checks/known-bugs/S20-new-field-fails-an-old-check.py`, which is expected to fail.
+`crates/sql/tests/schedules/invalid_indexes.txt`.

@@ -10,7 +10,8 @@ Found by a model testing the paths of writes and of DDL.
 ddl/rewrite.rs, `copy_rows`, and exec/modify/build.rs, `move_rows`, keep `deletes_only`, so the new tree gets nothing. `REFRESH MATERIALIZED VIEW` also leaves a failed index invalid, so a later `REFRESH … CONCURRENTLY` gets `55000`, unlike PostgreSQL's (once).
 
 ## Fix
-None yet.
+An index's two stored flags are read and set as one `IndexState`, which `pg_index.indisready` shows. `complete_indexes` makes an index valid before its new tree is
+filled, wherever PostgreSQL builds it: in a rewrite and a refresh, and unless it is unique, in `VACUUM FULL` and `TRUNCATE`.
 
 ## Test
-`checks/known-bugs/S8-rewrite-leaves-a-unique-index-unbuilt.py`, which is expected to fail.
+`crates/sql/tests/schedules/invalid_indexes.txt`.

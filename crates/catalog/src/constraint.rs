@@ -24,8 +24,7 @@ pub struct Index {
     /// Whether reads may use the index. It is false while the index is built `CONCURRENTLY`, or if
     /// that failed, and writes keep the index up even then.
     pub valid: bool,
-    /// Set in the first step of such a build, when writes remove its entries and add none. It means
-    /// nothing once the index is valid.
+    /// With `valid`, the stored form of [`Index::state`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub deletes_only: bool,
     /// The condition of a partial index. Only rows for which it is true are in the index.
@@ -45,6 +44,24 @@ pub struct Index {
     pub inherits: Option<Oid>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub method: IndexMethod,
+}
+
+/// How far an index has been built. A concurrent build passes through these in order, and one that
+/// fails stays where it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IndexState {
+    /// Writes remove entries, and add none.
+    DeletesOnly,
+    /// Writes keep it up, and refuse the duplicates that it shows. Older rows may have no entry.
+    Enforced,
+    /// Every row has its entry, so reads may use it.
+    Valid,
+}
+
+impl IndexState {
+    pub fn takes_entries(self) -> bool {
+        self != IndexState::DeletesOnly
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,9 +238,26 @@ impl Index {
         (0..).zip(classes).map(|(position, class)| gin::Key { position, class }).collect()
     }
 
-    /// Call once the index has an entry for every row, at whichever step its concurrent build stood.
+    pub fn state(&self) -> IndexState {
+        match (self.valid, self.deletes_only) {
+            (true, _) => IndexState::Valid,
+            (false, false) => IndexState::Enforced,
+            (false, true) => IndexState::DeletesOnly,
+        }
+    }
+
+    pub fn set_state(&mut self, state: IndexState) {
+        self.valid = state == IndexState::Valid;
+        self.deletes_only = state == IndexState::DeletesOnly;
+    }
+
+    /// Call if the index has an entry for every row, or is about to be filled.
     pub fn mark_valid(&mut self) {
-        (self.valid, self.deletes_only) = (true, false);
+        self.set_state(IndexState::Valid);
+    }
+
+    pub fn refuses_duplicates(&self) -> bool {
+        self.unique && self.state().takes_entries()
     }
 
     /// Returns the index's columns, if a foreign key could refer to them.

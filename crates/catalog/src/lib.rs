@@ -47,8 +47,8 @@ pub use cache::CatalogCache;
 pub use collation::Collation;
 pub use conflicts::{AMEND, Claim, REFER, RESHAPE};
 pub use constraint::{
-    Check, ForeignKey, Index, IndexKey, IndexMethod, KeySource, ReferentialAction, Trigger,
-    TriggerConstraint,
+    Check, ForeignKey, Index, IndexKey, IndexMethod, IndexState, KeySource, ReferentialAction,
+    Trigger, TriggerConstraint,
 };
 pub use database::{Database, DatabaseId, LoginSettings};
 pub use default_grants::{DefaultGrants, ObjectClass};

@@ -654,7 +654,8 @@ impl Binder<'_> {
                 .at(clause.location));
             }
             None => {
-                table.indexes.iter().filter(|index| index.unique).map(|index| index.tree).collect()
+                let unique = table.relation.indexes().filter(|index| index.refuses_duplicates());
+                unique.map(|index| index.tree).collect()
             }
         };
         if !updates {

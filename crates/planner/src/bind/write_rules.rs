@@ -7,7 +7,7 @@ use ledgerline_catalog::{
     Actions, Catalog, ColumnId, ColumnMap, ForeignKey, Index, Relation, ReplicaIdentity, RowLock,
     RuleEvent, StoredSql, Trigger,
 };
-use ledgerline_value::{Result, Volatility, error};
+use ledgerline_value::{Result, Type, Volatility, error};
 
 use super::{bind_index, bind_partition_check, bind_stored, bind_trigger_condition};
 use crate::expr::{Expr, lower_over_table};
@@ -115,7 +115,7 @@ impl Target {
                     && check.validated
                     && condition.volatility() == Volatility::Immutable
                     && !condition.waits
-                    && condition.find(&Expr::is_whole_row).is_none()
+                    && condition.find(&may_have_new_fields).is_none()
                     && !touches_any(&check.expression.columns);
                 if !still_holds {
                     checks.push((check.name.clone(), condition));
@@ -190,6 +190,11 @@ impl Target {
             moves: None,
         })
     }
+}
+
+/// A row gains and loses fields without any test of the checks that read it.
+fn may_have_new_fields(value: &Expr) -> bool {
+    value.is_whole_row() || matches!(value.ty.innermost(), Type::Composite(_))
 }
 
 /// Compiles the triggers that fire: those before each row, those after it, and those for the statement.
@@ -309,7 +314,7 @@ impl IndexRule {
             is_candidate_key: index.candidate_key().is_some(),
             follows_primary_key: primary_key.is_some_and(|key| key.oid < index.oid),
             complete: index.valid,
-            takes_entries: index.valid || !index.deletes_only,
+            takes_entries: index.state().takes_entries(),
             keys: keys.collect(),
             gin_keys: bound.gin_keys,
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(env, &all)),

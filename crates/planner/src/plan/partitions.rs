@@ -240,7 +240,7 @@ impl Planner<'_> {
     ) -> Result<Vec<Vec<TreeId>>> {
         let of_leaf = |Target { relation: leaf, .. }: &Target| match takes_any {
             true => {
-                Ok(leaf.indexes().filter(|it| it.unique && it.valid).map(|it| it.tree).collect())
+                Ok(leaf.indexes().filter(|it| it.refuses_duplicates()).map(|it| it.tree).collect())
             }
             false => arbiters
                 .iter()

@@ -123,7 +123,9 @@ impl Reshaping {
                     );
                     conversions.push((id, Scalar::new(cx, &value, Vec::new())));
                 }
-                rewrite::rewrite(cx, old, &mut new, &conversions).await?;
+                // PostgreSQL leaves the rows alone, so it tests no check, and completes no index.
+                let copying = rewrite::Copying { computed: &conversions, ..Default::default() };
+                rewrite::copy_rows(cx, old, &mut new, copying).await?;
                 cx.save(new).await?;
             }
             Ok(())

@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use ledgerline_catalog::{EngineResult, Index, Oid, Relation};
+use ledgerline_catalog::{EngineResult, Index, IndexState, Oid, Relation};
 use ledgerline_engine::{Isolation, LockMode, LockName, TreeId};
 use ledgerline_value::{Result, bail, state};
 
@@ -61,8 +61,8 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
         bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built");
     };
     let mut table = Relation::clone(table);
-    for index in table_mut(&mut table)?.indexes.iter_mut() {
-        index.valid |= index.oid == oid;
+    for index in table_mut(&mut table)?.indexes.iter_mut().filter(|index| index.oid == oid) {
+        index.mark_valid();
     }
     cx.save(table).await
 }
@@ -106,7 +106,7 @@ async fn admit_entries(cx: &mut Context, table: Oid, oid: Oid) -> Result<Option<
     };
     let (mut table, tree) = (Relation::clone(table), index.tree);
     for index in table_mut(&mut table)?.indexes.iter_mut().filter(|index| index.oid == oid) {
-        index.deletes_only = false;
+        index.set_state(IndexState::Enforced);
     }
     cx.save(table).await?;
     Ok(Some(tree))
@@ -148,14 +148,8 @@ async fn add_twin(cx: &mut Context, original: Oid) -> Result<Option<Oid>> {
     let mut table = Relation::clone(table);
     let name =
         cx.choose_name(&Relation { name: original.name.clone(), ..table.clone() }, &[], "ccnew");
-    let twin = Index {
-        name,
-        valid: false,
-        deletes_only: true,
-        constraint: None,
-        inherits: None,
-        ..original.clone()
-    };
+    let mut twin = Index { name, constraint: None, inherits: None, ..original.clone() };
+    twin.set_state(IndexState::DeletesOnly);
     index::add(cx, &mut table, twin, false, Contents::Empty).await?;
     Ok(Some(required(&table_of(&table)?.indexes.last())?.oid))
 }

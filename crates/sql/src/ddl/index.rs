@@ -2,7 +2,8 @@
 
 use ledgerline_catalog::parse::parse_expression;
 use ledgerline_catalog::{
-    Collation, ColumnId, EngineResult, Index, IndexKey, IndexMethod, KeySource, Relation,
+    Collation, ColumnId, EngineResult, Index, IndexKey, IndexMethod, IndexState, KeySource,
+    Relation,
 };
 use ledgerline_engine::{LockMode, TreeId};
 use ledgerline_planner::bind::output_name;
@@ -135,8 +136,9 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     index.options = options;
     index.unique = statement.unique;
     index.nulls_not_distinct = statement.nulls_not_distinct;
-    index.valid = !statement.concurrent;
-    index.deletes_only = statement.concurrent;
+    if statement.concurrent {
+        index.set_state(IndexState::DeletesOnly);
+    }
     for element in each!(statement.index_including_params, IndexElem) {
         refuse(element.expr.is_some(), "an expression in INCLUDE")?;
         index.include.push(column(&table, &element.name)?);

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{Claim, EngineResult, Oid, RESHAPE, Relation};
+use ledgerline_catalog::{Claim, EngineResult, RESHAPE, Relation};
 use ledgerline_engine::{Isolation, LockMode, LockName};
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_value::Result;
@@ -96,14 +96,7 @@ pub(crate) async fn move_table(cx: &mut Context, table: Arc<Relation>) -> Result
     if cx.require_idle(&table, "COPY").is_err() {
         return Ok(table);
     }
-    attempt::run(cx, &table.oid, |cx, &oid| Box::pin(rewrite_table(cx, oid))).await?;
+    attempt::run(cx, &table.oid, |cx, &oid| Box::pin(rewrite::compact(cx, oid, |_| true))).await?;
     cx.txn.discard_writes(&rewrite::trees(&table));
     cx.draft(table.oid).map(Arc::new)
-}
-
-async fn rewrite_table(cx: &mut Context, oid: Oid) -> Result<()> {
-    let old = cx.draft(oid)?;
-    let mut new = old.clone();
-    cx.without_nested_ddl(async |cx| rewrite::rewrite(cx, &old, &mut new, &[]).await).await?;
-    cx.save(new).await
 }

@@ -181,11 +181,10 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
         index.tree = cx.txn.create_tree().await.sql()?;
         index.mark_valid();
         cx.as_owner_of_rules(&old, async |cx| build_index(cx, &old, index).await).await?;
+        cx.save(new).await
+    } else if item == Item::Relation(old.oid) {
+        rewrite::compact(cx, old.oid, |_| true).await
     } else {
-        for index in indexes.iter_mut() {
-            index.mark_valid();
-        }
-        rewrite::rewrite(cx, &old, &mut new, &[]).await?;
+        rewrite::compact(cx, old.oid, |_| false).await
     }
-    cx.save(new).await
 }

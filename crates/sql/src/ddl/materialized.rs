@@ -69,6 +69,7 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
     let old = cx.draft(oid)?;
     let mut new = old.clone();
     rewrite::renew_trees(cx, &mut new).await?;
+    rewrite::complete_indexes(&mut new, |_| true)?;
     let mut count = 0;
     if let Some(view) = old.definition().filter(|_| with_data) {
         let query = required(&parse(&view.query.sql)?.pop())?.node.clone();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Layout, Rows};
-use ledgerline_catalog::{ColumnId, EngineResult, Index, Oid, Relation};
+use ledgerline_catalog::{Check, ColumnId, EngineResult, Index, Oid, Relation};
 use ledgerline_engine::TreeId;
 use ledgerline_value::{Result, SqlError, state};
 
@@ -72,22 +72,47 @@ pub(super) fn trees(table: &Relation) -> Vec<TreeId> {
 
 /// Points a table and its indexes at new, empty trees.
 pub(super) async fn renew_trees(cx: &mut Context, relation: &mut Relation) -> Result<()> {
+    renew_trees_but(cx, relation, &[]).await
+}
+
+async fn renew_trees_but(cx: &mut Context, relation: &mut Relation, kept: &[TreeId]) -> Result<()> {
     let table = table_mut(relation)?;
     table.tree = cx.txn.create_tree().await.sql()?;
     if let Some(key) = &mut table.primary_key {
         key.tree = table.tree;
     }
-    for index in &mut table.indexes {
+    for index in table.indexes.iter_mut().filter(|it| !kept.contains(&it.tree)) {
         index.tree = cx.txn.create_tree().await.sql()?;
     }
     Ok(())
 }
 
 pub(super) async fn drop_trees(cx: &mut Context, table: &Relation) -> Result<()> {
-    for tree in trees(table) {
+    drop_trees_but(cx, table, &[]).await
+}
+
+async fn drop_trees_but(cx: &mut Context, table: &Relation, kept: &[TreeId]) -> Result<()> {
+    for tree in trees(table).into_iter().filter(|it| !kept.contains(it)) {
         cx.txn.drop_tree(tree).await.sql()?;
     }
     Ok(())
+}
+
+/// Call before a table's new trees are filled. Those of its indexes that the statement `builds` then
+/// get every row, at whichever step a concurrent build has left them.
+pub(super) fn complete_indexes(relation: &mut Relation, builds: fn(&Index) -> bool) -> Result<()> {
+    // A partitioned table's index is invalid for as long as a partition lacks it.
+    if !relation.is_partitioned() {
+        for index in table_mut(relation)?.indexes.iter_mut().filter(|it| builds(it)) {
+            index.mark_valid();
+        }
+    }
+    Ok(())
+}
+
+/// The indexes that `TRUNCATE` and `VACUUM FULL` build. In PostgreSQL they test no uniqueness.
+pub(super) fn needs_no_test(index: &Index) -> bool {
+    index.valid || !index.unique
 }
 
 /// Gives a table new, empty trees. The old ones' pages come back after the commit.
@@ -95,6 +120,7 @@ pub(super) async fn empty(cx: &mut Context, oid: Oid) -> Result<()> {
     let mut table = cx.draft(oid)?;
     drop_trees(cx, &table).await?;
     renew_trees(cx, &mut table).await?;
+    complete_indexes(&mut table, needs_no_test)?;
     cx.exec.emptied_trees.extend(trees(&table));
     cx.save(table).await
 }
@@ -111,10 +137,24 @@ pub(super) async fn rewrite(
     new: &mut Relation,
     computed: &[(ColumnId, Scalar)],
 ) -> Result<()> {
-    let _shown = progress::show(cx, Task::Rewrite, "ALTER TABLE", old.oid);
-    let Err(error) = copy_rows(cx, old, new, computed).await else { return Ok(()) };
     // Where the rows only move, PostgreSQL rewrites nothing, and so fills no index whose build failed.
     let only_moves = computed.is_empty() && new.columns.len() == old.columns.len();
+    if !only_moves {
+        complete_indexes(new, |_| true)?;
+    }
+    // The rows have passed the old checks, and one that reads the clock might not pass them again.
+    // So only new checks are tested, and those that read a computed column.
+    let mut tested = Vec::new();
+    for check in table_of(new)?.checks.iter().filter(|check| check.validated) {
+        if !table_of(old)?.checks.contains(check)
+            || computed.iter().any(|(id, _)| check.expression.columns.contains(id))
+            || !computed.is_empty() && stored_sql::takes_whole_row(cx, new, &check.expression)?
+        {
+            tested.push(check.clone());
+        }
+    }
+    let copying = Copying { computed, tested, kept: Vec::new() };
+    let Err(error) = copy_rows(cx, old, new, copying).await else { return Ok(()) };
     let is_of_value =
         error.state.is_within(state::DATA_EXCEPTION) || error.state == state::RAISE_EXCEPTION;
     let failed = new.indexes().filter(|index| only_moves && !index.valid).find(|index| {
@@ -128,38 +168,52 @@ pub(super) async fn rewrite(
         .with_hint("Drop the index first."))
 }
 
-async fn copy_rows(
+/// Copies a table's rows as they are, and saves it. Their keys stay, so an index that the statement
+/// does not `build` keeps its tree.
+pub(super) async fn compact(cx: &mut Context, oid: Oid, build: fn(&Index) -> bool) -> Result<()> {
+    let old = cx.draft(oid)?;
+    let mut new = old.clone();
+    complete_indexes(&mut new, build)?;
+    let kept = table_of(&old)?.indexes.iter().filter(|it| !build(it)).map(|it| it.tree).collect();
+    let copying = Copying { kept, ..Copying::default() };
+    cx.without_nested_ddl(async |cx| copy_rows(cx, &old, &mut new, copying).await).await?;
+    cx.save(new).await
+}
+
+/// What [`copy_rows`] does beside moving the rows.
+#[derive(Default)]
+pub(super) struct Copying<'a> {
+    /// As for [`rewrite`].
+    pub computed: &'a [(ColumnId, Scalar)],
+    /// The checks that the new rows must pass.
+    pub tested: Vec<Check>,
+    /// The trees of the indexes that stay as they are. There are none unless all rows and keys do.
+    pub kept: Vec<TreeId>,
+}
+
+/// Fills new trees from the rows of `old`. Each index stays in the state that `new` gives it.
+pub(super) async fn copy_rows(
     cx: &mut Context,
     old: &Relation,
     new: &mut Relation,
-    computed: &[(ColumnId, Scalar)],
+    Copying { computed, tested, kept }: Copying<'_>,
 ) -> Result<()> {
+    let _shown = progress::show(cx, Task::Rewrite, "ALTER TABLE", old.oid);
     // A running write would go on into the old trees, however the DDL came to this table.
     cx.require_unused(old, "rewrite")?;
     let source = table_of(old)?.tree;
-    renew_trees(cx, new).await?;
-    for tree in trees(new) {
+    renew_trees_but(cx, new, &kept).await?;
+    for tree in trees(new).into_iter().filter(|it| !kept.contains(it)) {
         cx.txn.note_copy(source, tree);
     }
     for column in &mut new.columns {
         column.missing = None;
     }
-    let mut checked = new.clone();
-    // The rows have passed the old checks, and one that reads the clock might not pass them again.
-    // So only new checks are tested, and those that read a computed column.
-    let mut tested = Vec::new();
-    for check in table_of(new)?.checks.iter().filter(|check| check.validated) {
-        if !table_of(old)?.checks.contains(check)
-            || computed.iter().any(|(id, _)| check.expression.columns.contains(id))
-            || !computed.is_empty() && stored_sql::takes_whole_row(cx, new, &check.expression)?
-        {
-            tested.push(check.clone());
-        }
-    }
     if computed.is_empty() && tested.is_empty() && keeps_rows_as_they_are(old, new)? {
         cx.as_owner_of_rules(old, async |cx| move_rows(cx, old, new).await).await?;
-        return drop_trees(cx, old).await;
+        return drop_trees_but(cx, old, &kept).await;
     }
+    let mut checked = new.clone();
     table_mut(&mut checked)?.checks = tested;
     // Only a new generated column is computed. The function behind an old one may have been replaced.
     let copied = new.live_columns().filter(|(id, it)| !it.generated || *id < old.columns.len());

@@ -46,9 +46,6 @@ async fn copy(cx: &mut Context, oid: Oid) -> Result<()> {
         return Ok(());
     }
     cx.lock_object(oid, LockMode::AccessExclusive).await?;
-    let old = cx.draft(oid)?;
-    cx.require_unused(&old, "VACUUM")?;
-    let mut new = old.clone();
-    cx.without_nested_ddl(async |cx| rewrite::rewrite(cx, &old, &mut new, &[]).await).await?;
-    cx.save(new).await
+    cx.require_unused(&cx.draft(oid)?, "VACUUM")?;
+    rewrite::compact(cx, oid, rewrite::needs_no_test).await
 }

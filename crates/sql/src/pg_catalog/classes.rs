@@ -55,7 +55,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, \
              indnullsnotdistinct bool, indisprimary bool, indisexclusion bool=f, \
              indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f, \
-             indisready bool=t, indislive bool=t, indisreplident bool, indkey int2vector, \
+             indisready bool, indislive bool=t, indisreplident bool, indkey int2vector, \
              indcollation oidvector, indclass oidvector, indoption int2vector, \
              indexprs pg_node_tree, indpred pg_node_tree",
             indexes,
@@ -299,6 +299,7 @@ fn indexes(cx: &Context) -> Vec<Row> {
             index.nulls_not_distinct,
             is_primary(table, index),
             index.valid,
+            index.state().takes_entries(),
             table.replica_identity() == ledgerline_catalog::ReplicaIdentity::Index(index.oid),
             vector(columns.chain(index.include.iter().map(|id| attnum(*id)))),
             vector(keys().map(|key| {

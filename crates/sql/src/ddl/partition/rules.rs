@@ -1,6 +1,6 @@
 //! Which changes reach a table's partitions, and which are refused because they would not.
 
-use ledgerline_catalog::{Index, Object, Oid, Relation, StoredSql};
+use ledgerline_catalog::{Index, IndexState, Object, Oid, Relation, StoredSql};
 use ledgerline_value::{Result, bail, error};
 use pg_query::protobuf::{AlterTableCmd, AlterTableType, ConstrType};
 
@@ -205,7 +205,7 @@ pub(in crate::ddl) async fn settle_new_indexes(cx: &mut Context, old: &Relation)
     let mut added: Vec<_> = cx.draft(old.oid)?.indexes().map(|it| it.oid).collect();
     added.retain(|&oid| old.indexes().all(|it| it.oid != oid));
     for oid in added {
-        change_index(cx, oid, |index| index.valid = false).await?;
+        change_index(cx, oid, |index| index.set_state(IndexState::Enforced)).await?;
     }
     Ok(())
 }

@@ -164,7 +164,7 @@ impl Visitor for MovedRows {
 }
 
 /// Copies the rows of `old` to the empty trees of `new`, which has the same columns, and has a primary key
-/// if `old` has one. The caller's locks keep writers out.
+/// if `old` has one. A tree that both have is left as it is. The caller's locks keep writers out.
 pub async fn move_rows(cx: &mut Context, old: &Relation, new: &Relation) -> Result<()> {
     let rows =
         Arc::new(MovedRows { from: Layout::of(old)?, to: Layout::of(new)?, table: new.clone() });
@@ -192,7 +192,7 @@ pub async fn move_rows(cx: &mut Context, old: &Relation, new: &Relation) -> Resu
         return Err(violation::duplicate_row(cx, new, &row));
     }
     for index in new.table().into_iter().flat_map(|table| &table.indexes) {
-        if !index.deletes_only {
+        if index.state().takes_entries() && old.indexes().all(|kept| kept.tree != index.tree) {
             build_index(cx, new, index).await?;
         }
     }
