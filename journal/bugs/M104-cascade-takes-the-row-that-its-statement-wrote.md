@@ -10,7 +10,8 @@ Found by a model testing the paths of writes and of DDL.
 statement/run.rs, `keys_losing_parents`, guards against just this, but returns nothing for a statement with one write. `find_parent` then settles the check early.
 
 ## Fix
-None yet.
+Every write notes the keys whose actions it may set off, on the pooled path too, and their checks wait for their turn in the queue. That also covers a row that one action
+writes and a later one takes. The cost is a queued check for each child that such a statement writes.
 
 ## Test
-`checks/known-bugs/M104-cascade-takes-the-row-that-its-statement-wrote.py`, which is expected to fail.
+`crates/sql/tests/schedules/actions_on_own_rows.txt`.

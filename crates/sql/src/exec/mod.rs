@@ -118,7 +118,7 @@ pub struct RunState {
     own_stamps: authorship::OwnStamps,
     /// The queue that all of a statement's writes share, while it is run in parts.
     pub after: Option<Box<AfterQueue>>,
-    /// If the statement has several writes, the foreign keys whose actions one of them may set off.
+    /// The foreign keys whose actions the statement may set off. Their checks keep their turns.
     pub keys_losing_parents: Vec<ledgerline_catalog::Oid>,
     /// Whether the statement is a foreign key's action. Its caller puts the role back afterwards.
     pub is_key_action: bool,

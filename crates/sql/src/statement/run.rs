@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_catalog::{Catalog, EngineResult, Oid, ReferentialAction};
+use ledgerline_catalog::{EngineResult, ForeignKey, ReferentialAction};
 use ledgerline_engine::{LockMode, LockName, Snapshot, Wait};
 use ledgerline_planner::Body;
 use ledgerline_planner::plan::{Op, PlanNode, WritePlan};
@@ -230,29 +230,6 @@ impl Plan {
         Ok(count)
     }
 
-    fn keys_losing_parents(&self, catalog: &Catalog) -> Vec<Oid> {
-        let main = if let Body::Write(write) = &self.body { Some(&**write) } else { None };
-        if self.writes.len() + usize::from(main.is_some()) < 2 {
-            return Vec::new();
-        }
-        let writes = self.writes.iter().map(|(_, write)| &**write).chain(main);
-        let targets = writes.flat_map(|it| [&it.target].into_iter().chain(it.other_targets()));
-        let mut pending: Vec<_> = targets.flat_map(|target| &target.children).collect();
-        let acts = |it| !matches!(it, ReferentialAction::NoAction | ReferentialAction::Restrict);
-        let mut keys = Vec::new();
-        while let Some(key) = pending.pop() {
-            // An action changes the key's children, which may be parents in turn.
-            if [key.on_delete, key.on_update].into_iter().any(acts) && !keys.contains(&key.oid) {
-                keys.push(key.oid);
-                pending.extend(catalog.keys_into(key.child));
-                let partitions = catalog.partitions(key.child).filter_map(|it| it.table());
-                let theirs = partitions.flat_map(|table| &table.foreign_keys);
-                pending.extend(theirs.filter(|copy| copy.inherits == Some(key.oid)));
-            }
-        }
-        keys
-    }
-
     async fn write_all(
         &self,
         run: &mut Run<'_>,
@@ -260,16 +237,14 @@ impl Plan {
         mut result: Option<&mut Spool>,
     ) -> Result<u64> {
         run.state.keys_losing_parents = std::mem::take(&mut after.keys_losing_parents);
-        run.state.keys_losing_parents.extend(self.keys_losing_parents(&run.cx.catalog));
+        let main = if let Body::Write(write) = &self.body { Some(&**write) } else { None };
+        let writes = || self.writes.iter().map(|(_, write)| &**write).chain(main);
+        note_keys_losing_parents(run, writes());
         run.state.after = Some(Box::new(std::mem::take(after)));
         run.open_writes(&self.writes);
         let mut count = 0;
-        let mut main = None;
         match &self.body {
-            Body::Write(write) => {
-                count = run_write_part(write, run, result).await?;
-                main = Some(&**write);
-            }
+            Body::Write(write) => count = run_write_part(write, run, result).await?,
             Body::Query(node) => {
                 let mut source = Source::open(node);
                 let mut batch = Rows::default();
@@ -289,18 +264,51 @@ impl Plan {
         }
         *after = *run.state.after.take().unwrap_or_default();
         after.keys_losing_parents = std::mem::take(&mut run.state.keys_losing_parents);
-        for write in self.writes.iter().map(|(_, write)| &**write).chain(main) {
+        for write in writes() {
             write.target.confirm_in_place(&run.cx.catalog)?;
         }
         Ok(count)
     }
 }
 
+/// Adds the keys whose actions these writes may set off to [`RunState::keys_losing_parents`].
+fn note_keys_losing_parents<'p>(
+    run: &mut Run<'_>,
+    writes: impl Iterator<Item = &'p WritePlan> + Clone,
+) {
+    let (catalog, keys) = (&run.cx.catalog, &mut run.state.keys_losing_parents);
+    let acts = |key: &&ForeignKey| {
+        let only_checks =
+            |it| matches!(it, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        !only_checks(key.on_delete) || !only_checks(key.on_update)
+    };
+    let mut targets = writes.flat_map(|it| [&it.target].into_iter().chain(it.other_targets()));
+    let mut pending: Vec<_> = targets.clone().flat_map(|it| &it.children).filter(acts).collect();
+    // A lone action that sets off no other cannot take back the children that it has changed.
+    let writes_children = targets.any(|it| !it.parents.is_empty());
+    if !writes_children && matches!(pending[..], [key] if catalog.keys_into(key.child).is_empty()) {
+        return;
+    }
+    while let Some(key) = pending.pop() {
+        // An action changes the key's children, which may be parents in turn.
+        if acts(&key) && !keys.contains(&key.oid) {
+            keys.push(key.oid);
+            pending.extend(catalog.keys_into(key.child));
+            let partitions = catalog.partitions(key.child).filter_map(|it| it.table());
+            let theirs = partitions.flat_map(|table| &table.foreign_keys);
+            pending.extend(theirs.filter(|copy| copy.inherits == Some(key.oid)));
+        }
+    }
+}
+
 /// Runs a write that returns at most one row, in pooled buffers and without a portal.
 async fn write_in_place(run: &mut Run<'_>, write: &WritePlan, out: &mut Rows) -> Result<u64> {
     let mut scratch = Scratch::take();
+    note_keys_losing_parents(run, [write].into_iter());
     let count = run_write(write, run, &mut scratch, None).await?;
+    scratch.writing.after.keys_losing_parents = std::mem::take(&mut run.state.keys_losing_parents);
     finish_write(write, run, &mut scratch).await?;
+    scratch.writing.after.keys_losing_parents.clear();
     if !scratch.rows.is_empty() {
         out.push(scratch.rows.take_row(0));
     }
