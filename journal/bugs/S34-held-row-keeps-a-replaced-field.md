@@ -10,7 +10,8 @@ Found by a model testing types and definitions.
 crates/sql/src/routine/row_types.rs, `same_field`, compares columns' ids and modifiers only at the top level. The last guard, `has_fields_of` in crates/value/src/nesting.rs, compares only the fields' count and types.
 
 ## Fix
-None yet.
+The equality of named row types now compares their columns' ids, at every depth. So each place that tells two versions of a type apart sees a replaced field as it
+sees a renamed one, and the held value is refused. Mending only `same_field` would have left a variable of type `record`.
 
 ## Test
-`checks/known-bugs/S34-held-row-keeps-a-replaced-field.py`, which is expected to fail.
+`crates/sql/tests/schedules/replaced_fields.txt`.

@@ -363,12 +363,29 @@ impl std::hash::Hash for Field {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Eq, Serialize, Deserialize)]
 pub struct CompositeType {
     pub oid: Oid,
     pub array_oid: Oid,
     pub name: String,
     pub fields: Arc<[Field]>,
+}
+
+/// Two versions of a named type differ if a field has given way to another of its name and type.
+impl PartialEq for CompositeType {
+    fn eq(&self, other: &CompositeType) -> bool {
+        let pairs = self.fields.iter().zip(&*other.fields);
+        let mut columns = pairs.filter_map(|(a, b)| a.column.zip(b.column));
+        (self.oid, self.array_oid, &self.name) == (other.oid, other.array_oid, &other.name)
+            && self.fields == other.fields
+            && (self.oid == Type::Record.oid() || columns.all(|(a, b)| a == b))
+    }
+}
+
+impl std::hash::Hash for CompositeType {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        (self.oid, &self.name, &self.fields).hash(state);
+    }
 }
 
 impl CompositeType {
