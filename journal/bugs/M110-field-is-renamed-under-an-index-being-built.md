@@ -10,7 +10,8 @@ Found by a model testing the paths of writes and of DDL.
 crates/catalog/src/conflicts.rs, `references`: taking a field is no mention of its type, so the new part claims nothing.
 
 ## Fix
-None yet.
+Each stored text counts as a mention of every row type in its own object and in those that it uses. So a new index, check, trigger or body claims those types, and
+it and the rename take turns. The claim is wider than the fields that the text takes, which costs only a wait between two changes to the schema.
 
 ## Test
-`checks/known-bugs/M110-field-is-renamed-under-an-index-being-built.py`, which is expected to fail.
+`crates/sql/tests/schedules/fields_under_open_ddl.txt`.

@@ -5,6 +5,7 @@
 //! Each of those is a conflict between the [`Claim`]s that are read off an object's old and new
 //! versions, so no kind of DDL has rules of its own to get wrong.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 
@@ -128,16 +129,25 @@ impl Catalog {
                 false
             });
         }
+        // What each of its texts uses.
+        let mut texts: Vec<&[Oid]> = Vec::new();
         match object {
-            Object::Domain(domain) => named.extend(domain.expressions().flat_map(|sql| &sql.uses)),
-            Object::Relation(relation) => add_named_by(relation, &mut named),
+            Object::Domain(domain) => texts.extend(domain.expressions().map(|sql| &sql.uses[..])),
+            Object::Relation(relation) => texts = add_named_by(relation, &mut named),
             Object::Function(function) => {
                 named.extend(function.aggregate.iter().flat_map(|it| it.routines()));
-                named.extend(function.bound.iter().flat_map(|body| &body.uses));
+                texts.extend(function.bound.iter().map(|body| &body.uses[..]));
                 let defaults = function.parameters.iter().flat_map(|it| &it.default);
-                named.extend(defaults.flat_map(|sql| &sql.uses));
+                texts.extend(defaults.map(|sql| &sql.uses[..]));
             }
             _ => {}
+        }
+        // A text may take a field of any row that comes its way, without naming that row's type.
+        let own_rows = self.row_types_in(object);
+        for uses in texts {
+            named.extend(uses.iter().chain(&own_rows));
+            let used = uses.iter().filter_map(|&oid| self.object(oid));
+            named.extend(used.flat_map(|it| self.row_types_in(it)));
         }
         let mut references = Vec::new();
         for oid in named.into_iter().filter(|oid| *oid >= FIRST_USER_OID) {
@@ -171,9 +181,24 @@ impl Catalog {
         }
         references
     }
+
+    /// Returns the relations whose rows are parts of the object's types, at any depth.
+    fn row_types_in(&self, object: &Object) -> BTreeSet<Oid> {
+        let mut found = BTreeSet::new();
+        for ty in object.types() {
+            ty.any_part(&mut |part| {
+                if let Some(Object::Relation(relation)) = self.type_definition(part.oid()) {
+                    found.insert(relation.oid);
+                }
+                false
+            });
+        }
+        found
+    }
 }
 
-fn add_named_by(relation: &Relation, named: &mut Vec<Oid>) {
+/// Adds what a relation names outside its texts, and returns what each of those uses.
+fn add_named_by<'r>(relation: &'r Relation, named: &mut Vec<Oid>) -> Vec<&'r [Oid]> {
     let mut texts: Vec<&StoredSql> = relation.columns.iter().flat_map(|it| &it.default).collect();
     named.extend(relation.owning_column().map(|(table, _)| table));
     if let Some(view) = relation.definition() {
@@ -193,7 +218,7 @@ fn add_named_by(relation: &Relation, named: &mut Vec<Oid>) {
         texts.push(&condition.text);
         named.extend(condition.reads.iter().map(|(relation, _)| relation));
     }
-    named.extend(texts.into_iter().flat_map(|sql| &sql.uses));
+    texts.into_iter().map(|sql| &sql.uses[..]).collect()
 }
 
 fn names(object: &Object) -> Vec<Name<'_>> {
