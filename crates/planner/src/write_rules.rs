@@ -137,6 +137,11 @@ pub struct IndexRule {
     pub complete: bool,
     /// Whether entries are added. If not, they are only removed, as at the start of a concurrent build.
     pub takes_entries: bool,
+    /// Whether it calls a user's function or casts to a domain. DDL can change what those give, so a
+    /// row's stored entry need not be the one that it would get now.
+    pub may_drift: bool,
+    /// The same for its predicate alone.
+    pub predicate_may_drift: bool,
     pub keys: Vec<(Expr, Order)>,
     /// One for each of `keys` if this is a GIN index, and otherwise none.
     pub gin_keys: Vec<ledgerline_value::gin::Key>,

@@ -306,6 +306,9 @@ impl IndexRule {
         let bound = bind_index(env, relation, index)?;
         let keys = bound.keys.iter().map(|(key, order)| (lower_over_table(env, key), *order));
         let primary_key = relation.table().and_then(|table| table.primary_key.as_ref());
+        let is_code =
+            |&oid: &_| env.catalog.function(oid).is_some() || env.catalog.domain(oid).is_some();
+        let may_drift = |stored: &StoredSql| stored.uses.iter().any(is_code);
         Ok(IndexRule {
             name: bound.name,
             tree: bound.tree,
@@ -315,6 +318,8 @@ impl IndexRule {
             follows_primary_key: primary_key.is_some_and(|key| key.oid < index.oid),
             complete: index.valid,
             takes_entries: index.state().takes_entries(),
+            may_drift: index.expressions().any(may_drift),
+            predicate_may_drift: index.predicate.iter().any(may_drift),
             keys: keys.collect(),
             gin_keys: bound.gin_keys,
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(env, &all)),

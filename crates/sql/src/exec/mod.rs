@@ -120,6 +120,8 @@ pub struct RunState {
     pub after: Option<Box<AfterQueue>>,
     /// The foreign keys whose actions the statement may set off. Their checks keep their turns.
     pub keys_losing_parents: Vec<ledgerline_catalog::Oid>,
+    /// What it has found in the indexes whose entries differ from what their expressions give.
+    pub entries_by_row: FxHashMap<ledgerline_engine::TreeId, modify::EntriesByRow>,
     /// Whether the statement is a foreign key's action. Its caller puts the role back afterwards.
     pub is_key_action: bool,
     /// Whether the rows that a write returns before an error are wanted.

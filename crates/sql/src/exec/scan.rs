@@ -184,7 +184,12 @@ async fn emit_candidates(
         && let Some(key) = candidates.next(scan, run, want - out.len()).await?
     {
         let found = run.cx.txn.get(run.state.snapshot(), scan.decoder.table, &key).await;
-        decode_indexed_row(scan, run, &key, found.sql()?.as_deref(), out)?;
+        // A row leaves behind the terms that a replaced function no longer gives it.
+        let Some(row) = found.sql()? else {
+            run.cx.spend(SEEK_ROWS).await?;
+            continue;
+        };
+        decode_indexed_row(scan, run, &key, Some(&row), out)?;
         filter_last_row(scan, run, out)?;
         run.cx.spend(SEEK_ROWS).await?;
     }

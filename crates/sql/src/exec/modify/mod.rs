@@ -11,6 +11,7 @@ mod entry_sums;
 pub mod foreign_key;
 mod gin;
 mod in_use;
+mod old_entry;
 mod policy;
 mod replicated;
 mod row;
@@ -27,6 +28,7 @@ pub use deferred::{Deferred, DeferredMark};
 pub use entry_sums::EntrySums;
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
+pub use old_entry::EntriesByRow;
 pub use policy::{Checked, check_policies};
 pub use replicated::ReplicatedTable;
 pub use row::{

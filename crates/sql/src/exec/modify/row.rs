@@ -20,6 +20,7 @@ use ledgerline_value::{Result, SqlError, Value};
 
 use super::capture::record_row;
 use super::foreign_key::{self, Obligation};
+use super::old_entry::{possible_entry, stored_entry};
 use super::{AfterQueue, Checked, check_policies, gin, violation};
 use crate::exec::Run;
 use crate::exec::authorship::Author;
@@ -438,9 +439,10 @@ async fn propagate(
         let mut was = Entry::Absent;
         let mut is = Entry::Absent;
         if let Some(old) = old {
-            was = match index.complete {
-                true => index_entry(index, run, old, old_key, old_entry).await?,
-                false => Box::pin(possible_entry(index, run, old, old_key, old_entry)).await?,
+            was = match (index.complete, index.may_drift) {
+                (true, false) => index_entry(index, run, old, old_key, old_entry).await?,
+                (true, true) => Box::pin(stored_entry(index, run, old, old_key, old_entry)).await?,
+                (false, _) => Box::pin(possible_entry(index, run, old, old_key, old_entry)).await?,
             };
         }
         if let Some(new) = new {
@@ -676,43 +678,6 @@ fn end_entry(unique: bool, row_key: &[u8], out: &mut Vec<u8>) -> Entry {
     }
     out.extend_from_slice(row_key);
     Entry::Plain
-}
-
-/// A stored row's entry in an index that is not complete. Its expressions are immutable, so a row
-/// that they reject never got one. Such a row fails a concurrent build, and must then be mended.
-async fn possible_entry(
-    index: &IndexRule,
-    run: &mut Run<'_>,
-    row: &[Value],
-    row_key: &[u8],
-    out: &mut Vec<u8>,
-) -> Result<Entry> {
-    let mut parts = index.keys.iter().map(|(expr, _)| expr).chain(&index.predicate);
-    // As in an exception handler, whatever a routine did before it failed must be undone.
-    let start = parts.any(|it| it.waits).then(|| (run.cx.savepoint(), run.cx.cursor_mark()));
-    let error = match index_entry(index, run, row, row_key, out).await {
-        Err(error) => error,
-        entry => return entry,
-    };
-    match &error.state.as_str()[..2] {
-        // These say nothing of the row, and need not come again.
-        "08" | "40" | "53" | "55" | "57" | "58" | "72" | "XX" => Err(error),
-        // These may be due to the session, so another one may have made an entry.
-        "0A" | "25" | "28" | "3D" | "3F" | "42" | "54" => {
-            let name = &index.name;
-            let what = format_args!("changing a row that the invalid index \"{name}\" fails on");
-            Err(SqlError::unsupported(what)
-                .with_detail(error.message.clone())
-                .with_hint("Drop the index first."))
-        }
-        _ => {
-            if let Some((savepoint, cursors)) = start {
-                run.cx.close_adopted_cursors(cursors);
-                run.cx.return_to(&savepoint);
-            }
-            Ok(Entry::Absent)
-        }
-    }
 }
 
 pub(super) async fn index_values(
