@@ -10,7 +10,7 @@ Found by a model testing partitions.
 `crates/sql/src/ddl/retype.rs`, `recheck_foreign_keys`, runs after each partition, before the others and the parent have changed.
 
 ## Fix
-None yet.
+`set_types` changes the whole tree of partitions first, and tests the foreign keys afterwards.
 
 ## Test
-`checks/known-bugs/I10-retyping-a-self-referring-partitioned-table-fails.py`, which is expected to fail.
+`crates/sql/tests/schedules/retyping.txt`.

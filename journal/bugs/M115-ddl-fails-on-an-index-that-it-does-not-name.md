@@ -10,7 +10,7 @@ Found by a model testing the paths of writes and of DDL.
 `reindex` in ddl/maintenance.rs and `rebind_expressions` in ddl/retype.rs go over all of the table's indexes.
 
 ## Fix
-None yet.
+`REINDEX` of a primary key copies the rows under the same keys, so the other indexes keep their trees. A change of type asks for `IMMUTABLE` only of the expressions that read its columns.
 
 ## Test
-`checks/known-bugs/M115-ddl-fails-on-an-index-that-it-does-not-name.py`, which is expected to fail.
+`invalid_indexes.txt` and `retyping.txt`, in `crates/sql/tests/schedules`.

@@ -91,7 +91,7 @@ pub(super) fn partition_command(
     Some((command.subtype(), partition))
 }
 
-/// Applies commands to a table and to its partitions.
+/// Applies commands to a table and to its partitions. Only changes of type come several at a time.
 async fn apply_throughout(
     cx: &mut Context,
     oid: Oid,
@@ -103,8 +103,15 @@ async fn apply_throughout(
     for command in commands {
         partitions = partition::partitions_to_alter(cx, &old, command, recurses)?;
     }
-    for oid in partitions.into_iter().chain([oid]) {
-        apply(cx, oid, commands, new_columns).await?;
+    let tables = [partitions, vec![oid]].concat();
+    if pass(commands[0]) == Pass::Types && old.table().is_some() {
+        retype::set_types(cx, &tables, commands).await?;
+    } else {
+        for command in commands {
+            for &oid in &tables {
+                apply(cx, oid, command, new_columns).await?;
+            }
+        }
     }
     if !recurses {
         partition::settle_new_indexes(cx, &old).await?;
@@ -175,15 +182,13 @@ fn pass(command: &AlterTableCmd) -> Pass {
     }
 }
 
-/// Only changes of type come several at a time.
 async fn apply(
     cx: &mut Context,
     oid: Oid,
-    commands: &[&AlterTableCmd],
+    command: &AlterTableCmd,
     new_columns: &mut NewColumns,
 ) -> Result<()> {
     use AlterTableType::*;
-    let command = commands[0];
     let mut table = cx.draft(oid)?;
     let name = command.name.as_str();
     if command.subtype() == AtChangeOwner {
@@ -230,7 +235,6 @@ async fn apply(
         AtSetStatistics => column::set_statistics(&mut table, command)?,
         AtSetOptions | AtResetOptions => column::set_options(&mut table, command)?,
         AtDropNotNull => column::drop_not_null(&mut table, name)?,
-        AtAlterColumnType => retype::set_types(cx, &mut table, commands).await?,
         AtAddIdentity => {
             column::add_identity(cx, &mut table, name, required(&constraint_of(command))?).await?;
         }

@@ -3,7 +3,7 @@
 
 use ledgerline_catalog::parse::{Mode, parse_expression};
 use ledgerline_catalog::{
-    Check, Collation, Column, ColumnId, ForeignKey, KeySource, Relation, StoredSql,
+    Check, Collation, Column, ColumnId, ForeignKey, KeySource, Oid, Relation, StoredSql,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_planner::bind::deparse_stored;
@@ -11,7 +11,7 @@ use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Coercion, Result, SqlError, Type, bail, error};
 use pg_query::protobuf::{AlterTableCmd, AlterTableType};
 
-use super::access::{column_of, table_mut, table_of};
+use super::access::{column_of, plain_table_of, table_mut, table_of};
 use super::column::{confirm_may_commute, definition_of};
 use super::dependency::{Item, dependents};
 use super::syntax::{refuse, required};
@@ -40,11 +40,30 @@ pub(super) fn confirm_independent(
     Ok(())
 }
 
+/// Changes the types in a table and its partitions. A foreign key may join any two of those `tables`, so
+/// none is tested until all have changed.
 pub(super) async fn set_types(
+    cx: &mut Context,
+    tables: &[Oid],
+    commands: &[&AlterTableCmd],
+) -> Result<()> {
+    let mut all = Vec::new();
+    for &oid in tables {
+        all.push(Box::pin(retype_table(cx, &mut cx.draft(oid)?, commands)).await?);
+    }
+    for (&oid, [changed, converted]) in tables.iter().zip(all) {
+        recheck_foreign_keys(cx, &cx.draft(oid)?, &changed, &converted).await?;
+    }
+    Ok(())
+}
+
+/// Saves the table. Returns the columns that have changed, and those of them that have new values.
+async fn retype_table(
     cx: &mut Context,
     table: &mut Relation,
     commands: &[&AlterTableCmd],
-) -> Result<()> {
+) -> Result<[Vec<ColumnId>; 2]> {
+    plain_table_of(table)?;
     index::refuse_if_on_whole_row(cx, table, None)?;
     // A function that takes the whole row takes the table's type, which changes only once that is saved.
     let mut on_whole_row = Vec::new();
@@ -117,7 +136,7 @@ pub(super) async fn set_types(
         let validate = async |cx: &mut Context| constraint::validate_check(cx, table, check).await;
         cx.as_owner_of_rules(table, validate).await?;
     }
-    recheck_foreign_keys(cx, table, &changed, &converted).await
+    Ok([changed, converted])
 }
 
 /// The column as it is to be, and its new value over the old row.
@@ -256,7 +275,9 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, changed: &[ColumnId]) 
                 KeySource::Column(id) => retyped.columns[*id].ty.clone(),
                 KeySource::Expression(expression) => {
                     let scalar = rebind(expression)?;
-                    index::require_immutable(&scalar, "expression")?;
+                    if is_affected(expression) {
+                        index::require_immutable(&scalar, "expression")?;
+                    }
                     scalar.ty
                 }
             };
