@@ -10,7 +10,7 @@ Found by a model testing isolation and locks.
 `run` in `crates/sql/src/ddl/partition/detach.rs` calls `bound_as_condition` for one level only.
 
 ## Fix
-None yet.
+The check has the bounds of every level, but for those of a hash. A detached table that has partitions of its own got no check at all, and now gets one too, which its partitions inherit.
 
 ## Test
-`checks/known-bugs/W1105-detached-nested-partition-accepts-rows-beyond-its-ancestors-bounds.py`, which is expected to fail.
+`crates/sql/tests/schedules/detached_bounds.txt`.

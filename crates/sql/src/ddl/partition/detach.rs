@@ -76,9 +76,7 @@ async fn run(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<()
         }
     }
 
-    let is_hashed =
-        matches!(required(&relation.partition_of())?.bound, PartitionBound::Hash { .. });
-    let condition = bound_as_condition(cx, &relation).filter(|_| command.concurrent && !is_hashed);
+    let condition = command.concurrent.then(|| lasting_bounds(cx, &relation)).flatten();
     let table = table_mut(&mut relation)?;
     table.partition_of = None;
     table.triggers.retain(|trigger| trigger.inherits.is_none());
@@ -93,14 +91,28 @@ async fn run(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<()
     note_new_members(cx, parent).await?;
 
     // PostgreSQL leaves the bound behind as a check, which the rows are known to pass.
-    let Some(condition) = condition.filter(|_| !relation.is_partitioned()) else { return Ok(()) };
+    let Some(condition) = condition else { return Ok(()) };
     let check = Constraint {
         contype: ConstrType::ConstrCheck.into(),
         raw_expr: Some(Box::new(parse_expression(&condition)?)),
         is_enforced: true,
         ..Constraint::default()
     };
-    constraint::add_all(cx, &mut relation, vec![check], Contents::Empty).await
+    constraint::add_all(cx, &mut relation, vec![check], Contents::Empty).await?;
+    super::pass_down(cx, relation.oid).await
+}
+
+/// Returns the bounds of a partition and its ancestors as one condition. A hash's bound names its
+/// parent, which the table is to be free of.
+fn lasting_bounds(cx: &Context, partition: &Relation) -> Option<String> {
+    let is_hashed = |table: &Relation| {
+        table.partition_of().is_some_and(|it| matches!(it.bound, PartitionBound::Hash { .. }))
+    };
+    let tables = [partition].into_iter().chain(cx.catalog.ancestors(partition.oid).map(|it| &**it));
+    let mut terms: Vec<_> =
+        tables.filter(|it| !is_hashed(it)).filter_map(|it| bound_as_condition(cx, it)).collect();
+    terms.reverse();
+    (!is_hashed(partition) && !terms.is_empty()).then(|| terms.join(" AND "))
 }
 
 /// Drops the copies, in a detached table's own partitions, of the triggers that it has lost.
