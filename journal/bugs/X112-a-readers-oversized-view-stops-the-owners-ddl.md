@@ -12,7 +12,8 @@ Two concurrent `CREATE OR REPLACE VIEW` can also store a cycle, which one sessio
 replacing a view, in `crates/sql/src/ddl/view.rs`, does not check that the views above it still bind, and `reads_view` sees only its own catalog. `follow_changes` in `ddl/stored_sql.rs` later binds them for another's DDL, and passes the error on.
 
 ## Fix
-None yet.
+An error of a limit now counts as a fault of the text, and not of the moment. So such a view is broken like any other: it stops no DDL, and `verify` names it.
+Refusing the replacement was dropped, since a reader's outer view could then stop the inner view's owner, and two sessions could still store a cycle.
 
 ## Test
-`checks/known-bugs/X112-a-readers-oversized-view-stops-the-owners-ddl.py`, which is expected to fail.
+`crates/sql/tests/schedules/ledgerline_only/oversized_views.txt`.

@@ -327,9 +327,12 @@ fn body_sense(cx: &Context, oid: Oid) -> Result<BodySense> {
     Ok(sense)
 }
 
-/// Whether the error speaks of the moment, as a cancel does, and not of the text.
+/// Whether the error speaks of the moment, as a cancel does, and not of the text. A text that is past
+/// a limit stays so.
 pub(super) fn is_passing(error: &SqlError) -> bool {
-    is_refusal(error) && error.state != state::FEATURE_NOT_SUPPORTED
+    is_refusal(error)
+        && error.state != state::FEATURE_NOT_SUPPORTED
+        && !error.state.is_within(state::PROGRAM_LIMIT_EXCEEDED)
 }
 
 /// Call once stored SQL has been brought up to date with all that was done since `before`.
