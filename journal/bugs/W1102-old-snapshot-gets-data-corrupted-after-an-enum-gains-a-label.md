@@ -10,7 +10,8 @@ Found by a model testing isolation and locks.
 `Locker::lock` and `confirm_no_key_update` in `crates/sql/src/exec/lock.rs` decode the newest version with the snapshot's labels. `confirm_unaltered` in `crates/catalog/src/store.rs` looks only for swapped labels.
 
 ## Fix
-None yet.
+Where a lock or a foreign key reads a row that is newer than the snapshot, and cannot decode it after an enum's labels have changed, the error is `40001`. A retry has the labels, and
+reports real damage as such. PostgreSQL needs no retry. Refusing every write to the table after a new label was dropped as too wide.
 
 ## Test
-`checks/known-bugs/W1102-old-snapshot-gets-data-corrupted-after-an-enum-gains-a-label.py`, which is expected to fail.
+`crates/sql/tests/schedules/newer_labels.txt`.
