@@ -9,7 +9,7 @@ An unnamed `ADD CHECK` then gets `42710`. It came with W1310's fix.
 The choice of a name does not look at constraint triggers.
 
 ## Fix
-None yet.
+The choice of a name, the name of a partition's copy of a foreign key, and the test for repeated names use one list, which has the constraint triggers.
 
 ## Test
-`checks/known-bugs/W2102-a-chosen-name-collides-with-a-constraint-trigger.py`, which is expected to fail.
+`crates/sql/tests/schedules/chosen_names.txt`.

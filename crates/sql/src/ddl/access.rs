@@ -270,8 +270,8 @@ impl Context {
     pub(super) fn choose_name(&self, table: &Relation, columns: &[&str], label: &str) -> String {
         let in_schema = |other: &&Arc<Relation>| other.schema == table.schema;
         let taken = |name: &str| {
-            let others = self.catalog.relations().filter(in_schema).filter_map(|r| r.table());
-            let mut constraints = others.chain(table.table()).flat_map(Table::constraint_names);
+            let others = self.catalog.relations().filter(in_schema).map(|it| &**it);
+            let mut constraints = others.chain([table]).flat_map(super::constraint::names);
             self.catalog.class_in(table.schema, name).is_some() || constraints.any(|c| c == name)
         };
         free_name(&table.name, &columns.join("_"), label, taken)

@@ -237,11 +237,16 @@ pub(super) fn faults(cx: &Context, relation: &Relation) -> Vec<(String, String)>
         .collect()
 }
 
+/// The names of a relation's constraints, of which its constraint triggers are some.
+pub(super) fn names(relation: &Relation) -> impl Iterator<Item = &str> {
+    let triggers = relation.triggers().iter().filter(|it| it.constraint.is_some());
+    let others = relation.table().into_iter().flat_map(|table| table.constraint_names());
+    others.chain(triggers.map(|it| &*it.name))
+}
+
 fn repeated_names(relation: &Relation) -> Vec<&str> {
     let mut seen = BTreeSet::new();
-    let triggers = relation.triggers().iter().filter(|it| it.constraint.is_some());
-    let names = relation.table().into_iter().flat_map(|table| table.constraint_names());
-    names.chain(triggers.map(|it| &*it.name)).filter(|name| !seen.insert(*name)).collect()
+    names(relation).filter(|name| !seen.insert(*name)).collect()
 }
 
 /// Whether no two rows can agree on this index's columns.

@@ -228,7 +228,7 @@ async fn foreign_keys(cx: &mut Context, table: &mut Relation, model: &Relation) 
             own.inherits = inherits;
             continue;
         }
-        let is_taken = table_of(table)?.constraint_names().any(|it| it == wanted.name);
+        let is_taken = constraint::names(table).any(|it| it == wanted.name);
         let name = if is_taken { "" } else { &wanted.name };
         let name = constraint::name_or(cx, name, table, &wanted.columns, "fkey");
         let key = copy(cx.new_oids(1)?, name, None);
