@@ -9,7 +9,8 @@ An index on the owner's own function gets `42501` if a superuser made a partitio
 Y1's fix refuses it on purpose, as the build would run that function with the other role's rights.
 
 ## Fix
-None yet.
+The refusal is gone. The build already runs as the weakest author of the partition's rules, and the parent's owner is one of those as soon as the parent has the index.
+Detaching the partition, after which the function would run as its owner, is still refused.
 
 ## Test
-`checks/known-bugs/W2101-a-parents-owner-cannot-index-by-its-function.py`, which is expected to fail.
+`crates/sql/tests/schedules/ledgerline_only/indexes_on_others_partitions.txt`.

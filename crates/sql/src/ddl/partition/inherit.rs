@@ -194,7 +194,6 @@ async fn inherit_index(cx: &mut Context, oid: Oid, model: &Relation, wanted: &In
         return change_index(cx, own, |index| index.inherits = inherits).await;
     }
     wanted.expressions().try_for_each(|stored| refuse_whole_row(cx, model, stored))?;
-    super::rules::check_code_for(cx, &table, wanted.expressions())?;
     let (name, comment, constraint_comment) = Default::default();
     let copy = Index { name, comment, constraint_comment, inherits, valid: true, ..wanted.clone() };
     index::add(cx, &mut table, copy, wanted.tree == table_of(model)?.tree, Contents::Unknown).await
