@@ -9,7 +9,7 @@ Every insert gets `XX000`, if the domain's check calls a user's function.
 `key` in `ddl/partition/definition.rs` refuses only direct calls.
 
 ## Fix
-None yet.
+The test looks at the bound key, so the table is refused with `0A000`, as for a direct call. So is an `ALTER DOMAIN` that would add such a check later.
 
 ## Test
-`checks/known-bugs/W1406-partition-key-cast-to-a-domain-takes-no-rows.py`, which is expected to fail.
+`crates/sql/tests/schedules/domains_in_partition_keys.txt`.

@@ -207,7 +207,9 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterDomainStmt) -> Resu
         }
         _ => return Err(SqlError::unsupported("this form of ALTER DOMAIN")),
     }
-    cx.save(domain).await
+    let before = cx.catalog.clone();
+    cx.save(domain).await?;
+    super::partition::confirm_routable(cx, &before)
 }
 
 /// Returns the stored columns of the domain, and of the domains over it.

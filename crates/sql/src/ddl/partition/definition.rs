@@ -1,7 +1,10 @@
 //! Reading `PARTITION BY` and `FOR VALUES`.
 
+use std::sync::Arc;
+
 use ledgerline_catalog::{
-    Datum, IndexKey, IndexMethod, PartitionBound, PartitionKey, Relation, Strategy,
+    Catalog, Datum, IndexKey, IndexMethod, PartitionBound, PartitionKey, Relation, StoredSql,
+    Strategy,
 };
 use ledgerline_planner::expr::Expr;
 use ledgerline_value::builtin::PartitionHash;
@@ -56,9 +59,7 @@ pub(in crate::ddl) fn key(
         }
     }
     for expression in key.expressions() {
-        // Rows are routed without waiting, and a function that is replaced would misplace them.
-        let calls_routine = expression.uses.iter().any(|&oid| cx.catalog.function(oid).is_some());
-        refuse(calls_routine, "a user's function in a partition key")?;
+        refuse(runs_code(cx, table, expression)?, "a user's function in a partition key")?;
         let takes_whole_row = stored_sql::takes_whole_row(cx, table, expression)?;
         refuse(takes_whole_row, "the whole row in a partition key")?;
         if expression.columns.is_empty() {
@@ -69,6 +70,25 @@ pub(in crate::ddl) fn key(
         bail!(INVALID_OBJECT_DEFINITION, "cannot use generated column in partition key");
     }
     Ok(key)
+}
+
+/// Whether a key's expression calls a user's function, itself or in a domain's check. Rows are routed
+/// without waiting, and a function that is replaced would misplace them.
+fn runs_code(cx: &Context, table: &Relation, expression: &StoredSql) -> Result<bool> {
+    Ok(expression.uses.iter().any(|&oid| cx.catalog.function(oid).is_some())
+        || stored_sql::rebind(cx, expression, (Some(table), None))?.into_expr().waits)
+}
+
+/// Fails if a domain's new check has brought a user's function into a partition key since `before`.
+pub(in crate::ddl) fn confirm_routable(cx: &mut Context, before: &Arc<Catalog>) -> Result<()> {
+    for table in before.user_relations() {
+        for part in table.partition_key().into_iter().flat_map(|key| key.expressions()) {
+            let waits = |cx: &Context| runs_code(cx, table, part);
+            let is_new = waits(cx)? && !cx.with_catalog(before.clone(), waits)?;
+            refuse(is_new, "a user's function in a check of a partition key's domain")?;
+        }
+    }
+    Ok(())
 }
 
 /// Reads the bound of a new partition of `parent`, and checks it against the other partitions'.

@@ -12,7 +12,7 @@ mod inherit;
 mod rules;
 
 pub(super) use attach::{attach, attach_index, join, note_new_members, start_partition};
-pub(super) use definition::key;
+pub(super) use definition::{confirm_routable, key};
 pub(super) use detach::detach;
 pub(super) use inherit::pass_down;
 pub(super) use rules::{
