@@ -6,10 +6,10 @@ Found by a model testing types and definitions.
 `RETURNS TABLE (a, b) AS 'SELECT t FROM t'` gets `42P13`.
 
 ## Cause
-Not traced.
+`check_shape` in routine/queries.rs looked for a cast from the row's type to the record of the outputs, and there is none.
 
 ## Fix
-None yet.
+A SQL function's lone column of a named row type fits its output parameters if its fields have their types.
 
 ## Test
-`checks/known-bugs/W1312-a-table-function-cannot-return-whole-rows.py`, which is expected to fail.
+`crates/sql/tests/schedules/rows_as_results.txt`.

@@ -511,7 +511,17 @@ impl Frame<'_> {
         };
         let fits = match (&self.routine.result, columns) {
             (Type::Record, _) => true,
-            (result, [only]) if self.is_whole(only) => fits(only, result),
+            (result, [only]) if self.is_whole(only) => match (&only.ty, result) {
+                // Output parameters make a record, which a row of any type with their types fits.
+                (Type::Composite(given), Type::Composite(outputs))
+                    if outputs.oid == Type::Record.oid()
+                        && given.oid != outputs.oid
+                        && self.routine.language == Language::Sql =>
+                {
+                    given.fields.iter().map(|it| &it.ty).eq(outputs.fields.iter().map(|it| &it.ty))
+                }
+                _ => fits(only, result),
+            },
             (Type::Composite(shape), _) => {
                 columns.len() == shape.fields.len()
                     && columns.iter().zip(&*shape.fields).all(|(column, field)| {
