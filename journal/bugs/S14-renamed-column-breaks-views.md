@@ -10,7 +10,9 @@ Found by a model testing the newer SQL features.
 crates/sql/src/ddl/view.rs, `follow_changes`, replaces the table by a subquery that reads all its columns, and passes the row on as `COALESCE(t.*)`, which `only_renames` rejects.
 
 ## Fix
-None yet.
+Where a change would have needed a subquery, the view's column references are written anew (ddl/view_columns.rs), and the text is kept if it binds to the same
+columns. The subquery remains for what no text can say, such as a renamed column in `USING`, and now reads only the columns that the view may read.
+[The catalog still holds text](../definitions-stay-text.md).
 
 ## Test
-`checks/known-bugs/S14-renamed-column-breaks-views.py`, which is expected to fail.
+`crates/sql/tests/schedules/views_over_changed_columns.txt`.

@@ -10,7 +10,8 @@ Found by a model testing the newer SQL features.
 crates/sql/src/ddl/view.rs, `follow_changes` and `with_names`, put subqueries in the stored text.
 
 ## Fix
-None yet.
+A star is written out when its table gains or renames a column, as for [S14](S14-renamed-column-breaks-views.md). A list of names becomes the outputs' own names, with stars
+written out and sort keys given by position. A view that 0.2.0 has already put over a subquery stays so until it is replaced.
 
 ## Test
-`checks/known-bugs/S9-dump-of-a-writable-view-does-not-restore.py`, which is expected to fail.
+`crates/sql/tests/schedules/views_over_changed_columns.txt`.

@@ -224,7 +224,7 @@ async fn a_change_that_a_view_over_a_row_type_cannot_follow_is_refused() {
         ("SELECT (m).b FROM m", "RENAME b TO c"),
         ("SELECT *, 1 c FROM f(), (SELECT) s", "ADD c int"),
         ("SELECT DISTINCT * FROM f(), (SELECT) s", "ADD c int"),
-        ("SELECT *, to_json(m) FROM m", "ADD c int"),
+        ("SELECT *, to_json(m) FROM m NATURAL JOIN (SELECT 1 c) s", "ADD c int"),
     ] {
         let text = format!("CREATE VIEW v AS {view}; ALTER TABLE m {change}");
         assert_eq!(code(client.batch_execute(&text).await), "0A000", "{text}");

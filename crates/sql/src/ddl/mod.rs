@@ -56,6 +56,7 @@ mod unlogged;
 pub(crate) mod upgrade;
 mod vacuum_full;
 mod view;
+mod view_columns;
 mod view_groups;
 mod view_rows;
 

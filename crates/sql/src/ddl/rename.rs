@@ -119,7 +119,7 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
     stored_sql::follow_changes(cx, &before).await
 }
 
-fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> Result<()> {
+fn rename_part(cx: &mut Context, relation: &mut Relation, part: Item, new: &str) -> Result<()> {
     let schema = relation.schema;
     let table_name = relation.name.clone();
     if let Item::Column(_, id) = part {
@@ -130,7 +130,7 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
         }
         let old = std::mem::replace(&mut relation.columns[id].name, new.to_owned());
         stored_sql::rename_column(relation, &old, new)?;
-        return view::rename_outputs(relation);
+        return view::rename_outputs(cx, relation);
     }
     if let Item::Policy(_, oid) = part {
         return super::policy::rename(relation, oid, new);

@@ -19,7 +19,7 @@ use pg_query::protobuf::{Node, a_const};
 use super::deparse::deparse_expression;
 use super::pin::{confirm_same, expand_stars, pin, type_for_cast};
 use super::syntax::required;
-use super::{bound_body, meaning, view, view_rows};
+use super::{bound_body, meaning, view, view_columns, view_rows};
 use crate::Context;
 use crate::scalar::Scalar;
 
@@ -309,7 +309,14 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
                 before.object(*oid) != after.object(*oid) || from.object(*oid) != to.object(*oid)
             })
         {
-            view::follow_changes(view, &from, &to)?;
+            let earlier = view.clone();
+            let followed = view::follow_changes(view, &from, &to);
+            if followed.is_err() || view_columns::has_stand_ins(view)? {
+                match view_columns::respelled(cx, &earlier, before)? {
+                    Some(respelled) => *view = respelled,
+                    None => followed?,
+                }
+            }
         }
         if new != **old {
             cx.save(new).await?;

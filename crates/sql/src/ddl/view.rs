@@ -1,24 +1,24 @@
 //! `CREATE VIEW`, and keeping a view's meaning fixed while the tables under it change.
 
 use ledgerline_catalog::mentions::{self, Kind, Mention};
-use ledgerline_catalog::parse::{Mode, parse};
+use ledgerline_catalog::parse::{Mode, parse, parse_expression};
 use ledgerline_catalog::{
     Catalog, CheckOption, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View,
     ViewSource,
 };
 use ledgerline_engine::LockMode;
-use ledgerline_planner::bind::{Binder, References, is_simple_view};
+use ledgerline_planner::bind::{Binder, References, is_simple_view, output_name};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, bail};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{Node, SelectStmt, ViewCheckOption, ViewStmt};
+use pg_query::protobuf::{Node, ResTarget, SelectStmt, ViewCheckOption, ViewStmt};
 
 use super::access::triggers_mut;
 use super::deparse::deparse;
 use super::pin::{alias_namesakes, confirm_same, pin};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::table::{columns_of_query, new_relation};
-use super::{stored_sql, view_groups, view_rows};
+use super::{stored_sql, view_columns, view_groups, view_rows};
 use crate::Context;
 use crate::statement::{compile_bound, compile_view};
 
@@ -123,6 +123,12 @@ pub(super) fn define(
     {
         return define(cx, &expanded, aliases);
     }
+    if !aliases.is_empty() {
+        let mut expanded = mentions::with_walk_stack(query.encoded_len(), || select.clone());
+        if view_groups::expand_outputs(&mut expanded, choices) {
+            return define(cx, &NodeEnum::SelectStmt(expanded), aliases);
+        }
+    }
     let mut pinned = pin(cx, query, choices)?;
     alias_namesakes(&mut pinned, choices)?;
     let uses = stored_sql::all_uses(&plan.uses, choices);
@@ -217,10 +223,10 @@ fn with_names(query: &NodeEnum, columns: &[Column]) -> Result<String> {
     if let NodeEnum::SelectStmt(select) = &mut renamed
         && select.target_list.len() == columns.len()
         // These clauses may refer to an output by its old name.
-        && select.sort_clause.is_empty()
         && select.group_clause.is_empty()
         && select.distinct_clause.is_empty()
-        && !deparse(query)?.contains('*')
+        && !each!(select.target_list, ResTarget).any(|it| is_star(it))
+        && sort_by_positions(select, columns)?
     {
         for (target, column) in select.target_list.iter_mut().zip(columns) {
             if let Some(NodeEnum::ResTarget(target)) = &mut target.node {
@@ -234,10 +240,47 @@ fn with_names(query: &NodeEnum, columns: &[Column]) -> Result<String> {
     Ok(format!("SELECT {names} FROM ({}) AS view({names})", deparse(query)?))
 }
 
+fn is_star(output: &ResTarget) -> bool {
+    let parts = match output.val.as_ref().and_then(|it| it.node.as_ref()) {
+        Some(NodeEnum::ColumnRef(reference)) => &reference.fields,
+        Some(NodeEnum::AIndirection(path)) => &path.indirection,
+        _ => return false,
+    };
+    each!(parts, AStar).next().is_some()
+}
+
+/// Puts positions in place of the sort keys that name outputs. Returns false if some other key would
+/// name one, once the outputs have the names of `columns`.
+fn sort_by_positions(select: &mut SelectStmt, columns: &[Column]) -> Result<bool> {
+    for key in &mut select.sort_clause {
+        let Some(NodeEnum::SortBy(key)) = &mut key.node else { continue };
+        let Some(NodeEnum::ColumnRef(reference)) = &required(&key.node)?.node else { continue };
+        let ([_], &[name]) = (&reference.fields[..], &strings(&reference.fields)[..]) else {
+            continue;
+        };
+        let has_it = |output: &ResTarget| match &output.val {
+            Some(value) if output.name.is_empty() => output_name(value) == name,
+            _ => output.name == name,
+        };
+        match each!(select.target_list, ResTarget).position(|it| has_it(it)) {
+            Some(at) => key.node = Some(Box::new(parse_expression(&(at + 1).to_string())?)),
+            None if columns.iter().any(|it| it.name == name) => return Ok(false),
+            None => {}
+        }
+    }
+    Ok(true)
+}
+
 /// Call after changing the name of one of a view's own columns.
-pub(super) fn rename_outputs(relation: &mut Relation) -> Result<()> {
+pub(super) fn rename_outputs(cx: &mut Context, relation: &mut Relation) -> Result<()> {
     let columns = relation.columns.clone();
     if let Some(view) = relation.definition_mut() {
+        if let NodeEnum::SelectStmt(select) = &required(&parse(&view.original)?.pop())?.node
+            && each!(select.target_list, ResTarget).any(|it| is_star(it))
+            && let Some(expanded) = view_columns::respelled(cx, view, &cx.catalog.clone())?
+        {
+            *view = expanded;
+        }
         for sql in [&mut view.original, &mut view.query.sql] {
             *sql = with_names(&required(&parse(sql)?.pop())?.node, &columns)?;
         }
@@ -246,7 +289,11 @@ pub(super) fn rename_outputs(relation: &mut Relation) -> Result<()> {
 }
 
 /// Returns what each relation that a qualified query names looks like now.
-fn sources(catalog: &Catalog, sql: &str, references: &References) -> Result<Vec<ViewSource>> {
+pub(super) fn sources(
+    catalog: &Catalog,
+    sql: &str,
+    references: &References,
+) -> Result<Vec<ViewSource>> {
     let mentions = mentions::find(sql, Mode::Statements)?;
     let mut sources: Vec<ViewSource> = Vec::new();
     for mention in mentions.iter().filter(|m| matches!(m.kind, Kind::Relation { .. })) {
@@ -339,7 +386,11 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
         if noticed && view_groups::needs_aliases(view, now, &all, mention) {
             aliased.push((source, known_as.to_owned()));
         } else if noticed {
-            let kept = source.columns.iter().filter(|(id, _)| !now.columns[*id].dropped);
+            // Reading any other column would take a right that the view did not need.
+            let kept = source.columns.iter().filter(|(id, old)| {
+                !now.columns[*id].dropped
+                    && (source.read.contains(id) || may_read(&all, mention, old))
+            });
             let outputs = kept.map(|(id, old)| match &now.columns[*id].name {
                 new if new == old => quote_ident(old),
                 new => format!("{} AS {}", quote_ident(new), quote_ident(old)),
