@@ -20,7 +20,10 @@ Each fix looked at new definitions, in their plainest spelling. A new refusal or
 ## Fix
 A sort key gets its argument's cast. The file `hosts` is back, for a folder without the certificate, and a renewal that knows no hosts at all is refused. `verify` names the three kinds of definition. The key of a JSON aggregate keeps its type. The trigger's test walks the bound condition, and not its text.
 
-W1306 needs a step of the upgrade, which the changelog has: `verify` finds the index, and `REINDEX` mends it. `to_jsonb` is not immutable, and nothing can tell what a function's body calls.
+For W1306, `Catalog::may_hold_json_of_ids` picks out the indexes that pass such an id to a user's function, in a database where some function speaks of JSON. Queries never read them, since
+the catalog does not say which release wrote an entry. Each new writer compares them with their tables in the background, and rebuilds those that differ (ddl/outdated_indexes.rs).
+That costs such an index its use for searches, and its table a reading at each takeover. A duplicate can still enter between the takeover and the rebuild's lock; the writer then logs a warning, and `verify` names it.
+Holding logins back until then was dropped, since any user's function could then keep everyone out.
 
 ## Test
-`a_dump_casts_a_distinct_aggregates_sort_key_with_its_argument`, `a_renewal_in_a_partial_copy_keeps_the_authority_and_the_hosts`, `constraints_and_triggers_that_are_now_refused_are_named`, `nested_values.sql` and `crates/sql/tests/scripts/refused_definitions.sql`. The finder's scripts showed each before its fix.
+`a_dump_casts_a_distinct_aggregates_sort_key_with_its_argument`, `a_renewal_in_a_partial_copy_keeps_the_authority_and_the_hosts`, `constraints_and_triggers_that_are_now_refused_are_named`, `an_index_on_the_json_of_a_transaction_id_is_not_read_and_is_rebuilt`, `nested_values.sql` and `crates/sql/tests/scripts/refused_definitions.sql`. The finder's scripts showed each before its fix.

@@ -12,8 +12,8 @@ use crate::EngineResult;
 use crate::amend::Sources;
 use crate::encoding::{CATALOG_VERSION, decode, encode};
 use crate::{
-    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Index, Object,
-    Oid, Position, Relation, Role, Schema, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Function, Index,
+    Object, Oid, Position, Relation, Role, Schema, ScramVerifier,
 };
 
 /// The key of the catalog's header. It sorts before every object, whose key is its oid.
@@ -123,7 +123,23 @@ impl Catalog {
     }
 
     pub fn is_withheld(&self, index: &Index) -> bool {
-        self.withheld.contains(&index.tree)
+        self.withheld.contains(&index.tree) || self.may_hold_json_of_ids(index)
+    }
+
+    /// Whether an index may be on the JSON of a transaction id or an oid, in which release 0.2.0 wrote
+    /// a number where later ones write a string. Only a user's function can call that immutable.
+    pub fn may_hold_json_of_ids(&self, index: &Index) -> bool {
+        let is_id = |ty: &Type| ty.any_part(&mut Type::is_json_string_of_digits);
+        let says = |function: &Function, word| function.body.to_lowercase().contains(word);
+        let uses = index.expressions().flat_map(|it| &it.uses);
+        let mut called = uses.filter_map(|&oid| self.function(oid)).peekable();
+        let reads_id = |(table, _): (&Arc<Relation>, _)| {
+            table.live_columns().any(|(id, it)| is_id(&it.ty) && index.reads(id))
+        };
+        called.peek().is_some()
+            && (called.any(|it| it.types().any(is_id) || says(it, "xid"))
+                || self.index(index.oid).is_some_and(reads_id))
+            && self.functions().any(|it| says(it, "json"))
     }
 
     /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write

@@ -262,5 +262,26 @@ impl Shared {
             tracing::debug!(%error, "the catalog could not be upgraded yet");
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
+        self.rebuild_outdated_indexes().await;
+    }
+
+    async fn rebuild_outdated_indexes(&self) {
+        while self.node.engine.role() != Role::Writer {
+            tokio::time::sleep(BOOTSTRAP_POLL).await;
+        }
+        let report = |index: &str, error: &ledgerline_value::SqlError| {
+            let state = error.state.as_str();
+            tracing::warn!(
+                ?index,
+                state,
+                "an outdated index could not be rebuilt; run `ledgerline verify`"
+            );
+        };
+        let mut pause = BOOTSTRAP_POLL;
+        while let Err(error) = self.node.rebuild_outdated_indexes(report).await {
+            tracing::debug!(%error, "outdated indexes could not be rebuilt yet");
+            tokio::time::sleep(pause).await;
+            pause *= 2;
+        }
     }
 }

@@ -329,3 +329,22 @@ async fn a_stored_cast_of_a_whole_row_to_an_unrelated_type_still_goes_by_positio
     assert_eq!(crate::node::ask(&node.client().await, asked).await, "6");
     assert_eq!(problems(&node, "t").await, [""; 0]);
 }
+
+/// Its entries hold the ids as numbers, and its function now makes strings of them.
+const INDEX_ON_JSON_OF_IDS: &str = "
+    CREATE FUNCTION j(x xid8) RETURNS jsonb IMMUTABLE LANGUAGE sql AS 'SELECT to_jsonb(x::text::int8)';
+    CREATE TABLE t (id int PRIMARY KEY, x xid8);
+    CREATE UNIQUE INDEX ON t (j(x::text::int8::text::xid8));
+    INSERT INTO t VALUES (1, '5')";
+
+#[tokio::test]
+async fn an_index_on_the_json_of_a_transaction_id_is_not_read_and_is_rebuilt() {
+    let node = rewritten(("::text::int8", ""), INDEX_ON_JSON_OF_IDS).await;
+    let mut raw = node.raw().await;
+    let found = raw.query("SELECT id FROM t WHERE j(x::text::xid8) = j('5')").await;
+    assert!(found.contains("(1)"), "{found}");
+    let rebuilt = async { while !problems(&node, "t").await.is_empty() {} };
+    tokio::time::timeout(std::time::Duration::from_secs(120), rebuilt).await.unwrap();
+    let duplicate = raw.query("INSERT INTO t VALUES (2, '5')").await;
+    assert!(duplicate.contains("ERROR 23505"), "{duplicate}");
+}

@@ -171,6 +171,11 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
         return concurrently::rebuild(cx, item).await;
     }
     target::claim(cx, item, LockMode::AccessExclusive).await?;
+    rebuild(cx, item).await
+}
+
+/// Builds an index anew, or all those of a table. The caller has locked the table.
+pub(super) async fn rebuild(cx: &mut Context, item: Item) -> Result<()> {
     let old = cx.draft(*required(&item.relation())?)?;
     table_of(&old)?;
     cx.require_unused(&old, "REINDEX")?;

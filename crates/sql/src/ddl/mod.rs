@@ -32,6 +32,7 @@ mod materialized;
 pub(crate) mod meaning;
 pub(crate) mod nested;
 mod old_snapshot;
+mod outdated_indexes;
 mod owner;
 mod partition;
 mod pin;

@@ -119,6 +119,26 @@ async fn verify_step(cx: &mut Context, args: &[Value]) -> Result<Value> {
     Ok(Value::array(records))
 }
 
+/// Whether an index differs from its table. Each step is a transaction of its own.
+pub(crate) async fn finds_fault_in(cx: &mut Context, index: Oid) -> Result<bool> {
+    let (mut next, mut carried, mut has_fault) = (Some(Position::default()), None, false);
+    while let Some(position) = next.take().filter(|_| !has_fault) {
+        cx.begin();
+        let snapshot = cx.snapshot_with_catalog().await?;
+        let catalog = cx.catalog.clone();
+        if let Some((table, index)) = catalog.index(index) {
+            with_checker(cx, table, snapshot, async |cx, checker| {
+                next = advance(cx, checker, &mut carried, position, MAX_STEP_ENTRIES).await?;
+                has_fault = checker.problems.iter().any(|it| it.object == index.name);
+                Ok(())
+            })
+            .await?;
+        }
+        cx.roll_back();
+    }
+    Ok(has_fault)
+}
+
 fn check_definitions(cx: &Context, relation: &Arc<Relation>) -> Result<Vec<Problem>> {
     let problem =
         |(object, fault): (String, _)| Problem::new(Kind::BadDefinition, &object, None, fault);

@@ -47,7 +47,7 @@ impl Kind {
 pub(super) struct Problem {
     kind: Kind,
     /// The name of the table, index, constraint or column that is at fault.
-    object: String,
+    pub object: String,
     /// `None` if the problem is not that of one row.
     row_key: Option<String>,
     detail: String,
