@@ -10,7 +10,8 @@ Found by a model testing the paths of writes and of DDL.
 ddl/retype.rs casts the stored value, and crates/sql/src/verify computes it again. Documenting it may be enough.
 
 ## Fix
-None yet.
+`verify` passes a number or a time that is exactly its expression's value rounded to fewer digits. Computing the column anew was dropped, since PostgreSQL keeps the old values.
+The catalog keeps no earlier type, so old rows are still reported after a change to another kind of type, as from `numeric` to `text`. docs/verify.md says so.
 
 ## Test
-`checks/known-bugs/M112-verify-reports-a-widened-generated-column.py`, which is expected to fail.
+`crates/sql/tests/schedules/ledgerline_only/widened_columns.txt`.

@@ -255,7 +255,7 @@ impl Checker {
         }
         for (id, expression) in &self.rules.generated {
             let detail = match run.eval(expression, row).await {
-                Ok(value) if value == row[*id] => continue,
+                Ok(value) if value == row[*id] || is_rounding_of(&row[*id], &value) => continue,
                 Ok(value) => {
                     let is = show_value(run.cx, &row[*id]);
                     let should = show_value(run.cx, &value);
@@ -468,6 +468,25 @@ impl Checker {
 
 /// What is wrong with some row, the name of the object that it offends, and the detail.
 type Fault = (Kind, String, String);
+
+/// Whether `stored` is what a type with fewer digits made of `due`. A generated column keeps its old
+/// values when it is given more, and the catalog keeps no earlier type.
+fn is_rounding_of(stored: &Value, due: &Value) -> bool {
+    match (stored, due) {
+        (Value::Numeric(number), Value::Numeric(due)) => {
+            let rounded = number.trim_scale().scale().and_then(|scale| due.round(scale).ok());
+            rounded.is_some_and(|it| Value::Numeric(it) == *stored)
+        }
+        (&Value::Float8(stored), &Value::Float8(due)) => stored == f64::from(due as f32),
+        (&Value::Time(stored), &Value::Time(due))
+        | (&Value::Timestamp(stored), &Value::Timestamp(due))
+        | (&Value::TimestampTz(stored), &Value::TimestampTz(due)) => {
+            let mut units = (1..=6).map(|digits| 10i64.pow(digits));
+            units.any(|unit| stored % unit == 0 && stored.abs_diff(due) <= unit.unsigned_abs() / 2)
+        }
+        _ => false,
+    }
+}
 
 /// Words an error that an expression raised over a row. One that says nothing of the row, such as a
 /// cancel or a lack of memory, ends the check instead.
