@@ -15,6 +15,7 @@ mod element_assignments;
 mod explain;
 mod extended;
 mod generated_calls;
+mod generated_ddl;
 mod gin;
 mod grouping_keys;
 mod handshakes;
