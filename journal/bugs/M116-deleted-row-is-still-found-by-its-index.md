@@ -18,7 +18,9 @@ This costs such an index a look-up for each changed row. Until `REINDEX`, a stat
 Rebuilding in `RENAME VALUE` and `CREATE OR REPLACE FUNCTION` was dropped: they would lock tables and fail where PostgreSQL's do not, and nothing tells what a body calls.
 
 One case remains. If a partial index's predicate now leaves a row out, and its key has changed too, the entry stays behind. Finding it would take a reading of the
-index for every row that the index rightly lacks.
+index for every row that the index rightly lacks. A scan of such an index tests its conditions again and passes over missing rows, so the deleted row is not returned.
+But until `REINDEX`, a row that comes back into the index may be returned twice, and in a unique index the entry still holds its key.
 
 ## Test
-`crates/sql/tests/schedules/outdated_entries.txt`.
+`crates/sql/tests/schedules/outdated_entries.txt`, and `each_row_keeps_one_entry_while_its_indexs_function_is_replaced`. What remains is shown by
+`checks/known-bugs/M116-deleted-row-is-still-found-by-its-index.py`, which is expected to fail.

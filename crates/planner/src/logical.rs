@@ -147,6 +147,9 @@ pub struct BoundIndex {
     pub nulls_not_distinct: bool,
     /// Whether it may only settle `ON CONFLICT`, as its rows may be newer than the snapshot's.
     pub withheld: bool,
+    /// Whether DDL can change both its key and its predicate for a stored row. A write cannot find
+    /// such a row's entry, so a scan must not trust an entry without its row.
+    pub may_have_leftovers: bool,
     pub keys: Vec<(Expr, Order)>,
     /// One for each of `keys` if this is a GIN index, and otherwise none.
     pub gin_keys: Vec<ledgerline_value::gin::Key>,

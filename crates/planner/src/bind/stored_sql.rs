@@ -134,6 +134,8 @@ impl Binder<'_> {
             Some(stored) => self.stored_condition(stored, items())?.into_conjuncts(),
             None => Vec::new(),
         };
+        let may_drift =
+            |stored: &StoredSql| super::write_rules::may_drift(self.env.catalog, stored);
         Ok(BoundIndex {
             name: index.name.clone(),
             tree: index.tree,
@@ -141,6 +143,8 @@ impl Binder<'_> {
             unique: index.unique,
             nulls_not_distinct: index.nulls_not_distinct,
             withheld: self.env.catalog.is_withheld(index),
+            may_have_leftovers: index.predicate.iter().any(may_drift)
+                && index.expressions().filter(|it| may_drift(it)).count() > 1,
             keys,
             gin_keys: index.gin_keys(),
             predicate,

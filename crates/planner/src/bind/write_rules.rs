@@ -301,14 +301,17 @@ fn fires(trigger: &Trigger, event: Command, assigned: &[ColumnId]) -> bool {
         && (any_columns || columns.iter().any(|id| assigned.contains(id)))
 }
 
+/// Whether an index's expression calls a user's function or casts to a domain.
+pub(super) fn may_drift(catalog: &Catalog, stored: &StoredSql) -> bool {
+    stored.uses.iter().any(|&oid| catalog.function(oid).is_some() || catalog.domain(oid).is_some())
+}
+
 impl IndexRule {
     pub fn compile(env: PlanEnv<'_>, relation: &Relation, index: &Index) -> Result<IndexRule> {
         let bound = bind_index(env, relation, index)?;
         let keys = bound.keys.iter().map(|(key, order)| (lower_over_table(env, key), *order));
         let primary_key = relation.table().and_then(|table| table.primary_key.as_ref());
-        let is_code =
-            |&oid: &_| env.catalog.function(oid).is_some() || env.catalog.domain(oid).is_some();
-        let may_drift = |stored: &StoredSql| stored.uses.iter().any(is_code);
+        let may_drift = |stored| may_drift(env.catalog, stored);
         Ok(IndexRule {
             name: bound.name,
             tree: bound.tree,

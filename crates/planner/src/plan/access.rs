@@ -168,7 +168,8 @@ impl Planner<'_> {
             return self.gin_access(table, index, &matcher, need);
         }
         let range = self.key_range(index, &mut matcher);
-        let rest = matcher.remaining();
+        let rest =
+            if index.may_have_leftovers { need.filters.clone() } else { matcher.remaining() };
 
         let bounding = || matcher.bounding(&index.keys[range.equal.len()..]);
         let is_list = |it: &&Expr| is_membership(it) || matches!(it.kind, Kind::Or);

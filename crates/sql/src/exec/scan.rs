@@ -164,6 +164,10 @@ fn decode_indexed_row(
     value: Option<&[u8]>,
     out: &mut Rows,
 ) -> Result<()> {
+    if value.is_none() && scan.table.indexes.iter().any(|it| it.may_have_leftovers) {
+        out.pop();
+        return Ok(());
+    }
     let value = value.ok_or_else(|| {
         let index = scan.index.as_deref().unwrap_or_default();
         error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
