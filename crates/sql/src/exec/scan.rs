@@ -145,9 +145,18 @@ async fn emit_row(
         let row_key = scan.decoder.entry(key, value, out)?;
         if scan.decoder.needs_value() {
             let (snapshot, decoder) = (run.state.snapshot(), &scan.decoder);
-            let found =
-                run.cx.txn.get_columns(snapshot, decoder.table, row_key, decoder.columns).await;
-            decode_indexed_row(scan, run, row_key, found.sql()?.as_deref(), out)?;
+            let found = run
+                .cx
+                .txn
+                .get_columns(snapshot, decoder.table, row_key, decoder.columns)
+                .await
+                .sql()?;
+            if found.is_none() && scan.table.indexes.iter().any(|it| it.may_have_leftovers) {
+                // This drops the part of a row that the entry gave.
+                out.truncate(out.len());
+                return Ok(());
+            }
+            decode_indexed_row(scan, run, row_key, found.as_deref(), out)?;
         } else {
             scan.decoder.row(row_key, &[], out)?;
         }
@@ -164,10 +173,6 @@ fn decode_indexed_row(
     value: Option<&[u8]>,
     out: &mut Rows,
 ) -> Result<()> {
-    if value.is_none() && scan.table.indexes.iter().any(|it| it.may_have_leftovers) {
-        out.pop();
-        return Ok(());
-    }
     let value = value.ok_or_else(|| {
         let index = scan.index.as_deref().unwrap_or_default();
         error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
