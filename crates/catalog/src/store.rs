@@ -12,8 +12,8 @@ use crate::EngineResult;
 use crate::amend::Sources;
 use crate::encoding::{CATALOG_VERSION, decode, encode};
 use crate::{
-    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Index, Object,
-    Oid, Position, Relation, Role, Schema, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Function, Index,
+    Object, Oid, Position, Relation, Role, Schema, ScramVerifier,
 };
 
 /// The key of the catalog's header. It sorts before every object, whose key is its oid.
@@ -123,7 +123,23 @@ impl Catalog {
     }
 
     pub fn is_withheld(&self, index: &Index) -> bool {
-        self.withheld.contains(&index.tree)
+        self.withheld.contains(&index.tree) || self.may_hold_json_of_ids(index)
+    }
+
+    /// Whether an index may be on the JSON of a transaction id or an oid, in which release 0.2.0 wrote
+    /// a number where later ones write a string. Only a user's function can call that immutable.
+    pub fn may_hold_json_of_ids(&self, index: &Index) -> bool {
+        let is_id = |ty: &Type| ty.any_part(&mut Type::is_json_string_of_digits);
+        let says = |function: &Function, word| function.body.to_lowercase().contains(word);
+        let uses = index.expressions().flat_map(|it| &it.uses);
+        let mut called = uses.filter_map(|&oid| self.function(oid)).peekable();
+        let reads_id = |(table, _): (&Arc<Relation>, _)| {
+            table.live_columns().any(|(id, it)| is_id(&it.ty) && index.reads(id))
+        };
+        called.peek().is_some()
+            && (called.any(|it| it.types().any(is_id) || says(it, "xid"))
+                || self.index(index.oid).is_some_and(reads_id))
+            && self.functions().any(|it| says(it, "json"))
     }
 
     /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
@@ -162,6 +178,17 @@ impl Catalog {
             return Err(altered_concurrently());
         }
         Ok(())
+    }
+
+    /// Call with an error from reading a row that may be newer than the snapshot. A label that this
+    /// catalog lacks looks like damage, but a retry will know it.
+    #[cold]
+    pub fn blame_new_labels(&self, error: SqlError) -> SqlError {
+        let mut tables = self.user_relations();
+        match error.state == ledgerline_value::state::DATA_CORRUPTED {
+            true => tables.find_map(|it| self.confirm_same_labels(it).err()).unwrap_or(error),
+            false => error,
+        }
     }
 
     /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
@@ -223,6 +250,16 @@ impl Catalog {
     /// writing to it, as a trigger's could. No lock keeps a transaction out of its own way.
     #[inline]
     pub fn confirm_in_place(&self, table: &Relation) -> Result<()> {
+        self.confirm_stored_as(table, Some(table.columns.len()))
+    }
+
+    /// The same for a partition whose columns are numbered as its parent's, so that only its trees count.
+    pub fn confirm_leaf_in_place(&self, leaf: &Relation) -> Result<()> {
+        self.confirm_stored_as(leaf, None)
+    }
+
+    #[inline]
+    fn confirm_stored_as(&self, table: &Relation, width: Option<usize>) -> Result<()> {
         let trees = |table: &Relation| -> Vec<TreeId> {
             table
                 .table()
@@ -232,7 +269,7 @@ impl Catalog {
                 .collect()
         };
         let same = |now: &Arc<Relation>| {
-            trees(now) == trees(table) && now.columns.len() == table.columns.len()
+            trees(now) == trees(table) && width.is_none_or(|it| now.columns.len() == it)
         };
         if self.has_changed(table.oid) && !self.relation(table.oid).is_some_and(same) {
             bail!(
