@@ -7,10 +7,14 @@ A reply can rest on a commit that is not durable. A write may pass over a row be
 Recorded: `journal/tracing-a-read.md` ("One such hint … remains"). `docs/promises.md` excepts only the bare tag. Cure: none.
 
 ## Cause
-As above. It has not been traced further.
+A write's reads were deferred until the transaction read one of its own writes. But a row that is *not* written shows those reads as well: one that the write passed over, one that a trigger did not insert, or an index entry that was not made.
 
 ## Fix
-None yet.
+The deferral is removed, so rows wait for all that their transaction has read. Recalling the reads by table was weighed and dropped: through a trigger, a write may leave any table alone.
+It stays for `early_results`, whose client must act on no row before the end. Turning that setting off recalls what was deferred. The planted bugs 26 and 37 went with the code that they broke.
+The bare tag still leaves at once, as the promise says.
+
+**Cost:** in a block, the first rows after a write to a busy row wait for that row's last commit, with the lock held. TPC-C's payment does that.
 
 ## Test
-`checks/known-bugs/N105-reply-rests-on-a-commit-that-is-taken-back.py`, which is expected to fail.
+`no_read_after_a_write_tells_of_a_commit_that_is_not_durable`, which crosses six writes with five reads.

@@ -7,10 +7,12 @@ With `early_results`, rows that a transaction did not lock can be stale: a regre
 Recorded: `docs/sql.md`; step 9 of the upgrade in `CHANGELOG.md`. Cure: 68177c32 bounded it by the lease.
 
 ## Cause
-As above. It has not been traced further.
+With early results, rows needed only a running lease, and no confirmation of their own.
 
 ## Fix
-None yet.
+The exception is removed, for locked rows too, since a successor may have changed those as well. The planted bug 74 went with it.
+
+**Cost:** each early result waits for one round of echoes. It still waits for no fsync.
 
 ## Test
-`an_early_result_has_every_commit_that_was_acknowledged_before_it`, which is expected to fail. Six failovers of real processes did not show it.
+`an_early_result_has_every_commit_that_was_acknowledged_before_it`.

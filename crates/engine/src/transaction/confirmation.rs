@@ -1,11 +1,8 @@
 //! Which confirmation of the writer's epoch a reply waits for (R11).
 //!
-//! As a rule, it is one that is asked for after the reply was made. There are two exceptions, and neither
-//! covers an error, a rollback, or a transaction that has had a side effect:
-//!
-//! - A transaction that has done nothing but read its one snapshot shows the state as of that snapshot,
-//!   whatever a successor has committed since. So one confirmation after the snapshot serves for all of it.
-//! - With early results the client acts on nothing until the transaction has ended, so only the end waits.
+//! As a rule, it is one that is asked for after the reply was made. But a transaction that has done nothing
+//! but read its one snapshot shows the state as of that snapshot, whatever a successor has committed since.
+//! So one confirmation after the snapshot serves for all of it, short of an error, a rollback or a side effect.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -42,13 +39,5 @@ impl Transaction {
         let is_within = !self.reach.has_left_snapshot.load(Relaxed) && !self.reach.has_side_effects;
         let snapshot = self.fixed.as_ref().filter(|_| is_within);
         Some(snapshot.map_or_else(|| writer.host.now(), |fixed| fixed.began))
-    }
-
-    /// The same for rows that leave an open transaction. For early results any confirmation will do, but
-    /// its lease must still run, or a writer that is cut off would show old rows long after a failover.
-    #[inline]
-    pub(super) fn rows_read_at(&self) -> Option<Instant> {
-        let is_early = self.dependence.early_results && !self.reach.has_side_effects;
-        if is_early { Some(Instant::default()) } else { self.last_read_at() }
     }
 }

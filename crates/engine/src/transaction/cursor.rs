@@ -287,7 +287,6 @@ impl Cursor {
     ) -> Result<()> {
         let from_pages = std::mem::take(&mut self.rows);
         let mut from_pages = from_pages.iter().peekable();
-        let mut shows_own_write = false;
         for key in keys {
             // Pass on the pages' rows that come before this key.
             let comes_first = |row: &Cell<'_>| match self.direction {
@@ -300,7 +299,6 @@ impl Cursor {
             // The transaction's own write hides the overlay's, and either hides the page's row.
             let row = RowKey::new(self.tree, key);
             let value = if let Some(write) = transaction.writes.find(row, self.snapshot.stamp)? {
-                shows_own_write = true;
                 write.value
             } else if let Some(written) = self.snapshot.overlay().find(row)? {
                 transaction.depend_on(row, Source::Commit(written.commit));
@@ -318,9 +316,6 @@ impl Cursor {
             }
         }
         from_pages.take_while(|row| window.contains(row.key)).for_each(|row| self.rows.push(row));
-        if shows_own_write {
-            transaction.depend_on_own_write();
-        }
         Ok(())
     }
 }

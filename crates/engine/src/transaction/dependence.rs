@@ -8,16 +8,14 @@
 //!
 //! **Which columns.** A read by key may say which columns it uses, and an update which it assigns. The
 //! read then passes over the updates that changed none of those, and depends on the last write that did,
-//! or that made or removed the row. It would have given the same at that commit. It passes over the
-//! transaction's own updates likewise, so those bring back no deferred reads. All this ends once a write
-//! may have chosen its rows or columns by deferred reads.
+//! or that made or removed the row. It would have given the same at that commit.
 //!
-//! **Which reads a reply depends on.** The transaction's end, and any error, waits for all of them.
-//! A reply with rows waits for all but the *deferred* ones:
+//! **Which reads a reply depends on.** All that its transaction has made. Even a row that a write left
+//! alone shows what that write read. Only with early results does a reply with rows do without some,
+//! which are *deferred* until an error or the transaction's end:
 //!
-//! - The reads of a statement that showed nothing, and left nothing behind but buffered writes. They
-//!   count again as soon as the transaction reads any write of its own, which may be made from them.
-//! - With early results, the reads of rows that the transaction has locked for writing.
+//! - The reads of rows that the transaction has locked for writing.
+//! - The reads of a statement that showed nothing, and left nothing behind but buffered writes.
 
 use ledgerline_log::Lsn;
 use rustc_hash::FxHashSet;
@@ -49,8 +47,6 @@ pub(super) struct Dependence {
     deferred: Seen,
     /// What may have left a trace outside the transaction's writes, and so is never deferred.
     kept: Seen,
-    /// See [`Transaction::depend_on_whole_rows`].
-    whole_rows: bool,
     /// The newest of the pages from which `rows` and `ranges` were read.
     lsn: Lsn,
     rows: SmallVec<[RowRead; MAX_ROWS]>,
@@ -78,27 +74,21 @@ impl Transaction {
         self.settle_reads();
         let mut seen = self.seen;
         seen.add(self.dependence.kept);
-        let read_at = self.rows_read_at();
+        let read_at = self.last_read_at();
         Ticket { writer: self.writer.clone(), seen, read_at, commits: false }
     }
 
-    /// Spares later rows from waiting for the reads so far. The caller vouches that those have gone
-    /// nowhere but into this transaction's writes, or into replies that have taken their tickets.
+    /// With early results, spares later rows from waiting for the reads so far. The caller vouches that
+    /// those have gone nowhere but into this transaction's writes, or into replies that have taken their
+    /// tickets.
     #[inline]
     pub fn defer_reads(&mut self) {
         // Writes to a tree that it created may be spilled, and are then not known for its own.
-        if self.trees.is_some() {
+        if !self.dependence.early_results || self.trees.is_some() {
             return self.keep_reads();
         }
         self.settle_reads();
         self.dependence.deferred.add(std::mem::take(&mut self.seen));
-    }
-
-    /// Makes its later reads count as of all columns. Call after a write that may have chosen its rows or
-    /// columns by what it read, since a column that it left alone shows that choice.
-    #[inline]
-    pub fn depend_on_whole_rows(&mut self) {
-        self.dependence.whole_rows = true;
     }
 
     /// Makes all later rows wait for the reads since the last [`Transaction::defer_reads`].
@@ -119,23 +109,15 @@ impl Transaction {
     pub fn set_early_results(&mut self, on: bool) {
         if on != self.dependence.early_results {
             self.settle_reads();
-            self.dependence.early_results = on;
-        }
-    }
-
-    /// Notes that the transaction has read a write of its own, whose row it holds locked.
-    #[inline]
-    pub(super) fn depend_on_own_write(&mut self) {
-        if !self.dependence.early_results {
             self.recall_deferred_reads();
+            self.dependence.early_results = on;
         }
     }
 
     /// Notes that these columns of the row were read from `source`.
     #[inline]
     pub(super) fn depend_on_columns(&mut self, row: RowKey<'_>, columns: Columns, source: Source) {
-        let Dependence { early_results, deferred, whole_rows, .. } = self.dependence;
-        let columns = if whole_rows { Columns::ALL } else { columns };
+        let early_results = self.dependence.early_results;
         let read = RowRead { hash: row.hash, columns };
         let commit = match source {
             Source::Pages(lsn) => {
@@ -146,19 +128,8 @@ impl Transaction {
                 return;
             }
             Source::Commit(commit) => commit,
-            Source::Own
-                if early_results
-                    || columns == Columns::ALL
-                    || columns.are_altered_by(self.writes.changed_in(row)) =>
-            {
-                return self.depend_on_own_write();
-            }
-            // These columns are as the first update found them. If that read has not been deferred, it
-            // still counts as a whole.
-            Source::Own => {
-                self.seen.add_lsn(deferred.lsn);
-                deferred.commit
-            }
+            // Whatever the write was made from has been noted as it was read.
+            Source::Own => return,
         };
         let may_narrow = (early_results || columns != Columns::ALL) && !row.tree.is_built_in();
         if may_narrow && self.dependence.from_overlay.len() < MAX_OVERLAY_ROWS {
@@ -262,6 +233,5 @@ impl Transaction {
     pub(super) fn forget_reads(&mut self) {
         self.settle_reads_broadly();
         (self.seen, self.dependence.deferred, self.dependence.kept) = Default::default();
-        self.dependence.whole_rows = false;
     }
 }

@@ -30,7 +30,7 @@ impl Stalled {
 #[tokio::test]
 async fn rows_do_not_wait_for_updates_of_other_columns() {
     let commits = ["UPDATE w SET a = 5 WHERE id = 1", "UPDATE w SET c = 0 WHERE id = 1"];
-    for end in ["COMMIT", "ROLLBACK"] {
+    for end in ["COMMIT", "ROLLBACK", "SELECT b FROM w WHERE id = 1"] {
         let mut stalled = Stalled::with_wide_table(&commits).await;
         let client = &mut stalled.clients[0];
         assert_eq!(client.query("SELECT b FROM w WHERE id = 1").await, "T, (2), SELECT 1, ready I");
@@ -39,7 +39,6 @@ async fn rows_do_not_wait_for_updates_of_other_columns() {
             ("SELECT b FROM w WHERE id = 1", "T, (2), SELECT 1"),
             ("SELECT b FROM w WHERE d = 1", "T, (2), SELECT 1"),
             ("UPDATE w SET a = a + 1 WHERE id = 1", "UPDATE 1"),
-            ("SELECT b FROM w WHERE id = 1", "T, (2), SELECT 1"),
         ] {
             assert_eq!(client.query(statement).await, format!("{expected}, ready T"));
         }

@@ -363,10 +363,11 @@ const COLD: &str = "CREATE TABLE cold (id int PRIMARY KEY, n int); CREATE SEQUEN
         BEGIN EXECUTE 'SET my.note = ' || n; RETURN 0; END $$";
 
 #[tokio::test]
-async fn rows_do_not_wait_for_what_an_earlier_write_read_but_the_blocks_end_does() {
+async fn early_results_do_not_wait_for_what_an_earlier_write_read_but_the_blocks_end_does() {
     for end in ["COMMIT", "ROLLBACK"] {
         let mut stalled = Stalled::after(COLD, 1).await;
         let client = &mut stalled.clients[0];
+        client.query("SET ledgerline.early_results = on").await;
         client.query("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1").await;
         for (statement, expected) in [
             ("SELECT n FROM t WHERE id = 5", "T, (50), SELECT 1"),

@@ -40,6 +40,7 @@ mod outcomes;
 mod panics;
 mod parallel;
 mod parallel_maintenance;
+mod passed_over_rows;
 mod raw;
 mod refusals;
 mod replication;

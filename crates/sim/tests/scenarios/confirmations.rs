@@ -235,17 +235,17 @@ fn a_snapshot_is_confirmed_once_but_a_lock_a_side_effect_or_a_new_snapshot_again
 }
 
 #[test]
-fn with_early_results_only_the_end_and_side_effects_are_confirmed() {
+fn with_early_results_the_end_and_side_effects_are_confirmed_too() {
     play_times(2, idle_engines, async |stage| {
         let writer = stage.writer().unwrap();
         put(&writer, "fare", "1").await.unwrap();
-        depose_unawares(stage, &writer).await;
         let mut transactions =
             [Isolation::ReadCommitted; 3].map(|it| engine(&writer).connect(0).begin(it));
         for transaction in &mut transactions {
             transaction.set_early_results(true);
             assert_eq!(show(transaction).await, Ok(()));
         }
+        depose_unawares(stage, &writer).await;
         let [committed, rolled_back, mut caller] = transactions;
         caller.note_side_effect();
         let rollback = rolled_back.rollback();
@@ -254,9 +254,7 @@ fn with_early_results_only_the_end_and_side_effects_are_confirmed() {
     });
 }
 
-/// Known bug N151: only the lease stands behind an early result.
 #[test]
-#[should_panic(expected = "a stale row is shown")]
 fn an_early_result_has_every_commit_that_was_acknowledged_before_it() {
     play(idle_engines, async |stage| {
         let writer = stage.writer().unwrap();
@@ -292,10 +290,10 @@ fn a_commit_that_changes_no_page_confirms_its_early_results_all_the_same() {
     play_times(2, idle_engines, async |stage| {
         let writer = stage.writer().unwrap();
         put(&writer, "fare", "1").await.unwrap();
-        depose_unawares(stage, &writer).await;
         let mut transaction = engine(&writer).connect(0).begin(Isolation::ReadCommitted);
         transaction.set_early_results(true);
         assert_eq!(show(&mut transaction).await, Ok(()));
+        depose_unawares(stage, &writer).await;
         transaction.put(TreeId::CATALOG, b"tip", b"1").await.unwrap();
         transaction.delete(TreeId::CATALOG, b"tip").await.unwrap();
         let ticket = transaction.commit().await.unwrap();

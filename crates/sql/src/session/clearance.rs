@@ -58,15 +58,12 @@ impl Session {
     /// Call for a write that changed rows and returns only its command tag, such as `UPDATE 1`.
     ///
     /// Inside a block that tag promises nothing until the commit is acknowledged, so it is sent at
-    /// once, which is R2's exception. Later rows need not wait for what the write read either,
-    /// provided that it went nowhere but into the transaction's own writes.
+    /// once, which is R2's exception. With early results, later rows need not wait for what the write
+    /// read either, provided that it went nowhere but into the transaction's own writes.
     #[inline]
-    pub(super) fn note_bare_tag(&mut self, names_all_it_writes: bool) {
+    pub(super) fn note_bare_tag(&mut self) {
         if self.block != Block::Open {
             return;
-        }
-        if !names_all_it_writes {
-            self.cx.txn.depend_on_whole_rows();
         }
         // A reply that has not taken its ticket yet needs the reads so far.
         let is_contained = self.reveals == Reveals::Nothing

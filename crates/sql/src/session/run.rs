@@ -66,10 +66,9 @@ impl Session {
         let Some(columns) = portal.columns.as_deref().or(statement.columns()) else {
             let command = portal.stream.command().unwrap_or(Command::Select);
             let count = portal.stream.count();
-            let names_all = portal.stream.plan().is_some_and(|plan| plan.names_all_it_writes());
             match count == 0 || self.cx.session.has_skipped_row {
                 true => self.reveal(Reveals::Rows),
-                false => self.note_bare_tag(names_all),
+                false => self.note_bare_tag(),
             }
             return Ok(Tag::of(command, count));
         };

@@ -11,7 +11,7 @@ use ledgerline_catalog::{Oid, SearchPath};
 use ledgerline_engine::LockMode;
 use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::bind::{Binder, Found, Parameterization};
-use ledgerline_planner::plan::{Victims, WriteAction, WritePlan};
+use ledgerline_planner::plan::WritePlan;
 use ledgerline_planner::{
     Body, Command, PlannedStatement, ResultColumn, Variables, plan_statement,
 };
@@ -99,18 +99,6 @@ impl Plan {
     /// Whether it is a query whose locks or calls depend on how many of its rows are read.
     pub(crate) fn has_effects_on_demand(&self) -> bool {
         self.writes.is_empty() && matches!(&self.body, Body::Query(node) if node.has_effects())
-    }
-
-    /// Whether it changes one row by its key, so that nothing which it reads can decide which rows and
-    /// columns it writes.
-    #[inline]
-    pub(crate) fn names_all_it_writes(&self) -> bool {
-        let Body::Write(write) = &self.body else { return false };
-        let WriteAction::Change(change) = &write.action else { return false };
-        matches!(change.victims, Victims::One(_))
-            && change.is_alone
-            && self.writes.is_empty()
-            && !self.runs_routines
     }
 
     /// Finds an operator by its address, for a worker that cannot borrow it.
