@@ -7,10 +7,12 @@ Two clients can believe that they hold one advisory lock. An idle session is not
 Recorded: `docs/promises.md`; `docs/sql-differences.md`, "Sessions and failovers". Cure: only asking a former writer for a lock was mended.
 
 ## Cause
-As above. It has not been traced further.
+The end of a term only marked the holders, and the mark was read when their next transaction began.
 
 ## Fix
-None yet.
+The sweep that ends a deposed writer's listeners, once a second, now ends the holders too: idle or busy, and of a session's lock or an open transaction's. Their waiters then find that the node has stepped down, and end as well.
+
+**What remains:** for that second, or while the old writer is frozen or cannot reach its client, the holder is not told. No server can close that gap, and PostgreSQL has it too. The holder can commit nothing meanwhile.
 
 ## Test
-`checks/known-bugs/N107-an-idle-holder-of-an-advisory-lock-is-not-told.py`, which is expected to fail.
+`a_failover_ends_the_silent_holders_of_advisory_locks_and_their_waiters`.

@@ -189,6 +189,11 @@ impl Client {
         self.owner().revoked.load(Relaxed)
     }
 
+    /// The same, or its open transaction held an advisory lock then.
+    pub fn has_lost_advisory_lock(&self) -> bool {
+        self.has_lost_session_lock() || self.owner().has_lost_transaction_lock()
+    }
+
     /// Releases a session-level lock once. Returns false if the session did not hold it.
     pub fn unlock_for_session(&self, name: LockName, mode: LockMode) -> bool {
         let was_held = self.engine().locks.unlock_session_name(self.owner(), name, mode);

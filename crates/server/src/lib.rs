@@ -226,14 +226,14 @@ impl Shared {
 
     /// Reminds each session that has grown old, once a second. A busy connection does not read its
     /// socket, so it would run, and keep its locks, for a client that has gone. And an idle one
-    /// does not run, so it would hold storage's floor down, or go on listening to a deposed writer.
+    /// does not run, so it would hold storage's floor down, or go on relying on a deposed writer.
     async fn remind_old_sessions(self: Arc<Self>) {
         const INTERVAL: Duration = Duration::from_secs(1);
         loop {
             let earlier = ledgerline_value::datetime::now();
             tokio::time::sleep(INTERVAL).await;
             self.node.backends().iter().for_each(|it| it.remind_if_older_than(earlier));
-            self.node.end_deposed_listeners();
+            self.node.end_deposed_sessions();
         }
     }
 

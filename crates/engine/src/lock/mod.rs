@@ -93,6 +93,12 @@ impl Owner {
         self.state.lock().named.iter().any(|held| held.name == name && conflicts(held))
     }
 
+    /// Whether its open transaction held an advisory lock when this node stopped being the writer.
+    pub fn has_lost_transaction_lock(&self) -> bool {
+        let state = self.state.lock();
+        state.revoked_in == Some(state.clearings)
+    }
+
     pub fn add_working_set(self: &Arc<Self>, set: &mut WorkingSet) {
         set.add_arc(self);
         // Each write sets a bit at random in it, and the transaction's end clears all of it.
@@ -108,6 +114,8 @@ struct OwnerState {
     named: Vec<Named>,
     /// How often it has freed them all, which tells one transaction from the next.
     clearings: u64,
+    /// What `clearings` was when a term last ended while `named` had an advisory lock.
+    revoked_in: Option<u64>,
     /// The session-level locks, each with the number of times that it was taken.
     session: BTreeMap<(LockName, LockMode), (Named, usize)>,
     /// The owner's reservations, some of which may have been revoked.
@@ -330,11 +338,15 @@ impl Locks {
         true
     }
 
-    /// Marks the owners of session locks as having lost them. This is for the end of a term: the
-    /// next writer knows nothing of these locks, and will grant them.
+    /// Marks the owners of session locks and advisory ones as having lost them. This is for the end of a
+    /// term: the next writer knows nothing of these locks, and will grant them.
     pub fn revoke_session_locks(&self) {
         for owner in self.owners.lock().values() {
-            owner.revoked.fetch_or(!owner.state.lock().session.is_empty(), Relaxed);
+            let mut state = owner.state.lock();
+            owner.revoked.fetch_or(!state.session.is_empty(), Relaxed);
+            if state.named.iter().any(|it| matches!(it.name, LockName::Advisory { .. })) {
+                state.revoked_in = Some(state.clearings);
+            }
         }
     }
 

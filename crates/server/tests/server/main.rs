@@ -30,6 +30,7 @@ mod large_inputs;
 mod literals;
 mod login;
 mod long_lists;
+mod lost_advisory_locks;
 mod memory;
 mod monitoring;
 mod moving_rows;

@@ -123,6 +123,8 @@ pub enum Interrupt {
     ListenerLags = 5,
     /// As `Terminate`, because the session listens, and its writer has been or may have been deposed.
     ListenerDeposed = 6,
+    /// As `Terminate`, because the next writer will grant the session's advisory locks to others.
+    LocksLost = 7,
 }
 
 impl SharedState {
@@ -174,9 +176,13 @@ impl SharedState {
         self.catalogs_of(database).refresh(&mut txn, &mut Arc::default()).await.ok();
     }
 
-    /// Ends the sessions that listen to a writer whose term is over. Call it regularly.
-    pub fn end_deposed_listeners(&self) {
+    /// Ends the sessions that listen to a writer whose term is over, or hold its advisory locks.
+    /// Nothing else would tell their clients. Call it regularly.
+    pub fn end_deposed_sessions(&self) {
         self.notifications.end_deposed_listeners();
+        for backend in self.backends().iter().filter(|it| it.client.has_lost_advisory_lock()) {
+            backend.interrupt(Interrupt::LocksLost);
+        }
     }
 
     /// Whether the volume has a catalog that this node can read.
@@ -374,7 +380,9 @@ impl Backend {
 
 #[cold]
 pub(super) fn interrupted(why: u8) -> SqlError {
-    if why == Interrupt::ListenerDeposed as u8 {
+    if why == Interrupt::LocksLost as u8 {
+        error!(ADMIN_SHUTDOWN, "terminating connection because a failover ended its advisory locks")
+    } else if why == Interrupt::ListenerDeposed as u8 {
         error!(
             ADMIN_SHUTDOWN,
             "terminating connection because the writer that it listens to has lost its role"

@@ -95,11 +95,8 @@ impl Context {
         }
         self.session.owed.ticket.check().transpose().sql()?;
         if self.txn.client().has_lost_session_lock() {
-            self.session.backend.interrupt(Interrupt::Terminate);
-            bail!(
-                ADMIN_SHUTDOWN,
-                "terminating connection because a failover ended its advisory locks"
-            );
+            self.session.backend.interrupt(Interrupt::LocksLost);
+            return self.session.check_interrupt();
         }
         if self.session.listener.as_ref().is_some_and(|listener| listener.end_if_deposed()) {
             return self.session.check_interrupt();
