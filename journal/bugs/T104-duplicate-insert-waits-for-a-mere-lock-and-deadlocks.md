@@ -10,7 +10,7 @@ Found by a model testing a ledger's transactions.
 `Transaction::insert` in `crates/engine/src/transaction/rows.rs` locks the key before it looks for a duplicate. `insert_row` in `crates/sql/src/exec/modify/row.rs` tries `is_merely_locked` only if it `skips`. `move_row` inserts in the same way. A duplicate in a secondary index does not wait.
 
 ## Fix
-None yet.
+The engine's `insert` itself looks for a duplicate when the key's lock is held by others who have not written it. So `COPY`, `MERGE` and a change of the primary key get it too.
 
 ## Test
-`checks/known-bugs/T104-duplicate-insert-waits-for-a-mere-lock-and-deadlocks.py`, which is expected to fail.
+`a_duplicate_waits_for_a_writer_of_its_row_and_not_for_a_mere_lock`.

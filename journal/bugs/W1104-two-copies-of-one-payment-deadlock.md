@@ -10,7 +10,9 @@ Found by a model testing isolation and locks.
 `insert_row` in `crates/sql/src/exec/modify/row.rs` holds the secondary arbiters while it waits for the primary key. A plain insert takes them the other way round.
 
 ## Fix
-None yet.
+An upsert claims its keys without waiting (`exec/modify/arbiters.rs`). If one is held, it gives back the others, waits for that one, and starts again.
+Taking the primary key first was weighed and dropped: it would deadlock with a holder of the unique key that then inserts the primary one.
+The kin were two arbiters, and a unique index that is no arbiter and comes before one.
 
 ## Test
-`checks/known-bugs/W1104-two-copies-of-one-payment-deadlock.py`, which is expected to fail.
+`copies_of_one_row_do_not_deadlock_whichever_keys_they_name`, which tries 144 combinations, and `an_upsert_that_waits_for_one_key_holds_no_other`.

@@ -3,22 +3,35 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+
 use super::runs::Keyspace;
 use super::{Locks, Owner};
 
 /// With 4,096 bits, a transaction of 40 writes seems to have written one other row in a hundred.
 const WORDS: usize = 64;
+/// Bounds the rows that are known not to be written, to about a megabyte.
+const MAX_EXCEPTIONS: usize = 100_000;
+/// An idle owner keeps room for so many.
+const MAX_IDLE_EXCEPTIONS: usize = 8;
 
 /// A filter of the rows that an owner's transaction has written. It may have more, and never has
 /// fewer. Only that transaction changes it.
 pub(crate) struct Written {
     words: [AtomicU64; WORDS],
     is_used: AtomicBool,
+    /// The rows that it has locked and not written since, whatever `words` say.
+    exceptions: Mutex<FxHashSet<u64>>,
 }
 
 impl Default for Written {
     fn default() -> Self {
-        Self { words: [const { AtomicU64::new(0) }; WORDS], is_used: AtomicBool::new(false) }
+        Self {
+            words: [const { AtomicU64::new(0) }; WORDS],
+            is_used: AtomicBool::new(false),
+            exceptions: Mutex::default(),
+        }
     }
 }
 
@@ -28,6 +41,16 @@ impl Written {
         let (at, bit) = place(hash);
         self.words[at].store(self.words[at].load(Relaxed) | bit, Release);
         self.is_used.store(true, Relaxed);
+        self.exceptions.lock().remove(&hash);
+    }
+
+    /// Call for a row that the transaction has locked, and has not written.
+    #[inline]
+    pub fn except(&self, hash: u64) {
+        let mut exceptions = self.exceptions.lock();
+        if exceptions.len() < MAX_EXCEPTIONS {
+            exceptions.insert(hash);
+        }
     }
 
     /// Call once the transaction's row locks are released.
@@ -37,6 +60,9 @@ impl Written {
             self.words.iter().for_each(|word| word.store(0, Release));
             self.is_used.store(false, Relaxed);
         }
+        let mut exceptions = self.exceptions.lock();
+        exceptions.clear();
+        exceptions.shrink_to(MAX_IDLE_EXCEPTIONS);
     }
 
     /// Keeps only these of the rows that it has. None of them is missing at any moment.
@@ -53,7 +79,7 @@ impl Written {
 
     fn may_have(&self, hash: u64) -> bool {
         let (at, bit) = place(hash);
-        self.words[at].load(Acquire) & bit != 0
+        self.words[at].load(Acquire) & bit != 0 && !self.exceptions.lock().contains(&hash)
     }
 }
 

@@ -257,6 +257,8 @@ impl Transaction {
             }
             source => self.depend_on(row, source),
         }
+        let is_unwritten =
+            !matches!(newest.source, Source::Own) && !self.increments.has_since(row, 0);
         // Check that version against the snapshot, as the row may have been changed or replaced.
         let value = match self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
             true => Box::pin(self.check_unchanged(row, mode, newest, snapshot)).await?,
@@ -269,6 +271,8 @@ impl Transaction {
             if in_run {
                 self.truncate_runs(stamp);
             }
+        } else if is_unwritten {
+            self.client.owner().written.except(row.hash);
         }
         self.with_own_increments(row, value, u32::MAX)
     }
@@ -317,17 +321,39 @@ impl Transaction {
     }
 
     /// Inserts a row and returns `None`. If the key is taken, it returns the value that is there,
-    /// and keeps no new lock on it. It waits for other writers of the key. Above READ COMMITTED, it
-    /// fails if the snapshot has a row there that has been deleted since.
-    pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
+    /// and keeps no new lock on it. It waits for other writers of the key, and not for those that have
+    /// merely locked its row. Above READ COMMITTED, it fails if the snapshot has a row there that has
+    /// been deleted since.
+    pub fn insert(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: &[u8],
+    ) -> impl Future<Output = Result<Option<Blob>>> {
+        self.insert_with(tree, key, value, Wait::Block)
+    }
+
+    /// Does what [`Transaction::insert`] does, for a caller that may not want to wait.
+    pub async fn insert_with(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: &[u8],
+        wait: Wait,
+    ) -> Result<Option<Blob>> {
         if self.is_spill_due {
             Box::pin(self.spill_to_disk()).await?;
         }
         let row = RowKey::new(tree, key);
         let held = self.row_locks.len();
         let in_run = self.lock_in_run(row).await?;
-        if !in_run {
-            self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
+        if !in_run && !self.lock_at_once(row, RowLock::NoKeyUpdate, Wait::Block).await? {
+            if self.is_merely_locked(tree, key)
+                && let Some(duplicate) = Box::pin(self.find_duplicate(tree, key)).await?
+            {
+                return Ok(Some(duplicate));
+            }
+            Box::pin(self.lock_key(tree, key, wait)).await?;
         }
         let newest = self.read_newest_for(row, Need::Value, Some(value)).await?;
         self.depend_on(row, newest.source);
@@ -349,6 +375,17 @@ impl Transaction {
         Ok(None)
     }
 
+    /// Takes the lock that an insert of this key will need, whether or not a row has the key. Even
+    /// with [`Wait::No`] it passes no retry's reservation.
+    pub async fn lock_key(&mut self, tree: TreeId, key: &[u8], wait: Wait) -> Result<()> {
+        let (row, lock) = (RowKey::new(tree, key), RowLock::NoKeyUpdate);
+        let is_locked = match wait {
+            Wait::Block => self.take_lock(row, lock, Wait::Block, None).await?,
+            Wait::No => self.lock_at_once(row, lock, Wait::Block).await?,
+        };
+        if is_locked { Ok(()) } else { Err(Error::LockNotAvailable) }
+    }
+
     /// Whether other transactions have locked the row, and none, this one included, has written it.
     /// It errs only towards false.
     pub fn is_merely_locked(&self, tree: TreeId, key: &[u8]) -> bool {
@@ -366,13 +403,19 @@ impl Transaction {
     /// merely locked it. It keeps no lock. False if it is certain that there was none to wait for.
     pub async fn wait_for_writer(&mut self, tree: TreeId, key: &[u8]) -> Result<bool> {
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
-        // Two that increment one row would wait for each other.
-        if self.may_be_written_by_holder(row) != Some(true) || self.increments.has_since(row, 0) {
+        if !self.has_writer_to_wait_for(tree, key) {
             return Ok(false);
         }
         self.take_lock(row, RowLock::Share, Wait::Block, None).await?;
         self.unlock_rows(held);
         Ok(true)
+    }
+
+    /// Whether [`Transaction::wait_for_writer`] would ask for the row's lock.
+    pub fn has_writer_to_wait_for(&self, tree: TreeId, key: &[u8]) -> bool {
+        let row = RowKey::new(tree, key);
+        // Two that increment one row would wait for each other.
+        self.may_be_written_by_holder(row) == Some(true) && !self.increments.has_since(row, 0)
     }
 
     /// Lets others pass the locks of rows whose writes a rollback to a savepoint has undone.
@@ -542,6 +585,16 @@ impl Transaction {
         wait: Wait,
         snapshot: Option<&Snapshot>,
     ) -> Result<bool> {
+        if self.lock_at_once(row, lock, wait).await? {
+            return Ok(true);
+        }
+        let wanted = HeldRow { key: row.hash ^ self.term(), lock };
+        Box::pin(self.wait_for_lock(row, wanted, wait, snapshot)).await
+    }
+
+    /// Locks a row, unless that takes a place in a queue.
+    #[inline]
+    async fn lock_at_once(&mut self, row: RowKey<'_>, lock: RowLock, wait: Wait) -> Result<bool> {
         // Locks belong to one term, so that a deposed writer's idle transactions block nobody.
         let wanted = HeldRow { key: row.hash ^ self.writer()?.term, lock };
         if self
@@ -563,12 +616,20 @@ impl Transaction {
             match self.client.engine().locks.try_lock_row(self.client.owner(), wanted, wait) {
                 Some(true) if self.keep_granted(row, wanted, wait)? => {}
                 Some(false) => {}
-                Some(true) | None => {
-                    return Box::pin(self.wait_for_lock(row, wanted, wait, snapshot)).await;
-                }
+                Some(true) | None => return self.holds_outside_table(row, wanted),
             }
         }
         Ok(true)
+    }
+
+    /// Whether it has the lock in a run or on disk. Another owner may have the table's entry for a
+    /// moment, until it finds the key there.
+    fn holds_outside_table(&self, row: RowKey<'_>, wanted: HeldRow) -> Result<bool> {
+        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        if wanted.lock <= RUN_LOCK && locks.holds_in_run(owner, (self.term(), row.tree), row.key) {
+            return Ok(true);
+        }
+        self.spilling.as_ref().map_or(Ok(false), |it| it.locks.covers(row.tree, row.key, wanted))
     }
 
     /// Does the slow part of `take_lock`, for a lock that could not be had at once.
@@ -579,16 +640,6 @@ impl Transaction {
         wait: Wait,
         snapshot: Option<&Snapshot>,
     ) -> Result<bool> {
-        // Another owner may have the table's entry for a moment, until it finds the key in the run.
-        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-        if wanted.lock <= RUN_LOCK && locks.holds_in_run(owner, (self.term(), row.tree), row.key) {
-            return Ok(true);
-        }
-        if let Some(spilling) = &self.spilling
-            && spilling.locks.covers(row.tree, row.key, wanted)?
-        {
-            return Ok(true);
-        }
         // A row that many wait for is in the overlay, so this seldom reads a page.
         if let Some(snapshot) = snapshot
             && !self.writes.has(row, u32::MAX)?

@@ -25,6 +25,7 @@ mod immediate_commits;
 mod imported_snapshots;
 mod interrupts;
 mod isolation;
+mod key_waits;
 mod large;
 mod large_inputs;
 mod literals;

@@ -2,6 +2,7 @@
 //! [`ledgerline_catalog::ColumnId`], with null for those that were dropped.
 
 mod after;
+mod arbiters;
 mod backfill;
 mod build;
 mod bulk;

@@ -9,15 +9,14 @@ use ledgerline_catalog::row_format::long_key::{
     encode_key_part, refuse_if_compressible, refuse_if_only_row_key_overflows,
 };
 use ledgerline_catalog::{Catalog, EngineResult, ForeignKey};
-use ledgerline_engine::{
-    Blob, Columns, Isolation, MAX_KEY_BYTES, RowLock, Transaction, TreeId, Wait,
-};
+use ledgerline_engine::{Blob, Columns, MAX_KEY_BYTES, RowLock, Transaction, TreeId, Wait};
 use ledgerline_planner::WriteEffects;
 use ledgerline_planner::expr::{Expr, identical};
 use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Value};
 
+use super::arbiters::Upsert;
 use super::capture::record_row;
 use super::foreign_key::{self, Obligation};
 use super::{AfterQueue, Checked, check_policies, gin, violation};
@@ -39,9 +38,9 @@ pub struct Writing {
     pub key: Vec<u8>,
     /// The row's new key if the last update changed its primary key, and otherwise empty.
     moved_key: Vec<u8>,
-    value: Vec<u8>,
+    pub(super) value: Vec<u8>,
     old_entry: Vec<u8>,
-    new_entry: Vec<u8>,
+    pub(super) new_entry: Vec<u8>,
     pub after: AfterQueue,
 }
 
@@ -55,7 +54,7 @@ pub struct Conflict {
 }
 
 impl Conflict {
-    fn by_primary_key(tree: TreeId, key: &[u8], value: Blob) -> Box<Conflict> {
+    pub(super) fn by_primary_key(tree: TreeId, key: &[u8], value: Blob) -> Box<Conflict> {
         Box::new(Conflict { row_key: key.to_vec(), tree, key: key.to_vec(), value })
     }
 
@@ -177,8 +176,7 @@ pub fn prepare_row_at_once(target: &Target, run: &Run<'_>, new: &mut [Value]) ->
 
 /// Stores a prepared row, with its index entries. The `arbiters` are the unique indexes that `ON
 /// CONFLICT` names: if one already has the row's key, nothing is stored, and the conflict is
-/// returned. `skips` says that the caller will leave that row alone, and so need not wait for a mere
-/// lock.
+/// returned. `skips` says that the caller will leave that row alone.
 pub async fn insert_row(
     target: &Target,
     run: &mut Run<'_>,
@@ -197,35 +195,21 @@ pub async fn insert_row(
         encode_new_key(target, row, &mut writing.key)?;
     }
 
-    // Secondary arbiters are entered first, under a savepoint, so that a conflict in any of them or
-    // in the primary key leaves nothing behind.
-    let mut undo = None;
-    if arbiters.iter().any(|arbiter| *arbiter != tree) {
-        let savepoint = *undo.insert(run.cx.txn.savepoint());
-        let claim = claim_arbiters(target, run, writing, row, arbiters, skips);
-        if let Some(conflict) = Box::pin(claim).await? {
-            run.cx.txn.rollback_to(savepoint);
-            return Ok(Some(conflict));
+    let conflict = match arbiters.iter().any(|arbiter| *arbiter != tree) {
+        true => Box::pin(Upsert { target, row, arbiters, skips }.claim_keys(run, writing)).await?,
+        false => {
+            let first = run.cx.txn.next_stamp();
+            let found = run.cx.txn.insert(tree, &writing.key, &writing.value).await.sql()?;
+            run.note_own_writes(first);
+            found.map(|value| Conflict::by_primary_key(tree, &writing.key, value))
         }
-    }
-    let first = run.cx.txn.next_stamp();
-    let mut in_the_way = None;
-    if skips && arbiters.contains(&tree) && run.cx.txn.is_merely_locked(tree, &writing.key) {
-        in_the_way = Box::pin(run.cx.txn.find_duplicate(tree, &writing.key)).await.sql()?;
-    }
-    if in_the_way.is_none() {
-        in_the_way = run.cx.txn.insert(tree, &writing.key, &writing.value).await.sql()?;
-    }
-    if let Some(value) = in_the_way {
-        if !arbiters.contains(&tree) {
+    };
+    if let Some(conflict) = conflict {
+        if !arbiters.contains(&conflict.tree) {
             return Err(violation::duplicate_row(run.cx, &target.relation, row));
         }
-        if let Some(savepoint) = undo {
-            run.cx.txn.rollback_to(savepoint);
-        }
-        return Ok(Some(Conflict::by_primary_key(tree, &writing.key, value)));
+        return Ok(Some(conflict));
     }
-    run.note_own_writes(first);
     run.cx.session.count(tree, TreeEvent::Insert, 1);
     if target.has_dependents() {
         Box::pin(propagate(target, run, writing, None, Some(row), arbiters)).await?;
@@ -272,40 +256,6 @@ pub fn insert_row_at_once(
 pub(super) fn encode_new_key(target: &Target, row: &[Value], out: &mut Vec<u8>) -> Result<()> {
     target.layout.encode_key(row, out);
     refuse_if_compressible(out)
-}
-
-/// Enters a row in those arbiters that are secondary indexes.
-///
-/// Above READ COMMITTED it matters which of two rows is found in the way, since that one must not
-/// have changed. PostgreSQL tries the oldest index first, so the primary key gets a look in its turn.
-async fn claim_arbiters(
-    target: &Target,
-    run: &mut Run<'_>,
-    writing: &mut Writing,
-    row: &[Value],
-    arbiters: &[TreeId],
-    skips: bool,
-) -> Result<Option<Box<Conflict>>> {
-    let Writing { key: row_key, new_entry: key, .. } = writing;
-    let tree = target.layout.tree;
-    let mut is_key_untried =
-        skips && arbiters.contains(&tree) && run.cx.txn.isolation() != Isolation::ReadCommitted;
-    for index in target.indexes.iter().filter(|index| arbiters.contains(&index.tree)) {
-        if index.follows_primary_key && std::mem::take(&mut is_key_untried) {
-            run.cx.txn.wait_for_writer(tree, row_key).await.sql()?;
-            if let Some(value) = run.cx.txn.find_duplicate(tree, row_key).await.sql()? {
-                return Ok(Some(Conflict::by_primary_key(tree, row_key, value)));
-            }
-        }
-        let entry = index_entry(index, run, row, row_key, key).await?;
-        let first = run.cx.txn.next_stamp();
-        if let Some(value) = add_entry(index, run, entry, key, row_key).await? {
-            let (row_key, key) = (value.to_vec(), key.clone());
-            return Ok(Some(Box::new(Conflict { row_key, tree: index.tree, key, value })));
-        }
-        run.note_own_writes(first);
-    }
-    Ok(None)
 }
 
 /// Replaces the locked row at `writing.key` with a prepared one, which outside `computed` is a copy.
