@@ -6,10 +6,16 @@ Found by a model reading the project's records.
 `ON CONFLICT DO NOTHING` may overlook an update, and waits by chance behind a mere `FOR UPDATE`: "nearly always" once the holder has written tens of thousands of rows. `READ COMMITTED` can fail with `40001` after 200,000 changes on the node, which is seconds at peak. (`docs/sql-differences.md`)
 
 ## Cause
-As above. It has not been traced further.
+Rows carry no version. What others have written is known only from bounded records in memory: a filter of each open transaction's writes, notes of the last 200,000 deletions, and the last 128 MB of commits.
 
 ## Fix
-None yet.
+In part.
+- **The wait by chance is mended.** A transaction lists exactly the rows that it has locked and not written, up to 100,000.
+- **The `40001` is rarer.** Where the notes of deletions are gone, the recent commits are searched, and a row whose key none of them deleted has stayed.
+  It remains for a row that was replaced, for one that a large commit rewrote whole or from disk, and for a statement older than 128 MB of commits. Guessing there could update the wrong row.
+- **The overlooked update is open.** An update that changed no value leaves no trace once its commit is forgotten, short of a version in every stored row.
+  Failing whenever the row's page has changed would refuse retries that PostgreSQL accepts. The outcome is that of a serial order.
 
 ## Test
-`checks/known-bugs/N137-read-committed-fails-with-40001-and-do-nothing-differs.py`, which is expected to fail.
+`a_duplicate_waits_for_a_writer_of_its_row_and_not_for_a_mere_lock` and `an_update_that_waits_through_a_purge_still_tells_its_row_from_a_new_one`.
+`checks/known-bugs/N137-read-committed-fails-with-40001-and-do-nothing-differs.py` is still expected to fail, in its third case.

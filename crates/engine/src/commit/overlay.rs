@@ -320,6 +320,36 @@ impl Chunk {
         }
     }
 
+    /// Whether it is certain that no commit after `commit`, in this chunk or a later one, has deleted the
+    /// key, even to insert it again.
+    pub fn keeps_key_after(self: &Arc<Self>, row: RowKey<'_>, commit: CommitNumber) -> bool {
+        let mut next = Some(Some(self.clone()));
+        while let Some(link) = next {
+            let Some(chunk) = link else { return false };
+            // The successor is read before the length, since a chunk that has one grows no more.
+            next = chunk.next.get().map(Weak::upgrade);
+            if chunk.may_delete_after(row, commit) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn may_delete_after(&self, row: RowKey<'_>, commit: CommitNumber) -> bool {
+        if self.is_large() {
+            // Only a row that was updated throughout has some columns that are known to be unchanged.
+            return self.first > commit
+                && !matches!(self.find(row, self.len()), Ok(None))
+                && (self.whole_tree.is_some()
+                    || self.commit(0).writes.changed_in(row) == crate::Columns::ALL);
+        }
+        self.chain(row.hash).any(|(index, writes, write)| {
+            self.first.plus(index) > commit
+                && writes.is_of(write, row)
+                && writes.row(write).value.is_none()
+        })
+    }
+
     /// The writes in this hash's bucket, newest first, each with its commit's index and writes.
     /// They include all that have this hash.
     #[inline]

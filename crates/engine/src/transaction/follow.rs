@@ -5,7 +5,7 @@
 
 use super::rows::{Newest, Source};
 use super::{Isolation, Transaction};
-use crate::commit::{Fate, RowKey};
+use crate::commit::{CommitNumber, Departures, Fate, RowKey};
 use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId, Wait};
 
 /// What a statement finds when it comes to lock a row of its snapshot.
@@ -22,6 +22,19 @@ pub enum Followed {
 pub(super) struct LockMark {
     row_locks: usize,
     stamp: u32,
+}
+
+impl Snapshot {
+    /// What first became of the row that had this key after `commit`, which is no older than the snapshot.
+    /// Where the notes have been forgotten, the commits themselves may still show that it stayed.
+    fn fate(&self, departures: &Departures, commit: CommitNumber, row: RowKey<'_>) -> Fate {
+        let has_stayed =
+            || self.view.chunks.last().is_some_and(|it| it.keeps_key_after(row, commit));
+        match departures.fate_after(commit, row) {
+            Fate::StayedOrDeleted | Fate::Unknown if has_stayed() => Fate::Stayed,
+            fate => fate,
+        }
+    }
 }
 
 impl Transaction {
@@ -80,7 +93,7 @@ impl Transaction {
         }
         loop {
             let found = self.lock_in_place(snapshot, false, (tree, key), mode, wait).await?;
-            let fate = self.writer()?.departures.fate_after(arrived, RowKey::new(tree, key));
+            let fate = snapshot.fate(&self.writer()?.departures, arrived, RowKey::new(tree, key));
             match (fate, found) {
                 (Fate::Stayed, found) => return Ok(found),
                 (Fate::StayedOrDeleted, found @ (Followed::Gone | Followed::Rewritten)) => {
@@ -138,7 +151,7 @@ impl Transaction {
         {
             return Ok(false);
         }
-        match writer.departures.fate_after(last_commit, row) {
+        match snapshot.fate(&writer.departures, last_commit, row) {
             Fate::Stayed => Ok(false),
             Fate::Deleted | Fate::Moved { .. } => Ok(true),
             Fate::StayedOrDeleted | Fate::Unknown => Err(Error::ConcurrentUpdate),

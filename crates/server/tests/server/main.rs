@@ -43,6 +43,7 @@ mod panics;
 mod parallel;
 mod parallel_maintenance;
 mod passed_over_rows;
+mod purges;
 mod raw;
 mod refusals;
 mod replication;
