@@ -9,7 +9,12 @@ Two `SERIALIZABLE` transactions commit, though one acted on a function that the 
 A call locks nothing, and the catalog's reads are not noted.
 
 ## Fix
-None yet.
+At `SERIALIZABLE` each call counts as a read of the function's row in the catalog, which the commit checks like any other. Triggers, views, policies and defaults call through the same place.
+A lock was weighed and dropped, since `CREATE OR REPLACE FUNCTION` would then wait for every open caller.
+
+The kin: after a replacement, an older snapshot ran the new body on the old rows. At `SERIALIZABLE` that call now gets `40001`.
+
+**Cost:** a serializable writer retries if a function that it called is altered in any way before it commits.
 
 ## Test
-`checks/known-bugs/W1405-write-skew-when-a-function-is-replaced.py`, which is expected to fail.
+`crates/server/tests/server/replaced_functions.rs`.

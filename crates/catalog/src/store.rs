@@ -146,6 +146,20 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
+    /// Counts a call in a SERIALIZABLE transaction as a read of the function, which no lock guards. Fails
+    /// with 40001 if the call would run another body than the snapshot's.
+    pub fn note_call(&self, txn: &mut Transaction, function: Oid) -> Result<()> {
+        txn.note_catalog_read(&self.database.key(function));
+        let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };
+        let versions = in_snapshot.function(function).zip(newest.function(function));
+        if versions.is_some_and(|(was, is)| {
+            (&was.body, was.strict, &was.settings) != (&is.body, is.strict, &is.settings)
+        }) {
+            return Err(altered_concurrently());
+        }
+        Ok(())
+    }
+
     /// Fails with 40001 if a domain was altered after the transaction's snapshot.
     pub fn confirm_same_domain(&self, domain: Oid) -> Result<()> {
         let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };

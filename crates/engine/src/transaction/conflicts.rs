@@ -310,6 +310,14 @@ impl Transaction {
         }
     }
 
+    /// Keeps a SERIALIZABLE transaction from committing writes after a change to this row of the catalog.
+    pub fn note_catalog_read(&mut self, key: &[u8]) {
+        if let Some(reads) = self.fixed.as_mut().and_then(|fixed| fixed.reads.as_mut()) {
+            reads.visited.insert(TreeId::CATALOG);
+            reads.hashes.insert(RowKey::new(TreeId::CATALOG, key).hash);
+        }
+    }
+
     /// Records that the transaction's work is over. The time that its commit spends waiting from
     /// now on says nothing of how long a retry will take.
     pub(super) fn note_end_of_work(&mut self) {

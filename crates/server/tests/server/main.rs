@@ -46,6 +46,7 @@ mod passed_over_rows;
 mod purges;
 mod raw;
 mod refusals;
+mod replaced_functions;
 mod replication;
 mod roles;
 mod routine_corners;

@@ -205,6 +205,9 @@ struct Invocation<'a> {
 fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, Result<Value>> {
     Box::pin(async move {
         let Invocation { function, args, table, set, callers } = invocation;
+        if cx.txn.isolation() == ledgerline_engine::Isolation::Serializable {
+            cx.catalog.note_call(&mut cx.txn, function.oid)?;
+        }
         if table.is_none() && function.returns == Type::Trigger {
             bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
         } else if table.is_none() && function.strict && args.iter().any(Value::is_null) {
