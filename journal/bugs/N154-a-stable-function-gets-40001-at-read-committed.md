@@ -6,10 +6,13 @@ Found by a model reading the project's records.
 A stable function can get `40001` at any isolation level, and so can a statement whose function wrote before its row was locked. PostgreSQL's applications do not retry at `READ COMMITTED`. (`docs/sql-differences.md`, `docs/sql.md`)
 
 ## Cause
-As above. It has not been traced further.
+A stable function reads its caller's snapshot, but is planned with the newest catalog. An index that the snapshot lacks would look empty, so the statement was refused.
 
 ## Fix
-None yet.
+In part. Such a statement is now planned again without those indexes. That also mends the last stable function of W414.
+
+Two refusals stay open. A table that was *made or rewritten* after the snapshot has no tree there; PostgreSQL shows it as empty, which would be worse than a retry.
+And a function's write before its row's lock would have to be kept or repeated as PostgreSQL's plan happens to, which was not attempted.
 
 ## Test
-`checks/known-bugs/N154-a-stable-function-gets-40001-at-read-committed.py`, which is expected to fail.
+`a_stable_function_does_without_an_index_that_its_snapshot_lacks`. `checks/known-bugs/N154-a-stable-function-gets-40001-at-read-committed.py` now shows a new table, and is expected to fail.

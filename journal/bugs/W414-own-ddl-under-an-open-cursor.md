@@ -16,10 +16,10 @@ and a table that was wrongly let go could be read in a form that it no longer ha
 The transaction notes the trees that its `TRUNCATE`s make, and a stable function may read those in an older snapshot. They are empty there, as in PostgreSQL:
 later writes are newer than the snapshot, and a load does not spill while another statement is open. The same cannot be allowed for every tree of the
 transaction's. A new index would be empty where its table is not, and an index build or a rewrite spills, which shows some rows to any snapshot.
-So the function still fails after those. Closing the cursor first avoids both refusals.
+So the function still fails after a rewrite, and is planned without a new index (N154). Closing the cursor first avoids both refusals.
 
 ## Cost
 None.
 
 ## Test
-The last five schedules in `crates/server/tests/schedules/tables_in_use.txt`. Three fail without the fixes. The two marked W414 are still open, and have both answers.
+The last five schedules in `crates/server/tests/schedules/tables_in_use.txt`. Three fail without the fixes. The one marked W414 is still open, and has both answers.

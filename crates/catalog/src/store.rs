@@ -206,17 +206,18 @@ impl Catalog {
             .any(|old| newest.relation(old.oid).is_some_and(|new| new.columns != old.columns))
     }
 
-    /// Fails with 40001 unless `snapshot`, which may be older than this catalog, has all the trees
-    /// through which these tables would be read. It need not have those that were `emptied` since.
-    pub async fn confirm_readable_in(
+    /// Lists the indexes of these tables that `snapshot` lacks, as it may be older than this catalog.
+    /// Fails with 40001 if it lacks a table's own tree. It need not have those that were `emptied` since.
+    pub async fn indexes_missing_from(
         &self,
         txn: &mut Transaction,
         snapshot: &Snapshot,
         tables: &[Oid],
         emptied: &FxHashSet<TreeId>,
-    ) -> Result<()> {
+    ) -> Result<Vec<TreeId>> {
+        let mut missing = Vec::new();
         if read_header(txn, snapshot).await?.generation == self.header.generation {
-            return Ok(());
+            return Ok(missing);
         }
         let readable = |table: &Relation| -> Vec<TreeId> {
             let indexes = table.indexes().filter(|index| index.valid).map(|index| index.tree);
@@ -226,11 +227,14 @@ impl Catalog {
         for table in tables {
             let then = read_relation(txn, snapshot, self.database, table.oid).await?;
             let then = then.as_deref().map(readable).unwrap_or_default();
-            if !readable(table).iter().all(|tree| then.contains(tree) || emptied.contains(tree)) {
+            let mut trees = readable(table);
+            trees.retain(|tree| !then.contains(tree) && !emptied.contains(tree));
+            if table.table().is_some_and(|table| trees.contains(&table.tree)) {
                 return Err(altered_concurrently());
             }
+            missing.extend(trees);
         }
-        Ok(())
+        Ok(missing)
     }
 
     /// Fails if the transaction's own DDL changed how `table` is stored while a statement was

@@ -18,6 +18,8 @@ pub struct PlanEnv<'a> {
     pub eval: &'a value::Context,
     /// The enum labels that the transaction has added and may not use yet: their types and ranks.
     pub uncommitted_labels: &'a [(Oid, Vec<u8>)],
+    /// The indexes that are newer than the snapshot which the statement will read.
+    pub unreadable_indexes: &'a [ledgerline_catalog::TreeId],
     /// When the session first read the literals that depend on the clock or the time zone.
     pub moments: &'a Moments,
     /// Whether an immutable function is running, so that an index may hold the result.
@@ -27,6 +29,11 @@ pub struct PlanEnv<'a> {
 }
 
 impl PlanEnv<'_> {
+    /// Whether a plan must not read this index, or rely on its being unique.
+    pub(crate) fn withholds(&self, index: &ledgerline_catalog::Index) -> bool {
+        self.catalog.is_withheld(index) || self.unreadable_indexes.contains(&index.tree)
+    }
+
     /// Fails if `schema` holds another session's temporary objects.
     pub fn refuse_foreign_temporary(&self, schema: Oid) -> Result<()> {
         if self.catalog.is_foreign_temporary(schema, self.path.temporary) {

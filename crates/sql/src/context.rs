@@ -63,6 +63,7 @@ pub struct ExecState {
     pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
     /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
     pub(crate) emptied_trees: FxHashSet<TreeId>,
+    pub(crate) newer_indexes: NewerIndexes,
     /// The snapshots that the transaction has exported.
     pub(crate) exports: Vec<crate::session::Export>,
     /// What `ledgerline_verify_step` has left for its next call.
@@ -76,6 +77,26 @@ pub struct ExecState {
     open: Arc<()>,
 }
 
+/// The indexes that a pinned snapshot of this transaction was found to lack. Statements that read with
+/// a pinned snapshot are planned without them.
+#[derive(Default)]
+pub(crate) struct NewerIndexes {
+    trees: Vec<TreeId>,
+    /// Tells those statements' plans from any others. It is 0 while there are no `trees`.
+    variant: u64,
+}
+
+impl NewerIndexes {
+    pub fn add(&mut self, trees: Vec<TreeId>) {
+        for tree in trees {
+            if let Err(at) = self.trees.binary_search(&tree) {
+                self.trees.insert(at, tree);
+                self.variant = rand::random();
+            }
+        }
+    }
+}
+
 impl ExecState {
     /// Forgets the transaction that has ended.
     pub fn reset(&mut self) {
@@ -85,6 +106,7 @@ impl ExecState {
         (self.transaction_id, self.id_snapshot) = (None, None);
         self.new_labels.clear();
         self.emptied_trees.clear();
+        self.newer_indexes = NewerIndexes::default();
         self.exports.clear();
         self.deferred.end_transaction();
     }
@@ -193,6 +215,18 @@ impl Context {
         self.exec.read_only && !self.catalog.relation(relation).is_some_and(is_temporary)
     }
 
+    #[inline]
+    fn unreadable_indexes(&self) -> Option<&NewerIndexes> {
+        self.exec.pinned.is_some().then_some(&self.exec.newer_indexes)
+    }
+
+    /// Changes whenever plans must be made again, other than for the role, the path or a setting.
+    #[inline]
+    pub(crate) fn plan_generation(&self) -> u64 {
+        self.catalog.plan_generation(&self.path)
+            ^ self.unreadable_indexes().map_or(0, |it| it.variant)
+    }
+
     /// What the binder and the planner may know of this session.
     #[inline]
     pub(crate) fn plan_env(&self) -> PlanEnv<'_> {
@@ -201,6 +235,7 @@ impl Context {
             path: &self.path,
             eval: &self.env,
             uncommitted_labels: &self.exec.new_labels,
+            unreadable_indexes: self.unreadable_indexes().map_or(&[], |it| &it.trees),
             moments: &self.session.moments,
             in_immutable: self.exec.in_immutable,
             system_functions: crate::pg_catalog::functions,

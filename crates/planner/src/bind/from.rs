@@ -261,7 +261,7 @@ impl Binder<'_> {
         let mut indexes: Vec<BoundIndex> = indexes?;
         let partitions = if with_partitions { Partitions::bind(self.env, relation)? } else { None };
         let mut of_leaves = partitions.iter().flat_map(|it| &it.leaves).flat_map(|it| it.indexes());
-        if of_leaves.any(|index| self.env.catalog.is_withheld(index)) {
+        if of_leaves.any(|index| self.env.withholds(index)) {
             for index in &mut indexes {
                 index.withheld |= !index.primary;
             }

@@ -140,7 +140,7 @@ impl Binder<'_> {
             primary: relation.table().is_some_and(|table| table.tree == index.tree),
             unique: index.unique,
             nulls_not_distinct: index.nulls_not_distinct,
-            withheld: self.env.catalog.is_withheld(index),
+            withheld: self.env.withholds(index),
             keys,
             gin_keys: index.gin_keys(),
             predicate,

@@ -46,6 +46,7 @@ impl Session {
             catalog: &catalog,
             eval: &value::Context::new(),
             uncommitted_labels: &[],
+            unreadable_indexes: &[],
             moments: &Moments::default(),
             in_immutable: false,
             system_functions: |_| &[],

@@ -35,6 +35,7 @@ mod lost_advisory_locks;
 mod memory;
 mod monitoring;
 mod moving_rows;
+mod newer_indexes;
 mod node;
 mod notify;
 mod oids;

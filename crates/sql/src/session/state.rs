@@ -113,7 +113,7 @@ impl Scope {
 impl Context {
     #[inline]
     pub(crate) fn scope(&self) -> Scope {
-        let catalog = self.catalog.plan_generation(&self.path);
+        let catalog = self.plan_generation();
         Scope { catalog, naming: self.session.naming, in_immutable: self.exec.in_immutable }
     }
 

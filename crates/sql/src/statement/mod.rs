@@ -154,7 +154,7 @@ impl Plan {
     /// Whether it was compiled for this catalog, role and search path.
     #[inline]
     pub fn is_current(&self, cx: &Context) -> bool {
-        self.generation == cx.catalog.plan_generation(&cx.path) && self.path == cx.path
+        self.generation == cx.plan_generation() && self.path == cx.path
     }
 }
 
@@ -274,7 +274,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         resolved: std::mem::take(&mut found.resolved),
         choices: found.choices.take(),
         references: found.references.take(),
-        generation: cx.catalog.plan_generation(&cx.path),
+        generation: cx.plan_generation(),
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),

@@ -205,12 +205,15 @@ impl Plan {
     }
 
     /// A stable function reads with its caller's snapshot, which the session's catalog may have
-    /// overtaken since, or not reached yet.
+    /// overtaken since, or not reached yet. The plan is no longer current if it may use an index that
+    /// the snapshot lacks.
     async fn confirm_readable_in(&self, cx: &mut Context, pinned: &Snapshot) -> Result<()> {
         cx.refresh_catalog().await?;
         if self.is_current(cx) && !self.tables.is_empty() {
             let emptied = &cx.exec.emptied_trees;
-            cx.catalog.confirm_readable_in(&mut cx.txn, pinned, &self.tables, emptied).await?;
+            let missing =
+                cx.catalog.indexes_missing_from(&mut cx.txn, pinned, &self.tables, emptied);
+            cx.exec.newer_indexes.add(missing.await?);
         }
         Ok(())
     }
