@@ -9,7 +9,7 @@ A call of `pg_logical_slot_get_changes` that is read through asyncpg's cursor fa
 Pending moves belong to the session and not to their portal, so any statement between two fetches stores them.
 
 ## Fix
-None yet.
+[A move belongs to the query that gives out its changes](../slot-moves.md). No other statement stores it.
 
 ## Test
-`checks/known-bugs/W2200-a-failed-portal-has-moved-its-slot.py`, which is expected to fail.
+`only_its_own_outcome_decides_whether_a_portal_has_consumed_its_changes`.

@@ -9,7 +9,7 @@ The call ends and commits, and its changes come again. It came with A2's fix.
 That of W2200.
 
 ## Fix
-None yet.
+[A move belongs to the query that gives out its changes](../slot-moves.md). A rollback forgets only the moves of the portals that it closes.
 
 ## Test
-`checks/known-bugs/W2204-rollback-to-a-savepoint-forgets-a-portals-move.py`, which is expected to fail.
+`only_its_own_outcome_decides_whether_a_portal_has_consumed_its_changes`.

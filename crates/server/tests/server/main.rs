@@ -57,6 +57,7 @@ mod scripts;
 mod security;
 mod short_of_room;
 mod slot_moves;
+mod slot_readers;
 mod spills;
 mod stable_deferred_triggers;
 mod stale_catalogs;

@@ -3,11 +3,12 @@
 use crate::node::{Node, ask, until, until_answer};
 use crate::raw::{Raw, bind, execute, parse, query, sync};
 
-const GET: &str = "pg_logical_slot_get_changes('s', NULL, NULL) WHERE data LIKE 'table public.t:%'";
+pub const GET: &str =
+    "pg_logical_slot_get_changes('s', NULL, NULL) WHERE data LIKE 'table public.t:%'";
 const ADVANCE: &str = "pg_replication_slot_advance('s', pg_current_wal_lsn())";
 
 /// The slot has three changes.
-async fn with_slot() -> (Node, Raw, tokio_postgres::Client) {
+pub async fn with_slot() -> (Node, Raw, tokio_postgres::Client) {
     let node = Node::writer();
     let (raw, other) = (node.raw().await, node.client().await);
     let tables = "CREATE TABLE t (id int);
@@ -18,7 +19,7 @@ async fn with_slot() -> (Node, Raw, tokio_postgres::Client) {
     (node, raw, other)
 }
 
-async fn changes_left(client: &tokio_postgres::Client) -> String {
+pub async fn changes_left(client: &tokio_postgres::Client) -> String {
     ask(client, &format!("SELECT count(*) FROM {}", GET.replace("_get_", "_peek_"))).await
 }
 
@@ -35,6 +36,12 @@ async fn a_statement_that_fails_after_reading_a_slot_leaves_the_changes_in_it() 
                 format!("DO $$ BEGIN PERFORM FROM {call}; ROLLBACK; RAISE 'no'; END $$"),
                 "ERROR P0001, ready I",
             ),
+            (
+                format!(
+                    "DO $$ BEGIN PERFORM FROM {call}; RAISE 'no'; EXCEPTION WHEN OTHERS THEN RAISE; END $$"
+                ),
+                "ERROR P0001, ready I",
+            ),
         ] {
             let replies = raw.query(&request).await;
             assert!(replies.ends_with(end), "{request}: {replies}");
@@ -46,9 +53,10 @@ async fn a_statement_that_fails_after_reading_a_slot_leaves_the_changes_in_it() 
 
 #[tokio::test]
 async fn a_routine_that_succeeds_has_consumed_what_it_read_before_its_own_rollback() {
-    for undo in ["ROLLBACK;", "RAISE 'no'; EXCEPTION WHEN OTHERS THEN"] {
+    let undos = ["ROLLBACK;", "RAISE 'no'; EXCEPTION WHEN OTHERS THEN"];
+    for (call, undo) in undos.into_iter().flat_map(|undo| [(GET, undo), (ADVANCE, undo)]) {
         let (_node, mut raw, other) = with_slot().await;
-        let request = format!("DO $$ BEGIN PERFORM FROM {GET}; {undo} END $$");
+        let request = format!("DO $$ BEGIN PERFORM FROM {call}; {undo} END $$");
         assert_eq!(raw.query(&request).await, "DO, ready I");
         assert_eq!(changes_left(&other).await, "0", "{request}");
     }

@@ -295,10 +295,7 @@ impl<'a> Frame<'a> {
                     return Ok(Flow::Jump(*done));
                 }
             }
-            Op::Finish(iteration) => {
-                let any = self.iterations[*iteration].take().is_some_and(|it| it.passed > 0);
-                self.set_found(any);
-            }
+            Op::Finish(iteration) => self.finish_loop(cx, *iteration).await?,
             Op::Fetch(iteration, targets) => {
                 let found = self.advance(cx, *iteration, targets, true).await?;
                 self.row_count = found.into();
@@ -501,7 +498,7 @@ impl<'a> Frame<'a> {
                 for iteration in &mut self.iterations {
                     iteration.take_if(|open| open.number >= block.started);
                 }
-                cx.keeping_slot_moves(|cx| cx.return_to(&block.savepoint));
+                cx.return_to(&block.savepoint);
                 self.values[block.state] = Value::text(error.state.as_str());
                 self.values[block.message] = Value::text(&error.message);
                 self.handling.truncate(block.handling);
@@ -535,7 +532,7 @@ impl<'a> Frame<'a> {
         if commit {
             cx.commit().await?;
         } else {
-            cx.keeping_slot_moves(Context::roll_back);
+            cx.roll_back();
         }
         cx.settle_held_cursors(commit);
         cx.begin();

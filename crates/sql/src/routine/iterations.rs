@@ -27,6 +27,8 @@ pub struct Iterating {
     pub number: u64,
     /// Whether a `FOR` is going through it, so that it must outlast a commit.
     is_loop: bool,
+    /// Whether it has outlasted its transaction.
+    is_detached: bool,
 }
 
 enum Items {
@@ -85,8 +87,14 @@ impl Frame<'_> {
     ) -> Result<()> {
         let portal = self.claim_cursor(cx, at, source)?;
         let items = self.start(cx, source).await?;
-        self.iterations[at] =
-            Some(Iterating { items, passed: 0, portal, number: self.started, is_loop: false });
+        self.iterations[at] = Some(Iterating {
+            items,
+            passed: 0,
+            portal,
+            number: self.started,
+            is_loop: false,
+            is_detached: false,
+        });
         self.started += 1;
         if matches!(source, Source::Cursor { .. }) && !self.named.contains(&at) {
             self.named.push(at);
@@ -295,13 +303,28 @@ impl Frame<'_> {
         Ok(found)
     }
 
+    pub async fn finish_loop(&mut self, cx: &mut Context, at: Iteration) -> Result<()> {
+        let ended = self.iterations[at].take().map(|it| (it.passed, it.is_detached));
+        let (passed, is_detached) = ended.unwrap_or_default();
+        self.set_found(passed > 0);
+        // The loop has committed all that it made of its rows, and no other commit need follow.
+        if is_detached && !cx.txn.has_writes() {
+            Box::pin(cx.commit_slot_moves()).await?;
+        }
+        Ok(())
+    }
+
     /// Before the transaction ends, closes the cursors of this routine and its callers, and reads
     /// their loops to the end.
     pub async fn detach_iterations(&mut self, cx: &mut Context) -> Result<()> {
         let callers = self.callers.iter_mut().flat_map(|callers| callers.0.iter_mut().flatten());
         for place in callers.chain(&mut self.iterations) {
             place.take_if(|open| !open.is_loop);
-            let Some(Iterating { items: Items::Rows { stream, .. }, .. }) = place else { continue };
+            let Some(Iterating { items: Items::Rows { stream, .. }, is_detached, .. }) = place
+            else {
+                continue;
+            };
+            *is_detached = true;
             // Its rows would tell of writes that a rollback had undone.
             if stream.plan().is_some_and(|plan| !plan.is_lazy()) {
                 bail!(

@@ -108,6 +108,9 @@ impl Session {
                     kept.push(row.iter().cloned());
                 }
             }
+            if portal.stream.is_delivering() {
+                portal.stream.end_delivery_at_last_row(&mut self.cx).await?;
+            }
             Ok((columns, kept, count))
         };
         let fetched = fetched.await.inspect_err(|_| portal.fail());
@@ -150,6 +153,7 @@ impl Context {
         while let Some(name) = self.session.portals.first_unread_held() {
             self.read_to_end(&name).await?;
         }
+        self.session.portals.end_deliveries();
         Ok(())
     }
 

@@ -225,6 +225,13 @@ impl Portals {
         unread.min_by_key(|(_, portal)| portal.number).map(|(name, _)| name.clone())
     }
 
+    /// For a commit, after which no portal's query can fail.
+    pub fn end_deliveries(&mut self) {
+        for portal in self.named.values_mut() {
+            portal.stream.end_delivery();
+        }
+    }
+
     /// Whether any has a query that was executed and is under way, other than a `WITH HOLD` cursor.
     pub fn any_needs_transaction(&self) -> bool {
         let mut all = self.named.values().chain(&self.unnamed);

@@ -160,7 +160,7 @@ impl Session {
         portal.close();
         self.cx.session.portals.put("", portal);
         let tag = tag?;
-        if self.has_slot_moves_due() {
+        if self.has_slot_moves_in_block() {
             Box::pin(self.cx.commit_slot_moves()).await?;
         }
         // The commit comes first, so that a client gets either the tag or the commit's error.
@@ -473,16 +473,24 @@ impl Session {
         self.cx.session.portals.put(name, portal);
         self.send_notices(out);
         let tag = tag?;
-        if tag != Tag::Suspended && self.has_slot_moves_due() {
+        if self.has_slot_moves_in_block() {
             Box::pin(self.cx.commit_slot_moves()).await?;
         }
         out.complete(&tag);
         Ok(())
     }
 
-    /// Whether a statement that has succeeded has moves of slots to store, which no commit will.
+    /// Stores the moves of a portal that the client has closed or replaced before its last row.
+    pub(super) async fn commit_closed_portals_moves(&mut self) -> Result<()> {
+        if self.cx.commit_slot_moves().await? {
+            self.backend().move_past_commit();
+        }
+        Ok(())
+    }
+
+    /// Whether there are moves of slots that must not wait for a commit once they are due.
     #[inline]
-    fn has_slot_moves_due(&self) -> bool {
+    pub(super) fn has_slot_moves_in_block(&self) -> bool {
         !self.cx.session.replication.moves.is_empty() && self.block == Block::Open
     }
 
@@ -497,7 +505,9 @@ impl Session {
     /// Handles Sync, and the end of a query string: commits the implicit transaction, unless a
     /// block is open.
     pub async fn sync(&mut self) -> Result<()> {
-        if self.block != Block::None || !self.cx.session.in_transaction {
+        if self.has_slot_moves_in_block() {
+            return Box::pin(self.commit_closed_portals_moves()).await;
+        } else if self.block != Block::None || !self.cx.session.in_transaction {
             return Ok(());
         }
         self.cx.session.in_block = false;

@@ -27,6 +27,9 @@ impl Session {
         describes: bool,
         out: &mut impl Output,
     ) -> Result<Tag> {
+        if self.has_slot_moves_in_block() {
+            Box::pin(self.commit_closed_portals_moves()).await?;
+        }
         if std::mem::take(&mut portal.is_only_bound) {
             self.statements_run += 1;
         }
@@ -82,6 +85,9 @@ impl Session {
         while sent < max_rows && portal.stream.advance(&mut self.cx, max_rows - sent).await? {
             self.send_current(&mut portal.stream, columns, &portal.formats, out).await?;
             sent += 1;
+        }
+        if portal.stream.is_delivering() {
+            Box::pin(portal.stream.end_delivery_at_last_row(&mut self.cx)).await?;
         }
         Ok(match (portal.stream.command(), statement.node.as_deref()) {
             _ if sent == max_rows => Tag::Suspended,

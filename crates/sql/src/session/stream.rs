@@ -7,6 +7,7 @@ use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{Result, Value, error};
 
+use super::replication::Delivery;
 use crate::Context;
 use crate::exec::modify::InUse;
 use crate::statement::{Outcome, Plan, Portal, execute, execute_failing_late};
@@ -29,6 +30,8 @@ pub struct Stream {
     count: u64,
     /// Set for a cursor or a loop, whose tables stay in use after its last row has been read.
     in_use: Option<InUse>,
+    /// Set once the statement has moved a replication slot, until its reader is done with it.
+    delivery: Option<Delivery>,
     /// Whether a write is started by [`execute_failing_late`].
     pub fails_late: bool,
 }
@@ -59,6 +62,8 @@ impl Stream {
         self.position = 0;
         self.rest = None;
         self.count = 0;
+        self.end_delivery();
+        let moves = cx.session.replication.moves.mark();
         let outcome = match self.fails_late && !plan.is_lazy() {
             true => Box::pin(execute_failing_late(cx, plan, params, &mut self.rows)).await?,
             false => execute(cx, plan, params, &mut self.rows, first).await?,
@@ -67,6 +72,9 @@ impl Stream {
             Outcome::Done(count) => self.count = count,
             Outcome::More(portal) => self.rest = Some(portal),
             Outcome::Stale => return Ok(false),
+        }
+        if plan.columns.is_some() {
+            cx.session.replication.moves.entrust(moves, &mut self.delivery);
         }
         self.plan = Some(plan.clone());
         Ok(true)
@@ -106,6 +114,7 @@ impl Stream {
         }
         self.rows.clear();
         self.release_tables();
+        self.end_delivery();
         self.plan = None;
         self.position = 0;
         self.rest = None;
@@ -128,6 +137,27 @@ impl Stream {
     /// Ends the statement without reading its other rows, so that its tables are no longer in use.
     pub fn abandon(&mut self) {
         self.rest = None;
+        self.end_delivery();
+    }
+
+    /// Whether a slot's move waits for the rest of its rows to be read.
+    #[inline]
+    pub fn is_delivering(&self) -> bool {
+        self.delivery.is_some()
+    }
+
+    #[inline]
+    pub fn end_delivery(&mut self) {
+        self.delivery = None;
+    }
+
+    /// Reads a row ahead, since a client that has all the rows it expects never asks for another.
+    pub async fn end_delivery_at_last_row(&mut self, cx: &mut Context) -> Result<()> {
+        self.keep_up_to(cx, self.position + 1).await?;
+        if self.position >= self.rows.len() {
+            self.end_delivery();
+        }
+        Ok(())
     }
 
     pub fn plan(&self) -> Option<&Arc<Plan>> {
@@ -159,16 +189,29 @@ impl Stream {
             Box::pin(self.refill(cx, ahead)).await?;
         }
         self.position = self.position.min(self.rows.len()) + 1;
+        if self.position > self.rows.len() {
+            self.end_delivery();
+        }
         Ok(self.position <= self.rows.len())
     }
 
     async fn refill(&mut self, cx: &mut Context, ahead: usize) -> Result<()> {
-        let Some(mut portal) = self.rest.take() else { return Ok(()) };
         self.position = 0;
-        match portal.fetch(cx, &mut self.rows, ahead).await.inspect_err(|_| self.rows.clear())? {
+        let mut rows = std::mem::take(&mut self.rows);
+        self.resume(cx, &mut rows, ahead).await?;
+        self.rows = rows;
+        Ok(())
+    }
+
+    /// Runs the suspended statement for up to `most` rows, which replace those in `out`.
+    async fn resume(&mut self, cx: &mut Context, out: &mut Rows, most: usize) -> Result<()> {
+        let Some(mut portal) = self.rest.take() else { return Ok(()) };
+        let moves = cx.session.replication.moves.mark();
+        match portal.fetch(cx, out, most).await? {
             Some(count) => self.count = count,
             None => self.rest = Some(portal),
         }
+        cx.session.replication.moves.entrust(moves, &mut self.delivery);
         Ok(())
     }
 
@@ -185,6 +228,7 @@ impl Stream {
         while self.rest.is_some() {
             self.refill(cx, usize::MAX).await?;
         }
+        self.end_delivery();
         Ok(self.count)
     }
 
@@ -196,13 +240,8 @@ impl Stream {
     /// Reads until it holds `rows` rows or the query ends, and drops none that it has.
     pub async fn keep_up_to(&mut self, cx: &mut Context, rows: usize) -> Result<()> {
         let mut batch = Rows::default();
-        while self.rows.len() < rows
-            && let Some(mut portal) = self.rest.take()
-        {
-            match portal.fetch(cx, &mut batch, rows - self.rows.len()).await? {
-                Some(count) => self.count = count,
-                None => self.rest = Some(portal),
-            }
+        while self.rows.len() < rows && self.rest.is_some() {
+            self.resume(cx, &mut batch, rows - self.rows.len()).await?;
             self.rows.append(&mut batch);
             check_held_bytes(self.rows.bytes())?;
         }

@@ -43,12 +43,12 @@ pub struct Savepoint {
     paused_queries: u64,
     /// How many times the transaction had asked to listen, to stop or to notify.
     pending_notify: usize,
-    slot_moves: usize,
 }
 
 pub(crate) struct RetryPoint {
     savepoint: Savepoint,
     notices: usize,
+    slot_moves: u64,
 }
 
 pub(super) struct NamedSavepoint {
@@ -162,22 +162,21 @@ impl Context {
                 self.exec.drawn.forget(&new_oids);
                 session.owed.ticket.merge(self.txn.ticket());
                 session.settings.roll_back();
-                session.replication.moves = Default::default();
                 Err(error)
             }
         };
         self.apply_settings();
-        match self.session.replication.moves.is_empty() {
+        match result.is_err() || self.session.replication.moves.is_empty() {
             true => result,
             false if wrote => Box::pin(self.follow_commit_with_slot_moves()).await,
-            false => Box::pin(self.commit_slot_moves()).await,
+            false => Box::pin(self.commit_slot_moves()).await.map(drop),
         }
     }
 
     /// Commits as [`Context::commit`] does, and deals with the portals: a `WITH HOLD` cursor is
     /// read to its end and kept, and the others are closed.
     pub(super) async fn commit_with_portals(&mut self) -> Result<()> {
-        if self.session.portals.first_unread_held().is_some() {
+        if self.session.portals.named().any(|(_, it)| it.cursor.hold) {
             Box::pin(self.read_held_cursors()).await?;
         }
         self.session.portals.close_unheld();
@@ -216,12 +215,17 @@ impl Context {
         self.exec.drawn.forget(&self.catalog.objects_undone(None));
         self.end();
         self.session.pending_notify = None;
-        self.session.replication.moves = Default::default();
         let ticket = self.txn.rollback_in_place();
         self.session.count_transaction(false);
         self.session.owed.ticket.merge(ticket);
         self.session.settings.roll_back();
         self.apply_settings();
+    }
+
+    /// Closes the portals from `number` on, none of which has then consumed a slot's changes.
+    fn abort_portals(&mut self, number: u64) {
+        self.session.portals.close_since(number);
+        self.session.replication.moves.forget_due();
     }
 
     fn end(&mut self) {
@@ -241,7 +245,11 @@ impl Context {
     /// Where a statement starts that may have to be run again.
     pub(crate) fn retry_point(&mut self) -> RetryPoint {
         let writes = self.txn.retry_point();
-        RetryPoint { savepoint: self.savepoint_at(writes), notices: self.session.notices.len() }
+        RetryPoint {
+            savepoint: self.savepoint_at(writes),
+            notices: self.session.notices.len(),
+            slot_moves: self.session.replication.moves.mark(),
+        }
     }
 
     /// Rolls back to `point` in order to run a statement again, but keeps the locks taken since.
@@ -250,6 +258,7 @@ impl Context {
         let Some(writes) = self.txn.prepare_retry(point.savepoint.writes) else { return false };
         self.return_to(&Savepoint { writes, ..point.savepoint });
         self.session.notices.truncate(point.notices);
+        self.session.replication.moves.forget_since(point.slot_moves);
         true
     }
 
@@ -265,7 +274,6 @@ impl Context {
             modes,
             deferred: self.exec.deferred.mark(),
             pending_notify: self.session.pending_notify.as_ref().map_or(0, |it| it.mark()),
-            slot_moves: self.session.replication.moves.mark(),
         }
     }
 
@@ -279,9 +287,7 @@ impl Context {
             deferred,
             paused_queries,
             pending_notify,
-            slot_moves,
         } = savepoint;
-        self.session.replication.moves.return_to(*slot_moves);
         self.txn.rollback_to(*writes);
         self.exec.paused_queries.undo_since(*paused_queries);
         self.exec.new_labels.truncate(*new_labels);
@@ -427,7 +433,7 @@ impl Session {
 
     pub(super) fn roll_back(&mut self) {
         self.savepoints.clear();
-        self.cx.session.portals.close_since(0);
+        self.cx.abort_portals(0);
         if self.cx.session.in_transaction {
             self.cx.roll_back();
         }
@@ -438,10 +444,9 @@ impl Session {
     /// keep its locks.
     pub(super) fn undo_innermost(&mut self) {
         self.cx.reset_identity();
-        self.cx.session.replication.moves = Default::default();
         match self.savepoints.last() {
             Some(innermost) => {
-                self.cx.session.portals.close_since(innermost.portals);
+                self.cx.abort_portals(innermost.portals);
                 self.cx.return_to(&innermost.savepoint);
             }
             None => self.roll_back(),

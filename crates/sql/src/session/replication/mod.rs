@@ -20,6 +20,7 @@ pub(crate) use create::check_name;
 pub(super) use functions::functions;
 use ledgerline_catalog::{Catalog, Oid};
 use ledgerline_value::{Result, bail, error};
+pub(super) use moves::Delivery;
 pub(super) use slots::Holders;
 pub use upkeep::SlotUpkeep;
 pub(crate) use views::relations;
