@@ -12,10 +12,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Context;
 
 /// What `currval` and `lastval` remember for one session.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Drawn {
-    /// By a sequence's oid and lap.
-    current: FxHashMap<(Oid, u32), i64>,
+    /// By a sequence's oid and lap. It is shared because each statement of DDL keeps a copy.
+    current: Arc<FxHashMap<(Oid, u32), i64>>,
     last: Option<(Oid, u32)>,
 }
 
@@ -24,7 +24,7 @@ impl Drawn {
     pub(crate) fn forget(&mut self, oids: &[Oid]) {
         if !oids.is_empty() {
             let oids: FxHashSet<_> = oids.iter().collect();
-            self.current.retain(|(oid, _), _| !oids.contains(oid));
+            Arc::make_mut(&mut self.current).retain(|(oid, _), _| !oids.contains(oid));
             self.last.take_if(|(oid, _)| oids.contains(&*oid));
         }
     }
@@ -101,7 +101,7 @@ pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
             relation.name
         );
     };
-    cx.exec.drawn.current.insert((oid, sequence.lap), value);
+    Arc::make_mut(&mut cx.exec.drawn.current).insert((oid, sequence.lap), value);
     cx.exec.drawn.last = Some((oid, sequence.lap));
     Ok(value)
 }
@@ -117,9 +117,10 @@ pub(crate) async fn setval(cx: &mut Context, oid: Oid, to: Counter) -> Result<()
             relation.name
         );
     }
+    cx.forbid_repeating();
     cx.txn.set_counter(counter, to).await.sql()?;
     if to.called {
-        cx.exec.drawn.current.insert((oid, lap), to.last);
+        Arc::make_mut(&mut cx.exec.drawn.current).insert((oid, lap), to.last);
     }
     Ok(())
 }

@@ -47,6 +47,7 @@ mod passed_over_rows;
 mod purges;
 mod raw;
 mod refusals;
+mod repeated_statements;
 mod replaced_functions;
 mod replication;
 mod roles;

@@ -46,6 +46,7 @@ pub struct Savepoint {
 }
 
 pub(crate) struct RetryPoint {
+    drawn: crate::sequence::Drawn,
     savepoint: Savepoint,
     notices: usize,
     slot_moves: u64,
@@ -246,6 +247,7 @@ impl Context {
     pub(crate) fn retry_point(&mut self) -> RetryPoint {
         let writes = self.txn.retry_point();
         RetryPoint {
+            drawn: self.exec.drawn.clone(),
             savepoint: self.savepoint_at(writes),
             notices: self.session.notices.len(),
             slot_moves: self.session.replication.moves.mark(),
@@ -256,6 +258,7 @@ impl Context {
     /// Returns false, with nothing undone, if the engine cannot do that.
     pub(crate) fn retry_from(&mut self, point: RetryPoint) -> bool {
         let Some(writes) = self.txn.prepare_retry(point.savepoint.writes) else { return false };
+        self.exec.drawn = point.drawn;
         self.return_to(&Savepoint { writes, ..point.savepoint });
         self.session.notices.truncate(point.notices);
         self.session.replication.moves.forget_since(point.slot_moves);
