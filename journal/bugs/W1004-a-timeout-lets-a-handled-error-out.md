@@ -9,7 +9,7 @@ A timeout came between a division by zero and its `EXCEPTION` handler. The clien
 By reading, the search for a handler in `routine/interpreter.rs` stops at an interrupt, and returns the earlier error.
 
 ## Fix
-None yet.
+Once a handler matches, a pending interrupt takes the error's place, as if it had struck in the handler's first step. An outer handler that names `query_canceled` can catch it.
 
 ## Test
-`checks/known-bugs/W1004-a-timeout-lets-a-handled-error-out.py`, which races, and is expected to fail.
+`a_timeout_between_an_error_and_its_handler_takes_the_errors_place`, in `crates/sql/src/routine/mod.rs`.

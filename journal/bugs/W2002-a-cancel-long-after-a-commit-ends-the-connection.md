@@ -9,7 +9,9 @@ A cancel or a timeout during `COMMIT; v := slow()` gives `08007`, and not `57014
 A simple expression of PL/pgSQL never calls `note_work`.
 
 ## Fix
-None yet.
+An expression counts as new work once it waits or yields, as an argument of `CALL` too. So do 16,384 passes of a routine's loops.
+Counting every expression was weighed and dropped: a procedure that commits and then only builds its result would again be reported as canceled (A4).
+For the same reason a few long calls of built-in functions, with no wait, still end in `08007`.
 
 ## Test
-`checks/known-bugs/W2002-a-cancel-long-after-a-commit-ends-the-connection.py`, which is expected to fail.
+The two tests of cancels in `crates/server/tests/server/late_interrupts.rs`.

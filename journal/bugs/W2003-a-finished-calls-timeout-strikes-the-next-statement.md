@@ -9,7 +9,7 @@ It fires while a pipeline is idle. It came with A4's fix.
 `raise_overdue` does not ask whether the timeout's statement has ended.
 
 ## Fix
-None yet.
+When a statement succeeds, a timeout that was put off loses its due time, and one that was raised too late to be noticed is put off again. It can then stop only the commit of that statement's own work.
 
 ## Test
-`checks/known-bugs/W2003-a-finished-calls-timeout-strikes-the-next-statement.py`, which is expected to fail.
+`the_timeout_of_a_routine_that_has_succeeded_strikes_nothing_later`.

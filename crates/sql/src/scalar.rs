@@ -1,5 +1,7 @@
 //! One expression, compiled apart from any statement.
 
+use std::pin::pin;
+
 use ledgerline_catalog::{Column, ColumnId, EngineResult, Oid, Relation};
 use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::WriteEffects;
@@ -170,7 +172,9 @@ impl Scalar {
     /// `inputs` are the parameters, or the table's row by [`ColumnId`].
     pub async fn eval(&self, cx: &mut Context, inputs: &[Value]) -> Result<Value> {
         let mut state = Scalar::start(cx, self.needs_snapshot)?;
-        Run::new(cx, inputs, &mut state).eval(&self.expr, inputs).await
+        let backend = cx.session.backend.clone();
+        let mut run = Run::new(cx, inputs, &mut state);
+        backend.evaluating(pin!(run.eval(&self.expr, inputs))).await
     }
 
     /// For [`Scalar::eval_row`], so that all the rows of one statement share its snapshot.
@@ -194,10 +198,11 @@ impl Scalar {
         inputs: &[Value],
     ) -> Result<Vec<Value>> {
         let mut state = Scalar::start(cx, all.iter().any(|scalar| scalar.needs_snapshot))?;
+        let backend = cx.session.backend.clone();
         let (mut run, mut values) =
             (Run::new(cx, inputs, &mut state), Vec::with_capacity(all.len()));
         for scalar in all {
-            values.push(run.eval(&scalar.expr, inputs).await?);
+            values.push(backend.evaluating(pin!(run.eval(&scalar.expr, inputs))).await?);
         }
         Ok(values)
     }

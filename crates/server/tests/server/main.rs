@@ -28,6 +28,7 @@ mod isolation;
 mod key_waits;
 mod large;
 mod large_inputs;
+mod late_interrupts;
 mod literals;
 mod login;
 mod long_lists;

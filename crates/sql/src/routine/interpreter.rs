@@ -22,6 +22,10 @@ use super::trigger_rows::fits_unchanged;
 use crate::Context;
 use crate::session::{Savepoint, Stream};
 
+/// After a commit, a routine that goes round its loops this often has begun more work, even if it
+/// only computes.
+const PASSES_OF_WORK: u64 = 1 << 14;
+
 /// The heap buffers that a call needs. The session keeps those of the last call, so that the next
 /// need not allocate.
 #[derive(Default)]
@@ -140,7 +144,7 @@ impl<'a> Frame<'a> {
                 .map_err(|e| in_body(e, self.routine.title.clone()));
         }
         let routine = self.routine;
-        let mut at = 0;
+        let (mut at, mut passes) = (0, 0u64);
         let mut ran = Steps::default();
         routine.history.announce(cx, &routine.program, &self.values);
         loop {
@@ -159,7 +163,13 @@ impl<'a> Frame<'a> {
                 // A jump backwards is a loop, which must let other sessions run and notice a
                 // cancel.
                 Ok(Flow::Jump(to)) => match cx.maybe_yield().await {
-                    Ok(()) => to,
+                    Ok(()) => {
+                        passes += 1;
+                        if passes.is_multiple_of(PASSES_OF_WORK) {
+                            cx.session.backend.note_work();
+                        }
+                        to
+                    }
                     Err(error) => self.catch(cx, error)?,
                 },
                 Ok(Flow::Return(value)) => {
@@ -483,16 +493,16 @@ impl<'a> Frame<'a> {
             conditions
                 .any(|condition| condition.map_or(by_others, |state| error.state.is_within(state)))
         };
-        // Only a handler that names it catches a cancel, and that ends the cancel.
-        if error.state == state::QUERY_CANCELED
-            && self.protected.iter().any(|block| block.handlers.iter().any(|it| matches(&it)))
-        {
-            cx.session.backend.forget_cancel();
-        }
-        while let Some(block) = self.protected.pop()
-            && cx.session.check_interrupt().is_ok()
-        {
+        while let Some(block) = self.protected.pop() {
             if let Some(handler) = block.handlers.iter().find(matches) {
+                // Only a handler that names it catches a cancel, and that ends the cancel.
+                if error.state == state::QUERY_CANCELED {
+                    cx.session.backend.forget_cancel();
+                }
+                // The error is caught, so an interrupt strikes as if in the handler's first step.
+                if let Err(interrupt) = cx.session.check_interrupt() {
+                    return self.catch(cx, interrupt);
+                }
                 self.stream.close();
                 cx.close_adopted_cursors(block.cursors);
                 for iteration in &mut self.iterations {

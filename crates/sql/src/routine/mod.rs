@@ -270,3 +270,31 @@ async fn run(
     cx.session.call_depth -= 1;
     result
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_value::state;
+
+    use super::*;
+    use crate::session::{Interrupt, Session, SharedState};
+
+    /// Runs a block whose timeout has come, and is first noticed once it has raised an error.
+    async fn run_overdue(body: &str) -> Result<()> {
+        let node = SharedState::new(ledgerline_engine::testing::writer(), 10);
+        let mut session = Session::new(&node, None);
+        let parsed = ledgerline_catalog::parse::parse(&format!("DO $$ {body} $$")).unwrap();
+        let NodeEnum::DoStmt(block) = &parsed[0].node else { unreachable!() };
+        session.cx.begin();
+        session.backend().interrupt(Interrupt::Timeout);
+        run_inline(&mut session.cx, block, false).await
+    }
+
+    #[tokio::test]
+    async fn a_timeout_between_an_error_and_its_handler_takes_the_errors_place() {
+        let block = "BEGIN RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN END";
+        assert_eq!(run_overdue(block).await.unwrap_err().state, state::QUERY_CANCELED);
+        run_overdue(&format!("BEGIN {block}; EXCEPTION WHEN query_canceled THEN END"))
+            .await
+            .unwrap();
+    }
+}

@@ -302,12 +302,19 @@ impl Backend {
     /// terminate stays.
     #[inline]
     pub(crate) fn forget_cancel(&self) -> Option<Interrupt> {
-        let raised = self.interrupt.load(Ordering::SeqCst);
-        let why =
-            [Interrupt::Cancel, Interrupt::Timeout].into_iter().find(|it| *it as u8 == raised)?;
-        self.interrupt.compare_exchange(raised, 0, Ordering::SeqCst, Ordering::SeqCst).ok()?;
-        self.client.clear_cancel();
-        Some(why)
+        [Interrupt::Cancel, Interrupt::Timeout].into_iter().find(|&why| self.forget(why))
+    }
+
+    /// Clears this interrupt if it is the one that has been raised, and says whether it was.
+    #[inline]
+    pub(super) fn forget(&self, why: Interrupt) -> bool {
+        let clear = |raised| (raised == why as u8).then_some(0);
+        let was_raised =
+            self.interrupt.fetch_update(Ordering::SeqCst, Ordering::SeqCst, clear).is_ok();
+        if was_raised {
+            self.client.clear_cancel();
+        }
+        was_raised
     }
 
     /// The name of this session's temporary schema. No other session's has it, on any node at any

@@ -9,6 +9,8 @@
 //!   little left to do succeeds.
 //! - Every error passes through [`Backend::judge`], or if it ends the connection, [`Backend::last_error`].
 
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::time::{Duration, Instant};
 
 use ledgerline_value::{Reason, Result, SqlError, error, state};
@@ -28,7 +30,8 @@ pub(super) struct Request {
     /// The engine has a commit, and may already have given it its place.
     is_ordering: bool,
     /// A cancel or a timeout, and when it is to be raised. There is none unless `stage.has_grace()`.
-    put_off: Option<(Interrupt, Instant)>,
+    /// A timeout whose statement has ended has no such time, and only stops that statement's commit.
+    put_off: Option<(Interrupt, Option<Instant>)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +58,8 @@ impl Backend {
     pub fn interrupt(&self, why: Interrupt) {
         let mut request = self.request.lock();
         if why < Interrupt::Terminate && request.stage.has_grace() {
-            request.put_off.get_or_insert((why, Instant::now() + GRACE_AFTER_COMMIT));
+            request.put_off.take_if(|(_, due)| due.is_none());
+            request.put_off.get_or_insert((why, Some(Instant::now() + GRACE_AFTER_COMMIT)));
             self.waker.wake();
         } else {
             self.raise(why);
@@ -80,17 +84,30 @@ impl Backend {
         if is_ordered && request.stage != Stage::NoClient {
             request.stage = Stage::Committed;
             request.put_off =
-                self.forget_cancel().map(|why| (why, Instant::now() + GRACE_AFTER_COMMIT));
+                self.forget_cancel().map(|why| (why, Some(Instant::now() + GRACE_AFTER_COMMIT)));
         }
     }
 
-    /// Call as a query or a utility statement starts, in a routine too.
+    /// Call as a query or a utility statement starts, in a routine too, or when a routine has computed
+    /// for long.
     #[inline]
-    pub(super) fn note_work(&self) {
+    pub(crate) fn note_work(&self) {
         let mut request = self.request.lock();
         if request.stage == Stage::Committed {
             request.stage = Stage::Continued;
         }
+    }
+
+    /// Evaluates an expression, which counts as work once it has to wait or to yield.
+    pub(crate) async fn evaluating<F: Future>(&self, mut expression: Pin<&mut F>) -> F::Output {
+        poll_fn(|task| {
+            let polled = expression.as_mut().poll(task);
+            if polled.is_pending() {
+                self.note_work();
+            }
+            polled
+        })
+        .await
     }
 
     /// Call when the request turns to work whose failure says nothing of its commits so far, such as
@@ -98,6 +115,19 @@ impl Backend {
     #[inline]
     pub fn move_past_commit(&self) {
         self.end_grace(&mut self.request.lock());
+    }
+
+    /// Call when the client's statement has succeeded. Its timeout must not come due while the request
+    /// waits for its next message, nor stay raised if it came too late to be noticed.
+    #[inline]
+    pub(super) fn end_statement(&self) {
+        let mut request = self.request.lock();
+        if request.stage.has_grace()
+            && (self.forget(Interrupt::Timeout)
+                || matches!(request.put_off, Some((Interrupt::Timeout, _))))
+        {
+            request.put_off = Some((Interrupt::Timeout, None));
+        }
     }
 
     /// Call as the client's next statement starts, which the last one's timeout must not strike.
@@ -118,10 +148,12 @@ impl Backend {
     #[inline]
     pub fn raise_overdue(&self) -> Option<Instant> {
         let mut request = self.request.lock();
-        if let Some((why, _)) = request.put_off.take_if(|(_, due)| *due <= Instant::now()) {
+        if let Some((why, _)) =
+            request.put_off.take_if(|(_, due)| due.is_some_and(|it| it <= Instant::now()))
+        {
             self.raise(why);
         }
-        request.put_off.map(|(_, due)| due)
+        request.put_off.and_then(|(_, due)| due)
     }
 
     #[inline]

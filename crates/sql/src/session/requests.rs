@@ -160,6 +160,7 @@ impl Session {
         portal.close();
         self.cx.session.portals.put("", portal);
         let tag = tag?;
+        self.backend().end_statement();
         if self.has_slot_moves_in_block() {
             Box::pin(self.cx.commit_slot_moves()).await?;
         }
@@ -473,6 +474,7 @@ impl Session {
         self.cx.session.portals.put(name, portal);
         self.send_notices(out);
         let tag = tag?;
+        self.backend().end_statement();
         if self.has_slot_moves_in_block() {
             Box::pin(self.cx.commit_slot_moves()).await?;
         }
