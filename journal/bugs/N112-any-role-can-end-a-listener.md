@@ -7,10 +7,15 @@ A role with few rights can harm other sessions. Any role can flood a channel and
 Recorded: `docs/sql.md`, "Notifications" and "Retrying".
 
 ## Cause
-As above. It has not been traced further.
+Channels have no rights, as in PostgreSQL, and the queue is bounded. When it is full, either a notifier or a listener must lose.
 
 ## Fix
-None yet.
+None. Three cures were weighed, and none was built.
+- *Fail the notifier,* as PostgreSQL does. Any role could then stop every payment that notifies, by listening in an open transaction.
+- *Fail only a notifier that may not signal the listener.* That has the same effect between any two unrelated roles.
+- *Spill the queue to disk.* That raises the bound, to PostgreSQL's 8 GB for example, and keeps the choice.
+
+Closing it takes rights on channels, which is a new feature. The delay by seniority is bounded, and was not looked into.
 
 ## Test
 `checks/known-bugs/N112-any-role-can-end-a-listener.py`, which is expected to fail.
