@@ -17,5 +17,5 @@ In part.
   Failing whenever the row's page has changed would refuse retries that PostgreSQL accepts. The outcome is that of a serial order.
 
 ## Test
-`a_duplicate_waits_for_a_writer_of_its_row_and_not_for_a_mere_lock` and `an_update_that_waits_through_a_purge_still_tells_its_row_from_a_new_one`.
+`a_duplicate_waits_for_a_writer_of_its_row_and_not_for_a_mere_lock` and `an_update_outlasts_a_purge_of_other_rows`.
 `checks/known-bugs/N137-read-committed-fails-with-40001-and-do-nothing-differs.py` is still expected to fail, in its third case.
