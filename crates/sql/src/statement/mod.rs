@@ -11,7 +11,7 @@ use ledgerline_catalog::{Oid, SearchPath};
 use ledgerline_engine::LockMode;
 use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::bind::{Binder, Found, Parameterization};
-use ledgerline_planner::plan::{Victims, WriteAction, WritePlan};
+use ledgerline_planner::plan::WritePlan;
 use ledgerline_planner::{
     Body, Command, PlannedStatement, ResultColumn, Variables, plan_statement,
 };
@@ -101,18 +101,6 @@ impl Plan {
         self.writes.is_empty() && matches!(&self.body, Body::Query(node) if node.has_effects())
     }
 
-    /// Whether it changes one row by its key, so that nothing which it reads can decide which rows and
-    /// columns it writes.
-    #[inline]
-    pub(crate) fn names_all_it_writes(&self) -> bool {
-        let Body::Write(write) = &self.body else { return false };
-        let WriteAction::Change(change) = &write.action else { return false };
-        matches!(change.victims, Victims::One(_))
-            && change.is_alone
-            && self.writes.is_empty()
-            && !self.runs_routines
-    }
-
     /// Finds an operator by its address, for a worker that cannot borrow it.
     pub(crate) fn find_node(&self, address: usize) -> Option<&ledgerline_planner::plan::PlanNode> {
         self.sources().find_map(|node| node.find(address))
@@ -166,7 +154,7 @@ impl Plan {
     /// Whether it was compiled for this catalog, role and search path.
     #[inline]
     pub fn is_current(&self, cx: &Context) -> bool {
-        self.generation == cx.catalog.plan_generation(&cx.path) && self.path == cx.path
+        self.generation == cx.plan_generation() && self.path == cx.path
     }
 }
 
@@ -286,7 +274,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         resolved: std::mem::take(&mut found.resolved),
         choices: found.choices.take(),
         references: found.references.take(),
-        generation: cx.catalog.plan_generation(&cx.path),
+        generation: cx.plan_generation(),
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),
