@@ -1,7 +1,7 @@
 """docs/promises.md: "put disks back to old copies, and restore or clone etcd: no acknowledged commit is lost while one disk that acknowledged it still has it."
 
-Under 0.1.0, etcd and two disks are copied. Three other nodes then stop and are replaced by spares, and more is committed, before and after
-the upgrade. The copies are put back, the sixth disk dies, and the three former nodes start before the spares do. The volume opens without
+Under 0.1.0, etcd and three disks are copied. Three other nodes then stop and are replaced by spares, and more is committed, before and after
+the upgrade. The copies are put back, and the three former nodes start before the spares do. The volume opens without
 the later commits. The control does it all under the release being tested, which wants witnesses for that repair. It needs $OLD_LEDGERLINE.
 """
 import os
@@ -17,7 +17,7 @@ with Fleet(databases=1, groups=1, repair_grace_s=1, binary=args.binary if args.c
     fleet.session().must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
     time.sleep(2)
     fleet.stop("etcd", how=signal.SIGTERM)
-    fleet.save("copy", "etcd", "store-a2", "store-b2")
+    fleet.save("copy", "etcd", "store-a2", "store-b2", "store-c2")
     fleet.start("etcd")
     assert fleet.healthy(20)
     fleet.stop(*FORMER)
@@ -36,9 +36,9 @@ with Fleet(databases=1, groups=1, repair_grace_s=1, binary=args.binary if args.c
     fleet.shut_down()
 
     fleet.put_back("copy", "etcd")
-    for name in "store-a2", "store-b2":
+    for name in "store-a2", "store-b2", "store-c2":
         subprocess.run(["cp", "-r", f"{fleet.dir}/copy/{name}/.", fleet.data(name)], check=True)
-    fleet.wipe("store-c2")  # store-a3, b3 and c3 keep every commit, and are slow to start
+    # store-a3, b3 and c3 keep every commit, and are slow to start
     fleet.reboot(*fleet.names())
     fleet.start("etcd", *FORMER, "store-a2", "store-b2", "store-c2", "db-1")
     if not fleet.writable(30):

@@ -10,6 +10,7 @@ use std::time::Duration;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::ManifestId;
 
+use crate::hold::HOLD_LASTS;
 use crate::layer::{Kind, LayerId};
 use crate::objects::{BLANK, side_by_side};
 use crate::{Catalog, Error, GroupLayers, names};
@@ -58,13 +59,19 @@ impl Catalog {
     /// storage's. So one clock that is wrong, or was for a while, expires nothing early.
     async fn horizon(&self, retention: Duration) -> Result<Lsn, Error> {
         let Some(newest) = self.manifests.newest() else { return Ok(Lsn::ZERO) };
-        let retention = i64::try_from(retention.as_micros()).unwrap_or(i64::MAX);
         let now = self.archive.host().runtime.wall_micros();
-        let logged =
-            self.last_restorable_by(newest.time.min(now).saturating_sub(retention)).await?;
-        let logged = logged.map_or(Lsn::ZERO, |batch| batch.lsn);
-        let old = logged.min(self.last_stored_by(now.saturating_sub(retention)));
-        let span = self.spans().into_iter().rfind(|span| *span.start() <= old);
+        let pauses = self.archive.pauses(newest.time).await?;
+        let owed_from = pauses.go_back(newest.time.min(now), retention);
+        let held_from = pauses.go_back(newest.time.min(now), HOLD_LASTS);
+        self.archive.collect_pauses(&pauses, owed_from.min(held_from)).await?;
+        let logged = self.last_restorable_by(owed_from).await?.map_or(Lsn::ZERO, |batch| batch.lsn);
+        let old = logged.min(self.last_stored_by(pauses.go_back(now, retention)));
+        let spans = self.spans();
+        // This comes last, to leave a new reader the least time in which it goes unseen.
+        let mut held = self.archive.held_since(held_from).await?;
+        held.retain(|lsn| spans.iter().any(|span| span.contains(lsn)));
+        let old = held.into_iter().fold(old, Lsn::min);
+        let span = self.sound_spans().into_iter().rfind(|span| *span.start() <= old);
         Ok(span.map_or(Lsn::ZERO, |span| old.min(*span.end())))
     }
 
@@ -143,6 +150,10 @@ impl Catalog {
         let heads = group.listed.iter().filter(|layer| is_needless(layer.id));
         let has_pieces = heads.clone().any(|layer| layer.bytes > layer.head.end);
         objects.delete_all(heads.map(|layer| layer.object.to_string()).collect()).await?;
+        let is_gone = |nonce: &&u64| group.listed.iter().all(|layer| layer.id.nonce != **nonce);
+        let notes =
+            group.damaged.iter().filter(is_gone).map(|&it| volume.damage_note(group.group, it));
+        objects.delete_all(notes.collect()).await?;
         if !has_pieces && !is_swept {
             return Ok(());
         }

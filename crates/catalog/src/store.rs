@@ -12,8 +12,8 @@ use crate::EngineResult;
 use crate::amend::Sources;
 use crate::encoding::{CATALOG_VERSION, decode, encode};
 use crate::{
-    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Index, Object,
-    Oid, Position, Relation, Role, Schema, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Function, Index,
+    Object, Oid, Position, Relation, Role, Schema, ScramVerifier,
 };
 
 /// The key of the catalog's header. It sorts before every object, whose key is its oid.
@@ -123,7 +123,23 @@ impl Catalog {
     }
 
     pub fn is_withheld(&self, index: &Index) -> bool {
-        self.withheld.contains(&index.tree)
+        self.withheld.contains(&index.tree) || self.may_hold_json_of_ids(index)
+    }
+
+    /// Whether an index may be on the JSON of a transaction id or an oid, in which release 0.2.0 wrote
+    /// a number where later ones write a string. Only a user's function can call that immutable.
+    pub fn may_hold_json_of_ids(&self, index: &Index) -> bool {
+        let is_id = |ty: &Type| ty.any_part(&mut Type::is_json_string_of_digits);
+        let says = |function: &Function, word| function.body.to_lowercase().contains(word);
+        let uses = index.expressions().flat_map(|it| &it.uses);
+        let mut called = uses.filter_map(|&oid| self.function(oid)).peekable();
+        let reads_id = |(table, _): (&Arc<Relation>, _)| {
+            table.live_columns().any(|(id, it)| is_id(&it.ty) && index.reads(id))
+        };
+        called.peek().is_some()
+            && (called.any(|it| it.types().any(is_id) || says(it, "xid"))
+                || self.index(index.oid).is_some_and(reads_id))
+            && self.functions().any(|it| says(it, "json"))
     }
 
     /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
@@ -146,6 +162,20 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
+    /// Counts a call in a SERIALIZABLE transaction as a read of the function, which no lock guards. Fails
+    /// with 40001 if the call would run another body than the snapshot's.
+    pub fn note_call(&self, txn: &mut Transaction, function: Oid) -> Result<()> {
+        txn.note_catalog_read(&self.database.key(function));
+        let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };
+        let versions = in_snapshot.function(function).zip(newest.function(function));
+        if versions.is_some_and(|(was, is)| {
+            (&was.body, was.strict, &was.settings) != (&is.body, is.strict, &is.settings)
+        }) {
+            return Err(altered_concurrently());
+        }
+        Ok(())
+    }
+
     /// Fails with 40001 if a domain was altered after the transaction's snapshot.
     pub fn confirm_same_domain(&self, domain: Oid) -> Result<()> {
         let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };
@@ -162,6 +192,17 @@ impl Catalog {
             return Err(altered_concurrently());
         }
         Ok(())
+    }
+
+    /// Call with an error from reading a row that may be newer than the snapshot. A label that this
+    /// catalog lacks looks like damage, but a retry will know it.
+    #[cold]
+    pub fn blame_new_labels(&self, error: SqlError) -> SqlError {
+        let mut tables = self.user_relations();
+        match error.state == ledgerline_value::state::DATA_CORRUPTED {
+            true => tables.find_map(|it| self.confirm_same_labels(it).err()).unwrap_or(error),
+            false => error,
+        }
     }
 
     /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
@@ -192,17 +233,18 @@ impl Catalog {
             .any(|old| newest.relation(old.oid).is_some_and(|new| new.columns != old.columns))
     }
 
-    /// Fails with 40001 unless `snapshot`, which may be older than this catalog, has all the trees
-    /// through which these tables would be read. It need not have those that were `emptied` since.
-    pub async fn confirm_readable_in(
+    /// Lists the indexes of these tables that `snapshot` lacks, as it may be older than this catalog.
+    /// Fails with 40001 if it lacks a table's own tree. It need not have those that were `emptied` since.
+    pub async fn indexes_missing_from(
         &self,
         txn: &mut Transaction,
         snapshot: &Snapshot,
         tables: &[Oid],
         emptied: &FxHashSet<TreeId>,
-    ) -> Result<()> {
+    ) -> Result<Vec<TreeId>> {
+        let mut missing = Vec::new();
         if read_header(txn, snapshot).await?.generation == self.header.generation {
-            return Ok(());
+            return Ok(missing);
         }
         let readable = |table: &Relation| -> Vec<TreeId> {
             let indexes = table.indexes().filter(|index| index.valid).map(|index| index.tree);
@@ -212,17 +254,30 @@ impl Catalog {
         for table in tables {
             let then = read_relation(txn, snapshot, self.database, table.oid).await?;
             let then = then.as_deref().map(readable).unwrap_or_default();
-            if !readable(table).iter().all(|tree| then.contains(tree) || emptied.contains(tree)) {
+            let mut trees = readable(table);
+            trees.retain(|tree| !then.contains(tree) && !emptied.contains(tree));
+            if table.table().is_some_and(|table| trees.contains(&table.tree)) {
                 return Err(altered_concurrently());
             }
+            missing.extend(trees);
         }
-        Ok(())
+        Ok(missing)
     }
 
     /// Fails if the transaction's own DDL changed how `table` is stored while a statement was
     /// writing to it, as a trigger's could. No lock keeps a transaction out of its own way.
     #[inline]
     pub fn confirm_in_place(&self, table: &Relation) -> Result<()> {
+        self.confirm_stored_as(table, Some(table.columns.len()))
+    }
+
+    /// The same for a partition whose columns are numbered as its parent's, so that only its trees count.
+    pub fn confirm_leaf_in_place(&self, leaf: &Relation) -> Result<()> {
+        self.confirm_stored_as(leaf, None)
+    }
+
+    #[inline]
+    fn confirm_stored_as(&self, table: &Relation, width: Option<usize>) -> Result<()> {
         let trees = |table: &Relation| -> Vec<TreeId> {
             table
                 .table()
@@ -232,7 +287,7 @@ impl Catalog {
                 .collect()
         };
         let same = |now: &Arc<Relation>| {
-            trees(now) == trees(table) && now.columns.len() == table.columns.len()
+            trees(now) == trees(table) && width.is_none_or(|it| now.columns.len() == it)
         };
         if self.has_changed(table.oid) && !self.relation(table.oid).is_some_and(same) {
             bail!(
@@ -333,11 +388,12 @@ pub async fn adopt_superuser(engine: &Arc<Engine>, user: &str, password: &str) -
     let Some(Object::Role(role)) = stored.map(|bytes| decode(&bytes)).transpose()? else {
         return Ok(());
     };
-    if role.name != user || role.verifier.as_ref().is_some_and(|it| it.is_of(password)) {
+    let has_password = role.verifier.as_ref().is_some_and(|it| it.is_of(password));
+    if role.name != user || (has_password && role.valid_until.is_none()) {
         return Ok(());
     }
     let verifier = Some(ScramVerifier::from_password(password, rand::random()));
-    let role = Object::from(Role { verifier, ..Role::clone(&role) });
+    let role = Object::from(Role { verifier, valid_until: None, ..Role::clone(&role) });
     txn.put(TreeId::CATALOG, &key, &encode(&role)).await.sql()?;
     txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?;
     txn.commit().await.sql()?.wait().await.sql()

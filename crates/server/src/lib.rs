@@ -85,6 +85,10 @@ impl Server {
         let address = listener.local_addr()?;
         let authenticator = login::Authenticator::new(&config);
         let node = SharedState::new(engine, config.max_connections);
+        node.site.get_or_init(|| config.site.clone());
+        if config.superuser_password_overrides {
+            node.archive_superuser.get_or_init(|| config.superuser.name.clone());
+        }
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;
         let shared = Arc::new(Shared {
             node,
@@ -226,14 +230,14 @@ impl Shared {
 
     /// Reminds each session that has grown old, once a second. A busy connection does not read its
     /// socket, so it would run, and keep its locks, for a client that has gone. And an idle one
-    /// does not run, so it would hold storage's floor down, or go on listening to a deposed writer.
+    /// does not run, so it would hold storage's floor down, or go on relying on a deposed writer.
     async fn remind_old_sessions(self: Arc<Self>) {
         const INTERVAL: Duration = Duration::from_secs(1);
         loop {
             let earlier = ledgerline_value::datetime::now();
             tokio::time::sleep(INTERVAL).await;
             self.node.backends().iter().for_each(|it| it.remind_if_older_than(earlier));
-            self.node.end_deposed_listeners();
+            self.node.end_deposed_sessions();
         }
     }
 
@@ -261,6 +265,27 @@ impl Shared {
         while let Err(error) = Session::new(&self.node, None).upgrade_catalog().await {
             tracing::debug!(%error, "the catalog could not be upgraded yet");
             tokio::time::sleep(BOOTSTRAP_POLL).await;
+        }
+        self.rebuild_outdated_indexes().await;
+    }
+
+    async fn rebuild_outdated_indexes(&self) {
+        while self.node.engine.role() != Role::Writer {
+            tokio::time::sleep(BOOTSTRAP_POLL).await;
+        }
+        let report = |index: &str, error: &ledgerline_value::SqlError| {
+            let state = error.state.as_str();
+            tracing::warn!(
+                ?index,
+                state,
+                "an outdated index could not be rebuilt; run `ledgerline verify`"
+            );
+        };
+        let mut pause = BOOTSTRAP_POLL;
+        while let Err(error) = self.node.rebuild_outdated_indexes(report).await {
+            tracing::debug!(%error, "outdated indexes could not be rebuilt yet");
+            tokio::time::sleep(pause).await;
+            pause *= 2;
         }
     }
 }

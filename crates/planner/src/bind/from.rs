@@ -221,6 +221,9 @@ impl Binder<'_> {
         };
         let query = self.forbid_columns(&relation, query, &mut ids);
         self.note_relation_columns(relation.oid, &ids);
+        if relation.view().is_some() {
+            self.found.views.push((relation.clone(), ids.iter().copied().map(Some).collect()));
+        }
         if let Some(references) = self.references() {
             references.relations.push((relation.oid, ids.clone()));
         }
@@ -261,7 +264,7 @@ impl Binder<'_> {
         let mut indexes: Vec<BoundIndex> = indexes?;
         let partitions = if with_partitions { Partitions::bind(self.env, relation)? } else { None };
         let mut of_leaves = partitions.iter().flat_map(|it| &it.leaves).flat_map(|it| it.indexes());
-        if of_leaves.any(|index| self.env.catalog.is_withheld(index)) {
+        if of_leaves.any(|index| self.env.withholds(index)) {
             for index in &mut indexes {
                 index.withheld |= !index.primary;
             }

@@ -134,13 +134,17 @@ impl Binder<'_> {
             Some(stored) => self.stored_condition(stored, items())?.into_conjuncts(),
             None => Vec::new(),
         };
+        let may_drift =
+            |stored: &StoredSql| super::write_rules::may_drift(self.env.catalog, stored);
         Ok(BoundIndex {
             name: index.name.clone(),
             tree: index.tree,
             primary: relation.table().is_some_and(|table| table.tree == index.tree),
             unique: index.unique,
             nulls_not_distinct: index.nulls_not_distinct,
-            withheld: self.env.catalog.is_withheld(index),
+            may_have_leftovers: index.predicate.iter().any(may_drift)
+                && index.expressions().filter(|it| may_drift(it)).count() > 1,
+            withheld: self.env.withholds(index),
             keys,
             gin_keys: index.gin_keys(),
             predicate,

@@ -7,7 +7,7 @@ use ledgerline_catalog::{
     Actions, Catalog, ColumnId, ColumnMap, ForeignKey, Index, Relation, ReplicaIdentity, RowLock,
     RuleEvent, StoredSql, Trigger,
 };
-use ledgerline_value::{Result, Volatility, error};
+use ledgerline_value::{Result, Type, Volatility, error};
 
 use super::{bind_index, bind_partition_check, bind_stored, bind_trigger_condition};
 use crate::expr::{Expr, lower_over_table};
@@ -115,7 +115,7 @@ impl Target {
                     && check.validated
                     && condition.volatility() == Volatility::Immutable
                     && !condition.waits
-                    && condition.find(&Expr::is_whole_row).is_none()
+                    && condition.find(&may_have_new_fields).is_none()
                     && !touches_any(&check.expression.columns);
                 if !still_holds {
                     checks.push((check.name.clone(), condition));
@@ -190,6 +190,11 @@ impl Target {
             moves: None,
         })
     }
+}
+
+/// A row gains and loses fields without any test of the checks that read it.
+fn may_have_new_fields(value: &Expr) -> bool {
+    value.is_whole_row() || matches!(value.ty.innermost(), Type::Composite(_))
 }
 
 /// Compiles the triggers that fire: those before each row, those after it, and those for the statement.
@@ -296,11 +301,17 @@ fn fires(trigger: &Trigger, event: Command, assigned: &[ColumnId]) -> bool {
         && (any_columns || columns.iter().any(|id| assigned.contains(id)))
 }
 
+/// Whether an index's expression calls a user's function or casts to a domain.
+pub(super) fn may_drift(catalog: &Catalog, stored: &StoredSql) -> bool {
+    stored.uses.iter().any(|&oid| catalog.function(oid).is_some() || catalog.domain(oid).is_some())
+}
+
 impl IndexRule {
     pub fn compile(env: PlanEnv<'_>, relation: &Relation, index: &Index) -> Result<IndexRule> {
         let bound = bind_index(env, relation, index)?;
         let keys = bound.keys.iter().map(|(key, order)| (lower_over_table(env, key), *order));
         let primary_key = relation.table().and_then(|table| table.primary_key.as_ref());
+        let may_drift = |stored| may_drift(env.catalog, stored);
         Ok(IndexRule {
             name: bound.name,
             tree: bound.tree,
@@ -309,7 +320,9 @@ impl IndexRule {
             is_candidate_key: index.candidate_key().is_some(),
             follows_primary_key: primary_key.is_some_and(|key| key.oid < index.oid),
             complete: index.valid,
-            takes_entries: index.valid || !index.deletes_only,
+            takes_entries: index.state().takes_entries(),
+            may_drift: index.expressions().any(may_drift),
+            predicate_may_drift: index.predicate.iter().any(may_drift),
             keys: keys.collect(),
             gin_keys: bound.gin_keys,
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(env, &all)),

@@ -138,6 +138,15 @@ fn three_old_disks_lose_no_commit_if_two_are_in_copied_folders() {
     }
 }
 
+/// A known limit (N102): these replies are just those of a power cut that has destroyed one disk.
+#[test]
+#[should_panic(expected = "the commit is lost")]
+fn three_disks_from_snapshots_lose_no_commit_that_an_unmounted_one_has() {
+    let old = RebootedAndPutBack;
+    let fates = [old, old, old, Emptied, Rebooted, Rebooted];
+    assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost");
+}
+
 #[test]
 fn copied_folders_need_all_six_only_until_a_writer_has_checked_them() {
     let five = |fate| [Emptied, fate, fate, fate, fate, fate];
@@ -172,6 +181,18 @@ fn two_old_disks_that_fit_their_local_marks_lose_no_commit() {
     let old = KilledAndPutBackToItsMark;
     let fates = [old, old, Silent, Silent, Killed, Killed];
     assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost");
+}
+
+/// The restarted disk may have been declared lost meanwhile, which is to have forgotten a change of voters.
+#[test]
+fn an_old_disk_and_one_that_fits_its_local_mark_lose_no_commit_together() {
+    let all = [Silent, Emptied, Running, Killed, RebootedAndPutBack, KilledAndPutBackToItsMark];
+    for fates in every_cast(all) {
+        let count = |fate| fates.iter().filter(|&&it| it == fate).count();
+        if count(RebootedAndPutBack) <= 1 && count(KilledAndPutBackToItsMark) <= 1 {
+            assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
+        }
+    }
 }
 
 #[test]

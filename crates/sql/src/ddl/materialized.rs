@@ -71,6 +71,7 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
     let old = cx.draft(oid)?;
     let mut new = old.clone();
     rewrite::renew_trees(cx, &mut new).await?;
+    rewrite::complete_indexes(&mut new, |_| true)?;
     let mut count = 0;
     if let Some(view) = old.definition().filter(|_| with_data) {
         let given = cx.session.settings.get(REFRESH_QUERY).filter(|sql| !sql.is_empty());

@@ -31,6 +31,10 @@ pub struct SharedState {
     pub(super) other_catalogs: super::databases::OtherCatalogs,
     pub max_connections: usize,
     pub started: i64,
+    /// Where the cluster runs. The server sets it before the first session.
+    pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
+    /// Set on a node that serves another cluster's archive: the role that logs in with this node's password.
+    pub archive_superuser: std::sync::OnceLock<String>,
     pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
@@ -123,6 +127,8 @@ pub enum Interrupt {
     ListenerLags = 5,
     /// As `Terminate`, because the session listens, and its writer has been or may have been deposed.
     ListenerDeposed = 6,
+    /// As `Terminate`, because the next writer will grant the session's advisory locks to others.
+    LocksLost = 7,
 }
 
 impl SharedState {
@@ -134,6 +140,8 @@ impl SharedState {
             other_catalogs: Default::default(),
             max_connections,
             started: datetime::now(),
+            site: Default::default(),
+            archive_superuser: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),
             next_pid: AtomicI32::new(1),
@@ -174,9 +182,13 @@ impl SharedState {
         self.catalogs_of(database).refresh(&mut txn, &mut Arc::default()).await.ok();
     }
 
-    /// Ends the sessions that listen to a writer whose term is over. Call it regularly.
-    pub fn end_deposed_listeners(&self) {
+    /// Ends the sessions that listen to a writer whose term is over, or hold its advisory locks.
+    /// Nothing else would tell their clients. Call it regularly.
+    pub fn end_deposed_sessions(&self) {
         self.notifications.end_deposed_listeners();
+        for backend in self.backends().iter().filter(|it| it.client.has_lost_advisory_lock()) {
+            backend.interrupt(Interrupt::LocksLost);
+        }
     }
 
     /// Whether the volume has a catalog that this node can read.
@@ -296,12 +308,19 @@ impl Backend {
     /// terminate stays.
     #[inline]
     pub(crate) fn forget_cancel(&self) -> Option<Interrupt> {
-        let raised = self.interrupt.load(Ordering::SeqCst);
-        let why =
-            [Interrupt::Cancel, Interrupt::Timeout].into_iter().find(|it| *it as u8 == raised)?;
-        self.interrupt.compare_exchange(raised, 0, Ordering::SeqCst, Ordering::SeqCst).ok()?;
-        self.client.clear_cancel();
-        Some(why)
+        [Interrupt::Cancel, Interrupt::Timeout].into_iter().find(|&why| self.forget(why))
+    }
+
+    /// Clears this interrupt if it is the one that has been raised, and says whether it was.
+    #[inline]
+    pub(super) fn forget(&self, why: Interrupt) -> bool {
+        let clear = |raised| (raised == why as u8).then_some(0);
+        let was_raised =
+            self.interrupt.fetch_update(Ordering::SeqCst, Ordering::SeqCst, clear).is_ok();
+        if was_raised {
+            self.client.clear_cancel();
+        }
+        was_raised
     }
 
     /// The name of this session's temporary schema. No other session's has it, on any node at any
@@ -374,7 +393,9 @@ impl Backend {
 
 #[cold]
 pub(super) fn interrupted(why: u8) -> SqlError {
-    if why == Interrupt::ListenerDeposed as u8 {
+    if why == Interrupt::LocksLost as u8 {
+        error!(ADMIN_SHUTDOWN, "terminating connection because a failover ended its advisory locks")
+    } else if why == Interrupt::ListenerDeposed as u8 {
         error!(
             ADMIN_SHUTDOWN,
             "terminating connection because the writer that it listens to has lost its role"
