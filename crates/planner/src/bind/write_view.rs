@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{CheckOption, ColumnId, LockMode, Oid, Relation};
+use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Coercion, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Alias, Node, RangeVar, SelectStmt, SetOperation};
@@ -106,6 +107,30 @@ fn only_renames(select: &SelectStmt) -> bool {
         && outputs.all(|it| matches!(it.node, Some(NodeEnum::ColumnRef(_))))
 }
 
+/// Whether a view was defined over a subquery that is not as the catalog writes one, and as a dump may
+/// therefore have it: with a list of the view's names, or with some columns of a table under that table's name.
+fn has_own_subquery(select: &SelectStmt) -> bool {
+    let Some(source) = each!(select.from_clause, RangeSubselect).next() else { return false };
+    let inside = source.subquery.as_ref().and_then(|it| it.node.as_ref());
+    let (Some(alias), Some(NodeEnum::SelectStmt(inside))) = (&source.alias, inside) else {
+        return true;
+    };
+    if alias.aliasname == "view" && !alias.colnames.is_empty() {
+        return with_stack(|| has_own_subquery(inside));
+    }
+    let has_star = each!(inside.target_list, ResTarget).flat_map(|it| &it.val).any(|it| {
+        matches!(&it.node, Some(NodeEnum::ColumnRef(it)) if each!(it.fields, AStar).count() > 0)
+    });
+    has_star || !each!(inside.from_clause, RangeVar).any(|it| it.relname == alias.aliasname)
+}
+
+fn parse_select(sql: &str) -> Result<Box<SelectStmt>> {
+    match parse(sql)?.pop().map(|it| it.node) {
+        Some(NodeEnum::SelectStmt(select)) => Ok(select),
+        _ => Err(malformed()),
+    }
+}
+
 impl Binder<'_> {
     /// Finds the base of a write to `relation`, and makes `relation` the level's first item.
     pub(super) fn open_written(
@@ -166,11 +191,10 @@ impl Binder<'_> {
             };
             return Ok(Base { table: Arc::new(table), rows });
         }
-        let NodeEnum::SelectStmt(select) =
-            parse(&view.query.sql)?.pop().ok_or_else(malformed)?.node
-        else {
-            return Err(malformed());
-        };
+        let select = parse_select(&view.query.sql)?;
+        if obstacle(&select).is_none() && has_own_subquery(&*parse_select(&view.original)?) {
+            return Err(not_updatable(relation, command, NOT_ONE_SOURCE));
+        }
         let reader = self.reader_within(relation, view);
         self.within_view(view, reader, |binder| binder.enter_view(relation, &select, command, path))
     }
