@@ -56,3 +56,4 @@ UPDATE notes SET body = 'refunded' WHERE id = 2;
 SELECT * FROM notes WHERE made @@ plainto_tsquery('charging') ORDER BY ts_rank(made, 'charg') DESC;
 UPDATE notes SET kept = NULL, title = title WHERE id = 1 RETURNING kept;
 SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'keep';
+SELECT '[' || ts_headline('english', t, 'cat & dog'::tsquery, 'MinWords=2, MaxWords=4') || ']' FROM unnest(ARRAY['dog dog of the big cat', 'dog x-ray of a cat', 'dog runs of the big cat', 'dog of running the big cat']) t;

@@ -233,7 +233,10 @@ impl<'a> Document<'a> {
         let Headline { min_words, max_words, .. } = *self.options;
         let (least, most) = (self.end_after(start, min_words), self.end_after(start, max_words));
         if self.words(start..end) >= max_words {
-            return start..(least..=most).rfind(|end| self.is_good_edge(end - 1)).unwrap_or(least);
+            // If no end is good, PostgreSQL keeps all that precedes the first word beyond the minimum.
+            let beyond = self.end_after(start, min_words + 1);
+            let good = (beyond..=most).rfind(|end| self.is_good_edge(end - 1));
+            return start..good.unwrap_or(beyond - 1);
         }
         let end = (least.max(end)..most).find(|end| self.is_good_edge(end - 1)).unwrap_or(most);
         if self.words(start..end) >= min_words {
