@@ -120,7 +120,7 @@ impl Expr {
                 }
                 Ok(result.into())
             }
-            Kind::Case => {
+            Kind::Case | Kind::Guarded => {
                 for branch in args.chunks_exact(2) {
                     if branch[0].truth(scope)? == Some(true) {
                         return branch[1].eval(scope);

@@ -104,7 +104,7 @@ fn as_comparisons(env: PlanEnv<'_>, term: &Expr) -> Option<Expr> {
 fn implies_alone(env: PlanEnv<'_>, filter: &Expr, term: &Expr) -> bool {
     match (&filter.kind, &term.kind, &term.args[..]) {
         _ if filter == term => true,
-        (Kind::And, ..) => implies(env, &filter.args, term),
+        (Kind::And | Kind::Trial, ..) => implies(env, &filter.args, term),
         (Kind::Or, ..) => {
             filter.args.iter().all(|arm| implies(env, std::slice::from_ref(arm), term))
         }
@@ -132,6 +132,7 @@ fn implies_one_of(env: PlanEnv<'_>, filter: &Expr, alternatives: &[Expr]) -> boo
 pub(crate) fn rejects_null(filter: &Expr, chosen: &dyn Fn(&Expr) -> bool) -> bool {
     match (&filter.kind, &filter.args[..]) {
         (Kind::Compare(_), args) => args.iter().any(chosen),
+        (Kind::Trial, [tried]) => rejects_null(tried, chosen),
         (Kind::Not, [test]) => matches!(test.kind, Kind::Is(None)) && chosen(&test.args[0]),
         (Kind::Quantified { operator, all: false }, [left, _]) => operator.strict && chosen(left),
         _ => chosen(filter),

@@ -75,6 +75,9 @@ pub enum Kind {
     /// Its argument's value, or true if that fails. The planner tests a condition so ahead
     /// of its guards, and again in its turn (`plan/guards.rs`).
     Trial,
+    /// A `CASE` that the planner has put around an operand, its last argument, so that it cannot fail for
+    /// rows that earlier conditions drop. It is lowered to [`Kind::Case`].
+    Guarded,
 
     Not,
     /// `IS NULL`, `IS TRUE` or `IS FALSE`.
@@ -390,7 +393,7 @@ impl Expr {
             (Window(a), Window(b)) => a == b,
             (
                 a @ (Let | Operand | And | Or | Case | Coalesce | Not | Greatest | Least | Element
-                | SetElement | SetJsonPath | Grouping | Trial),
+                | SetElement | SetJsonPath | Grouping | Trial | Guarded),
                 b,
             ) => std::mem::discriminant(a) == std::mem::discriminant(b),
             _ => false,

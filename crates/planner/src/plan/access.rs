@@ -173,7 +173,10 @@ impl Planner<'_> {
 
         let bounding = || matcher.bounding(&index.keys[range.equal.len()..]);
         let is_list = |it: &&Expr| is_membership(it) || matches!(it.kind, Kind::Or);
-        let list = range.has_list().then(|| bounding().into_iter().find(is_list)).flatten();
+        let list = range
+            .has_list()
+            .then(|| bounding().into_iter().map(Expr::untried).find(is_list))
+            .flatten();
         let seeks = list.map_or(1.0, |list| self.estimator.list_length(list));
         let (entries, rows) = match self.estimator.table_rows(table) {
             Some(size) if !range.is_single_key() => {
@@ -242,7 +245,8 @@ impl Planner<'_> {
         let Some(partitions) = &table.partitions else { return 1.0 };
         let keys: ColumnSet = partitions.columns.iter().map(|&it| table.columns[it]).collect();
         let is_key = |it: &Expr| it.as_column().is_some_and(|id| keys.contains(id));
-        let on_keys = need.filters.iter().filter(|it| it.args.iter().any(is_key));
+        let on_keys =
+            need.filters.iter().map(Expr::untried).filter(|it| it.args.iter().any(is_key));
         self.estimator.share_read(on_keys).max(1.0 / partitions.leaves.len().max(1) as f64)
     }
 

@@ -18,18 +18,23 @@ const MAX_SPLIT_NODES: usize = 50_000;
 
 /// Needs that between them give the rows of `need`, each once, if filter `at` is an `OR`.
 fn split(need: &Need, at: usize) -> Option<Vec<Need>> {
-    let Expr { kind: Kind::Or, args: terms, waits: false, .. } = &need.filters[at] else {
+    let Expr { kind: Kind::Or, args: terms, waits: false, .. } = need.filters[at].untried() else {
         return None;
     };
     if terms.len() > MAX_ALTERNATIVES || need.filters.iter().any(Expr::is_volatile) {
         return None;
     }
+    // The parts of a trial are trials.
+    let part = |term| match need.filters[at].kind {
+        Kind::Trial => Expr::test(Kind::Trial, vec![term]),
+        _ => term,
+    };
     let alternative = |index: usize| {
-        let earlier = Expr::test(Kind::Or, terms[..index].to_vec());
+        let earlier = part(Expr::test(Kind::Or, terms[..index].to_vec()));
         let is_new = (index > 0).then(|| Expr::test(Kind::Is(Some(true)), vec![earlier]).negated());
         let mut need = need.clone();
-        need.filters
-            .splice(at..=at, is_new.into_iter().chain(terms[index].clone().into_conjuncts()));
+        let arm = terms[index].clone().into_conjuncts().into_iter().map(part);
+        need.filters.splice(at..=at, is_new.into_iter().chain(arm));
         need
     };
     Some((0..terms.len()).map(alternative).collect())

@@ -131,7 +131,9 @@ impl<'c> Estimator<'c> {
     pub fn after_filters(&self, rows: f64, terms: &[Expr]) -> f64 {
         let (share, least) = match self.has_statistics() {
             true => (self.share(terms), LEAST_ESTIMATED_ROWS),
-            false => (terms.iter().map(guessed_share).product(), LEAST_GUESSED_ROWS),
+            false => {
+                (terms.iter().map(Expr::untried).map(guessed_share).product(), LEAST_GUESSED_ROWS)
+            }
         };
         (rows * share).max(rows.min(least))
     }
@@ -202,7 +204,7 @@ impl<'c> Estimator<'c> {
         let mut tested: BTreeMap<usize, Vec<(&Expr, Matches)>> = BTreeMap::new();
         let mut joined: BTreeMap<[usize; 2], [Vec<ColumnId>; 2]> = BTreeMap::new();
         let (mut share, mut linked) = (1.0, Vec::new());
-        for term in terms {
+        for term in terms.map(Expr::untried) {
             if !self.picks_rare_value(term)
                 && let Some((table, matches)) = self.test(term)
             {

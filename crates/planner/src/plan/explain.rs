@@ -370,7 +370,7 @@ impl<'p> Explain<'p> {
                 self.subplans.push(subplan);
                 format!("(SubPlan {})", subplan.id)
             }
-            Kind::Case | Kind::Let => call("CASE"),
+            Kind::Case | Kind::Guarded | Kind::Let => call("CASE"),
             Kind::Partition(_) => "tableoid".into(),
             Kind::Coalesce => call("COALESCE"),
             Kind::Greatest => call("GREATEST"),

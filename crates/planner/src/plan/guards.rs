@@ -3,11 +3,14 @@
 //! A plan tests cheap conditions early, and computes an index's or a join's keys before any condition.
 //! Neither may fail for a row that an earlier condition drops.
 
+use std::convert::Infallible;
+
 use ledgerline_value::stack::with_stack;
-use ledgerline_value::{Comparison, Result};
+use ledgerline_value::{Comparison, Result, Volatility};
 
 use super::{Need, Planner};
 use crate::expr::{ColumnSet, Expr, Kind, cannot_fail};
+use crate::logical::Logical;
 
 impl Expr {
     /// Returns a copy of a condition that may be tested ahead of its guards, if there can be one.
@@ -20,13 +23,38 @@ impl Expr {
     pub(super) fn untried(&self) -> &Expr {
         if let Kind::Trial = self.kind { &self.args[0] } else { self }
     }
+
+    /// Returns a copy without the guards of its operands, which a trial can do without.
+    fn unguarded(&self) -> Expr {
+        let Ok(copy) = self.rewrite::<Infallible>(&mut |node| {
+            Ok(node.args.last().filter(|_| matches!(node.kind, Kind::Guarded)).map(Expr::unguarded))
+        });
+        copy
+    }
+
+    /// Whether it calls a built-in that may leave something behind, as `nextval` does and `random` does not.
+    pub(super) fn has_effects(&self) -> bool {
+        let has_own = |it: &Expr| match &it.kind {
+            Kind::System(function) => function.volatility == Volatility::Volatile,
+            Kind::Subquery(query) => query.volatile && has_effects(&query.body.query),
+            _ => false,
+        };
+        self.find(&has_own).is_some()
+    }
+}
+
+fn has_effects(query: &Logical) -> bool {
+    // A `WITH` query is not looked into, since it may have many mentions.
+    let mut found = matches!(query, Logical::Cte { .. });
+    query.for_each_expr(|expr| found = found || expr.has_effects());
+    found || with_stack(|| query.inputs().into_iter().any(has_effects))
 }
 
 /// Splits terms, which are in their order, before the first that waits. The first part also gets trials of
 /// the second's, so a row that a cheap term drops costs no call.
 pub(super) fn split_at_wait(mut terms: Vec<Expr>) -> [Vec<Expr>; 2] {
     let mut later = terms.split_off(terms.iter().position(|it| it.waits).unwrap_or(terms.len()));
-    terms.extend(later.iter().filter_map(Expr::trial));
+    terms.extend(later.iter().filter_map(|it| it.unguarded().trial()));
     later.retain(|it| !matches!(it.kind, Kind::Trial));
     [terms, later]
 }
@@ -76,7 +104,7 @@ impl Planner<'_> {
     }
 
     /// An operand that reads none of `own` may be computed before any of those rows is read. So one that
-    /// can fail is made null, unless the earlier terms that read none of them either all hold.
+    /// would fail is made null, unless the earlier terms that read none of them either all hold.
     pub(super) fn with_guarded_operands(
         &mut self,
         terms: &[Expr],
@@ -128,12 +156,22 @@ impl Planner<'_> {
             return Ok(operand.clone());
         }
         self.count_nodes(guards.iter().map(|it| it.size()).sum())?;
+        // A guard may itself follow a condition on the rows, and must not fail ahead of that. So it is
+        // only tried. One that cannot be is left out for as long as the operand does not fail.
+        let mut args = Vec::new();
+        let is_null = |it| Expr::test(Kind::Is(None), vec![it]);
+        if guards.iter().any(|it| it.waits)
+            && let Some(fails) = is_null(is_null(operand.clone())).trial()
+        {
+            args.extend([fails.negated(), operand.clone()]);
+        }
         let unless = |guard: &&Expr| {
-            let holds = Expr::test(Kind::Is(Some(true)), vec![Expr::clone(guard)]);
+            let guard = guard.trial().unwrap_or_else(|| Expr::clone(guard));
+            let holds = Expr::test(Kind::Is(Some(true)), vec![guard]);
             [holds.negated(), Expr::null(operand.ty.clone())]
         };
-        let args = guards.iter().flat_map(unless).chain([operand.clone()]);
-        Ok(operand.with_kind(Kind::Case, args.collect()))
+        args.extend(guards.iter().flat_map(unless).chain([operand.clone()]));
+        Ok(operand.with_kind(Kind::Guarded, args))
     }
 }
 

@@ -234,7 +234,7 @@ impl Planner<'_> {
             side.filters.extend(
                 terms
                     .iter()
-                    .filter_map(|it| demanded_of(self.env, it, &side.made))
+                    .filter_map(|it| demanded_of(self.env, it.untried(), &side.made))
                     .filter(|_| side.query.is_repeatable()),
             );
             side.is_lateral_batch = self.written.is_some()

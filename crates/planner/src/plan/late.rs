@@ -36,7 +36,9 @@ pub(super) fn of_join(kind: JoinKind, sides: [&Logical; 2], wanted: &ColumnSet) 
 pub(super) fn within_branches(expr: &Expr, input: &Logical) -> Expr {
     let Ok(replaced) = expr.rewrite::<std::convert::Infallible>(&mut |node| {
         Ok(match &node.kind {
-            Kind::Case | Kind::Coalesce | Kind::And | Kind::Or => Some(within(node, input)),
+            Kind::Case | Kind::Guarded | Kind::Coalesce | Kind::And | Kind::Or => {
+                Some(within(node, input))
+            }
             Kind::Subquery(query) => {
                 let (left, outer) = node.args.split_at(node.args.len() - query.params.len());
                 let mut found = movable_from_side(input, &ColumnSet::read_by(outer));

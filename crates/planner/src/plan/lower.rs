@@ -139,6 +139,7 @@ impl Planner<'_> {
             Kind::Subquery(query) => Kind::Subplan(self.subplan(query)?),
             // A column in it has been replaced by a call or a subquery, whose error could not be undone.
             Kind::Trial if expr.waits => return Ok(Expr::constant(true, expr.ty.clone())),
+            Kind::Guarded => Kind::Case,
             other => other.clone(),
         };
         let args = with_stack(|| self.lower_all(&expr.args, layout))?;

@@ -68,3 +68,80 @@ async fn a_barrier_views_cast_meets_no_row_that_its_join_hides() {
         assert_eq!(ask(&client, "SELECT n FROM v WHERE n = 7").await, "7", "{query}");
     }
 }
+
+#[tokio::test]
+async fn a_condition_whose_operand_has_a_guard_is_still_tried_before_any_call() {
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute(TABLES).await.unwrap();
+    let is_large =
+        "CREATE FUNCTION is_large(t text) RETURNS bool STABLE LANGUAGE sql AS 'SELECT t::int > 5'";
+    client.batch_execute(is_large).await.unwrap();
+    for shape in [
+        "SELECT (SELECT count(*) FROM payment p WHERE ?) FROM cheque c",
+        "SELECT count(p.id) FROM cheque c LEFT JOIN payment p ON ?",
+    ] {
+        let terms = "is_number(c.id::text) AND is_large(ref || c.id) AND length(ref) < c.id - 5";
+        assert_eq!(ask(&client, &shape.replace('?', terms)).await, "1", "{shape}");
+    }
+}
+
+#[tokio::test]
+async fn a_guarded_condition_still_uses_a_partial_index_and_one_for_each_arm() {
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute(TABLES).await.unwrap();
+    let indexes = "CREATE INDEX by_lower ON payment (lower(ref));
+        CREATE INDEX of_short ON payment (method) WHERE length(ref) = 1";
+    client.batch_execute(indexes).await.unwrap();
+    for rest in [
+        "payment WHERE is_cheque(method)",
+        "(SELECT *, is_number(ref) AS ok FROM payment) p WHERE ok",
+    ] {
+        for (condition, index) in [
+            ("(lower(ref) = '7' OR id = 1)", "by_lower"),
+            ("(id = 2 AND ref::int > 5 OR lower(ref) IN ('7', 'x9'))", "by_lower"),
+            ("length(ref) = 1 AND method = 'cheque'", "of_short"),
+        ] {
+            let query = format!("SELECT count(*) FROM {rest} AND {condition}");
+            let plan = ask(&client, &format!("EXPLAIN {query}")).await;
+            assert!(plan.contains(index), "{query}\n{plan}");
+            assert_eq!(ask(&client, &query).await, "1", "{query}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_function_may_write_before_a_volatile_condition_that_has_no_effect() {
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute(TABLES).await.unwrap();
+    let pay = "CREATE TABLE paid (id int); CREATE FUNCTION pay(n int) RETURNS bool LANGUAGE sql
+        AS 'INSERT INTO paid VALUES (n) RETURNING true'; SET app.last = 2";
+    client.batch_execute(pay).await.unwrap();
+    for condition in [
+        "id + floor(random()) < current_setting('app.last')::int",
+        "id + floor(random()) < (SELECT 2)",
+        "EXISTS (SELECT FROM cheque WHERE copy = p.id + 6 AND clock_timestamp() > 'epoch')",
+    ] {
+        let query = format!("SELECT id FROM payment p WHERE pay(id) AND {condition}");
+        assert_eq!(ask(&client, &query).await, "1", "{query}");
+        assert_eq!(ask(&client, "DELETE FROM paid RETURNING id").await, "1", "{query}");
+    }
+}
+
+#[tokio::test]
+async fn the_guard_of_a_key_does_not_fail_ahead_of_its_own_guard() {
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute(TABLES).await.unwrap();
+    for kind in ["LEFT", "FULL"] {
+        for guard in ["ref::int > 5", "ref::int > (SELECT 5)"] {
+            let query = format!(
+                "SELECT count(c.id) FROM payment p {kind} JOIN cheque c
+                 ON c.copy::text = ref AND {guard} AND c.id = p.id + 6"
+            );
+            assert_eq!(ask(&client, &query).await, "1", "{query}");
+        }
+    }
+}

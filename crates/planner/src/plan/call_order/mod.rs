@@ -163,7 +163,7 @@ impl Step {
 
     /// Whether it is a condition that may leave something behind, such as an advisory lock.
     fn is_test_with_effects(&self) -> bool {
-        self.is_test && matches!(&self.work, Work::Value(_, value) if value.waits)
+        self.is_test && matches!(&self.work, Work::Value(_, value) if value.has_effects())
     }
 
     /// Whether a condition has the same value for a row of this item wherever that row is joined.
