@@ -337,7 +337,10 @@ async fn an_increment_precedes_the_changes_of_whatever_takes_its_tables_name() {
 #[tokio::test]
 async fn a_slots_bound_counts_the_descriptions_of_its_tables() {
     let (_node, client) = with_slot().await;
-    column(&client, "ALTER TABLE t ADD terms text DEFAULT repeat('x', 300000)").await;
+    // Descriptions are compressed, which does not shorten this. No row has it.
+    let noise = "SELECT string_agg(md5(g::text), '') FROM generate_series(1, 10000) g";
+    let noise = column(&client, noise).await.remove(0);
+    column(&client, &format!("ALTER TABLE t ADD terms text DEFAULT '{noise}'")).await;
     let left = async || -> u64 {
         column(&client, "SELECT safe_wal_size FROM pg_replication_slots").await[0].parse().unwrap()
     };
@@ -345,7 +348,7 @@ async fn a_slots_bound_counts_the_descriptions_of_its_tables() {
     for first in [0, 100, 200, 300] {
         column(
             &client,
-            &format!("INSERT INTO t SELECT {first} + g, '' FROM generate_series(1, 50) g"),
+            &format!("INSERT INTO t SELECT {first} + g, '', '' FROM generate_series(1, 50) g"),
         )
         .await;
     }
