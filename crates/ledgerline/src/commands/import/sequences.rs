@@ -1,6 +1,7 @@
 //! Sequences, which no stream carries in either direction.
 
 use ledgerline_source::Connection;
+use ledgerline_value::builtin::quote_literal;
 
 use super::Import;
 use super::schema::RELATIONS;
@@ -8,6 +9,9 @@ use super::sides::Side;
 
 /// The source's schema for what keeps its sequences ahead of the rows that the way back brings.
 pub const SCHEMA: &str = "ledgerline_way_back";
+
+/// So many of a column's [`strays`] are kept, the farthest first.
+const STRAYS: usize = 1000;
 
 /// Each column of numbers that draws from a sequence which never cycles, as `a`, with that sequence.
 /// A partition draws from those of its ancestors.
@@ -40,10 +44,27 @@ pub async fn copy(import: &mut Import) -> anyhow::Result<()> {
     import.target.column(&script).await.map(drop)
 }
 
+/// Returns a query for the values that rows have although their sequence has not reached them, such as a
+/// house account's. An update makes such a row look new.
+pub async fn strays(source: &mut Side) -> anyhow::Result<String> {
+    // A value is read through its text, as any cast could be its owner's code.
+    let sql = format!(
+        "SELECT format('SELECT DISTINCT %s, value FROM (SELECT concat(%I)::numeric FROM ONLY %s) AS t (value)
+                 WHERE sign(value - (SELECT last_value FROM %s)) = %s ORDER BY 2 %s LIMIT {STRAYS};',
+             seqrelid, attname, leaf::regclass, seqrelid::regclass, sign(seqincrement),
+             CASE WHEN seqincrement > 0 THEN 'DESC' END)
+         FROM {DRAWING}"
+    );
+    let read = source.column(&sql).await?.concat();
+    let rows = quote_literal(&serde_json::to_string(&source.query::<2>(&read).await?)?);
+    Ok(format!("SELECT (it ->> 0)::oid, (it ->> 1)::numeric FROM json_array_elements({rows}) it"))
+}
+
 /// Has the source move its sequences past the way back's rows, before it next draws from them.
-pub async fn follow_rows(source: &mut Side) -> anyhow::Result<()> {
+pub async fn follow_rows(source: &mut Side, strays: &str) -> anyhow::Result<()> {
     let script = format!(
         "BEGIN; {}; CREATE SCHEMA {SCHEMA};
+         CREATE MATERIALIZED VIEW {SCHEMA}.strays (seqrelid, value) AS {strays};
          CREATE FUNCTION {SCHEMA}.columns()
              RETURNS TABLE (leaf oid, has_rows bool, attname name, atttypid oid, seqrelid oid) LANGUAGE sql
              AS $$ SELECT leaf, t.relkind = 'r', attname, atttypid, seqrelid FROM {DRAWING} $$;
@@ -60,9 +81,12 @@ pub async fn follow_rows(source: &mut Side) -> anyhow::Result<()> {
 }
 
 /// The statement that sets the source's sequences, if [`follow_rows`] has been done by then.
+/// Until it has, the database's owner can make a schema of that name.
 pub fn catch_up() -> String {
     format!(
-        "DO 'BEGIN PERFORM {SCHEMA}.set_sequences(); EXCEPTION WHEN invalid_schema_name THEN END'"
+        "SET LOCAL search_path = pg_catalog; DO 'BEGIN IF (SELECT rolsuper FROM pg_roles r \
+         JOIN pg_namespace ON nspowner = r.oid WHERE nspname = ''{SCHEMA}'') \
+         THEN PERFORM {SCHEMA}.set_sequences(); END IF; END'"
     )
 }
 

@@ -33,15 +33,22 @@ BEGIN
             IF NOT is_same OR c.name::regclass <> c.leaf THEN
                 RAISE serialization_failure;
             END IF;
-            -- Only a newer row counts, and only with a value that the sequence could have given.
-            EXECUTE format(
-                'SELECT %1$I FROM %2$s WHERE %1$I BETWEEN $1 AND $2 AND age(xmin) <= age($3)
-                     AND coalesce((%1$I::numeric - $4) %% $5, 0) = 0 ORDER BY 1 %3$s LIMIT 1',
-                c.attname, c.name, CASE WHEN s.seqincrement > 0 THEN 'DESC' END)
-            INTO drawn USING
-                CASE WHEN s.seqincrement > 0 THEN coalesce(s.latest, s.seqstart) ELSE s.seqmin END,
-                CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE coalesce(s.latest, s.seqstart) END,
-                moved, s.latest, s.seqincrement;
+            LOOP
+                -- Only a newer row counts, and only with a value that the sequence could have given.
+                EXECUTE format(
+                    'SELECT %1$I FROM %2$s WHERE %1$I BETWEEN $1 AND $2 AND age(xmin) <= age($3)
+                         AND coalesce((%1$I::numeric - $4) %% $5, 0) = 0
+                         AND %1$I::numeric NOT IN (SELECT value FROM ledgerline_way_back.strays WHERE seqrelid = $6)
+                     ORDER BY 1 %3$s LIMIT 1',
+                    c.attname, c.name, CASE WHEN s.seqincrement > 0 THEN 'DESC' END)
+                INTO drawn USING
+                    CASE WHEN s.seqincrement > 0 THEN coalesce(s.latest, s.seqmin) ELSE s.seqmin END,
+                    CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE coalesce(s.latest, s.seqmax) END,
+                    moved, s.latest, s.seqincrement, s.seqrelid;
+                EXIT WHEN drawn IS NULL OR s.latest IS NOT NULL;
+                -- One that was restarted shows no value, wherever it stands, until it is drawn from.
+                s.latest := nextval(s.seqrelid);
+            END LOOP;
             s.latest := coalesce(setval(s.seqrelid, drawn), s.latest);
         END LOOP;
     END LOOP;

@@ -19,6 +19,8 @@ pub struct WayBack {
     /// Whether the source's subscription could not write as the tables' owners, as it does from version 16 on.
     needs_own_role: bool,
     unfollowed_sequences: Vec<String>,
+    /// From [`sequences::strays`], which reads whole tables and so cannot wait for the pause.
+    strays: String,
 }
 
 impl WayBack {
@@ -35,12 +37,13 @@ impl WayBack {
             slot: choose_slot(&mut import.target).await?,
             needs_own_role: import.source.exists(&barred).await?,
             unfollowed_sequences: sequences::unfollowed(&mut import.source).await?,
+            strays: sequences::strays(&mut import.source).await?,
         })
     }
 
     pub async fn open(&self, import: &mut Import) -> anyhow::Result<()> {
         let slot = &self.slot;
-        sequences::follow_rows(&mut import.source).await?;
+        sequences::follow_rows(&mut import.source, &self.strays).await?;
         let publish = format!(
             "DROP PUBLICATION IF EXISTS {NAME}; CREATE PUBLICATION {NAME} FOR ALL TABLES;
              COMMENT ON SUBSCRIPTION {SUBSCRIPTION} IS '{slot}'"
