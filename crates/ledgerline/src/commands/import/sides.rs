@@ -81,7 +81,7 @@ impl Side {
     }
 }
 
-async fn connect(info: &ConnInfo) -> Result<Connection, SqlError> {
+pub async fn connect(info: &ConnInfo) -> Result<Connection, SqlError> {
     let mut connection = Connection::open(info, Mode::Sql).await?;
     // `--finish` makes the source read-only, and must still be able to tidy it or undo that.
     connection.execute("SET default_transaction_read_only = off").await?;

@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context;
-use ledgerline_source::{Connection, Mode};
+use ledgerline_source::Connection;
 use ledgerline_value::SqlError;
 use ledgerline_value::builtin::{quote_ident, quote_literal};
 
 use super::Import;
 use super::schema::RELATIONS;
+use super::sides::connect;
 
 /// For each view that has been copied, a digest of the rows that it was given. `None` if it is not populated.
 #[derive(Default)]
@@ -30,7 +31,7 @@ impl Views {
                     continue;
                 }
                 let copy = async |from: &mut Connection| {
-                    copy_rows(&name, from, Connection::open(&target.info, Mode::Sql).await?).await
+                    copy_rows(&name, from, connect(&target.info).await?).await
                 };
                 Some(source.retry(copy).await.context(format!("{name} cannot be copied"))?)
             } else {
