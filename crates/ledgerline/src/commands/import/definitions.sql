@@ -79,4 +79,6 @@ WITH schemas AS (
 -- A superuser has every right anyway. The last column says whether Ledgerline alone may have the fact.
 SELECT object, CASE holder WHEN 0 THEN 'PUBLIC' ELSE rolname::text END, fact, false
     FROM facts LEFT JOIN pg_roles r ON r.oid = holder WHERE rolsuper IS NOT TRUE
-UNION ALL SELECT object, '', part, true FROM parts
+-- Two checks or indexes may have the same columns, so they are counted.
+UNION ALL SELECT object, '',
+    part || coalesce(', number ' || nullif(row_number() OVER (PARTITION BY object, part), 1), ''), true FROM parts

@@ -14,7 +14,11 @@ pub type Texts = BTreeMap<String, [String; 2]>;
 
 pub async fn read(import: &mut Import) -> anyhow::Result<Texts> {
     let sql = format!(
-        "WITH r AS (SELECT oid, relkind, nspname || '.' || relname AS name FROM {RELATIONS})
+        "WITH r AS (SELECT oid, relkind, reloptions, nspname || '.' || relname AS name FROM {RELATIONS}),
+         types AS (
+             SELECT t.oid, typtype, typnotnull, typdefault, format('type %s.%s', nspname, typname) AS object
+             FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+             WHERE nspname !~ '^pg_' AND nspname <> 'information_schema')
          SELECT object, left(md5(string_agg(coalesce(text, ''), ' ' ORDER BY text)), 16) FROM (
              SELECT format('policy %s on %s', polname, name),
                      format('%s, %s', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
@@ -24,7 +28,7 @@ pub async fn read(import: &mut Import) -> anyhow::Result<Texts> {
                          pg_get_expr(adbin, adrelid))
                  FROM r JOIN pg_attribute ON attrelid = r.oid
                  LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-                 WHERE relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped
+                 WHERE relkind IN ('r', 'p', 'c') AND attnum > 0 AND NOT attisdropped
              UNION ALL SELECT format('constraint %s on %s', conname, name), pg_get_constraintdef(k.oid)
                  FROM r JOIN pg_constraint k ON conrelid = r.oid
              UNION ALL SELECT format('trigger %s on %s', tgname, name),
@@ -33,6 +37,16 @@ pub async fn read(import: &mut Import) -> anyhow::Result<Texts> {
              UNION ALL SELECT 'sequence ' || name, concat_ws(' ', seqincrement, seqmin, seqmax, seqcycle)
                  FROM r JOIN pg_sequence ON seqrelid = r.oid
              UNION ALL SELECT 'view ' || name, pg_get_viewdef(oid) FROM r WHERE relkind IN ('v', 'm')
+             UNION ALL SELECT 'view ' || name, unnest(reloptions) FROM r WHERE relkind = 'v'
+             UNION ALL SELECT 'index ' || name, pg_get_indexdef(indexrelid)
+                 FROM r JOIN pg_index ON indexrelid = r.oid WHERE indisunique AND NOT indisprimary
+             UNION ALL SELECT object, string_agg(quote_literal(enumlabel::text), ' ' ORDER BY enumsortorder)
+                 FROM types JOIN pg_enum ON enumtypid = types.oid GROUP BY object
+             UNION ALL SELECT object, concat_ws(' ', typnotnull, typdefault) FROM types WHERE typtype = 'd'
+             UNION ALL SELECT object, pg_get_constraintdef(k.oid)
+                 FROM types JOIN pg_constraint k ON contypid = types.oid
+             UNION ALL SELECT 'type ' || name, attname::text FROM r JOIN pg_attribute ON attrelid = r.oid
+                 WHERE relkind = 'c' AND NOT attisdropped
              UNION ALL SELECT format('routine %s.%s', nspname, proname),
                      CASE WHEN prokind <> 'a' THEN pg_get_functiondef(p.oid) END
                  FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
