@@ -14,7 +14,7 @@ const STATE: &str = "SELECT datconnlimit, setconfig FROM pg_database d
     LEFT JOIN pg_db_role_setting ON setdatabase = d.oid WHERE datname = current_database()";
 
 /// The pause ends every session of the source, so each call has its own.
-async fn on_source(postgres: &Postgres, sql: &str) -> String {
+pub(super) async fn on_source(postgres: &Postgres, sql: &str) -> String {
     query(&connect(&postgres.dsn).await.unwrap(), sql).await.unwrap()
 }
 
