@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Layout, split_leaf_key};
 use ledgerline_catalog::{
-    ColumnId, ColumnMap, Description, ForeignKey, Oid, Relation, RowLock, TreeId, Trigger,
+    Catalog, ColumnId, ColumnMap, Description, ForeignKey, Oid, Relation, RowLock, TreeId, Trigger,
 };
 use ledgerline_value::key::Order;
 use ledgerline_value::{SqlError, Type, Value};
@@ -137,6 +137,11 @@ pub struct IndexRule {
     pub complete: bool,
     /// Whether entries are added. If not, they are only removed, as at the start of a concurrent build.
     pub takes_entries: bool,
+    /// Whether it calls a user's function or casts to a domain. DDL can change what those give, so a
+    /// row's stored entry need not be the one that it would get now.
+    pub may_drift: bool,
+    /// The same for its predicate alone.
+    pub predicate_may_drift: bool,
     pub keys: Vec<(Expr, Order)>,
     /// One for each of `keys` if this is a GIN index, and otherwise none.
     pub gin_keys: Vec<ledgerline_value::gin::Key>,
@@ -171,6 +176,16 @@ impl TriggerRule {
 impl Target {
     pub fn leaves(&self) -> &[Target] {
         self.routes.as_ref().map_or(&[], |routes| &routes.leaves)
+    }
+
+    /// Fails if the transaction's own DDL has changed how the table, or a leaf of it, is stored.
+    #[inline]
+    pub fn confirm_in_place(&self, catalog: &Catalog) -> Result<(), SqlError> {
+        if !catalog.is_changed() {
+            return Ok(());
+        }
+        catalog.confirm_in_place(&self.relation)?;
+        self.leaves().iter().try_for_each(|it| catalog.confirm_leaf_in_place(&it.relation))
     }
 
     /// Returns the rules for the row to which a scan gave this key, and the row's key in its tree.

@@ -32,6 +32,7 @@ mod materialized;
 pub(crate) mod meaning;
 pub(crate) mod nested;
 mod old_snapshot;
+mod outdated_indexes;
 mod owner;
 mod partition;
 mod pin;
@@ -56,6 +57,7 @@ mod unlogged;
 pub(crate) mod upgrade;
 mod vacuum_full;
 mod view;
+mod view_columns;
 mod view_groups;
 mod view_rows;
 

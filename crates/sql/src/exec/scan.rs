@@ -145,9 +145,18 @@ async fn emit_row(
         let row_key = scan.decoder.entry(key, value, out)?;
         if scan.decoder.needs_value() {
             let (snapshot, decoder) = (run.state.snapshot(), &scan.decoder);
-            let found =
-                run.cx.txn.get_columns(snapshot, decoder.table, row_key, decoder.columns).await;
-            decode_indexed_row(scan, run, row_key, found.sql()?.as_deref(), out)?;
+            let found = run
+                .cx
+                .txn
+                .get_columns(snapshot, decoder.table, row_key, decoder.columns)
+                .await
+                .sql()?;
+            if found.is_none() && scan.table.indexes.iter().any(|it| it.may_have_leftovers) {
+                // This drops the part of a row that the entry gave.
+                out.truncate(out.len());
+                return Ok(());
+            }
+            decode_indexed_row(scan, run, row_key, found.as_deref(), out)?;
         } else {
             scan.decoder.row(row_key, &[], out)?;
         }
@@ -184,7 +193,12 @@ async fn emit_candidates(
         && let Some(key) = candidates.next(scan, run, want - out.len()).await?
     {
         let found = run.cx.txn.get(run.state.snapshot(), scan.decoder.table, &key).await;
-        decode_indexed_row(scan, run, &key, found.sql()?.as_deref(), out)?;
+        // A row leaves behind the terms that a replaced function no longer gives it.
+        let Some(row) = found.sql()? else {
+            run.cx.spend(SEEK_ROWS).await?;
+            continue;
+        };
+        decode_indexed_row(scan, run, &key, Some(&row), out)?;
         filter_last_row(scan, run, out)?;
         run.cx.spend(SEEK_ROWS).await?;
     }
