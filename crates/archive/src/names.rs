@@ -4,10 +4,14 @@
 //! volumes/VOLUME
 //! VOLUME/terms/NUMBER
 //! VOLUME/terms/NUMBER-NONCE
+//! VOLUME/terms/NONCE-KEYS-METADATA
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
+//! VOLUME/pauses/FROM-UNTIL
+//! VOLUME/holds/LSN-TIME
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
+//! VOLUME/layers/GROUP/damaged-NONCE
 //! VOLUME/pieces/GROUP/UPTO-NOT_AFTER-KIND-NONCE-NUMBER
 //! ```
 //!
@@ -21,6 +25,7 @@ use std::str::FromStr;
 use ledgerline_log::{Epoch, GroupId, Lsn, Malformed};
 use ledgerline_protocol::archiving::{ManifestId, Part, Stretch};
 
+use crate::SiteId;
 use crate::layer::{Kind, Layer, LayerId};
 
 pub const MARKERS: &str = "volumes";
@@ -70,6 +75,11 @@ impl VolumeId {
         format!("{}-{nonce:016x}", self.term(number))
     }
 
+    /// Returns the name of a blank object, which says that the cluster has had this site in a term.
+    pub(crate) fn term_site(self, nonce: u64, SiteId { keys, metadata }: SiteId) -> String {
+        format!("{}/{nonce:016x}-{keys:016x}-{metadata:016x}", self.terms())
+    }
+
     pub(crate) fn manifests(self) -> String {
         format!("{self}/manifests")
     }
@@ -87,6 +97,22 @@ impl VolumeId {
         format!("{}/{:016x}-{seconds:010x}", self.horizons(), lsn.0)
     }
 
+    pub(crate) fn pauses(self) -> String {
+        format!("{self}/pauses")
+    }
+
+    pub(crate) fn pause(self, (from, until): (i64, i64)) -> String {
+        format!("{}/{from:016x}-{until:016x}", self.pauses())
+    }
+
+    pub(crate) fn holds(self) -> String {
+        format!("{self}/holds")
+    }
+
+    pub(crate) fn hold(self, lsn: Lsn, time: i64) -> String {
+        format!("{}/{:016x}-{time:016x}", self.holds(), lsn.0)
+    }
+
     pub(crate) fn packs(self) -> String {
         format!("{self}/packs")
     }
@@ -101,6 +127,11 @@ impl VolumeId {
 
     pub(crate) fn layers(self, group: GroupId) -> String {
         format!("{}/{:05x}", self.all_layers(), group.0)
+    }
+
+    /// Returns the name of a blank object, which says that the layer with this nonce could not be read.
+    pub(crate) fn damage_note(self, group: GroupId, nonce: u64) -> String {
+        format!("{}/damaged-{nonce:016x}", self.layers(group))
     }
 
     pub(crate) fn pieces(self, group: GroupId) -> String {
@@ -171,8 +202,20 @@ pub fn parse_term(name: &str) -> Option<(u64, Option<u64>)> {
     tag.or(numbers(name).map(|[number]| (number, None)))
 }
 
+pub fn parse_term_site(name: &str) -> Option<(u64, SiteId)> {
+    numbers(name).map(|[nonce, keys, metadata]| (nonce, SiteId { keys, metadata }))
+}
+
 pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {
     numbers(name).map(|[lsn, seconds]| (Lsn(lsn), seconds))
+}
+
+pub fn parse_pause(name: &str) -> Option<(i64, i64)> {
+    numbers(name).map(|[from, until]| (from as i64, until as i64))
+}
+
+pub fn parse_hold(name: &str) -> Option<(Lsn, i64)> {
+    numbers(name).map(|[lsn, time]| (Lsn(lsn), time as i64))
 }
 
 pub fn parse_manifest(name: &str) -> Option<ManifestId> {
@@ -185,8 +228,16 @@ pub fn parse_pack(name: &str) -> Option<Lsn> {
     numbers(name).map(|[lsn, _, _]| Lsn(lsn))
 }
 
+fn parse_group(name: &str) -> Option<GroupId> {
+    u32::from_str_radix(name.rsplit('/').nth(1)?, 16).ok().map(GroupId)
+}
+
+pub fn parse_damage_note(name: &str) -> Option<(GroupId, u64)> {
+    Some((parse_group(name)?, u64::from_str_radix(name.rsplit_once("/damaged-")?.1, 16).ok()?))
+}
+
 pub fn parse_head(name: &str, object_bytes: u64) -> Option<Layer> {
-    let group = GroupId(u32::from_str_radix(name.rsplit('/').nth(1)?, 16).ok()?);
+    let group = parse_group(name)?;
     let [id @ .., bytes, made_seconds] = numbers::<6>(name)?;
     let id = layer_id(group, id)?;
     Some(Layer { id, object: name.into(), head: 0..object_bytes, bytes, made_seconds })

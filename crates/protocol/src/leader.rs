@@ -215,6 +215,7 @@ impl Leader {
         };
         leader.quorum.set_layout(&leader.state.layout);
         leader.adopt_layout();
+        leader.roster.set_predates_witnesses(leader.state.store_mark.is_some());
         if !leader.state.history.cuts().is_empty() {
             leader.roster.start_looking();
         }
@@ -294,6 +295,17 @@ impl Leader {
         self.archiving.as_ref().map_or(Lsn::MAX, Archiving::floor)
     }
 
+    /// Returns the share of the disks' room that has gone since the archive was last added to.
+    pub fn room_taken_unarchived(&self) -> f64 {
+        self.archiving.as_ref().map_or(0.0, Archiving::room_taken)
+    }
+
+    pub fn handle_room(&mut self, bytes: u64) {
+        if let Some(archiving) = &mut self.archiving {
+            archiving.handle_room(bytes);
+        }
+    }
+
     /// Takes note that the disks have so little room that writes may be refused.
     pub fn handle_shortage(&mut self, now: Instant) {
         self.archiving.iter_mut().for_each(|archiving| archiving.handle_shortage(now));
@@ -329,7 +341,7 @@ impl Leader {
         if let Phase::Recovering(recovery) = &mut self.phase {
             let nodes = self.archiving.iter().flat_map(Archiving::nodes).copied();
             let overruled = self.registrations.values().filter_map(|it| it.overruled_archive);
-            recovery.veto.configure(nodes.collect(), overruled.collect());
+            recovery.veto.configure(self.state.epoch, nodes.collect(), overruled.collect());
         }
     }
 

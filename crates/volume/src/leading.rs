@@ -501,6 +501,7 @@ impl LeaderDriver<'_> {
         let fleet = self.leader.status(now);
         let room = self.leader.room(now);
         self.room.set(room);
+        self.leader.handle_room(room.for_growth);
         // A commit is refused before it would take the last of the room, so that may never be zero.
         if fleet.short_of_room
             || room.for_growth < SHORTAGE_BATCHES * self.leader.batch_bytes() as u64
@@ -533,7 +534,11 @@ impl LeaderDriver<'_> {
     /// the nodes that raised it have been stopped.
     fn report_losses(&self, registrations: &Registrations) {
         let losses: Vec<_> = (registrations.iter())
-            .filter_map(|(name, entry)| Some((name, entry.unacknowledged_loss()?)))
+            .filter_map(|(name, entry)| {
+                let mut entry = entry.clone();
+                entry.settle_objection(self.leader.state());
+                Some((name, entry.unacknowledged_loss()?))
+            })
             .collect();
         if losses.len() as i64 > self.gauges.loss_reports.get() {
             for (name, lost) in &losses {

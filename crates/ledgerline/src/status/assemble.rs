@@ -27,6 +27,9 @@ pub(super) fn status(
     records: Result<Records, String>,
     password: Option<&str>,
 ) -> Status {
+    let is_stranger =
+        |report: &mut super::Report| records.as_ref().is_ok_and(|it| it.disowns(report));
+    let strangers = Vec::from_iter(seen.iter_mut().filter_map(|it| it.report.take_if(is_stranger)));
     // Placement goes by the zone that a node registered, whatever the file says now.
     for Observation { known, .. } in &mut seen {
         if let Some(entry) = records.as_ref().ok().and_then(|it| it.storage.get(&known.name)) {
@@ -94,6 +97,8 @@ pub(super) fn status(
             .unwrap_or_default(),
         other_home: seen.iter().find_map(|it| it.other_home.clone()),
         held_up_by: fleet.and_then(|fleet| Some(fleet.blockage.as_ref()?.reason)),
+        old_metadata: None,
+        disks: fleet.map(|fleet| fleet.storage.clone()),
     };
     if let Some(origin) = cluster.origin.as_ref().filter(|_| cluster.read_only) {
         return read_only(status, origin);
@@ -106,6 +111,11 @@ pub(super) fn status(
     let old_metadata = (databases.iter().map(|db| db.volume.old_metadata))
         .chain(registrations.filter(|it| it.disputed_loss().is_none()).map(|it| it.old_metadata))
         .find_map(|old| old);
+    // A node's refusal stays in its registration until it starts again, which a dead one never does.
+    let writer = leader.filter(|db| db.volume.role == VolumeRole::Writer);
+    let cuts = recorded.map_or(0, |volume| volume.history.length());
+    let standing = old_metadata.filter(|old| old.stored.cuts >= cuts);
+    status.old_metadata = writer.map_or(standing, |db| db.volume.old_metadata);
     let is_local = !seen.is_empty() && seen.iter().all(|it| it.is_local);
     let findings = diagnose::Findings { leader, blockage, old_metadata, is_local };
     status.problems = diagnose::problems(&status, findings, records.as_ref());
@@ -127,7 +137,12 @@ pub(super) fn status(
     status.problems.extend(records.iter().flat_map(|it| diagnose::applicants(it, disks)));
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
-    status.problems.extend(archive.into_iter().flat_map(super::archive::problems));
+    status.problems.extend(strangers.iter().map(|report| diagnose::stranger(&report.name)));
+    if archive.is_some() && records.as_ref().is_ok_and(super::archive::is_partly_set) {
+        status.problems.push(super::archive::partly_set());
+    } else {
+        status.problems.extend(archive.into_iter().flat_map(super::archive::problems));
+    }
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }

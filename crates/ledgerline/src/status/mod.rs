@@ -73,6 +73,9 @@ pub struct Report {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DbReport {
     pub volume: NodeStatus,
+    /// The id of the cluster that the node belongs to.
+    #[serde(default)]
+    pub cluster: Option<u64>,
     /// This says whether the engine would serve a statement now.
     pub readable: bool,
     /// This says whether a replica is still fetching the pages that the writer uses.
@@ -244,6 +247,12 @@ pub struct Status {
     /// What recovery, or a stalled commit, waits for.
     #[serde(skip)]
     pub held_up_by: Option<ledgerline_protocol::status::Reason>,
+    /// Set if the metadata store is known to be an old copy now.
+    #[serde(skip)]
+    pub old_metadata: Option<ledgerline_protocol::rollback::OldMetadata>,
+    /// The disks as the leader knows them, whatever the store says. Absent if no leader answers.
+    #[serde(skip)]
+    pub disks: Option<Vec<ledgerline_protocol::status::StorageStatus>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -340,6 +349,13 @@ pub struct Groups {
 }
 
 impl Status {
+    /// Says whether the cluster is healthy, or lacks only the rest of a rolling restart to be so.
+    pub fn allows_next_restart(&self) -> bool {
+        let needs_restarts = |problem: &Problem| problem.what == archive::partly_set().what;
+        self.health == Health::Healthy
+            || self.health == Health::Degraded && self.problems.iter().all(needs_restarts)
+    }
+
     pub fn writer(&self) -> Option<&NodeView> {
         self.nodes.iter().find(|node| node.role == NodeRole::Writer)
     }

@@ -142,9 +142,9 @@ impl Binder<'_> {
             primary: relation.table().is_some_and(|table| table.tree == index.tree),
             unique: index.unique,
             nulls_not_distinct: index.nulls_not_distinct,
-            withheld: self.env.catalog.is_withheld(index),
             may_have_leftovers: index.predicate.iter().any(may_drift)
                 && index.expressions().filter(|it| may_drift(it)).count() > 1,
+            withheld: self.env.withholds(index),
             keys,
             gin_keys: index.gin_keys(),
             predicate,

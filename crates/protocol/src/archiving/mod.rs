@@ -23,13 +23,15 @@ pub use self::message::{
 use crate::metadata::Registration;
 use crate::recovery::Facts;
 use crate::status::ArchiveStatus;
-use crate::{DurablePoint, History, Layout, NodeId};
+use crate::{DurablePoint, Layout, NodeId};
 
 /// Rounds begin this far apart. Each costs a request of the store from every node that archives.
 const ROUND: Duration = Duration::from_secs(1);
 /// A round with no new slices only says that there were none, which is less pressing. It costs two
 /// requests, and a clone or an orderly stop waits for one.
 const IDLE_ROUND: Duration = Duration::from_secs(4);
+/// Manifests that are further apart have a pause between them, in which history does not age (R20).
+const LEAST_PAUSE_MICROS: i64 = 10_000_000;
 /// A step that has taken this long is worth explaining.
 const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 /// An archive that is less far behind is not what fills the disks, and a gap would gain nothing.
@@ -78,8 +80,13 @@ pub struct Archiving {
     current_at: Instant,
     inherited_lag: Duration,
     published_as_of: Option<i64>,
+    /// The time of the newest manifest, whichever leader published it.
+    newest_time: Option<i64>,
     /// The disks have run short, so storage folds what the archive lacks.
     has_given_way: bool,
+    /// The disks' room for more log, and the most that they have had since the last manifest.
+    room_bytes: u64,
+    most_room_bytes: u64,
     /// The last round that had to leave out some group's slices.
     last_gap: Option<Lsn>,
     survey: Option<Survey>,
@@ -124,7 +131,10 @@ impl Archiving {
             current_at: now,
             inherited_lag: Duration::ZERO,
             published_as_of: None,
+            newest_time: None,
             has_given_way: false,
+            room_bytes: 0,
+            most_room_bytes: 0,
             last_gap: None,
             survey: None,
             problem: None,
@@ -139,6 +149,18 @@ impl Archiving {
     /// Returns the point above which storage should fold nothing, as it is not yet archived (R21).
     pub fn floor(&self) -> Lsn {
         if self.has_given_way { Lsn::MAX } else { self.archived.lsn }
+    }
+
+    /// Takes note of the disks' room for more log, which is `u64::MAX` until some have reported it.
+    pub fn handle_room(&mut self, bytes: u64) {
+        if bytes < u64::MAX {
+            (self.room_bytes, self.most_room_bytes) = (bytes, self.most_room_bytes.max(bytes));
+        }
+    }
+
+    /// Returns the share of the disks' room that has gone since the last manifest.
+    pub fn room_taken(&self) -> f64 {
+        (self.most_room_bytes - self.room_bytes) as f64 / self.most_room_bytes.max(1) as f64
     }
 
     /// Takes note that writes are being refused for lack of room. If the store has long been away,
@@ -158,27 +180,30 @@ impl Archiving {
         if matches!(self.step, Step::Resting) && wants_term {
             self.enter(now, Step::Resuming);
         }
-        let period = if is_idle { IDLE_ROUND } else { ROUND };
+        // A survey comes with a round's answer.
+        let period = if is_idle && self.survey.is_some() { IDLE_ROUND } else { ROUND };
         let is_due = self.round_began.is_none_or(|began| now.since(began) >= period);
         if matches!(self.step, Step::Resting)
             && is_due
             && let Some(confirmed_at) = moment.confirmed_at
         {
-            self.begin_round(moment, confirmed_at, facts.history);
+            self.begin_round(moment, confirmed_at, facts);
         }
         self.calls.pass_over_late(now, self.lag(now), |node| facts.roster.answers(now, node));
         self.delegate(now, facts);
         self.calls.poll_due(now)
     }
 
-    fn begin_round(&mut self, moment: &Moment<'_>, confirmed_at: Instant, history: &History) {
-        let Tails { lsn, groups: tails } = moment.durable.clone();
+    fn begin_round(&mut self, moment: &Moment<'_>, confirmed_at: Instant, facts: Facts<'_>) {
+        let Tails { lsn, groups: mut tails } = moment.durable.clone();
         let round = self.calls.begin_round();
         let waiting = (0..tails.len() as u32).map(GroupId).collect();
+        // A restore makes as many groups as the manifest lists, so it lists the unwritten ones too.
+        tails.resize(tails.len().max(facts.layout.groups.len()), Lsn::ZERO);
         let manifest = Manifest {
             id: ManifestId { lsn, epoch: moment.epoch, round },
             previous: self.previous,
-            history: history.clone(),
+            history: facts.history.clone(),
             time: moment.wall_micros - moment.now.since(confirmed_at).as_micros() as i64,
             tails,
             parts: Vec::new(),
@@ -225,7 +250,15 @@ impl Archiving {
                     }
                 }
                 Step::Publishing { manifest } => {
-                    ArchiveTask::Publish { timeline, term, manifest: manifest.clone() }
+                    let is_long_ago =
+                        |it: &i64| manifest.time.saturating_sub(*it) > LEAST_PAUSE_MICROS;
+                    let paused_since = self.newest_time.filter(is_long_ago);
+                    ArchiveTask::Publish {
+                        timeline,
+                        term,
+                        manifest: manifest.clone(),
+                        paused_since,
+                    }
                 }
                 Step::Resuming | Step::Resting => ArchiveTask::Resume,
             };
@@ -266,6 +299,7 @@ impl Archiving {
                 }
                 (self.timeline, self.term, self.resumed_at) = (timeline, term, now);
                 (self.archived, self.previous) = (Tails::default(), None);
+                self.newest_time = newest.as_ref().map(|it| it.time);
                 if let Some(manifest) = newest {
                     let age = u64::try_from(wall_micros.saturating_sub(manifest.time)).unwrap_or(0);
                     (self.current_at, self.inherited_lag) = (now, Duration::from_micros(age));
@@ -303,6 +337,8 @@ impl Archiving {
                     self.last_gap = Some(manifest.id.lsn);
                 }
                 (self.published_as_of, self.has_given_way) = (Some(manifest.time), false);
+                self.newest_time = Some(manifest.time);
+                self.most_room_bytes = self.room_bytes;
                 self.survey = survey.or(self.survey);
                 self.set_current_at(self.round_began.unwrap_or(now));
                 self.problem = None;

@@ -27,6 +27,9 @@ impl Session {
         describes: bool,
         out: &mut impl Output,
     ) -> Result<Tag> {
+        if self.has_slot_moves_in_block() {
+            Box::pin(self.commit_closed_portals_moves()).await?;
+        }
         if std::mem::take(&mut portal.is_only_bound) {
             self.statements_run += 1;
         }
@@ -66,10 +69,9 @@ impl Session {
         let Some(columns) = portal.columns.as_deref().or(statement.columns()) else {
             let command = portal.stream.command().unwrap_or(Command::Select);
             let count = portal.stream.count();
-            let names_all = portal.stream.plan().is_some_and(|plan| plan.names_all_it_writes());
             match count == 0 || self.cx.session.has_skipped_row {
                 true => self.reveal(Reveals::Rows),
-                false => self.note_bare_tag(names_all),
+                false => self.note_bare_tag(),
             }
             return Ok(Tag::of(command, count));
         };
@@ -83,6 +85,9 @@ impl Session {
         while sent < max_rows && portal.stream.advance(&mut self.cx, max_rows - sent).await? {
             self.send_current(&mut portal.stream, columns, &portal.formats, out).await?;
             sent += 1;
+        }
+        if portal.stream.is_delivering() {
+            Box::pin(portal.stream.end_delivery_at_last_row(&mut self.cx)).await?;
         }
         Ok(match (portal.stream.command(), statement.node.as_deref()) {
             _ if sent == max_rows => Tag::Suspended,

@@ -97,14 +97,26 @@ impl Archiver {
                 self.resume(geometry, &order.history).await
             }
             ArchiveTask::Pack { timeline, term, durable, stretches, has_gap } => {
-                self.duties.lock().has_gap |= has_gap;
+                self.hear_of_gap(*has_gap);
                 let archive = self.archive(order.epoch, *timeline, *term).await?;
                 self.pack(archive, durable.lsn, stretches).await
             }
-            ArchiveTask::Publish { timeline, term, manifest } => {
-                self.publish(self.archive(order.epoch, *timeline, *term).await?, manifest).await
+            ArchiveTask::Publish { timeline, term, manifest, paused_since } => {
+                let archive = self.archive(order.epoch, *timeline, *term).await?;
+                if let Some(since) = *paused_since {
+                    archive.record_pause(since, manifest.time).await?;
+                }
+                self.publish(archive, manifest).await
             }
         }
+    }
+
+    fn hear_of_gap(&self, is_open: bool) {
+        let mut duties = self.duties.lock();
+        if is_open && !duties.is_gap_open {
+            self.upkeep_wanted.notify_one();
+        }
+        (duties.has_gap, duties.is_gap_open) = (duties.has_gap || is_open, is_open);
     }
 
     async fn pack(
@@ -156,11 +168,19 @@ impl Archiver {
         archive: Archive,
         manifest: &Manifest,
     ) -> Result<ArchiveOutcome, Error> {
+        let site = self.settings.site.id();
+        if self.duties.lock().noted_site != Some(site) {
+            archive.note_site(site).await?;
+        }
         archive.publish(manifest).await?;
         let mut duties = self.duties.lock();
+        duties.noted_site = Some(site);
         let last = duties.published.replace(self.store.host.now());
         if !last.is_some_and(|last| self.is_current(last)) {
             duties.survey = None;
+        }
+        if duties.survey.is_none() || !manifest.parts.is_empty() {
+            duties.busy_at = self.store.host.now();
         }
         if duties.survey.is_none() || !manifest.skipped.is_empty() {
             self.survey_wanted.notify_one();
