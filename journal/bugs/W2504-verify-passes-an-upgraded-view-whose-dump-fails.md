@@ -9,7 +9,8 @@ Found by a model testing backups and upgrades.
 The binder (`planner/src/bind/coerce.rs`) allows the cast only in stored SQL. `verify` binds the text as stored, and the dump shows it unchanged.
 
 ## Fix
-None yet.
+The binder notes a row's cast that only stored SQL may make, and `verify` names its definition with the remedy. That includes the cast of a
+partition that has since been detached. The dump still shows the cast until the definition is made again, and `verify` still reads no routines or domains.
 
 ## Test
-`checks/known-bugs/W2504-verify-passes-an-upgraded-view-whose-dump-fails.py`, which is expected to fail.
+`a_stored_cast_of_a_whole_row_to_an_unrelated_type_still_goes_by_position` and `a_detached_partitions_casts_go_by_name_and_are_named_since_no_dump_restores_them`.

@@ -117,7 +117,7 @@ pub struct Table {
     /// The table's triggers, in name order, which is the order in which they fire.
     pub triggers: Vec<Trigger>,
     /// `WITH (fillfactor = …)` and the like: they tune PostgreSQL's heap and change no answer, so
-    /// they are only kept for dumps.
+    /// they are only kept for dumps. `partition/former.rs` adds some of its own.
     pub options: Vec<String>,
     pub on_commit: OnCommit,
     pub materialized: Option<Materialized>,

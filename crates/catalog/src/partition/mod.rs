@@ -5,6 +5,7 @@
 
 mod bounds;
 mod columns;
+mod former;
 
 use std::sync::{Arc, OnceLock};
 

@@ -27,6 +27,8 @@ pub struct Choices {
     pub spellings: BTreeMap<Location, BTreeSet<String>>,
     /// Whether any of those is a date or a time.
     pub has_local_time: bool,
+    /// Whether a row is converted as only stored SQL may: to a named type that is not its table's ancestor.
+    pub casts_unrelated_row: bool,
     /// The literals that were read as something other than a time or a name, and must stay as they are.
     pub verbatim: BTreeSet<Location>,
     /// The literals that name a relation.

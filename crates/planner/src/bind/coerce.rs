@@ -52,6 +52,7 @@ impl Binder<'_> {
         }
         let location = expr.location;
         if let Some(cast) = self.cast_to_ancestor(&expr.ty, ty) {
+            self.note_row_cast(&expr.ty, ty);
             return Ok(Some(Expr::new(Kind::Cast(cast), vec![expr], ty.clone()).at(location)));
         }
         // Only a row that has no other type yet takes one by position. Stored SQL may have been
@@ -63,6 +64,7 @@ impl Binder<'_> {
             if target.fields.len() != expr.args.len() {
                 return Ok(None);
             }
+            self.note_row_cast(&expr.ty, ty);
             self.note_filled(&target.fields);
             let fields = expr.args.into_iter().zip(target.fields.iter());
             let args = fields

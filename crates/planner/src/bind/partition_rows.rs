@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::Relation;
+use ledgerline_catalog::{Catalog, Oid, Relation};
 use ledgerline_value::{Cast, Resolved, Result, Signature, Type, resolve_function};
 
 use super::Binder;
@@ -11,18 +11,29 @@ use crate::expr::{Expr, Kind};
 impl Binder<'_> {
     /// Returns `None` unless `from` is the row type of a partition, and `to` that of one of its ancestors.
     pub(super) fn cast_to_ancestor(&self, from: &Type, to: &Type) -> Option<Cast> {
-        let (catalog, from) = (self.env.catalog, from.base());
+        // Stored SQL keeps its casts once the partition is detached.
+        let converts = self.are_tables(from, to, Catalog::is_above)
+            || self.stored_uses.is_some()
+                && self.are_tables(from, to, Catalog::may_have_been_above);
+        converts.then(|| Cast::by_field_names(from.base(), to))?
+    }
+
+    /// Whether both are the row types of relations, and that of `to` is `above` the other.
+    fn are_tables(&self, from: &Type, to: &Type, above: fn(&Catalog, Oid, Oid) -> bool) -> bool {
+        let catalog = self.env.catalog;
         let table = |ty: &Type| match ty {
             Type::Composite(row) => catalog.type_definition(row.oid).map(|it| it.oid()),
             _ => None,
         };
-        let (partition, above) = (table(from)?, table(to)?);
-        // Stored SQL was allowed its casts when it was stored, and keeps them once the partition is detached.
-        let was_allowed = self.stored_uses.is_some() && partition != above;
-        if was_allowed || catalog.is_above(above, partition) {
-            Cast::by_field_names(from, to)
-        } else {
-            None
+        table(to).zip(table(from.base())).is_some_and(|(to, from)| above(catalog, to, from))
+    }
+
+    /// Call when a row is converted to another row type.
+    pub(super) fn note_row_cast(&mut self, from: &Type, to: &Type) {
+        let is_allowed_anew = [Type::Record.oid(), to.oid()].contains(&from.oid())
+            || self.are_tables(from, to, Catalog::is_above);
+        if let Some(choices) = self.choices() {
+            choices.casts_unrelated_row |= !is_allowed_anew;
         }
     }
 

@@ -20,7 +20,7 @@ async fn upgraded(schema: &str) -> Node {
 }
 
 /// A server on `schema`, with `part` replaced in each of its definitions behind SQL's back.
-async fn rewritten((part, by): (&str, &str), schema: &str) -> Node {
+pub async fn rewritten((part, by): (&str, &str), schema: &str) -> Node {
     altered((part, by), schema, |_| {}).await
 }
 
@@ -113,7 +113,7 @@ async fn a_stored_nullif_of_a_date_is_still_a_timestamp() {
 }
 
 /// What `ledgerline_verify` finds, which one step over the whole relation must find too.
-async fn problems(node: &Node, relation: &str) -> Vec<String> {
+pub async fn problems(node: &Node, relation: &str) -> Vec<String> {
     let client = node.client().await;
     let find = async |call: String| -> Vec<String> {
         let sql =
@@ -123,6 +123,13 @@ async fn problems(node: &Node, relation: &str) -> Vec<String> {
     let whole = find(format!("ledgerline_verify('{relation}')")).await;
     assert_eq!(find(format!("ledgerline_verify_step('{relation}', '', 1000)")).await, whole);
     whole
+}
+
+/// Waits for a new writer to rebuild a table's indexes, during which two checks need not agree.
+pub async fn until_sound(node: &Node, table: &str) {
+    let (client, sql) = (node.client().await, format!("SELECT FROM ledgerline_verify('{table}')"));
+    let rebuilt = async { while !client.query(&sql, &[]).await.unwrap().is_empty() {} };
+    tokio::time::timeout(std::time::Duration::from_secs(120), rebuilt).await.unwrap();
 }
 
 #[tokio::test]
@@ -327,7 +334,10 @@ async fn a_stored_cast_of_a_whole_row_to_an_unrelated_type_still_goes_by_positio
     let node = rewritten(("ROW(a, b)", "t"), schema).await;
     let asked = "INSERT INTO t VALUES (3, 2), (3, 4) ON CONFLICT DO NOTHING; SELECT sum(y) FROM v";
     assert_eq!(crate::node::ask(&node.client().await, asked).await, "6");
-    assert_eq!(problems(&node, "t").await, [""; 0]);
+    for relation in ["t", "v"] {
+        let found = problems(&node, relation).await;
+        assert!(matches!(&found[..], [only] if only.contains("converts a row")), "{found:?}");
+    }
 }
 
 /// Its entries hold the ids as numbers, and its function now makes strings of them.
@@ -343,8 +353,7 @@ async fn an_index_on_the_json_of_a_transaction_id_is_not_read_and_is_rebuilt() {
     let mut raw = node.raw().await;
     let found = raw.query("SELECT id FROM t WHERE j(x::text::xid8) = j('5')").await;
     assert!(found.contains("(1)"), "{found}");
-    let rebuilt = async { while !problems(&node, "t").await.is_empty() {} };
-    tokio::time::timeout(std::time::Duration::from_secs(120), rebuilt).await.unwrap();
+    until_sound(&node, "t").await;
     let duplicate = raw.query("INSERT INTO t VALUES (2, '5')").await;
     assert!(duplicate.contains("ERROR 23505"), "{duplicate}");
 }

@@ -11,6 +11,7 @@ mod concurrent_ddl;
 mod databases;
 mod descriptions;
 mod earlier_builds;
+mod earlier_rows;
 mod early_key_checks;
 mod element_assignments;
 mod explain;

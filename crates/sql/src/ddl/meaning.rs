@@ -257,6 +257,11 @@ pub(crate) fn bad_definitions(
                 "it has a date or a time that each session reads in its own way; set it again"
                     .to_owned()
             }
+            Ok((choices, _)) if choices.casts_unrelated_row => {
+                "it converts a row to an unrelated type, so its dump cannot be restored; \
+                 create it again with ROW(…) and the fields in that type's order"
+                    .to_owned()
+            }
             Ok(_) => continue,
             Err(error) if is_passing(&error) => return Err(error),
             Err(error) => format!("it cannot be read: {}; replace it or drop it", error.message),
@@ -337,8 +342,25 @@ pub(super) fn is_passing(error: &SqlError) -> bool {
 
 /// Call once stored SQL has been brought up to date with all that was done since `before`.
 pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Result<()> {
+    let changes = Changes::between(before, &cx.catalog);
+    confirm_kept_through(cx, before, changes).await
+}
+
+/// The same for a step that only changed how the rows of these `tables` convert.
+pub(super) async fn confirm_kept_around(
+    cx: &mut Context,
+    before: &Arc<Catalog>,
+    tables: BTreeSet<Oid>,
+) -> Result<()> {
+    confirm_kept_through(cx, before, Changes { objects: tables, ..Changes::default() }).await
+}
+
+async fn confirm_kept_through(
+    cx: &mut Context,
+    before: &Arc<Catalog>,
+    changes: Changes,
+) -> Result<()> {
     let after = cx.catalog.clone();
-    let changes = Changes::between(before, &after);
     if changes.objects.is_empty() && changes.names.is_empty() {
         return Ok(());
     }

@@ -111,7 +111,8 @@ fn classes(cx: &Context) -> Vec<Row> {
             "p"
         };
         let has_row_type = relation.oid >= FIRST_USER_OID && kind != "S";
-        let options = table.map(|it| &it.options).or(relation.view().map(|it| &it.options));
+        let of_table = table.map(|it| it.storage_options());
+        let options = of_table.as_ref().or(relation.view().map(|it| &it.options));
         let partitions = || cx.catalog.partitions(relation.oid);
         rows.push(row![
             relation.oid,

@@ -13,7 +13,7 @@ use crate::ddl::access::{plain_table_of, table_mut, table_of};
 use crate::ddl::dependency::Item;
 use crate::ddl::rewrite::{self, Rule};
 use crate::ddl::syntax::{Name, required};
-use crate::ddl::target;
+use crate::ddl::{meaning, target};
 use crate::scalar::Scalar;
 
 /// Bounds the recursion over a table's levels, and the depth of the expression for its `tableoid`.
@@ -69,7 +69,13 @@ pub(in crate::ddl) async fn attach(
     }
     check_alike(cx, &parent, &table)?;
     cx.lock_members(parent.oid).await?;
-    join(cx, parent.oid, table.oid, required(&command.bound)?).await
+    let before = cx.catalog.clone();
+    join(cx, parent.oid, table.oid, required(&command.bound)?).await?;
+    // A cast by position that an earlier release stored would now go by name.
+    let tree = cx.catalog.partition_tree(table.oid).into_iter();
+    let reordered = tree.filter(|it| !cx.catalog.ancestors_in_another_order(it).is_empty());
+    let reordered = reordered.map(|it| it.oid).collect();
+    meaning::confirm_kept_around(cx, &before, reordered).await
 }
 
 /// Returns a table whose partitions the current role may attach and detach.

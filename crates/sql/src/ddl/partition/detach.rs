@@ -1,7 +1,7 @@
 //! `DETACH PARTITION`.
 
 use ledgerline_catalog::parse::parse_expression;
-use ledgerline_catalog::{Oid, PartitionBound, Relation};
+use ledgerline_catalog::{Catalog, Oid, PartitionBound, Relation};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, bail};
 use pg_query::protobuf::{ConstrType, Constraint, PartitionCmd};
@@ -88,6 +88,7 @@ async fn run(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<()
     }
     cx.save(relation.clone()).await?;
     drop_orphaned_triggers(cx, relation.oid).await?;
+    note_former_ancestors(cx, &catalog, relation.oid).await?;
     note_new_members(cx, parent).await?;
 
     // PostgreSQL leaves the bound behind as a check, which the rows are known to pass.
@@ -113,6 +114,18 @@ fn lasting_bounds(cx: &Context, partition: &Relation) -> Option<String> {
         tables.filter(|it| !is_hashed(it)).filter_map(|it| bound_as_condition(cx, it)).collect();
     terms.reverse();
     (!is_hashed(partition) && !terms.is_empty()).then(|| terms.join(" AND "))
+}
+
+/// Lets stored SQL go on converting the rows of a detached table, and of its partitions, by name.
+async fn note_former_ancestors(cx: &mut Context, before: &Catalog, detached: Oid) -> Result<()> {
+    for table in before.partition_tree(detached) {
+        for ancestor in before.ancestors_in_another_order(table) {
+            let mut table = cx.draft(table.oid)?;
+            table_mut(&mut table)?.note_detached_from(ancestor);
+            cx.save(table).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Drops the copies, in a detached table's own partitions, of the triggers that it has lost.

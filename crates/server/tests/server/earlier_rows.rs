@@ -1,0 +1,68 @@
+//! What release 0.2.0 stored about row values keeps its meaning, and its indexes follow their functions.
+
+use crate::earlier_builds::{problems, rewritten};
+use crate::node::{Node, ask, code};
+
+/// `back` has the fields of `t` in the other order, and the definitions cast the one to the other.
+async fn with_casts_to(back: &str) -> Node {
+    let schema = format!(
+        "CREATE TABLE t (a int, b int); CREATE {back};
+         CREATE UNIQUE INDEX ON t (((ROW(a, b)::back).a));
+         CREATE VIEW v AS SELECT (ROW(a, b)::back).a FROM t;
+         CREATE FUNCTION f() RETURNS int8 BEGIN ATOMIC SELECT sum((ROW(a, b)::back).a) FROM t; END;
+         INSERT INTO t VALUES (1, 2)"
+    );
+    rewritten(("ROW(a, b)", "t"), &schema).await
+}
+
+const PARTITIONED: &str = "TABLE back (b int, a int) PARTITION BY LIST (a)";
+
+#[tokio::test]
+async fn a_stored_cast_to_the_same_fields_in_another_order_still_goes_by_position() {
+    for back in ["TYPE back AS (b int, a int)", "TABLE back (b int, a int)", PARTITIONED] {
+        let node = with_casts_to(back).await;
+        let client = node.client().await;
+        assert_eq!(ask(&client, "SELECT a * 10 + f() FROM v").await, "22", "{back}");
+        assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (3, 2)").await), "23505");
+    }
+}
+
+#[tokio::test]
+async fn attaching_a_table_does_not_turn_a_stored_cast_round() {
+    let node = with_casts_to(PARTITIONED).await;
+    let (client, attach) = (node.client().await, "ALTER TABLE back ATTACH PARTITION t DEFAULT");
+    let index = ask(&client, "SELECT indexname FROM pg_indexes WHERE tablename = 't'").await;
+    for obstacle in [&format!("INDEX {index}"), "VIEW v", "FUNCTION f"] {
+        assert_eq!(code(client.batch_execute(attach).await), "0A000", "{obstacle}");
+        ask(&client, &format!("DROP {obstacle}")).await;
+    }
+    client.batch_execute(attach).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_detached_partitions_casts_go_by_name_and_are_named_since_no_dump_restores_them() {
+    for columns in ["a int, b int", "b int, a int"] {
+        let node = Node::writer();
+        let client = node.client().await;
+        let schema = format!(
+            "CREATE TABLE top (a int, b int) PARTITION BY LIST (a);
+             CREATE TABLE middle PARTITION OF top DEFAULT PARTITION BY LIST (a);
+             CREATE TABLE t ({columns}); ALTER TABLE middle ATTACH PARTITION t DEFAULT;
+             INSERT INTO top VALUES (1, 2);
+             CREATE VIEW v AS SELECT (t::top).a * 10 + (coalesce(t, NULL)::top).a AS n FROM t;
+             ALTER TABLE top DETACH PARTITION middle;
+             ALTER TABLE t SET (fillfactor = 50); ALTER TABLE t RESET (fillfactor)"
+        );
+        client.batch_execute(&schema).await.unwrap();
+        assert_eq!(ask(&client, "TABLE v").await, "11");
+        assert_eq!(
+            ask(&client, "SELECT count(reloptions) FROM pg_class WHERE relname = 't'").await,
+            "0"
+        );
+        let found = problems(&node, "v").await;
+        assert!(matches!(&found[..], [only] if only.contains("converts a row")), "{found:?}");
+        client.batch_execute("ALTER TABLE top ATTACH PARTITION middle DEFAULT").await.unwrap();
+        assert_eq!(ask(&client, "TABLE v").await, "11");
+        assert_eq!(problems(&node, "v").await, [""; 0]);
+    }
+}
