@@ -440,7 +440,8 @@ impl Binder<'_> {
             if earlier.is_some() && (is_whole || assigned_whole.contains(&id)) {
                 bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
             }
-            assigned_whole.extend(is_whole.then_some(id));
+            // An earlier release let a part follow the whole, and what it stored must still run.
+            assigned_whole.extend((is_whole && self.stored_uses.is_none()).then_some(id));
             let value = match value {
                 value if !is_whole => {
                     let whole = earlier.map(|at| assignments.remove(at).1);

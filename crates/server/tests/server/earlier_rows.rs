@@ -66,3 +66,17 @@ async fn a_detached_partitions_casts_go_by_name_and_are_named_since_no_dump_rest
         assert_eq!(problems(&node, "v").await, [""; 0]);
     }
 }
+
+#[tokio::test]
+async fn a_stored_body_may_still_assign_a_column_and_then_its_part() {
+    let schema = "CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+        CREATE TYPE pair AS (a positive, b int); CREATE TABLE t (p pair, spare pair);
+        INSERT INTO t DEFAULT VALUES;
+        CREATE PROCEDURE fill(n int) BEGIN ATOMIC UPDATE t SET spare = ROW(n, 0), p.b = 2; END";
+    let node = rewritten(("spare", "p"), schema).await;
+    let client = node.client().await;
+    assert_eq!(ask(&client, "CALL fill(1); SELECT p FROM t").await, "(1,2)");
+    assert_eq!(code(client.batch_execute("CALL fill(-1)").await), "23514");
+    let new = "CREATE PROCEDURE again() BEGIN ATOMIC UPDATE t SET p = ROW(1, 0), p.b = 2; END";
+    assert_eq!(code(client.batch_execute(new).await), "42601");
+}
