@@ -1,6 +1,6 @@
 //! What release 0.2.0 stored about row values keeps its meaning, and its indexes follow their functions.
 
-use crate::earlier_builds::{problems, rewritten};
+use crate::earlier_builds::{problems, rewritten, until_sound};
 use crate::node::{Node, ask, code};
 
 /// `back` has the fields of `t` in the other order, and the definitions cast the one to the other.
@@ -79,4 +79,31 @@ async fn a_stored_body_may_still_assign_a_column_and_then_its_part() {
     assert_eq!(code(client.batch_execute("CALL fill(-1)").await), "23514");
     let new = "CREATE PROCEDURE again() BEGIN ATOMIC UPDATE t SET p = ROW(1, 0), p.b = 2; END";
     assert_eq!(code(client.batch_execute(new).await), "42601");
+}
+
+#[tokio::test]
+async fn indexes_on_what_is_now_computed_otherwise_are_rebuilt() {
+    let declarations = "CREATE TYPE inside AS (a int, b int); CREATE TYPE outside AS (i inside);
+        CREATE TABLE top (a int, b int) PARTITION BY LIST (a);
+        CREATE TABLE turned (b int, a int); ALTER TABLE top ATTACH PARTITION turned DEFAULT;
+        CREATE FUNCTION nulls() RETURNS SETOF inside LANGUAGE sql AS 'SELECT NULL::inside'";
+    for changed in [
+        r#"jsonb_populate_record(ROW(ROW(n, n))::outside, '{"i": {"a": 0}}')"#,
+        "extract(epoch FROM make_timestamptz(2020, 1, n, 0, 0, 0, '+0100'))",
+        "ROW(n, 0)::turned::top",
+        "ARRAY(SELECT nulls())",
+    ] {
+        // The suffix stands for the earlier release's other answer.
+        let schema = format!(
+            "{declarations}; CREATE TABLE t (n int); INSERT INTO t VALUES (1);
+             CREATE FUNCTION far(n int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                 AS $$ BEGIN RETURN ({changed})::text || 'earlier'; END $$;
+             CREATE FUNCTION near(n int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT FAR(n)';
+             CREATE UNIQUE INDEX ON t (near(n + 0 * length('earlier')))"
+        );
+        let node = rewritten(("earlier", ""), &schema).await;
+        until_sound(&node, "t").await;
+        let duplicate = node.client().await.batch_execute("INSERT INTO t VALUES (1)").await;
+        assert_eq!(code(duplicate), "23505", "{changed}");
+    }
 }

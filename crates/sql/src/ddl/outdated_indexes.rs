@@ -3,16 +3,29 @@
 //! The catalog does not say which release wrote an entry, and an earlier one may be the writer again
 //! during an upgrade. So each new writer compares the few indexes that could be affected with their tables.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ledgerline_catalog::{Catalog, DatabaseId, EngineResult, Oid};
+use ledgerline_catalog::{
+    Catalog, DatabaseId, EngineResult, FIRST_USER_OID, Language, Oid, StoredSql,
+};
 use ledgerline_engine::LockMode;
-use ledgerline_value::{Result, SqlError};
+use ledgerline_value::{Result, SqlError, Type};
 
 use super::dependency::Item;
+use super::stored_sql::takes_whole_row;
 use super::{attempt, maintenance, meaning};
 use crate::session::{Session, SharedState};
 use crate::{Context, verify};
+
+/// Release 0.2.0 erased the nested fields that the JSON lacks, and misread an offset such as `+0100`.
+const CHANGED_BUILTINS: [&str; 5] = [
+    "json_populate_record",
+    "json_populate_recordset",
+    "jsonb_populate_record",
+    "jsonb_populate_recordset",
+    "make_timestamptz",
+];
 
 impl SharedState {
     /// Call on the writer, and again if it fails. It `report`s each index that cannot be rebuilt.
@@ -23,7 +36,8 @@ impl SharedState {
         let first = newest_catalog(&mut Session::in_background(self, DatabaseId::FIRST).cx).await?;
         for database in first.databases().map(|it| it.id).collect::<Vec<_>>() {
             let cx = &mut Session::in_background(self, database).cx;
-            for (oid, name) in suspects(&*newest_catalog(cx).await?) {
+            let catalog = newest_catalog(cx).await?;
+            for (oid, name) in cx.with_catalog(catalog, suspects) {
                 match mend(cx, oid).await {
                     Err(error) if !meaning::is_passing(&error) => report(&name, &error),
                     outcome => outcome?,
@@ -44,10 +58,58 @@ async fn newest_catalog(cx: &mut Context) -> Result<Arc<Catalog>> {
     Ok(catalog)
 }
 
-fn suspects(catalog: &Catalog) -> Vec<(Oid, String)> {
-    let tables = catalog.user_relations().filter(|it| !catalog.is_temporary(it.schema));
-    let indexes = tables.flat_map(|it| it.indexes()).filter(|it| catalog.may_hold_json_of_ids(it));
-    indexes.map(|it| (it.oid, it.name.clone())).collect()
+fn suspects(cx: &Context) -> Vec<(Oid, String)> {
+    let (catalog, mut found) = (&cx.catalog, Vec::new());
+    let changed = changed_words(catalog);
+    for table in catalog.user_relations().filter(|it| !catalog.is_temporary(it.schema)) {
+        let may_differ = |stored: &StoredSql| {
+            words(&stored.sql).any(|word| changed.contains(&word))
+                || table.partition_of().is_some()
+                    && takes_whole_row(cx, table, stored).unwrap_or(false)
+        };
+        for index in table.indexes() {
+            if catalog.may_hold_json_of_ids(index) || index.expressions().any(may_differ) {
+                found.push((index.oid, index.name.clone()));
+            }
+        }
+    }
+    found
+}
+
+/// A word from each name by which SQL can reach a value that release 0.2.0 computed otherwise. It goes by
+/// spelling, since most bodies are bound only as they run.
+fn changed_words(catalog: &Catalog) -> BTreeSet<String> {
+    let word_of = |name: &str| words(name).max_by_key(String::len).unwrap_or_default();
+    let mut pending: Vec<_> = CHANGED_BUILTINS.map(String::from).into();
+    // Their rows converted to their ancestors' types by position.
+    let reordered =
+        catalog.user_relations().filter(|it| !catalog.ancestors_in_another_order(it).is_empty());
+    pending.extend(reordered.map(|it| word_of(&it.name)));
+
+    let mut users = BTreeMap::<String, BTreeSet<&str>>::new();
+    for function in catalog.functions().filter(|it| it.oid >= FIRST_USER_OID) {
+        let types: String = function.types().map(|ty| format!("{ty} ")).collect();
+        for word in words(&function.body).chain(words(&types)) {
+            users.entry(word).or_default().insert(&function.name);
+        }
+        // It gave a row of nulls for a null.
+        if function.returns_set
+            && function.language == Language::Sql
+            && matches!(function.returns, Type::Composite(_))
+        {
+            pending.push(word_of(&function.name));
+        }
+    }
+    let mut changed = BTreeSet::new();
+    while let Some(word) = pending.pop() {
+        pending.extend(users.remove(&word).into_iter().flatten().map(word_of));
+        changed.insert(word);
+    }
+    changed
+}
+
+fn words(text: &str) -> impl Iterator<Item = String> {
+    text.split(|it: char| !it.is_alphanumeric() && it != '_').map(str::to_lowercase)
 }
 
 async fn mend(cx: &mut Context, index: Oid) -> Result<()> {
