@@ -18,7 +18,7 @@ mod writing_calls;
 
 pub use command::Command;
 pub use env::{PlanEnv, SystemFunction};
-pub use rule_owners::{RuleUse, has_rights_of, role_for_rules};
+pub use rule_owners::{RuleUse, authors_of_rules, has_rights_of, role_for_rules};
 pub use statement::{
     Body, BoundStatement, Operators, PlannedStatement, ResultColumn, plan_statement,
 };

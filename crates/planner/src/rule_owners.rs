@@ -24,13 +24,17 @@ pub enum RuleUse {
 /// Returns the one among the authors of a table's rules whose rights all the others have, or else
 /// [`PUBLIC`]. For a table that is no partition, that is its owner.
 pub fn role_for_rules(env: PlanEnv<'_>, table: &Relation, purpose: RuleUse) -> Oid {
+    let authors = authors_of_rules(env, table, purpose);
+    let is_least = |&role: &Oid| authors.iter().all(|&it| has_rights_of(env.catalog, it, role));
+    authors.iter().copied().find(is_least).unwrap_or(PUBLIC)
+}
+
+/// The owners whose code is in a table's rules. The table's own comes last, or for an action its key's.
+pub fn authors_of_rules(env: PlanEnv<'_>, table: &Relation, purpose: RuleUse) -> Vec<Oid> {
     let owner = if let RuleUse::KeyAction(owner) = purpose { owner } else { table.owner };
     let tables = std::iter::successors(Some(table), |it| env.catalog.parent_of(it).map(|it| &**it));
     let others = tables.filter(|it| it.owner != owner && adds_code(env, it, purpose));
-    let others: Vec<_> = others.map(|it| it.owner).collect();
-    let authors = || others.iter().copied().chain([owner]);
-    let is_least = |&role: &Oid| authors().all(|author| has_rights_of(env.catalog, author, role));
-    authors().find(is_least).unwrap_or(PUBLIC)
+    others.map(|it| it.owner).chain([owner]).collect()
 }
 
 /// A member of a superuser's role is no superuser.

@@ -95,12 +95,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
     let started = Instant::now();
     let mut progress = Progress { bar, reported: started, checked: 0, problems: 0 };
+    let mut unchecked = 0;
     for (number, table) in (1..).zip(&tables) {
         session.enter(&table.database);
         progress.bar.reset();
         progress.bar.set_prefix(format!("[{number}/{}] {}", tables.len(), table.name));
         let checked = check_table(&mut session, table, &mut progress).await;
-        let ending = checked.with_context(|| format!("{} could not be checked", table.name))?;
+        let ending = match checked.with_context(|| format!("{} could not be checked", table.name)) {
+            // One table's fault must not hide the problems of those after it.
+            Err(error) if error.downcast_ref().is_some_and(is_lasting_refusal) => {
+                progress.bar.suspend(|| eprintln!("{error}: {}", error.root_cause()));
+                unchecked += 1;
+                continue;
+            }
+            ending => ending?,
+        };
         if ending == Ending::Dropped {
             ensure!(
                 args.tables.is_empty(),
@@ -117,6 +126,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         tables.iter().filter(|table| !table.is_view).count(),
         HumanCount(progress.checked),
         started.elapsed().as_secs_f64()
+    );
+    ensure!(
+        unchecked == 0,
+        "{} problems in {summary}, but {unchecked} tables or views could not be checked",
+        progress.problems
     );
     ensure!(progress.problems == 0, "{} problems in {summary}", progress.problems);
     println!("No problems in {summary}");
@@ -221,6 +235,10 @@ async fn check_table(
         }
     }
     Ok(Ending::Checked)
+}
+
+fn is_lasting_refusal(error: &Error) -> bool {
+    matches!(error, Error::Server(error) if !error.is_transient())
 }
 
 fn is_dropped(error: &Error) -> bool {

@@ -87,3 +87,42 @@ async fn every_open_database_is_checked_whatever_its_owner_has_set_and_closed_on
         ["database shut is not checked, since it allows no connections"]
     );
 }
+
+#[tokio::test]
+async fn a_partition_with_two_owners_is_checked_and_one_that_cannot_be_hides_no_other_table() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0 --cache-mb 64").await;
+    let writer = cluster.writer().await;
+    let define = |test| {
+        format!(
+            "CREATE OR REPLACE FUNCTION is_sound(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN {test}; END'"
+        )
+    };
+    let schema = "CREATE ROLE ann; CREATE ROLE bob;
+        REVOKE ALL ON FUNCTION is_sound FROM PUBLIC; GRANT EXECUTE ON FUNCTION is_sound TO ann, bob;
+        CREATE TABLE fares (id int CHECK (is_sound(id)), amount int) PARTITION BY LIST (id);
+        CREATE TABLE fares_1 PARTITION OF fares (CHECK (is_sound(amount))) DEFAULT;
+        ALTER TABLE fares OWNER TO ann; ALTER TABLE fares_1 OWNER TO bob;
+        CREATE TABLE tips (id int CHECK (is_sound(id)));
+        INSERT INTO fares VALUES (1, 1); INSERT INTO tips VALUES (1)";
+    for sql in [&define(true), schema, &define(false)] {
+        query(&writer, sql).await.unwrap();
+    }
+    let verify = async || {
+        let output = run(&mut cluster.command("verify")).await;
+        assert_eq!(output.status.code(), Some(1));
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let said = verify().await;
+    assert!(said.contains("fares_1_amount_check") && said.contains("tips_id_check"), "{said}");
+
+    // The parent's owner gets no right from the partition's.
+    query(&writer, "REVOKE ALL ON FUNCTION is_sound FROM ann").await.unwrap();
+    let said = verify().await;
+    assert!(
+        said.contains("fares_1 could not be checked") && said.contains("tips_id_check"),
+        "{said}"
+    );
+    query(&writer, "DROP TABLE tips").await.unwrap();
+    assert!(!verify().await.contains("No problems"));
+}

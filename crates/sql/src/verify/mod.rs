@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::{EngineResult, Oid, Relation};
 use ledgerline_engine::Snapshot;
+use ledgerline_planner::{RuleUse, authors_of_rules};
 use ledgerline_value::{Field, Result, Type, Value, bail};
 
 use self::checker::Checker;
@@ -179,10 +180,32 @@ async fn with_checker(
     }
     let was_read_only = std::mem::replace(&mut cx.exec.read_only, true);
     let as_owner = cx.as_owner_of_rules(table, async |cx| {
-        let mut checker = Checker::new(cx, table, snapshot)?;
+        let mut checker = match cx.runs_as_public() {
+            true => checker_of_several_authors(cx, table, snapshot)?,
+            false => Checker::new(cx, table, snapshot)?,
+        };
         work(cx, &mut checker).await
     });
     let result = as_owner.await;
     cx.exec.read_only = was_read_only;
     result
+}
+
+/// Rules that run as `PUBLIC` may still call the functions that each of their authors may.
+fn checker_of_several_authors(
+    cx: &mut Context,
+    table: &Arc<Relation>,
+    snapshot: Snapshot,
+) -> Result<Checker> {
+    let authors = authors_of_rules(cx.plan_env(), table, RuleUse::Maintenance);
+    Checker::new(cx, table, snapshot.clone()).or_else(|refusal| {
+        let mut checker = Err(refusal);
+        for author in authors {
+            let outer = cx.set_definer(Some(author));
+            let compiled = Checker::new(cx, table, snapshot.clone());
+            cx.set_definer(outer);
+            checker = Ok(compiled?);
+        }
+        checker
+    })
 }
