@@ -155,6 +155,7 @@ impl Catalog {
             && newest.references_to(table) == seen.references_to(table)
             && seen.has_same_partitions(newest, table)
             && !seen.relation(table).is_some_and(|it| self.has_enum(it, has_swapped_labels))
+            && !self.partition_tree(table).iter().any(|it| self.would_stream_old_label(it))
             && !seen.relation(table).is_some_and(|it| seen.lacks_domain_constraint(newest, it))
         {
             return Ok(());
@@ -174,6 +175,11 @@ impl Catalog {
             return Err(altered_concurrently());
         }
         Ok(())
+    }
+
+    /// A change is streamed with its labels' names as this catalog has them.
+    fn would_stream_old_label(&self, table: &Relation) -> bool {
+        self.is_captured(table) && self.has_enum(table, has_renamed_label)
     }
 
     /// Fails with 40001 if a domain was altered after the transaction's snapshot.
@@ -335,6 +341,11 @@ impl Catalog {
 fn has_swapped_labels(was: &EnumType, is: &EnumType) -> bool {
     let ranks: FxHashMap<_, _> = is.labels.iter().map(|label| (&label.name, &label.rank)).collect();
     was.labels.iter().any(|label| ranks.get(&label.name).is_some_and(|rank| **rank != label.rank))
+}
+
+fn has_renamed_label(was: &EnumType, is: &EnumType) -> bool {
+    let names: FxHashMap<_, _> = is.labels.iter().map(|label| (&label.rank, &label.name)).collect();
+    was.labels.iter().any(|label| names.get(&label.rank) != Some(&&label.name))
 }
 
 pub fn altered_concurrently() -> SqlError {

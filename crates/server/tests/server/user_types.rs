@@ -168,3 +168,37 @@ async fn a_label_is_not_renamed_while_a_writer_may_still_stream_its_old_name() {
     ask(&writer, "COMMIT").await;
     ask(&owner, rename).await;
 }
+
+#[tokio::test]
+async fn an_old_snapshot_does_not_stream_a_label_by_its_old_name() {
+    let node = Node::writer();
+    let [writer, owner] = [node.client().await, node.client().await];
+    let schema = "CREATE TYPE state AS ENUM ('done');
+        CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1);
+        CREATE TABLE rides (id int PRIMARY KEY REFERENCES riders ON UPDATE CASCADE, s state, tip int);
+        CREATE TABLE legs (id int, s state[]) PARTITION BY LIST (id);
+        CREATE TABLE leg PARTITION OF legs DEFAULT;
+        CREATE UNLOGGED TABLE drafts (s state);
+        INSERT INTO rides VALUES (1, 'done', 0)";
+    owner.batch_execute(schema).await.unwrap();
+    let slot = "SELECT pg_create_logical_replication_slot('audit', 'test_decoding')";
+    owner.batch_execute(slot).await.unwrap();
+    ask(&writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s").await;
+    ask(&owner, "ALTER TYPE state RENAME VALUE 'done' TO 'paid'").await;
+    for write in [
+        "UPDATE rides SET tip = 5",
+        "UPDATE rides SET tip = tip + 1 WHERE id = 1",
+        "UPDATE riders SET id = 2",
+        "INSERT INTO legs SELECT id, ARRAY[s] FROM rides",
+    ] {
+        assert_eq!(crate::node::code(writer.batch_execute(write).await), "40001", "{write}");
+        ask(&writer, "ROLLBACK TO s").await;
+    }
+    // No slot sees this table.
+    writer.batch_execute("INSERT INTO drafts SELECT s FROM rides; COMMIT").await.unwrap();
+    ask(&writer, "UPDATE rides SET tip = 5").await;
+    let changes =
+        "SELECT string_agg(data, ' ') FROM pg_logical_slot_get_changes('audit', NULL, NULL)";
+    let streamed = ask(&owner, changes).await;
+    assert!(streamed.contains("'paid'") && !streamed.contains("done"), "{streamed}");
+}
