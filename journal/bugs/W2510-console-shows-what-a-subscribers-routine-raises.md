@@ -9,7 +9,7 @@ A card number was in the log, and in the events of `status`.
 `for_log` (`sql/src/session/subscriber/launcher.rs`) logs the message of any error whose code is that of a passing fault, whoever raised it.
 
 ## Fix
-None yet.
+A message that a routine wrote is not logged, whatever its code. It stays in `last_error`.
 
 ## Test
-`checks/known-bugs/W2510-console-shows-what-a-subscribers-routine-raises.py`, which is expected to fail.
+`what_a_routine_raises_is_not_logged_whatever_its_code`.

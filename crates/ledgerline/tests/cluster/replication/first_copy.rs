@@ -167,3 +167,21 @@ async fn a_refused_row_is_shown_to_superusers_and_not_logged() {
     let log: String = names.iter().map(|name| cluster.log(name)).collect();
     assert!(log.contains("23514") && !log.contains("4111-1111"), "{log}");
 }
+
+#[tokio::test]
+async fn what_a_routine_raises_is_not_logged_whatever_its_code() {
+    let (cluster, postgres, [ours, theirs]) = servers().await;
+    let fill =
+        "CREATE TABLE cards AS SELECT '4111-1111' AS number; CREATE PUBLICATION p FOR ALL TABLES";
+    query(&theirs, fill).await.unwrap();
+    let schema = "CREATE FUNCTION is_free(text) RETURNS bool LANGUAGE plpgsql
+            AS $$ BEGIN RAISE 'card % is busy', $1 USING ERRCODE = '40P01'; END $$;
+        CREATE TABLE cards (number text CHECK (is_free(number)))";
+    query(&ours, schema).await.unwrap();
+    let create = format!("CREATE SUBSCRIPTION s CONNECTION $${}$$ PUBLICATION p", postgres.dsn);
+    query(&ours, &create).await.unwrap();
+    until_true(&ours, "SELECT last_error LIKE '%4111-1111%' FROM pg_stat_subscription_stats").await;
+    let names = cluster.names(|node| node.dsn.is_some()).await;
+    let log: String = names.iter().map(|name| cluster.log(name)).collect();
+    assert!(log.contains("40P01") && !log.contains("4111-1111"), "{log}");
+}

@@ -10,7 +10,7 @@ use ledgerline_engine::Isolation;
 use ledgerline_host::Gauge;
 use ledgerline_source::is_passing;
 use ledgerline_value::panics::Mutex;
-use ledgerline_value::{Result, SqlError};
+use ledgerline_value::{Reason, Result, SqlError};
 
 use super::receiver;
 use super::worker::{self, Status, Worker};
@@ -202,5 +202,6 @@ impl Launcher {
 /// An error about a row may quote its values, which only superusers may see.
 fn for_log(error: &SqlError) -> String {
     let hint = "see last_error in pg_stat_subscription_stats";
-    format!("{}: {}", error.state, if is_passing(error) { &error.message } else { hint })
+    let is_ours = is_passing(error) && error.reason != Some(Reason::Raised);
+    format!("{}: {}", error.state, if is_ours { &error.message } else { hint })
 }
