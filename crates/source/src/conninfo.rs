@@ -61,6 +61,12 @@ impl ConnInfo {
         self
     }
 
+    /// Spells out the port and the database, which libpq would otherwise take from its environment.
+    pub fn with_defaults(self) -> ConnInfo {
+        let user = self.get("user").unwrap_or_default().to_owned();
+        self.or_default("port", &DEFAULT_PORT.to_string()).or_default("dbname", &user)
+    }
+
     pub fn without(mut self, keyword: &str) -> ConnInfo {
         self.0.remove(keyword);
         self

@@ -154,8 +154,12 @@ async fn dump(source: &ConnInfo) -> anyhow::Result<Vec<String>> {
     command.args([
         "--encoding=UTF8",
         "--no-password",
-        &source.clone().without("password").reveal(),
+        &source.clone().without("password").with_defaults().reveal(),
     ]);
+    // Our own connection ignores these, so they could lead `pg_dump` to another server or role.
+    for name in ["HOSTADDR", "SERVICE", "OPTIONS", "TARGETSESSIONATTRS", "LOADBALANCEHOSTS"] {
+        command.env_remove(format!("PG{name}"));
+    }
     command.envs(source.get("password").map(|password| ("PGPASSWORD", password)));
     let output = command.stdin(Stdio::null()).output().await;
     let output = output.context("cannot run pg_dump; Debian has it in postgresql-client")?;

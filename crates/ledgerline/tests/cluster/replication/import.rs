@@ -46,6 +46,15 @@ pub(super) async fn failure(mut command: Command) -> String {
     printed
 }
 
+#[tokio::test]
+async fn the_schema_is_the_sources_in_a_shell_that_is_set_up_for_another_server() {
+    let (cluster, postgres, [ours, theirs]) = super::servers().await;
+    query(&theirs, "CREATE FUNCTION fee() RETURNS int RETURN 20").await.unwrap();
+    let shell = [("PGHOSTADDR", "no address"), ("PGSERVICE", "none"), ("PGOPTIONS", "-c no=such")];
+    succeed(import(&cluster, &postgres, "").envs(shell)).await;
+    assert_eq!(query(&ours, "SELECT fee()").await.unwrap(), "20");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn farepath_moves_in_under_load_and_through_crashes_of_both_sides_and_can_go_back() {
     let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 2").await;
