@@ -7,10 +7,29 @@ Slots survive a site that is put back. A consumer that has commits which the vol
 Recorded: the last line of `docs/replication.md`; `journal/change-log.md`, where a trial showed it. Cure: "drop its slots yourself".
 
 ## Cause
-As above. It has not been traced further.
+A position is a batch's LSN plus the bytes of all changes. A site that is put back claims the same epoch again, and every epoch counted its batches from one.
+So the position of an undone commit soon named a place among the new commits, and the stream began there.
 
 ## Fix
-None yet.
+Nothing in a site that is put back whole shows it, so the evidence must come from the consumer. All that it gives is its position.
+- An epoch's first LSN is drawn from its claim's nonce, out of 2⁴¹ (`Cut::first_batch`). The history has the nonce already, so nothing new is stored or sent, and nodes of 0.2.0 follow such a log.
+- A start below an epoch's first batch is refused, as one after its cut was. The changes of a term's first batch have positions in that term, and not just after the cut.
+- A start that was ahead of the volume is remembered, so a subscriber that keeps trying is still refused once the volume has passed it.
+
+| Dropped | Why |
+|---|---|
+| Lose every slot when all disks are in doubt | A power cut looks the same. |
+| Add a random number for each term to positions alone | A writer of 0.2.0 that took over during an upgrade would give out lower positions, and its first commits would be skipped. |
+| Add it to the change log's length | Such a writer would count it against the slots' bound, and lose them. |
+
+**Costs.** LSNs are longer to read. An epoch has at least 1.9 × 10¹² batches, where it had 4.4 × 10¹².
+
+**What is left.**
+- A consumer that names no position, such as `pg_logical_slot_get_changes`, misses no new commit but keeps the undone ones. It sends the same bytes as after a power cut.
+  An operator's `overrule-archive` does show that commits were undone, and could lose the slots. It does not yet.
+- The refusal rests on chance. It misses if the new term has covered the position before the consumer first returns: one time in 2,000 for each GB of changes by then.
 
 ## Test
-`checks/known-bugs/N106-slots-survive-a-site-that-is-put-back.py`, which is expected to fail.
+`an_epoch_that_is_used_again_does_not_repeat_its_positions` in `crates/ledgerline/tests/cluster/replication/put_back.rs`,
+`a_start_that_was_ahead_is_still_refused_once_the_volume_has_passed_it` in `crates/server/tests/server/slot_lifetimes.rs`,
+and `only_an_epoch_with_a_drawn_start_skips_positions` in `crates/protocol/src/history.rs`.

@@ -30,16 +30,23 @@ pub struct GroupId(pub u32);
 pub struct Lsn(pub u64);
 
 const SEQUENCE_BITS: u32 = 42;
+/// Release 0.2.0 counted each epoch's batches from one. A drawn start is above all that it can have reached.
+const LOWEST_DRAWN_SEQUENCE: u64 = 1 << 38;
 
 impl Lsn {
     /// The position before every batch.
     pub const ZERO: Self = Self(0);
     pub const MAX: Self = Self(u64::MAX);
 
-    /// The first batch of `epoch`.
+    /// The lowest LSN that a batch of `epoch` can have.
     pub fn first(epoch: Epoch) -> Self {
         assert!(u64::from(epoch.0) < 1 << (64 - SEQUENCE_BITS), "epochs are exhausted");
         Self(u64::from(epoch.0) << SEQUENCE_BITS | 1)
+    }
+
+    /// Where `epoch` starts if its claim has this nonce. Over a third of its sequence is left.
+    pub fn drawn(epoch: Epoch, nonce: u64) -> Self {
+        Self(Self::first(epoch).0 + LOWEST_DRAWN_SEQUENCE + nonce % (1 << (SEQUENCE_BITS - 1)))
     }
 
     pub fn epoch(self) -> Epoch {

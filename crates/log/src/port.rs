@@ -167,7 +167,7 @@ pub trait Log: Send + Sync {
     fn cluster(&self) -> Option<u64> {
         None
     }
-    /// Whether a cut has left this batch of an earlier term out of the log.
+    /// Whether this batch lies between the cut of one term and the start of the next.
     fn is_annulled(&self, _batch: Lsn) -> bool {
         false
     }

@@ -32,6 +32,18 @@ pub struct Cut {
     pub number: u32,
 }
 
+impl Cut {
+    /// The epoch's first batch. A site that is put back uses epochs again and cannot know it. So each
+    /// starts at random, and a position that a consumer was sent in the lost one is in no later log (R23).
+    fn first_batch(self) -> Lsn {
+        match self.at {
+            // An empty volume has no consumer.
+            Lsn::ZERO => Lsn::first(self.epoch),
+            _ => Lsn::drawn(self.epoch, self.nonce),
+        }
+    }
+}
+
 /// The cuts of past epochs. A history is only ever extended, and only in the metadata store, so
 /// of two histories one is a prefix of the other and their lengths compare them. An epoch that died
 /// in recovery has no entry, and no slices.
@@ -209,6 +221,20 @@ impl History {
         self.annulled_by(lsn).is_some()
     }
 
+    /// The first batch of the epoch that the last cut opened.
+    pub fn first_batch(&self) -> Lsn {
+        self.0.last().expect("an open epoch has a cut").first_batch()
+    }
+
+    /// Whether `lsn` is below the start of its epoch. The one just before the first batch stands for that start.
+    pub fn is_skipped(&self, lsn: Lsn) -> bool {
+        let (earlier, later) = self.0.split_at(self.count_until(lsn.epoch()));
+        earlier.last().map(|cut| cut.first_batch()).is_some_and(|first| {
+            // An epoch of release 0.2.0 skipped nothing, and ended below that batch.
+            lsn.0 + 1 < first.0 && later.first().is_none_or(|end| end.at >= first)
+        })
+    }
+
     pub fn annulled_by(&self, lsn: Lsn) -> Option<Cut> {
         self.0.get(self.count_until(lsn.epoch())).copied().filter(|cut| lsn > cut.at)
     }
@@ -229,6 +255,25 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_epoch_with_a_drawn_start_skips_positions() {
+        let mut history = History::default();
+        let mut open = |epoch, at| {
+            history.push(Cut { epoch: Epoch(epoch), at, nonce: 77, ..Cut::default() });
+            history.first_batch()
+        };
+        let first = open(1, Lsn::ZERO);
+        open(2, first);
+        let counted_from_one = Lsn::first(Epoch(2));
+        let past = open(3, counted_from_one);
+        let current = open(4, past);
+        assert!(!history.is_skipped(first) && !history.is_skipped(counted_from_one));
+        for start in [past, current] {
+            let skipped = [0, 1, 2].map(|below| history.is_skipped(Lsn(start.0 - below)));
+            assert_eq!(skipped, [false, false, true]);
+        }
+    }
 
     const KEPT: u32 = KEPT_CUTS as u32;
 

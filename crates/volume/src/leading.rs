@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::port::Tails;
-use ledgerline_log::{Lsn, PageId, ReadPoint};
+use ledgerline_log::{PageId, ReadPoint};
 use ledgerline_meta::{Version, Versioned};
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::confirmation::Panel;
@@ -484,7 +484,7 @@ impl LeaderDriver<'_> {
             cannot_grow: self.cannot_grow.clone(),
         };
         self.room.set(self.leader.room(now));
-        self.replica.compute.lead(Arc::new(appender), Lsn::first(state.epoch));
+        self.replica.compute.lead(Arc::new(appender), state.history.first_batch());
         // The engine owns the confirmer, through its log.
         let compute = Arc::downgrade(&self.replica.compute);
         confirmer.set_listener(move |until| {

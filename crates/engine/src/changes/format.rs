@@ -189,7 +189,7 @@ impl<'a> Run<'a> {
 pub struct ChangeBlock {
     /// The writer's time at that batch, in microseconds since 1970.
     pub wall_micros: i64,
-    /// The batch before that one.
+    /// The LSN just before that batch's round.
     pub(crate) after: Lsn,
     /// The length of all earlier commits, and of their blocks' descriptions.
     pub(crate) offset: u64,

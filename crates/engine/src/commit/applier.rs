@@ -226,7 +226,8 @@ impl Applier {
             return Ok(Writes::default());
         }
         let commits = chunks.iter().flat_map(|chunk| chunk.commits(chunk.len())).collect();
-        let when = (self.base.lsn(), self.writer.host.runtime.wall_micros());
+        // Not the cut, in a term's first round: the positions just after it may have been used before.
+        let when = (Lsn(self.next_lsn.0 - 1), self.writer.host.runtime.wall_micros());
         let rows = self.change_log.rows_for(commits, &self.cache, when).await?;
         pending.rows += rows.all().len();
         rows.all().iter().for_each(|write| pending.rows_by_tree.add(write.tree));

@@ -61,6 +61,7 @@ mod schedules;
 mod scripts;
 mod security;
 mod short_of_room;
+mod slot_lifetimes;
 mod slot_moves;
 mod slot_readers;
 mod slow_consumers;

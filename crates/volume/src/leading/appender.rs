@@ -81,6 +81,6 @@ impl Log for Appender {
     }
 
     fn is_annulled(&self, batch: Lsn) -> bool {
-        self.history.is_annulled(batch)
+        self.history.is_annulled(batch) || self.history.is_skipped(batch)
     }
 }

@@ -12,6 +12,7 @@ mod import_generated;
 mod import_proof;
 mod import_rights;
 mod like_postgresql;
+mod put_back;
 
 use ledgerline_testbed::{Cluster, Postgres, connect, query, until};
 use tokio_postgres::Client;

@@ -13,7 +13,7 @@ use crate::session::{Session, SharedState};
 use crate::{Context, ddl};
 
 /// Bounds the one row that lists them. The setting `max_replication_slots` shows it.
-const MAX_SLOTS: usize = 64;
+pub(super) const MAX_SLOTS: usize = 64;
 const MAX_NAME_BYTES: usize = 63;
 const WRITERS_POLL: Duration = Duration::from_millis(5);
 /// The engine does not know of a new slot's waits, so they look for deadlocks themselves, this often.

@@ -10,6 +10,7 @@ mod plugin;
 mod requests;
 mod sender;
 mod slots;
+mod start;
 mod test_decoding;
 mod upkeep;
 mod views;

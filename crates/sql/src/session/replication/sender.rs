@@ -5,16 +5,15 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut};
 use futures::FutureExt;
-use ledgerline_catalog::EngineResult;
-use ledgerline_value::{PgLsn, Result, SqlError, bail, datetime, error};
+use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
-use super::create::position_with_snapshot;
 use super::decoder::Decoder;
 use super::plugin::{Messages, Options};
-use super::slots::{Hold, Progress, begin_aside};
+use super::slots::{Hold, Progress};
+use super::start::check_start;
 use crate::Context;
 use crate::session::settings::table::milliseconds;
-use crate::session::{Block, Clearance, Interrupt, Output, Session, SharedState, Tag};
+use crate::session::{Block, Clearance, Interrupt, Output, Session, Tag};
 
 /// A stream that has caught up looks for more this often, so each read serves many commits.
 const POLL: Duration = Duration::from_millis(10);
@@ -61,7 +60,7 @@ impl Session {
         let mut decoder = Decoder::new(&mut self.cx, (hold.clone(), &slot), options).await?;
         if start > slot.confirmed {
             self.backend()
-                .interruptible(check_start(&self.cx.session.node, slot.confirmed, start))
+                .interruptible(check_start(&self.cx.session.node, &slot, start))
                 .await??;
         }
         decoder.position = start.max(slot.confirmed);
@@ -94,29 +93,6 @@ impl Session {
         out.complete(&Tag::Counted("COPY", 0));
         Ok(())
     }
-}
-
-/// Fails if the consumer has commits that this volume lacks.
-async fn check_start(node: &SharedState, confirmed: u64, start: u64) -> Result<()> {
-    let (newest, snapshot) = position_with_snapshot(node).await?;
-    let is_annulled = async |at| begin_aside(node).is_annulled(&snapshot, at).await.sql();
-    // Some consumers ask for the position just after the last one that they have, which may be in a gap.
-    let fault = if start > newest {
-        format!("is ahead of this volume's position {}", PgLsn(newest))
-    } else if start - 1 > confirmed
-        && is_annulled(start - 1).await?
-        && is_annulled(start - 2).await?
-    {
-        "is not in this volume's history".into()
-    } else {
-        return Ok(());
-    };
-    Err(error!(
-        OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "requested starting point {} {fault}",
-        PgLsn(start)
-    )
-    .with_hint("The consumer has followed another volume. Start it from a new copy."))
 }
 
 impl<O: Output> Sender<'_, O> {

@@ -1,0 +1,48 @@
+//! Consumers of a site whose disks and metadata are all put back, so that it uses an epoch again.
+
+use ledgerline_testbed::{Cluster, query, run};
+use tokio::process::Command;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_epoch_that_is_used_again_does_not_repeat_its_positions() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let run_to_position = async |sql: &str| {
+        let writer = cluster.writer().await;
+        query(&writer, sql).await.unwrap();
+        query(&writer, "SELECT pg_current_wal_lsn()").await.unwrap()
+    };
+    run_to_position("SELECT pg_create_logical_replication_slot('s', 'test_decoding')").await;
+    let kept = run_to_position("CREATE TABLE t (id int); INSERT INTO t VALUES (1)").await;
+    let storage = cluster.names(|node| node.role == "storage").await;
+    let disks = || storage.iter().map(String::as_str).chain(["meta"]);
+    cluster.run("down").await;
+    for name in disks() {
+        cluster.back_up(name).await;
+    }
+    cluster.run("up --detach").await;
+    let undone = run_to_position("INSERT INTO t SELECT generate_series(2, 9)").await;
+    cluster.run("down").await;
+    for name in disks() {
+        cluster.restore(name).await;
+    }
+    cluster.start(&disks().rev().chain(["db-1"]).collect::<Vec<_>>()).await;
+    let settled = cluster.until_status("it opens or asks for an operator", |status| {
+        let is_asked = status.complaints().contains("ledgerline vouch");
+        status.writable || is_asked && storage.iter().all(|it| status.node(it).up)
+    });
+    if !settled.await.writable {
+        cluster.run(&format!("vouch {}", storage.join(" "))).await;
+    }
+    let end = run_to_position("INSERT INTO t SELECT generate_series(100, 199)").await;
+
+    let stream_from = async |start: &str| {
+        let mut command = Command::new("pg_recvlogical");
+        command.args(["-d", &cluster.dsn, "-S", "s", "--start", "-n", "-f", "-"]);
+        let output = run(command.args(["-I", start, "-E", &end])).await;
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let printed = stream_from(&undone).await;
+    assert!(printed.contains("has followed another volume"), "{printed}");
+    let printed = stream_from(&kept).await;
+    assert!(printed.contains("id[integer]:199"), "{printed}");
+}
