@@ -1,7 +1,6 @@
 """Everything at once: both proxies, replication to and from a real PostgreSQL, partitions, parallel work, long snapshots, several databases,
 standbys and a backup. PostgreSQL follows the transfers and the chain `outward`. It writes the chain `inward`, and gets that back as `echo`."""
 import os
-import re
 import signal
 import ssl
 from collections import Counter
@@ -57,7 +56,6 @@ def clone(client: Client, op: Op) -> None:
 class Together:
     def __init__(self, run: "Run") -> None:
         self.run, self.places, self.postgres = run, addresses.add_clients(run), start_postgres(run)
-        self.subscriptions: dict[str, tuple[str, str]] = {}  # where each is, and the statement that makes it
         self.late_reads: list[Op] = []  # those of the audit and of restored volumes
         self.tokens: dict[str, list[int]] = {"unchanged": []}
         writes = self.places["writes"]
@@ -88,19 +86,7 @@ class Together:
         sources = [self.origins["outward"], self.origins["inward"], database(every_node, "inward"), every_node]
         for number, (target, source) in enumerate(zip([*(dsn for _, dsn in self.followers), postgres], sources, strict=True)):
             create = f"CREATE SUBSCRIPTION stream{number} CONNECTION $${source}$$ PUBLICATION everything WITH (synchronous_commit = on)"
-            self.subscriptions[f"stream{number}"] = target, create
             self.execute(target, create)
-
-    def copy_again_if_stuck(self) -> None:
-        """PostgreSQL asks for ever for a copy's slot that it has itself dropped, if that reply was lost. Any other missing slot fails the run."""
-        log = (self.run.cluster.root / "postgres/log").read_text()
-        for slot, oid in re.findall(r'could not drop replication slot "(pg_(\d+)_sync_\w+)"', log):
-            if f'"{slot}" does not exist' in log:
-                for name, in answer(self.postgres, f"SELECT subname FROM pg_subscription WHERE oid = {oid}", CATCH_UP_LIMIT):
-                    self.run.meets_open_bug("N118", f"{name} is stuck, and is made again")
-                    target, create = self.subscriptions[name]
-                    tables = "wallets, ledger, notes" if target == self.postgres else "head, trail, cells"
-                    self.execute(target, f"DROP SUBSCRIPTION {name}", f"TRUNCATE {tables}", create)
 
     def add_writers(self) -> None:
         for name, dsn in self.origins.items():
@@ -113,7 +99,6 @@ class Together:
     def await_copies(self) -> None:
         """A subscriber's tables agree once each has been copied, and a later transaction has arrived."""
         def are_copied() -> bool:
-            self.copy_again_if_stuck()
             return not any(answer(dsn, "SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'", CATCH_UP_LIMIT) for dsn in subscribers)
 
         subscribers, transfers = [self.postgres, *(dsn for _, dsn in self.followers)], "SELECT sum(version) FROM wallets"

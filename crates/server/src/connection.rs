@@ -187,7 +187,8 @@ impl Connection<'_> {
         loop {
             let frame = match self.next_frame().await {
                 Ok(Some(frame)) if frame.kind != kind::TERMINATE => frame,
-                Ok(_) => return,
+                Ok(Some(_)) => return self.session.take_leave(),
+                Ok(None) => return,
                 Err(error) => {
                     self.fail(error, true);
                     return;

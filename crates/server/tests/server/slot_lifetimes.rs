@@ -1,8 +1,9 @@
 //! When a slot must go on serving its consumer, and when it must refuse to.
 
-use crate::node::{Node, ask};
-use crate::raw::{Raw, query};
+use crate::node::{Node, ask, until};
+use crate::raw::{Raw, message, query};
 
+const COPY_SLOT: &str = "pg_16394_sync_16385_7301234567890123456";
 const CREATE: &str = "SELECT pg_create_logical_replication_slot('s', 'test_decoding')";
 
 async fn consumer(node: &Node) -> Raw {
@@ -15,6 +16,59 @@ async fn start(node: &Node, slot: &str, position: &str) -> Result<Raw, String> {
     stream.send(&query(&format!("START_REPLICATION SLOT {slot} LOGICAL {position}"))).await;
     let reply = stream.reply().await;
     if reply == "W" { Ok(stream) } else { Err(reply) }
+}
+
+async fn create_and_drop(node: &Node, slot: &str) -> Raw {
+    let mut worker = consumer(node).await;
+    let create = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL test_decoding");
+    for command in [create, format!("DROP_REPLICATION_SLOT {slot} WAIT")] {
+        let replies = worker.query(&command).await;
+        assert!(replies.ends_with("_REPLICATION_SLOT, ready I"), "{command}: {replies}");
+    }
+    worker
+}
+
+#[tokio::test]
+async fn a_first_copy_that_never_heard_of_its_slots_drop_goes_on_after_a_failover() {
+    let node = Node::writer();
+    let client = node.client().await;
+    ask(&client, "CREATE TABLE t (id int)").await;
+    drop(create_and_drop(&node, COPY_SLOT).await);
+    assert_eq!(ask(&client, "SELECT count(*) FROM pg_replication_slots").await, "0");
+    ask(&client, "INSERT INTO t VALUES (7)").await;
+
+    let node = node.successor(ledgerline_server::engine_config(64 << 20));
+    let client = node.client().await;
+    let mut stream = start(&node, COPY_SLOT, "0/0").await.unwrap();
+    while !stream.next().await.unwrap().1.ends_with(b"id[integer]:7") {}
+    assert_eq!(ask(&client, "SELECT slot_name FROM pg_replication_slots").await, COPY_SLOT);
+}
+
+#[tokio::test]
+async fn a_dropped_slot_is_gone_unless_a_first_copy_may_still_need_it() {
+    let node = Node::writer();
+    let client = node.client().await;
+    ask(&client, "CREATE TABLE t (note text)").await;
+    drop(create_and_drop(&node, "plain").await);
+    create_and_drop(&node, COPY_SLOT).await.send(&message(b'X', &[])).await;
+    until(async || {
+        let before = ask(&client, "SELECT pg_current_wal_lsn()").await;
+        ask(&client, "INSERT INTO t VALUES (repeat('x', 2000))").await;
+        ask(&client, &format!("SELECT pg_current_wal_lsn() - '{before}' < 2000")).await == "t"
+    })
+    .await;
+    for slot in ["plain", COPY_SLOT] {
+        assert_eq!(start(&node, slot, "0/0").await.err().unwrap(), "ERROR 42704");
+    }
+}
+
+#[tokio::test]
+async fn dropped_slots_of_first_copies_take_no_name_and_no_place() {
+    let node = Node::writer();
+    node.client().await;
+    for table in (0..70).chain([69]) {
+        create_and_drop(&node, &format!("pg_1_sync_{table}_1")).await;
+    }
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ use ledgerline_engine::{Error, LockMode, LockName, Snapshot};
 use ledgerline_value::{Result, SqlError, bail, error};
 use rustc_hash::FxHashSet;
 
+use super::lingering::{lingers, lingers_as};
 use super::slots::{Hold, begin_aside, require_whole};
 use crate::session::{Session, SharedState};
 use crate::{Context, ddl};
@@ -137,6 +138,13 @@ pub(super) async fn position_with_snapshot(node: &SharedState) -> Result<(u64, S
 fn add(cx: &Context, slots: &mut Vec<Slot>, slot: Slot) -> Result<Arc<Hold>> {
     if slots.iter().any(|other| other.name == slot.name) {
         bail!(DUPLICATE_OBJECT, "replication slot \"{}\" already exists", slot.name);
+    }
+    cx.session.node.slot_holders.deadlines.remove_due(slots);
+    slots.retain(|other| !lingers_as(other, &slot.name));
+    if slots.len() >= MAX_SLOTS
+        && let Some(oldest) = slots.iter().position(lingers)
+    {
+        slots.remove(oldest);
     }
     if slots.len() >= MAX_SLOTS {
         return Err(error!(CONFIGURATION_LIMIT_EXCEEDED, "all replication slots are in use")

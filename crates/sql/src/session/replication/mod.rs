@@ -4,6 +4,7 @@ mod command;
 mod create;
 mod decoder;
 mod functions;
+mod lingering;
 mod moves;
 mod pgoutput;
 mod plugin;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 pub(crate) use create::check_name;
 pub(super) use functions::functions;
 use ledgerline_catalog::{Catalog, Oid};
+use ledgerline_engine::Ticket;
 use ledgerline_value::{Result, bail, error};
 pub(super) use moves::Delivery;
 pub(super) use slots::Holders;
@@ -37,6 +39,8 @@ pub(super) struct Replication {
     /// Its temporary slots, which end with it.
     temporary: Vec<Arc<slots::Hold>>,
     pub moves: moves::Moves,
+    /// The ids of the slots that it has left to linger, each with the ticket of its drop.
+    hidden: Vec<(u64, Ticket)>,
     /// The snapshot of the slot that its last request made.
     export: Option<Export>,
 }

@@ -111,7 +111,7 @@ impl Session {
 
     async fn drop_once_free(&mut self, name: &str, waits: bool) -> Result<()> {
         loop {
-            match self.cx.drop_slot(name).await {
+            match self.cx.drop_or_hide_slot(name).await {
                 Err(error) if waits && error.state == state::OBJECT_IN_USE => {}
                 outcome => return outcome,
             }

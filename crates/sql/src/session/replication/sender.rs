@@ -56,6 +56,7 @@ impl Session {
         // An open transaction would hold storage's floor down for as long as the stream lasts.
         self.sync().await?;
         self.backend().activity.lock().transaction_started = None;
+        self.cx.revive_slot(name).await?;
         let (hold, slot) = self.cx.hold_slot(name).await?;
         let mut decoder = Decoder::new(&mut self.cx, (hold.clone(), &slot), options).await?;
         if start > slot.confirmed {

@@ -13,6 +13,7 @@ use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, bail, error};
 
 use super::Replication;
+use super::lingering::{Deadlines, lingers};
 use crate::Context;
 use crate::session::SharedState;
 
@@ -20,7 +21,10 @@ const LIST_KEY: &[u8] = &[0];
 
 /// The sessions of this node that use slots, by the slots' ids.
 #[derive(Default)]
-pub struct Holders(Mutex<BTreeMap<u64, Holder>>);
+pub struct Holders {
+    by_slot: Mutex<BTreeMap<u64, Holder>>,
+    pub(super) deadlines: Deadlines,
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Holder {
@@ -49,18 +53,18 @@ pub(super) struct Hold {
 
 impl Holders {
     pub(super) fn of(&self, slot: &Slot) -> Option<Holder> {
-        self.0.lock().get(&slot.id).copied()
+        self.by_slot.lock().get(&slot.id).copied()
     }
 
     pub(super) fn all(&self) -> Vec<Holder> {
-        self.0.lock().values().copied().collect()
+        self.by_slot.lock().values().copied().collect()
     }
 
     /// Reads the list, less the slots that have ended with their sessions.
     fn decode(&self, stored: Option<&[u8]>, cluster: Option<u64>) -> Result<Vec<Slot>> {
         let mut slots: Vec<Slot> = stored.map_or(Ok(Vec::new()), decode)?;
         let lasts = |slot: &Slot| !slot.is_temporary && slot.state != SlotState::Creating;
-        slots.retain(|slot| lasts(slot) || self.of(slot).is_some());
+        slots.retain(|slot| lasts(slot) || lingers(slot) || self.of(slot).is_some());
         // A restored slot's consumer may have commits that this volume lacks, and its position would
         // not show that, since this volume's positions have leapt past it.
         for slot in &mut slots {
@@ -79,7 +83,7 @@ impl Hold {
             return Ok(own.clone());
         }
         let (node, name) = (cx.session.node.clone(), slot.name.clone());
-        let mut holders = cx.session.node.slot_holders.0.lock();
+        let mut holders = cx.session.node.slot_holders.by_slot.lock();
         if let Some(Holder { pid, .. }) = holders.get(&slot.id) {
             bail!(OBJECT_IN_USE, "replication slot \"{name}\" is active for PID {pid}");
         }
@@ -88,7 +92,7 @@ impl Hold {
     }
 
     pub fn show(&self, progress: Option<Progress>) {
-        if let Some(holder) = self.node.slot_holders.0.lock().get_mut(&self.id) {
+        if let Some(holder) = self.node.slot_holders.by_slot.lock().get_mut(&self.id) {
             holder.progress = progress;
         }
     }
@@ -100,7 +104,7 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.node.slot_holders.0.lock().remove(&self.id);
+        self.node.slot_holders.by_slot.lock().remove(&self.id);
     }
 }
 
@@ -202,7 +206,8 @@ impl Context {
     pub(super) async fn hold_slot(&mut self, name: &str) -> Result<(Arc<Hold>, Slot)> {
         self.require_slots().await?;
         self.edit_slots(|cx, slots| {
-            let slot = slots.iter().find(|slot| slot.name == name).ok_or_else(|| missing(name))?;
+            let slot = slots.iter().find(|slot| slot.name == name && !lingers(slot));
+            let slot = slot.ok_or_else(|| missing(name))?;
             let confirmed = cx.session.replication.moves.position_of(slot);
             Ok((Hold::take(cx, slot)?, Slot { confirmed, ..slot.clone() }))
         })
@@ -232,6 +237,10 @@ impl Context {
 
     pub(super) async fn drop_slot(&mut self, name: &str) -> Result<()> {
         let (hold, _) = self.hold_slot(name).await?;
+        self.drop_held_slot(&hold).await
+    }
+
+    pub(super) async fn drop_held_slot(&mut self, hold: &Hold) -> Result<()> {
         self.commit_to_slots(|slots| {
             slots.retain(|slot| slot.id != hold.id);
             Ok(())

@@ -9,6 +9,7 @@ use ledgerline_engine::Transaction;
 use ledgerline_host::Gauge;
 use ledgerline_value::Result;
 
+use super::lingering::lingers;
 use super::slots::{self, Locked, begin_aside};
 use crate::ddl;
 use crate::session::settings::table::{self, SLOT_BOUND};
@@ -79,18 +80,25 @@ impl SlotUpkeep {
         let bound = bound(catalog, &txn);
         self.bound_bytes.set(bound as i64);
         let mut locked = Locked::take(&self.node, &mut txn).await?;
+        self.node.slot_holders.deadlines.remove_due(&mut locked.slots);
         let snapshot = txn.latest().sql()?;
         let mut horizon = txn.change_position(&snapshot).await.sql()?;
-        let (mut most, mut given_up) = (0, Vec::new());
+        let (mut most, mut given_up) = (0_u64, Vec::new());
         for slot in locked.slots.iter_mut().filter(|slot| slot.state != SlotState::Lost) {
             let held = txn.change_bytes_after(&snapshot, slot.confirmed).await.sql()?;
             if held > bound {
                 slot.state = SlotState::Lost;
-                given_up.push(slot.name.clone());
             } else {
-                (most, horizon) = (most.max(held), horizon.min(slot.confirmed));
+                horizon = horizon.min(slot.confirmed);
+            }
+            match slot.state {
+                // No operator can act on a slot that has been dropped.
+                _ if lingers(slot) => {}
+                SlotState::Lost => given_up.push(slot.name.clone()),
+                _ => most = most.max(held),
             }
         }
+        locked.slots.retain(|it| !lingers(it) || it.state != SlotState::Lost);
         locked.save(&mut txn).await?;
         txn.commit().await.sql()?.wait().await.sql()?;
         given_up.iter().for_each(|name| report(name));

@@ -4,6 +4,7 @@ use ledgerline_catalog::predefined::READ_ALL_STATS;
 use ledgerline_catalog::{EngineResult, SlotState};
 use ledgerline_value::{PgLsn, Result, Value};
 
+use super::lingering::lingers;
 use super::slots::{self, Holder};
 use super::upkeep::bound;
 use crate::Context;
@@ -43,7 +44,8 @@ pub fn relations() -> Vec<SystemRelation> {
 async fn slot_rows(cx: &mut Context) -> Result<Vec<Row>> {
     let (node, latest) = (cx.session.node.clone(), cx.txn.latest().sql()?);
     let mut rows = Vec::new();
-    for mut slot in slots::read(&node, &mut cx.txn, &latest).await? {
+    let slots = slots::read(&node, &mut cx.txn, &latest).await?;
+    for mut slot in slots.into_iter().filter(|it| !lingers(it)) {
         slot.confirmed = cx.session.replication.moves.position_of(&slot);
         let holder = node.slot_holders.of(&slot);
         let reported = holder.and_then(|holder| holder.progress).map_or(0, |it| it.flushed);
