@@ -17,6 +17,8 @@ use crate::session::{Session, SharedState};
 
 /// However little room storage has, a slot may hold back this much.
 const BOUND_WHILE_FULL: u64 = 64 << 20;
+/// The room that commits may need between the giving up of a slot and the reuse of its pages.
+const RESERVE: u64 = 4 << 30;
 /// A long trim stops after this, so that the bound is still looked at.
 const TRIM_TIME: Duration = Duration::from_secs(5);
 /// Consumers cannot confirm anything while a pass waits for other DDL.
@@ -29,14 +31,19 @@ pub struct SlotUpkeep {
     lost: Gauge,
 }
 
-/// How many bytes of changes one slot may hold back. That is no more than the room that is left, so
-/// a stopped consumer loses its slot before anyone's write is refused.
-pub(super) fn bound(catalog: &Catalog, txn: &Transaction) -> u64 {
+/// How many bytes of changes a slot may hold back, if it now holds `held`.
+pub(super) fn bound(catalog: &Catalog, txn: &Transaction, held: u64) -> u64 {
     let set = catalog.first_database().settings.iter().find(|(name, _)| name == SLOT_BOUND);
     let text =
         set.map(|(_, value)| value.as_str()).or(table::find(SLOT_BOUND).map(|it| it.default));
     let chosen = text.and_then(table::megabytes).expect("a stored setting is valid") << 20;
-    chosen.min(txn.room_for_growth().max(BOUND_WHILE_FULL))
+    chosen.min(bound_by_room(held, txn.room_for_growth()))
+}
+
+/// A slot may take all the room but the reserve. Within that it may hold no more than is left, so a
+/// stopped consumer loses its slot before anyone's write is refused, and one that keeps up does not.
+fn bound_by_room(held: u64, room: u64) -> u64 {
+    held.saturating_add(room).saturating_sub(RESERVE).max(room).max(BOUND_WHILE_FULL)
 }
 
 impl SlotUpkeep {
@@ -77,8 +84,6 @@ impl SlotUpkeep {
     /// any change, and the slots.
     async fn enforce(&self, catalog: &Catalog, report: &impl Fn(&str)) -> Result<(u64, Locked)> {
         let mut txn = begin_aside(&self.node);
-        let bound = bound(catalog, &txn);
-        self.bound_bytes.set(bound as i64);
         let mut locked = Locked::take(&self.node, &mut txn).await?;
         self.node.slot_holders.deadlines.remove_due(&mut locked.slots);
         let snapshot = txn.latest().sql()?;
@@ -86,7 +91,7 @@ impl SlotUpkeep {
         let (mut most, mut given_up) = (0_u64, Vec::new());
         for slot in locked.slots.iter_mut().filter(|slot| slot.state != SlotState::Lost) {
             let held = txn.change_bytes_after(&snapshot, slot.confirmed).await.sql()?;
-            if held > bound {
+            if held > bound(catalog, &txn, held) {
                 slot.state = SlotState::Lost;
             } else {
                 horizon = horizon.min(slot.confirmed);
@@ -99,6 +104,7 @@ impl SlotUpkeep {
             }
         }
         locked.slots.retain(|it| !lingers(it) || it.state != SlotState::Lost);
+        self.bound_bytes.set(bound(catalog, &txn, most) as i64);
         locked.save(&mut txn).await?;
         txn.commit().await.sql()?.wait().await.sql()?;
         given_up.iter().for_each(|name| report(name));
@@ -134,4 +140,17 @@ fn needed_by(list: &Locked, database: DatabaseId) -> Captured {
     let whole =
         list.slots.iter().filter(|it| it.database == database && it.state != SlotState::Lost);
     whole.map(|slot| slot.plugin.needs()).max().unwrap_or(Captured::NoTables)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_is_kept_until_only_the_reserve_is_left() {
+        for (free, kept) in [(6, 3), (8, 4), (20, 16), (60, 56)] {
+            let fits = |held: &u64| held << 30 <= bound_by_room(held << 30, (free - held) << 30);
+            assert_eq!((0..=free).take_while(fits).last(), Some(kept), "of {free} GB");
+        }
+    }
 }

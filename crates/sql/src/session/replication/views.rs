@@ -53,7 +53,7 @@ async fn slot_rows(cx: &mut Context) -> Result<Vec<Row>> {
         let mut room = None;
         if is_whole {
             let held = cx.txn.change_bytes_after(&latest, slot.confirmed).await.sql()?;
-            room = Some(bound(&cx.catalog, &cx.txn) as i64 - held as i64);
+            room = Some(bound(&cx.catalog, &cx.txn, held) as i64 - held as i64);
         }
         rows.push(row![
             slot.name,
