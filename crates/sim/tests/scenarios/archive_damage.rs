@@ -24,10 +24,23 @@ fn damage(stage: &Stage, is_meant: impl Fn(&str) -> bool) {
 async fn until_mended(stage: &Stage) -> bool {
     assert!(stage.restore(Target::Latest).await.is_err(), "the damage does not matter");
     let (deadline, mut has_shown) = (stage.sim.now() + 300 * SECOND, false);
-    while stage.restore(Target::Latest).await.is_err() {
-        assert!(stage.sim.now() < deadline, "the damage stays");
-        stage.wait(500 * MILLISECOND).await;
-        has_shown |= stage.archive_status().unwrap().has_open_gap;
+    let mending = async {
+        while stage.restore(Target::Latest).await.is_err() {
+            assert!(stage.sim.now() < deadline, "the damage stays");
+            stage.wait(500 * MILLISECOND).await;
+        }
+    };
+    // A small volume's gap can open and close between two restores.
+    let watching = async {
+        loop {
+            has_shown |= stage.archive_status().unwrap().has_open_gap;
+            stage.wait(5 * MILLISECOND).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = watching => {}
+        () = mending => {}
     }
     stage.until("no gap is open", || !stage.archive_status().unwrap().has_open_gap).await;
     has_shown

@@ -793,9 +793,9 @@ fn a_repair_that_waits_for_the_room_of_kept_layers_shows_until_they_are_removed(
 
 /// The volume opens on copies from before a failover, and so uses that epoch's number again. The right
 /// disk of a1 then returns with `harm` done. Gives its id.
-async fn return_from_a_reused_epoch(stage: &Stage, harm: impl Fn(&Node)) -> NodeId {
+async fn return_from_a_reused_epoch(stage: &Stage, kept: Lsn, harm: impl Fn(&Node)) -> NodeId {
     let (right, old) = (stage.named("a1"), stage.all());
-    let (disk, kept) = (stage.disk_of(&right), stage.commit().await);
+    let disk = stage.disk_of(&right);
     stage.wait(2 * SECOND).await;
     let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
     stage.writer().unwrap().kill();
@@ -809,7 +809,9 @@ async fn return_from_a_reused_epoch(stage: &Stage, harm: impl Fn(&Node)) -> Node
     stage.referee().log.forget_last_cut();
     stage.referee().log.forget_batches_after(kept);
     stage.restart(&old);
-    assert_eq!(stage.commit().await, lost);
+    let again = stage.commit().await;
+    assert_eq!(again.epoch(), lost.epoch());
+    assert_eq!(again == lost, kept == Lsn::ZERO, "only an empty volume repeats the LSN too");
     right.power_off();
     right.drive().restore(&newest);
     harm(&right);
@@ -821,12 +823,15 @@ async fn return_from_a_reused_epoch(stage: &Stage, harm: impl Fn(&Node)) -> Node
 /// Only the orders tell two uses of an epoch's number apart.
 #[test]
 fn a_disk_without_its_orders_reports_and_keeps_an_epoch_whose_number_was_used_again() {
-    play(six_nodes, async |stage| {
-        let disk = return_from_a_reused_epoch(stage, |node| damage(node, "orders")).await;
-        assert_eq!(stage.gauge("storage_set_aside_disks"), 1, "there is no alarm");
-        let is_erased = makes_room(stage, &stage.named("a1"), disk).await;
-        assert!(!is_erased, "the only copy of a commit was given up");
-    });
+    for is_empty in [true, false] {
+        play(six_nodes, async |stage| {
+            let kept = if is_empty { Lsn::ZERO } else { stage.commit().await };
+            let disk = return_from_a_reused_epoch(stage, kept, |node| damage(node, "orders")).await;
+            assert_eq!(stage.gauge("storage_set_aside_disks"), 1, "there is no alarm");
+            let is_erased = makes_room(stage, &stage.named("a1"), disk).await;
+            assert!(!is_erased, "the only copy of a commit was given up");
+        });
+    }
 }
 
 #[test]
