@@ -14,6 +14,6 @@ functions too, and drops it at its end or when it is closed. No list of the ways
 | The client closes or replaces it earlier | Stored | As in PostgreSQL, and as with `LIMIT` |
 | An error or a rollback closes it earlier | Forgotten | Its statement has not succeeded |
 | A second call succeeds behind an open one | Shares the first one's fate | A slot has one position, so storing it would skip the first's changes |
-| A routine commits inside its loop | Stored when the loop ends, or with the next commit if it has written since | A failure then repeats changes, and loses none |
+| A routine commits inside its loop | Stored when the loop ends, if it committed after its last row and has not written since. Otherwise with the next commit | A failure then repeats changes, and loses none |
 
 **Dropped:** giving the move to the client's statement. A procedure that drains a slot for days would never have stored one.

@@ -87,12 +87,15 @@ async fn a_held_cursor_moves_its_slot_with_the_commit_that_keeps_it() {
 
 #[tokio::test]
 async fn a_routines_commit_moves_the_slot_only_for_the_queries_that_it_has_finished_with() {
-    let each = format!("FOR d IN SELECT data FROM {GET} LOOP INSERT INTO sink VALUES (NULL);");
+    let read = format!("FOR d IN SELECT data FROM {GET} LOOP");
+    let each = format!("{read} INSERT INTO sink VALUES (NULL);");
     for (body, left) in [
         (format!("{each} COMMIT; RAISE 'no'; END LOOP;"), "3"),
         (format!("{each} CALL commits(); RAISE 'no'; END LOOP;"), "3"),
         (format!("{each} END LOOP;"), "3"),
         (format!("{each} COMMIT; INSERT INTO sink VALUES (NULL); END LOOP;"), "3"),
+        (format!("{each} ROLLBACK; END LOOP;"), "3"),
+        (format!("{read} IF right(d, 1) = '2' THEN COMMIT; END IF; END LOOP;"), "3"),
         (format!("{each} END LOOP; COMMIT;"), "0"),
         (format!("{each} EXIT; END LOOP; COMMIT;"), "0"),
         (format!("{each} COMMIT; END LOOP;"), "0"),

@@ -533,7 +533,7 @@ impl<'a> Frame<'a> {
         if !self.may_commit() {
             bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
         }
-        self.detach_iterations(cx).await?;
+        self.detach_iterations(cx, commit).await?;
         if commit {
             Box::pin(cx.read_held_cursors()).await?;
         }

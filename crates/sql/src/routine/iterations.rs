@@ -27,8 +27,8 @@ pub struct Iterating {
     pub number: u64,
     /// Whether a `FOR` is going through it, so that it must outlast a commit.
     is_loop: bool,
-    /// Whether it has outlasted its transaction.
-    is_detached: bool,
+    /// What `passed` was at the routine's last commit.
+    committed: Option<i64>,
 }
 
 enum Items {
@@ -93,7 +93,7 @@ impl Frame<'_> {
             portal,
             number: self.started,
             is_loop: false,
-            is_detached: false,
+            committed: None,
         });
         self.started += 1;
         if matches!(source, Source::Cursor { .. }) && !self.named.contains(&at) {
@@ -304,11 +304,12 @@ impl Frame<'_> {
     }
 
     pub async fn finish_loop(&mut self, cx: &mut Context, at: Iteration) -> Result<()> {
-        let ended = self.iterations[at].take().map(|it| (it.passed, it.is_detached));
-        let (passed, is_detached) = ended.unwrap_or_default();
+        let ended = self.iterations[at].take().map(|it| (it.passed, it.committed));
+        let (passed, committed) = ended.unwrap_or_default();
         self.set_found(passed > 0);
-        // The loop has committed all that it made of its rows, and no other commit need follow.
-        if is_detached && !cx.txn.has_writes() {
+        // No other commit need follow one that covered the last row. Rows that came after a commit may
+        // still be in variables, so they wait for the next.
+        if committed == Some(passed) && !cx.txn.has_writes() {
             Box::pin(cx.commit_slot_moves()).await?;
         }
         Ok(())
@@ -316,15 +317,18 @@ impl Frame<'_> {
 
     /// Before the transaction ends, closes the cursors of this routine and its callers, and reads
     /// their loops to the end.
-    pub async fn detach_iterations(&mut self, cx: &mut Context) -> Result<()> {
+    pub async fn detach_iterations(&mut self, cx: &mut Context, commits: bool) -> Result<()> {
         let callers = self.callers.iter_mut().flat_map(|callers| callers.0.iter_mut().flatten());
         for place in callers.chain(&mut self.iterations) {
             place.take_if(|open| !open.is_loop);
-            let Some(Iterating { items: Items::Rows { stream, .. }, is_detached, .. }) = place
+            let Some(Iterating { items: Items::Rows { stream, .. }, passed, committed, .. }) =
+                place
             else {
                 continue;
             };
-            *is_detached = true;
+            if commits {
+                *committed = Some(*passed);
+            }
             // Its rows would tell of writes that a rollback had undone.
             if stream.plan().is_some_and(|plan| !plan.is_lazy()) {
                 bail!(
