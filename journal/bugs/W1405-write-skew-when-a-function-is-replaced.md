@@ -12,7 +12,7 @@ A call locks nothing, and the catalog's reads are not noted.
 At `SERIALIZABLE` each call counts as a read of the function's row in the catalog, which the commit checks like any other. Triggers, views, policies and defaults call through the same place.
 A lock was weighed and dropped, since `CREATE OR REPLACE FUNCTION` would then wait for every open caller.
 
-The kin: after a replacement, an older snapshot ran the new body on the old rows. At `SERIALIZABLE` that call now gets `40001`. Domains and enums have the same gap, which is W2750.
+The kin: after a replacement, an older snapshot ran the new body on the old rows. At `SERIALIZABLE` that call now gets `40001`. Domains and enums had the same gap, which is W2750.
 
 **Cost:** a serializable writer retries if a function that it called is altered in any way before it commits.
 

@@ -9,8 +9,12 @@ Two `SERIALIZABLE` transactions commit, though one acted on a cast to a domain o
 Only a table's lock guards a type. A cast, or a routine's variable, locks nothing and notes no read.
 
 ## Fix
-None yet, and none was tried. A call has one place to note its read, but types are used in the binder, in cached plans and in pure expressions.
-Counting every type as read would close it, and would fail every serializable writer that is open across any `ALTER TYPE`.
+The binder lists the types and functions of all that it binds, and a plan or an expression keeps that list. A serializable transaction gathers the lists of what it compiles or runs,
+with the types of routines' variables and of parameters. Its commit counts them as reads of the catalog (`session/unguarded.rs`).
+Compiling counts too, since a literal that an enum refused tells as much as one that it took. The kin were composite types, and the row types of tables that it did not lock.
+Counting every type as read was dropped: it would fail every serializable writer that is open across any `ALTER TYPE`.
+
+**Cost:** a serializable writer retries if a type that it used is altered in any way before it commits.
 
 ## Test
-`checks/known-bugs/W2750-write-skew-when-a-type-is-altered.py`, which is expected to fail.
+`crates/server/tests/server/altered_types.rs`.

@@ -162,14 +162,19 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
-    /// Counts a call in a SERIALIZABLE transaction as a read of the function, which no lock guards. Fails
-    /// with 40001 if the call would run another body than the snapshot's.
-    pub fn note_call(&self, txn: &mut Transaction, function: Oid) -> Result<()> {
-        txn.note_catalog_read(&self.database.key(function));
+    /// Keeps a SERIALIZABLE transaction from committing writes after a change to this object.
+    pub fn note_read(&self, txn: &mut Transaction, object: Oid) {
+        txn.note_catalog_read(&self.database.key(object));
+    }
+
+    /// Fails with 40001 if a call would not do what it did in the transaction's snapshot.
+    pub fn confirm_same_function(&self, function: Oid) -> Result<()> {
         let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };
         let versions = in_snapshot.function(function).zip(newest.function(function));
         if versions.is_some_and(|(was, is)| {
             (&was.body, was.strict, &was.settings) != (&is.body, is.strict, &is.settings)
+                || was.aggregate != is.aggregate
+                || was.inputs().zip(is.inputs()).any(|(was, is)| was.default != is.default)
         }) {
             return Err(altered_concurrently());
         }

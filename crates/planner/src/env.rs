@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::{Catalog, Namer, Oid, SearchPath};
+use ledgerline_value::panics::Mutex;
 use ledgerline_value::{self as value, Field, Result, Signature, SqlError, Volatility};
 
+use crate::Definitions;
 use crate::moment::Moments;
 
 /// What the binder and the planner may consult. It is read-only and has no transaction, so planning
@@ -20,6 +22,8 @@ pub struct PlanEnv<'a> {
     pub uncommitted_labels: &'a [(Oid, Vec<u8>)],
     /// The indexes that are newer than the snapshot which the statement will read.
     pub unreadable_indexes: &'a [ledgerline_catalog::TreeId],
+    /// Gets all that is bound, even for SQL that then fails.
+    pub relied_on: Option<&'a Mutex<Definitions>>,
     /// When the session first read the literals that depend on the clock or the time zone.
     pub moments: &'a Moments,
     /// Whether an immutable function is running, so that an index may hold the result.

@@ -2,6 +2,7 @@
 
 pub mod bind;
 mod command;
+mod definitions;
 mod env;
 pub mod expr;
 pub mod logical;
@@ -17,6 +18,7 @@ pub mod write_rules;
 mod writing_calls;
 
 pub use command::Command;
+pub use definitions::Definitions;
 pub use env::{PlanEnv, SystemFunction};
 pub use rule_owners::{RuleUse, has_rights_of, role_for_rules};
 pub use statement::{

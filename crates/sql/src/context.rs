@@ -7,7 +7,8 @@ use ledgerline_catalog::{
 };
 use ledgerline_engine::{Isolation, Snapshot, Transaction, TreeId};
 use ledgerline_memory::Account;
-use ledgerline_planner::PlanEnv;
+use ledgerline_planner::{Definitions, PlanEnv};
+use ledgerline_value::panics::Mutex;
 use ledgerline_value::{self as value, Result, Volatility};
 use rustc_hash::FxHashSet;
 
@@ -64,6 +65,8 @@ pub struct ExecState {
     /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
     pub(crate) emptied_trees: FxHashSet<TreeId>,
     pub(crate) newer_indexes: NewerIndexes,
+    /// The types and functions that a `SERIALIZABLE` transaction has used.
+    pub(crate) relied_on: Mutex<Definitions>,
     /// The snapshots that the transaction has exported.
     pub(crate) exports: Vec<crate::session::Export>,
     /// What `ledgerline_verify_step` has left for its next call.
@@ -107,6 +110,7 @@ impl ExecState {
         self.new_labels.clear();
         self.emptied_trees.clear();
         self.newer_indexes = NewerIndexes::default();
+        self.relied_on = Mutex::default();
         self.exports.clear();
         self.deferred.end_transaction();
     }
@@ -236,6 +240,7 @@ impl Context {
             eval: &self.env,
             uncommitted_labels: &self.exec.new_labels,
             unreadable_indexes: self.unreadable_indexes().map_or(&[], |it| &it.trees),
+            relied_on: self.relied_on(),
             moments: &self.session.moments,
             in_immutable: self.exec.in_immutable,
             system_functions: crate::pg_catalog::functions,

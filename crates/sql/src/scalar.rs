@@ -4,9 +4,9 @@ use std::pin::pin;
 
 use ledgerline_catalog::{Column, ColumnId, EngineResult, Oid, Relation};
 use ledgerline_memory::meter::Footprint;
-use ledgerline_planner::WriteEffects;
 use ledgerline_planner::bind::{Binder, Choices, Found};
 use ledgerline_planner::expr::{Expr, Kind, Scope, lower_over_table};
+use ledgerline_planner::{Definitions, WriteEffects};
 use ledgerline_value::panics::metered;
 use ledgerline_value::{Coercion, Result, Type, Value, Volatility, error};
 use pg_query::protobuf::Node;
@@ -20,6 +20,7 @@ pub struct Scalar {
     pub ty: Type,
     /// The functions and types that it names.
     pub uses: Vec<Oid>,
+    pub(crate) definitions: Definitions,
     /// The table's columns that it reads.
     pub columns: Vec<ColumnId>,
     pub volatility: Volatility,
@@ -98,13 +99,15 @@ impl Scalar {
     }
 
     fn bound(cx: &Context, (expr, footprint): (Expr, Footprint), found: Found) -> Scalar {
-        Scalar { choices: found.choices, footprint, ..Scalar::new(cx, &expr, found.uses) }
+        let Found { choices, definitions, uses, .. } = found;
+        Scalar { choices, definitions, footprint, ..Scalar::new(cx, &expr, uses) }
     }
 
     pub(crate) fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
         Scalar {
             ty: expr.ty.clone(),
             uses,
+            definitions: Definitions::default(),
             columns: expr.columns().iter().map(|id| id.0).collect(),
             volatility: expr.volatility(),
             choices: None,
@@ -159,9 +162,11 @@ impl Scalar {
         typmod: i32,
         how: Coercion,
     ) -> Result<Option<Scalar>> {
-        let converted =
-            Binder::new(cx.plan_env(), &[], None).try_coerce_to_fit(self.expr, ty, typmod, how)?;
+        let mut binder = Binder::new(cx.plan_env(), &[], None);
+        binder.found.definitions = self.definitions;
+        let converted = binder.try_coerce_to_fit(self.expr, ty, typmod, how)?;
         Ok(converted.map(|expr| Scalar {
+            definitions: binder.found.definitions,
             columns: self.columns,
             choices: self.choices,
             footprint: self.footprint,
@@ -171,6 +176,7 @@ impl Scalar {
 
     /// `inputs` are the parameters, or the table's row by [`ColumnId`].
     pub async fn eval(&self, cx: &mut Context, inputs: &[Value]) -> Result<Value> {
+        cx.rely_on(&self.definitions);
         let mut state = Scalar::start(cx, self.needs_snapshot)?;
         let backend = cx.session.backend.clone();
         let mut run = Run::new(cx, inputs, &mut state);
@@ -202,6 +208,7 @@ impl Scalar {
         let (mut run, mut values) =
             (Run::new(cx, inputs, &mut state), Vec::with_capacity(all.len()));
         for scalar in all {
+            run.cx.rely_on(&scalar.definitions);
             values.push(backend.evaluating(pin!(run.eval(&scalar.expr, inputs))).await?);
         }
         Ok(values)
@@ -221,6 +228,7 @@ impl Scalar {
     /// The same with no future; `None` if it calls something that may have to wait.
     #[inline]
     pub fn eval_now(&self, cx: &Context, inputs: &[Value]) -> Option<Result<Value>> {
+        cx.rely_on(&self.definitions);
         let scope = Scope { row: inputs, params: inputs, ..Scope::empty(&cx.env) };
         (!self.expr.waits).then(|| self.expr.eval(&scope))
     }

@@ -554,6 +554,7 @@ impl Binder<'_> {
             allowed.or_else(|denial| self.deny(denial))?;
         }
         self.note_use(function.oid);
+        self.rely_on(|it| _ = it.add(function.oid));
         self.found.calls_routines = true;
         self.found.calls_stable_routines |= function.volatility != Volatility::Volatile;
         let mut given: Vec<_> = order.iter().copied().zip(args).collect();

@@ -44,6 +44,7 @@ impl Binder<'_> {
         if expr.ty == *ty || (*ty == Type::Record && matches!(expr.ty, Type::Composite(_))) {
             return Ok(Some(expr));
         }
+        self.rely_on(|it| it.add_type(ty));
         // This would round a trigger's row on its way back, as in `RETURN coalesce(new, old)`.
         if let (Kind::Param(slot), Type::Composite(_)) = (&expr.kind, ty)
             && self.variables.is_some_and(|variables| variables.has_left_type(*slot, ty))

@@ -69,7 +69,9 @@ impl Binder<'_> {
         {
             self.note_failure(expr);
         }
-        bound.map(|expr| expr.at(location)).map_err(|error| error.at(location))
+        let expr = bound.map_err(|error| error.at(location))?;
+        self.rely_on(|it| it.add_type(&expr.ty));
+        Ok(expr.at(location))
     }
 
     pub(super) fn exprs(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {

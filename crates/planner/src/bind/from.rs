@@ -377,6 +377,7 @@ impl Binder<'_> {
                     let (ty, typmod) =
                         self.env.catalog.resolve_type(&self.path, required(&column.type_name)?)?;
                     self.found.resolved.push(ty.oid());
+                    self.rely_on(|it| it.add_type(&ty));
                     Ok(Field { name: column.colname.clone(), ty, typmod, column: None })
                 });
                 let fields: std::sync::Arc<[Field]> = fields.collect::<Result<_>>()?;

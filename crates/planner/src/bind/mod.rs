@@ -41,11 +41,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_catalog::{ColumnId, FIRST_USER_OID, LockMode, Oid, SearchPath};
+use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, Type, Value, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
 use scope::{Item, Level};
 
+use crate::Definitions;
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Table, Write};
 use crate::{PlanEnv, Variables};
@@ -135,6 +137,8 @@ pub struct Found {
     pub views: Vec<(Arc<ledgerline_catalog::Relation>, Vec<Option<ColId>>)>,
     pub locks: Vec<(Oid, LockMode)>,
     pub uses: Vec<Oid>,
+    /// Unlike `uses`, these include what stored SQL names, and types that nothing names.
+    pub definitions: Definitions,
     /// What its names stand for, in order and with repeats. Built-in functions are left out.
     pub resolved: Vec<Oid>,
     /// What the query refers to, which is collected only for a view's query.
@@ -267,6 +271,12 @@ impl<'a> Binder<'a> {
         self
     }
 
+    /// Has all that it relies on noted here, with the rules of tables, which have binders of their own.
+    pub fn noting_in(mut self, relied_on: &'a Mutex<Definitions>) -> Binder<'a> {
+        self.env.relied_on = Some(relied_on);
+        self
+    }
+
     fn new_id(&mut self, name: &str) -> usize {
         self.found.names.push(name.to_owned());
         self.found.names.len() - 1
@@ -280,6 +290,13 @@ impl<'a> Binder<'a> {
         self.found.resolved.push(oid);
         if !self.in_stored_sql && !self.found.uses.contains(&oid) {
             self.found.uses.push(oid);
+        }
+    }
+
+    fn rely_on(&mut self, add: impl Fn(&mut Definitions)) {
+        add(&mut self.found.definitions);
+        if let Some(relied_on) = self.env.relied_on {
+            add(&mut relied_on.lock());
         }
     }
 

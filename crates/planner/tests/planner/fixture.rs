@@ -47,6 +47,7 @@ impl Session {
             eval: &value::Context::new(),
             uncommitted_labels: &[],
             unreadable_indexes: &[],
+            relied_on: None,
             moments: &Moments::default(),
             in_immutable: false,
             system_functions: |_| &[],

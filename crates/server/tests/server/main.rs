@@ -1,5 +1,6 @@
 //! The server as its clients meet it: real sockets, over a volume in memory.
 
+mod altered_types;
 mod bad_input;
 mod balancing;
 mod barrier_upserts;

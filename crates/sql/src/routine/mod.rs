@@ -206,7 +206,9 @@ fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, 
     Box::pin(async move {
         let Invocation { function, args, table, set, callers } = invocation;
         if cx.txn.isolation() == ledgerline_engine::Isolation::Serializable {
-            cx.catalog.note_call(&mut cx.txn, function.oid)?;
+            cx.catalog.note_read(&mut cx.txn, function.oid);
+            cx.catalog.confirm_same_function(function.oid)?;
+            cx.rely_on_types(function.types());
         }
         if table.is_none() && function.returns == Type::Trigger {
             bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
@@ -258,6 +260,7 @@ async fn run(
     if cx.session.call_depth >= MAX_CALL_DEPTH || stack::is_exhausted() {
         return Err(ledgerline_catalog::parse::too_deep());
     }
+    cx.rely_on_types(routine.program.namespace.variables.iter().map(|it| &it.ty));
     cx.session.call_depth += 1;
     let buffers = cx.session.spare_buffers.take().unwrap_or_default();
     let mut frame = Frame::new(routine, buffers, args, set, callers);

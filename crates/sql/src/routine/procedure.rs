@@ -76,7 +76,7 @@ impl ProcedureCall {
             choose(cx, &call.funcname, &given, &types).map_err(|error| error.at(call.location))?;
 
         // Put the arguments in the order of the parameters, with defaults for those left out.
-        let mut arguments = Vec::new();
+        let mut arguments: Vec<Scalar> = Vec::new();
         let mut output_positions = Vec::new();
         for (index, parameter) in procedure.parameters.iter().enumerate() {
             let position = order.iter().position(|&chosen| chosen == index);
@@ -91,6 +91,10 @@ impl ProcedureCall {
             };
             let cast = binder.coerce(argument, &parameter.ty, Coercion::Assignment)?;
             arguments.extend(is_input.then(|| Scalar::new(cx, &cast, Vec::new())));
+        }
+        // They are evaluated together, so one can stand for all.
+        if let Some(first) = arguments.first_mut() {
+            first.definitions = std::mem::take(&mut binder.found.definitions);
         }
         let param_types = binder.found.params.clone();
         let footprint = Footprint::default();

@@ -370,6 +370,7 @@ impl Session {
             );
         }
         let mut portal = self.cx.session.portals.open(portal_name, statement.clone())?;
+        self.cx.rely_on_types(&statement.param_types);
         for (index, (param, ty)) in params.iter().zip(&statement.param_types).enumerate() {
             let value = ledgerline_value::panics::pure(|| match param {
                 None => Ok(ledgerline_value::Value::Null),

@@ -118,6 +118,7 @@ impl Context {
         }
         let is_serializable = self.txn.isolation() == engine::Isolation::Serializable;
         if checked.is_ok() && is_serializable && self.txn.has_writes() {
+            self.note_definitions_as_read();
             checked = Box::pin(self.confirm_unguarded_tables()).await;
         }
         if checked.is_ok() && self.catalog.is_changed() {

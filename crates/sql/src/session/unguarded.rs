@@ -1,16 +1,67 @@
-//! Checking the definitions that a SERIALIZABLE transaction relied on, and then stopped guarding.
+//! Checking the definitions that a SERIALIZABLE transaction relied on, and does not guard.
 //!
 //! A table's lock keeps its rules and partitions as they are until the commit. A rollback to a savepoint
 //! frees that lock, but the client keeps what it learnt: that a check refused a row, or that none did.
+//! Types and functions have no lock at all, so each that it has used counts as a read of the catalog.
 
-use ledgerline_catalog::{EngineResult, Oid, altered_concurrently};
-use ledgerline_engine::{Error, LockMode, LockName, Wait};
+use ledgerline_catalog::{EngineResult, Object, Oid, altered_concurrently};
+use ledgerline_engine::{Error, Isolation, LockMode, LockName, Wait};
+use ledgerline_planner::Definitions;
+use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, Type};
 
 use crate::Context;
 
 impl Context {
-    /// Locks those tables again, with their columns' domains, and fails with 40001 if one has changed.
+    /// Where the types and functions that the transaction uses are noted, if they must be.
+    #[inline]
+    pub(crate) fn relied_on(&self) -> Option<&Mutex<Definitions>> {
+        (self.txn.isolation() == Isolation::Serializable).then_some(&self.exec.relied_on)
+    }
+
+    /// Call on running what an earlier transaction may have compiled.
+    #[inline]
+    pub(crate) fn rely_on(&self, definitions: &Definitions) {
+        if let Some(relied_on) = self.relied_on() {
+            relied_on.lock().add_all(definitions);
+        }
+    }
+
+    /// Call before converting values to these types outside any expression.
+    #[inline]
+    pub(crate) fn rely_on_types<'a>(&self, types: impl IntoIterator<Item = &'a Type>) {
+        if let Some(mut relied_on) = self.relied_on().map(Mutex::lock) {
+            types.into_iter().for_each(|ty| relied_on.add_type(ty));
+        }
+    }
+
+    /// Has the commit fail if one of those has changed since the snapshot.
+    pub(super) fn note_definitions_as_read(&mut self) {
+        let mut all = std::mem::take(&mut *self.exec.relied_on.lock());
+        let mut unnoted: Vec<_> = all.oids().collect();
+        while let Some(oid) = unnoted.pop() {
+            let definition = self.catalog.type_definition(oid);
+            match definition {
+                Some(Object::Domain(domain)) => {
+                    let uses = domain.checks.iter().flat_map(|it| &it.expression.uses);
+                    unnoted.extend(uses.filter(|&&oid| all.add(oid)));
+                }
+                // Its lock guards a table's row type, and allows changes that leave that alone.
+                Some(Object::Relation(table)) => {
+                    let name = LockName::Object(table.oid.into());
+                    if self.txn.keeps_out(name, LockMode::AccessExclusive)
+                        && !self.catalog.has_outdated_columns(&[table.oid])
+                    {
+                        continue;
+                    }
+                }
+                _ => {}
+            }
+            self.catalog.note_read(&mut self.txn, definition.map_or(oid, Object::oid));
+        }
+    }
+
+    /// Locks the tables that it has freed, with their columns' domains, and fails with 40001 if one has changed.
     /// Call it before committing writes. A transaction without any has its place at its snapshot.
     pub(super) async fn confirm_unguarded_tables(&mut self) -> Result<()> {
         for (table, mode) in self.txn.take_unguarded_tables() {

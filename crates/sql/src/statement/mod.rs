@@ -13,8 +13,9 @@ use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::bind::{Binder, Found, Parameterization};
 use ledgerline_planner::plan::WritePlan;
 use ledgerline_planner::{
-    Body, Command, PlannedStatement, ResultColumn, Variables, plan_statement,
+    Body, Command, Definitions, PlannedStatement, ResultColumn, Variables, plan_statement,
 };
+use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, Type, Value};
 use pg_query::NodeEnum;
 use pg_query::protobuf::TypeName;
@@ -35,6 +36,7 @@ pub struct Plan {
     pub columns: Option<Vec<ResultColumn>>,
     /// The relations, functions and types that it names.
     pub uses: Vec<Oid>,
+    definitions: Definitions,
     /// See [`Found::resolved`].
     resolved: Vec<Oid>,
     /// What the query's names refer to. The binder records this only for SQL that will be stored,
@@ -138,6 +140,7 @@ impl Plan {
             param_types: Vec::new(),
             columns: None,
             uses: Vec::new(),
+            definitions: Definitions::default(),
             resolved: Vec::new(),
             references: None,
             choices: None,
@@ -251,6 +254,10 @@ fn compile_finding<T>(
 }
 
 fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
+    let relied_on = Mutex::default();
+    let planned = plan_statement(binder.noting_in(&relied_on), node);
+    let definitions = relied_on.into_inner();
+    cx.rely_on(&definitions);
     let PlannedStatement {
         command,
         param_types,
@@ -261,7 +268,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         spares_its_table,
         mut found,
         bound,
-    } = plan_statement(binder, node)?;
+    } = planned?;
     let plan = Plan {
         tables: found.tables.iter().map(|table| table.relation.oid).collect(),
         spares_its_table,
@@ -271,6 +278,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         param_types,
         columns,
         uses: std::mem::take(&mut found.uses),
+        definitions,
         resolved: std::mem::take(&mut found.resolved),
         choices: found.choices.take(),
         references: found.references.take(),

@@ -174,6 +174,10 @@ impl Plan {
                 });
             }
         }
+        if cx.relied_on().is_some() && self.is_current(cx) {
+            cx.rely_on(&self.definitions);
+            self.definitions.oids().try_for_each(|it| cx.catalog.confirm_same_function(it))?;
+        }
         // Whoever sees the old columns comes before their change in any serial order.
         if cx.catalog.has_outdated_columns(&self.tables) {
             cx.txn.note_outdated_read();
