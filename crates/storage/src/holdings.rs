@@ -34,8 +34,9 @@ pub struct Holdings {
     /// The manifest says how far the layers go, or the writer that sent them still runs, and the orders
     /// show whose epochs they are of. The journal is no witness, as it may have lost its end.
     pub bounds_layers: bool,
-    /// Nothing that could be read later has been overlooked, and the history covers every slice. An
-    /// epoch's number alone may have been used twice (R13). True as well if no log is left at all.
+    /// Nothing that could be read later has been overlooked, no lost frame can hide a loss, and the
+    /// history covers every slice. An epoch's number alone may have been used twice (R13). True as well
+    /// if no log is left at all.
     pub is_certain: bool,
 }
 
@@ -98,17 +99,13 @@ impl Holdings {
                 slices.settle(durable);
             }
         };
-        let mut is_journal_empty = false;
-        let journaled = match disk.open(&name).await {
-            Ok(file) => {
-                // A process that dies while it formats a disk leaves such a journal.
-                is_journal_empty = file.size().await.is_ok_and(|bytes| bytes == 0);
-                journal::salvage(&*file, identity.id, identity.journal_block, visit).await
-            }
+        let salvaged = match disk.open(&name).await {
+            Ok(file) => journal::salvage(&*file, identity.id, identity.journal_block, visit).await,
             Err(error) => Err(error),
         };
-        let journaled = journaled.map_err(|error| note(LoadError::of_file(&name, error)));
-        let journaled = journaled.ok().flatten();
+        let salvaged = salvaged.map_err(|error| note(LoadError::of_file(&name, error)));
+        let salvaged = salvaged.unwrap_or_default();
+        let journaled = salvaged.durable;
         let names = disk.list().await.map_err(|error| note(error.into())).unwrap_or_default();
         let has_layers = names.iter().any(|name| identity.layer_file_number(name).is_some());
         told = told.max(journaled.unwrap_or_default());
@@ -145,7 +142,7 @@ impl Holdings {
             !has_failed && !is_outrun && (knows_layers || is_same_writer) && is_covered;
         // Without the manifest, nothing shows that the journal has not lost its end.
         let is_all_read = knows_layers || journaled.is_some() && (is_same_writer || !has_layers);
-        let is_empty = !has_layers && (is_journal_empty || !names.contains(&name));
+        let is_empty = !has_layers && (salvaged.is_empty || !names.contains(&name));
         let is_certain =
             !has_failed && (is_empty || is_all_read && !is_outrun && end.epoch() <= known_epoch);
         // The fork stays in `all`, so that the files are set aside: another disk may have had such a batch.
@@ -154,6 +151,9 @@ impl Holdings {
         {
             durable.history = shortened;
         }
-        Self { durable, all, bounds_layers, is_certain }
+        // A later claim may have gone on without the commits of those frames.
+        let hides_commits =
+            !is_empty && !is_same_writer && salvaged.has_lost_frames(manifest.as_ref());
+        Self { durable, all, bounds_layers, is_certain: is_certain && !hides_commits }
     }
 }

@@ -963,6 +963,70 @@ fn a_disk_is_kept_for_its_commits_after_recovery_has_counted_on_an_old_copy_of_i
     reports_the_only_copy(|_| {});
 }
 
+/// The disk stopped just after the commit, so only its journal knew of it.
+fn keeps_and_reports_a_disk_with_a_bad_journal(harm: impl Fn(&Node)) {
+    play(six_nodes, async |stage| {
+        let (disk, ..) = return_the_only_copy(stage, Duration::ZERO, &harm).await;
+        let alarms = stage.gauge("storage_set_aside_disks") + stage.gauge("storage_quarantined");
+        assert_eq!(alarms, 1, "there is no alarm");
+        let journal = format!("{:016x}-journal", disk.0);
+        assert!(stage.named("a1").drive().files().iter().any(|it| it.0 == journal));
+    });
+}
+
+#[test]
+fn a_disk_whose_whole_journal_is_damaged_raises_the_alarm_though_its_manifest_is_whole() {
+    keeps_and_reports_a_disk_with_a_bad_journal(|node| damage_journal_from(node, 0));
+}
+
+/// A known limit: it reads as an old copy does (W3101).
+#[test]
+#[should_panic(expected = "there is no alarm")]
+fn a_disk_whose_journal_has_lost_only_its_end_raises_the_alarm() {
+    keeps_and_reports_a_disk_with_a_bad_journal(|node| {
+        damage_journal_from(node, *frame_blocks(node).last().unwrap())
+    });
+}
+
+/// The blocks in which frames start, in a journal that has not wrapped.
+fn frame_blocks(node: &Node) -> Vec<u64> {
+    let (image, mut starts) = (node.drive().image(), Vec::new());
+    let journal = image.read(image.names().find(|it| it.ends_with("-journal")).unwrap()).unwrap();
+    let blocks = journal.chunks(ledgerline_storage::Limits::tiny().journal_block as usize);
+    for (at, block) in (0..).zip(blocks) {
+        if block[8..16] == (starts.len() as u64 + 1).to_le_bytes() {
+            starts.push(at);
+        }
+    }
+    starts
+}
+
+#[test]
+fn a_journal_with_a_hole_raises_the_alarm_only_after_a_failover() {
+    for fails_over in [false, true] {
+        let rare_flushes = |plan: &mut Plan| plan.limits.flush_age = 600 * SECOND;
+        play(rare_flushes, async |stage| {
+            let node = stage.named("a1");
+            let journal = format!("{:016x}-journal", stage.disk_of(&node).0);
+            for _ in 0..4 {
+                stage.commit().await;
+                stage.wait(100 * MILLISECOND).await;
+            }
+            node.power_off();
+            let block = frame_blocks(&node)[1] * ledgerline_storage::Limits::tiny().journal_block;
+            node.drive().flip_bit(&journal, block + 8, 0);
+            if fails_over {
+                stage.writer().unwrap().kill();
+                stage.commit().await;
+            }
+            stage.heal_and_audit().await;
+            stage.wait(10 * SECOND).await;
+            assert_eq!(node.drive().files().iter().any(|it| it.0 == journal), fails_over);
+            assert_eq!(stage.gauge("storage_set_aside_disks"), i64::from(fails_over));
+        });
+    }
+}
+
 /// A known limit: only the journal knew of the commit, so the disk is merely set aside (W220).
 #[test]
 #[should_panic(expected = "no loss is reported")]

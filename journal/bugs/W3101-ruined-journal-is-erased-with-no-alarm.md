@@ -1,0 +1,23 @@
+# W3101: A disk with a ruined journal was erased with no alarm
+
+Found by a model testing the fixes for old disks.
+
+## How it showed
+The volume opened on old copies, without some commits. The right disk returned with its journal zeroed and its manifest whole. Its files were erased, and `status` said healthy.
+[W220](W220-condemned-disk-that-cannot-speak-for-its-commits.md) said that `DiskSetAside` pages for such a disk, but no test demanded it. 0.2.0 has it too.
+
+## Cause
+`Holdings::read` in `storage/src/holdings.rs` took a whole manifest as proof that all of the disk had been read. The manifest says nothing of the frames after the last flush.
+
+## Fix
+If a later epoch has been claimed, a journal that is seen to have lost frames proves nothing, so its disk is set aside and pages. That is one with bytes and no frame, one that ends before the manifest says, or one with a hole.
+Its layers still make room for repair. Under the same writer no commit can have been lost, and the files are erased as before.
+
+**Open for a journal that has lost only its end,** back to some frame after the last flush. It reads as an old copy or a torn write does. To page for it is to page for every old disk that has missed a failover.
+
+## Cost
+Damage in the part of a journal that is in use, together with a failover, now pages until an operator deletes the files.
+
+## Test
+`a_disk_whose_whole_journal_is_damaged_raises_the_alarm_though_its_manifest_is_whole` and `a_journal_with_a_hole_raises_the_alarm_only_after_a_failover` in `crates/sim/tests/scenarios/disks.rs`.
+`a_disk_whose_journal_has_lost_only_its_end_raises_the_alarm` is expected to fail.
