@@ -429,13 +429,13 @@ const REPLACED: Scope = Scope {
 fn a_disk_that_an_empty_folder_has_replaced_confirms_no_old_metadata() {
     check(REPLACED, &[Mutant::FoldersShareNoMemo]);
     // A new claimant does not need the memo, as the next test shows.
-    check(Scope { is_claimed_anew: true, ..REPLACED }, &[]);
+    check(Scope { is_claimed_anew: true, ..REPLACED }, &[Mutant::RestartsAreNotDoubted]);
 }
 
 #[test]
 fn a_disk_that_was_written_off_while_stopped_gives_a_new_claimant_no_cut_on_old_metadata() {
     let put_back = &[(2, Return::AfterWord), (3, Return::Rebooted)];
-    check(Scope { is_claimed_anew: true, put_back, ..REPLACED }, &[]);
+    check(Scope { is_claimed_anew: true, put_back, ..REPLACED }, &[Mutant::RestartsAreNotDoubted]);
 }
 
 /// The successor hears the empty folder alone, and by its clock that still answers in its next turn.
