@@ -11,7 +11,7 @@ A disk that stood in as a lost witness, and returns, has missed a change of vote
 that is wrong, *or* for the doubtful ones, and so took four replies with one of each.
 
 ## Fix
-**Mended for a node that was stopped, or could read the store. Open for one that ran on, cut off from everything.**
+**Mended for one node that was stopped, or could read the store. Open for one that ran on, cut off from everything, and for four of a group.**
 
 | When the word was given, the node | Now |
 |---|---|
@@ -22,6 +22,7 @@ that is wrong, *or* for the doubtful ones, and so took four replies with one of 
 
 A false word together with *two* old disks and old metadata can still lose commits. Its five replies are those of a zone that reboots while a node is dead and the other processes restart.
 So can one with a deposed writer that still runs, if its clocks stood still or a clone of the store answered it throughout, as it then doubts no restart of a process.
+So can false words for four stopped nodes of a group whose machines have not rebooted, with old metadata and no old disk. Their replies are those of four processes that restart while a zone is down.
 
 ## Cost
 If the writer is lost, only four of a group answer, and one machine has rebooted and another's process has restarted, both unseen, recovery waits for a fifth copy or `vouch`. Either of those alone costs nothing.
@@ -30,3 +31,4 @@ If the writer is lost, only four of a group answer, and one machine has rebooted
 The two tests of a node that was written off, in `crates/sim/tests/scenarios/written_off.rs`, and `an_old_disk_and_one_that_fits_its_local_mark_lose_no_commit_together` in the protocol's `rules/doubting.rs`.
 The model check has it in `model/rivals.rs`, where that schedule used to be the loss that a mutant had to show.
 `a_disk_that_was_declared_lost_does_not_confirm_old_metadata_together_with_an_old_disk` shows the last row, and is expected to fail.
+So is `checks/known-bugs/N101-four-nodes-that-were-declared-lost-return.py`.

@@ -6,7 +6,8 @@ Found by a model reading the project's records.
 The simulator was weakened in 98025f1c. Five of 1,570 seeds that kept two cuts failed, and one of those volumes waited. Once a cut is forgotten, a seed now checks neither the archive's retention nor progress without a zone. A quarter of all seeds keep two cuts.
 
 ## Cause
-As above. It has not been traced further.
+A disk that has missed every kept cut is condemned. The simulator's budget of harm (`fault/harm.rs`) does not count such a disk, so it may destroy a zone beside it. In seed 52001209 all of zone c is condemned so,
+and zone b is emptied two seconds later, which leaves two copies. Any change of timing moves this to other seeds; 2 of 1,500 met it. The budget was left as it is, since counting those disks would weaken the seeds again.
 
 ## Fix
 None yet.
