@@ -13,7 +13,7 @@ every block and every overflow run stores its tables' descriptions again, and `c
 A description (`describe_if_captured` in `crates/catalog/src/description.rs`) has all of an enum's labels once for each column, and each added column's default. By reading, one of 256 kB is stored again for **each row**, as `Transaction::record` then ends a run at every change.
 
 ## Fix
-Descriptions now advance the position, by which the bound is counted: a block's and its overflow's leave a gap after it. Each block's offset was already stored, so the format is the same,
+Descriptions now advance the position, by which the bound is counted: an overflow run's within its commit, and a block's as a gap after it. Both numbers were already stored, so the format is the same,
 and blocks of 0.2.0 keep their positions and their short count. A long description no longer ends a run by itself. Each block still stores its own.
 
 ## Test

@@ -51,7 +51,6 @@ impl Appender {
                 put(TreeId::CHANGES, &block_key(after.0 + length, piece), bytes);
             }
             // The descriptions take room too, by which slots are bounded. They leave a gap in the positions.
-            length += first.overflow_description_bytes;
             length += known.iter().map(|it| it.len() as u64).sum::<u64>();
         }
         put(TreeId::CHANGES_LENGTH, &[0], &length.to_le_bytes());

@@ -89,7 +89,6 @@ pub struct Overflow {
 #[derive(Default)]
 pub(crate) struct Recorded {
     pub overflow: Option<Overflow>,
-    pub overflow_description_bytes: u64,
     /// These two are the run that follows the overflow.
     pub descriptions: SmallVec<[Description; 4]>,
     pub changes: Vec<u8>,
@@ -192,7 +191,7 @@ pub struct ChangeBlock {
     pub wall_micros: i64,
     /// The batch before that one.
     pub(crate) after: Lsn,
-    /// The length of all earlier commits, and of their descriptions.
+    /// The length of all earlier commits, and of their blocks' descriptions.
     pub(crate) offset: u64,
     /// That of the first commit. The others have none.
     pub(crate) overflow: Option<Overflow>,

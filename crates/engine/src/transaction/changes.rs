@@ -31,7 +31,6 @@ pub(super) struct Recording {
 pub(super) struct Mark {
     overflow_runs: u32,
     overflow_bytes: u64,
-    overflow_description_bytes: u64,
     descriptions: u32,
     change_bytes: u32,
     incremented: u32,
@@ -45,7 +44,6 @@ impl Recording {
         Mark {
             overflow_runs: recorded.overflow.map_or(0, |it| it.runs),
             overflow_bytes: recorded.overflow.map_or(0, |it| it.bytes),
-            overflow_description_bytes: recorded.overflow_description_bytes,
             descriptions: recorded.descriptions.len() as u32,
             change_bytes: recorded.changes.len() as u32,
             incremented,
@@ -131,17 +129,11 @@ impl Transaction {
             None => Overflow { tree: self.create_buffered_tree().await?, runs: 0, bytes: 0 },
         };
         let recorded = self.recording.recorded.as_ref().expect("it has a run");
-        let (mut run, bytes) = (Vec::new(), bytes + recorded.changes.len() as u64);
-        let overflow_description_bytes =
-            recorded.overflow_description_bytes + recorded.description_bytes as u64;
+        let (mut run, bytes) = (Vec::new(), bytes + recorded.bytes() as u64);
         recorded.encode_run(&mut Vec::new(), &mut run);
         self.buffer(RowKey::new(tree, &runs.to_be_bytes()), Some(&run), Hint::default())?;
         let overflow = Some(Overflow { tree, runs: runs + 1, bytes });
-        self.recording.recorded = Some(Box::new(Recorded {
-            overflow,
-            overflow_description_bytes,
-            ..Recorded::default()
-        }));
+        self.recording.recorded = Some(Box::new(Recorded { overflow, ..Recorded::default() }));
         Ok(())
     }
 
@@ -173,7 +165,6 @@ impl Transaction {
         recorded.descriptions = run.descriptions.iter().map(|&it| it.into()).collect();
         recorded.changes = run.changes.to_vec();
         recorded.overflow = (runs > 0).then_some(Overflow { tree, runs, bytes });
-        recorded.overflow_description_bytes = mark.overflow_description_bytes;
         Ok(())
     }
 }
