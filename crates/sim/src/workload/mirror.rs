@@ -154,7 +154,9 @@ async fn replay(
                     session.world.events.count("change log: read an overflow");
                     for run in 0..overflow.runs {
                         let stored = transaction.read_overflow(snapshot, overflow, run).await?;
-                        apply(Run::of_overflow(&stored)?, &mut position, &mut rows)?;
+                        let run = Run::of_overflow(&stored)?;
+                        position += run.descriptions.iter().map(|it| it.len() as u64).sum::<u64>();
+                        apply(run, &mut position, &mut rows)?;
                     }
                 }
                 apply(commit.run, &mut position, &mut rows)?;
