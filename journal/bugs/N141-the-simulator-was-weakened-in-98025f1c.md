@@ -7,7 +7,7 @@ The simulator was weakened in 98025f1c. Five of 1,570 seeds that kept two cuts f
 
 ## Cause
 A disk that has missed every kept cut is condemned. The simulator's budget of harm (`fault/harm.rs`) does not count such a disk, so it may destroy a zone beside it. In seed 52001209 all of zone c is condemned so,
-and zone b is emptied two seconds later, which leaves two copies. Any change of timing moves this to other seeds; 2 of 1,500 met it. The budget was left as it is, since counting those disks would weaken the seeds again.
+and zone b is emptied two seconds later, which leaves two copies. Any change of timing moves this to other seeds: 2 of 1,500 met it in one build, and none in another. The budget was left as it is, since counting those disks would weaken the seeds again.
 
 ## Fix
 None yet.
