@@ -143,7 +143,8 @@ async fn emit_row(
     } else {
         // An index entry gives the row's key. The table is read only if the entry will not do.
         let row_key = scan.decoder.entry(key, value, out)?;
-        if scan.decoder.needs_value() {
+        let may_be_left_over = scan.table.indexes.iter().any(|it| it.may_have_leftovers);
+        if scan.decoder.needs_value() || may_be_left_over {
             let (snapshot, decoder) = (run.state.snapshot(), &scan.decoder);
             let found = run
                 .cx
@@ -151,7 +152,7 @@ async fn emit_row(
                 .get_columns(snapshot, decoder.table, row_key, decoder.columns)
                 .await
                 .sql()?;
-            if found.is_none() && scan.table.indexes.iter().any(|it| it.may_have_leftovers) {
+            if found.is_none() && may_be_left_over {
                 // This drops the part of a row that the entry gave.
                 out.truncate(out.len());
                 return Ok(());

@@ -83,7 +83,8 @@ pub(super) async fn stored_entry(
 ) -> Result<Entry> {
     let mut computed = try_entry(index, run, row, row_key, out).await?.ok();
     let is_left_out = computed == Some(Entry::Absent);
-    if is_left_out && index.predicate_may_drift {
+    // The predicate may be what keeps a key's routine from a row on which it would never end.
+    if is_left_out && index.predicate_may_drift && index.keys.iter().all(|(key, _)| !key.waits) {
         let whole = IndexRule { predicate: None, ..index.clone() };
         computed = try_entry(&whole, run, row, row_key, out).await?.ok();
     }
