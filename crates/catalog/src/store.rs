@@ -130,16 +130,21 @@ impl Catalog {
     /// a number where later ones write a string. Only a user's function can call that immutable.
     pub fn may_hold_json_of_ids(&self, index: &Index) -> bool {
         let is_id = |ty: &Type| ty.any_part(&mut Type::is_json_string_of_digits);
-        let says = |function: &Function, word| function.body.to_lowercase().contains(word);
+        let names_id_type = |function: &Function| {
+            let body = function.body.to_lowercase();
+            let mut words = body.split(|c: char| !c.is_alphanumeric() && c != '_');
+            let is_parameter = |word| function.parameters.iter().any(|it| it.name == word);
+            words.any(|word| matches!(word, "xid" | "xid8") && !is_parameter(word))
+        };
         let uses = index.expressions().flat_map(|it| &it.uses);
         let mut called = uses.filter_map(|&oid| self.function(oid)).peekable();
         let reads_id = |(table, _): (&Arc<Relation>, _)| {
             table.live_columns().any(|(id, it)| is_id(&it.ty) && index.reads(id))
         };
         called.peek().is_some()
-            && (called.any(|it| it.types().any(is_id) || says(it, "xid"))
+            && (called.any(|it| it.types().any(is_id) || names_id_type(it))
                 || self.index(index.oid).is_some_and(reads_id))
-            && self.functions().any(|it| says(it, "json"))
+            && self.functions().any(|it| it.body.to_lowercase().contains("json"))
     }
 
     /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
