@@ -53,6 +53,7 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
         if !owns_schema_of(cx, item) {
             target::claim(cx, item, LockMode::AccessExclusive).await?;
         }
+        partition::check_twins(cx, item)?;
         targets.push(item);
     }
     items(cx, targets, statement.behavior() == DropBehavior::DropCascade).await

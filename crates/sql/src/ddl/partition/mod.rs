@@ -16,5 +16,5 @@ pub(super) use definition::{confirm_routable, key};
 pub(super) use detach::detach;
 pub(super) use inherit::pass_down;
 pub(super) use rules::{
-    check_index, check_own, check_rename, partitions_to_alter, settle_new_indexes,
+    check_index, check_own, check_rename, check_twins, partitions_to_alter, settle_new_indexes,
 };

@@ -5,6 +5,7 @@ use ledgerline_value::{Result, bail, error};
 use pg_query::protobuf::{AlterTableCmd, AlterTableType, ConstrType};
 
 use super::attach::change_index;
+use super::inherit::is_same_index;
 use crate::Context;
 use crate::ddl::alter::constraint_of;
 use crate::ddl::dependency::{Item, original_of};
@@ -180,6 +181,20 @@ pub(super) fn check_code_for<'a>(
         None => false,
     };
     if rules.flat_map(|it| &it.uses).any(is_code) { cx.require_owner(partition) } else { Ok(()) }
+}
+
+/// Call before a partitioned table's index is dropped. The twin that `REINDEX CONCURRENTLY` has made of
+/// a partition's copy would stay, with the same code.
+pub(in crate::ddl) fn check_twins(cx: &Context, item: Item) -> Result<()> {
+    let Item::Index(table, index) = item else { return Ok(()) };
+    let Some((model, dropped)) = cx.catalog.index(index) else { return Ok(()) };
+    for partition in cx.catalog.partition_tree(table).into_iter().skip(1) {
+        let twins = partition.indexes().filter(|it| {
+            it.inherits.is_none() && is_same_index(cx, (model, dropped), (partition, it))
+        });
+        check_code_for(cx, partition, twins.flat_map(|it| it.expressions()))?;
+    }
+    Ok(())
 }
 
 /// Each partition keeps a key unique by itself, so equal keys must lie in the same one.
