@@ -355,6 +355,9 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
         Ok(mentions::translate(mention, &view.query.uses, from, to)?.map(|(_, name)| name))
     })?;
     let all = mentions::find(&view.original, Mode::Statements)?;
+    // `NATURAL` reads only the columns that it joins by, and each source lists those.
+    let mut beside_natural = mentions::find(&view.original, Mode::Statements)?;
+    beside_natural.retain(|it| !(it.span.is_empty() && it.parts == ["*"]));
     let mut aliased = Vec::new();
     let sql = mentions::rewrite(&view.original, Mode::Statements, |mention| {
         let Kind::Relation { alias, renames_columns, .. } = &mention.kind else { return Ok(None) };
@@ -389,7 +392,7 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
             // Reading any other column would take a right that the view did not need.
             let kept = source.columns.iter().filter(|(id, old)| {
                 !now.columns[*id].dropped
-                    && (source.read.contains(id) || may_read(&all, mention, old))
+                    && (source.read.contains(id) || may_read(&beside_natural, mention, old))
             });
             let outputs = kept.map(|(id, old)| match &now.columns[*id].name {
                 new if new == old => quote_ident(old),
