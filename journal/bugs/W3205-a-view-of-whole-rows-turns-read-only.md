@@ -1,0 +1,15 @@
+# W3205: a view of whole rows turns read-only
+
+Found by a model testing the mends of DDL, views and indexes.
+
+## How it showed
+A view with `to_json(t)` takes no more writes (`55000`) once a column of `t` is renamed to `t`. It does in PostgreSQL. 0.2.0 has it too.
+
+## Cause
+From reading: ddl/view_columns.rs does not spell the whole row as `t.*`, so the view still gets the subquery of S14.
+
+## Fix
+None yet, and none was tried.
+
+## Test
+`checks/known-bugs/W3205-a-view-of-whole-rows-turns-read-only.py`, which is expected to fail.
