@@ -220,7 +220,7 @@ impl Target {
         }
     }
 
-    /// Leaves out the checks for which [`is_excused`] holds.
+    /// Leaves out the checks for which `is_excused` holds.
     pub fn excuse_checks(&mut self, names: &[String]) {
         let checks = self.relation.table().into_iter().flat_map(|table| &table.checks);
         for check in checks.filter(|it| is_excused(it, names)) {
