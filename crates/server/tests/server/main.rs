@@ -71,6 +71,7 @@ mod starved;
 mod statistics;
 mod stored_meanings;
 mod subscription_rules;
+mod subscription_sites;
 mod subscription_workers;
 mod subscriptions;
 mod temporary;

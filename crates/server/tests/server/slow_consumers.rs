@@ -17,7 +17,8 @@ async fn each_confirmation_is_heard_while_the_socket_is_full() {
     }
     ask(&client, "INSERT INTO t SELECT repeat('x', 1 << 16) FROM generate_series(1, 640)").await;
 
-    let mut consumer = Raw::log_in_with(node.server.local_addr(), &[("replication", "database")]).await;
+    let mut consumer =
+        Raw::log_in_with(node.server.local_addr(), &[("replication", "database")]).await;
     consumer.send(&query("START_REPLICATION SLOT s LOGICAL 0/0")).await;
     let mut commits = Vec::new();
     while commits.len() < 3 {

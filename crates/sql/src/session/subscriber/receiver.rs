@@ -10,6 +10,7 @@ use ledgerline_catalog::{
     EngineResult, Landmark, Oid, SourceHistory, SourcePosition, Subscription,
 };
 use ledgerline_engine::Ticket;
+use ledgerline_log::site::SiteId;
 use ledgerline_source::pgoutput::{Message, status_update};
 use ledgerline_source::{Connection, Copied, Mode};
 use ledgerline_value::{PgLsn, Result, bail, datetime, error};
@@ -18,7 +19,7 @@ use rustc_hash::FxHashMap;
 use super::applier::Applier;
 use super::continuity::{self, Replay, Replayed, SourceLog};
 use super::worker::Worker;
-use super::{first_copy, publisher};
+use super::{first_copy, publisher, site};
 use crate::exec::ROWS_AHEAD;
 
 /// While more is waiting, a commit takes transactions until it has this much, or has been open this long.
@@ -54,6 +55,9 @@ struct Receiver<'w> {
     durable: u64,
     committed_at: Instant,
     reported_at: Instant,
+    /// The cluster's site, whose keys change without a restart, and whether that has yet to be stored.
+    site: SiteId,
+    is_site_new: bool,
 }
 
 /// What the subscription has durably.
@@ -69,6 +73,7 @@ struct Resumption {
 pub(super) async fn run(worker: &mut Worker) -> Result<()> {
     let run = worker.run.clone();
     let subscription = &run.subscription;
+    let site = site::here(&worker.session.cx);
     let resumption = read_progress(worker).await?;
     if let Some(stored) = &resumption.stream {
         check_stop(subscription, stored.position, &resumption.uncopied)?;
@@ -103,6 +108,8 @@ pub(super) async fn run(worker: &mut Worker) -> Result<()> {
         replay,
         committed_at: Instant::now(),
         reported_at: Instant::now(),
+        site,
+        is_site_new: false,
     };
     let ended = receiver.follow().await;
     let mut state = run.state.lock();
@@ -116,14 +123,14 @@ async fn read_progress(worker: &mut Worker) -> Result<Resumption> {
     let (mut starts, mut uncopied) = (FxHashMap::default(), Vec::new());
     worker.begin().await?;
     worker.hold_definition().await?;
-    if super::site::is_restored(&mut worker.session.cx, &worker.run.subscription).await? {
+    if site::is_restored(&mut worker.session.cx, &worker.run.subscription).await? {
         return Err(error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
             "the subscription was restored from a backup, or copied with the disks"
         )
         .with_hint("If no other cluster reads its slot, run ALTER SUBSCRIPTION ... ENABLE."));
     }
-    super::site::claim(&mut worker.session.cx, &worker.run.subscription).await?;
+    site::claim(&mut worker.session.cx, &worker.run.subscription).await?;
     for (&oid, table) in &worker.run.subscription.tables {
         match worker.progress(Some(oid)).read(&mut worker.session.cx.txn).await? {
             None if table.wants_copy => uncopied.push(oid),
@@ -258,6 +265,10 @@ impl Receiver<'_> {
         if !self.worker.session.in_transaction() {
             self.worker.begin().await?;
         }
+        if std::mem::take(&mut self.is_site_new) {
+            self.worker.hold_definition().await?;
+            site::claim(&mut self.worker.session.cx, &self.worker.run.subscription).await?;
+        }
         let reached = SourcePosition { position: self.applier.position, ..self.stored.clone() };
         self.history.position = reached.position;
         let ticket = self.worker.commit_stream(Some(&self.stored), &reached, &self.history).await?;
@@ -282,7 +293,8 @@ impl Receiver<'_> {
             let is_worth_it = self.worker.session.in_transaction()
                 || self.committed_at.elapsed() >= IDLE_COMMIT_INTERVAL;
             if self.applier.is_between_transactions() && self.replay.is_none() {
-                if self.applier.position > self.stored.position && is_worth_it {
+                let has_news = self.applier.position > self.stored.position || self.is_site_new;
+                if has_news && is_worth_it {
                     self.commit().await?;
                 } else if self.committed_at.elapsed() >= REPORT_INTERVAL {
                     self.worker.run.forget_failure();
@@ -314,6 +326,10 @@ impl Receiver<'_> {
             self.in_flight.pop_front();
         }
         let is_due = self.reported_at.elapsed() >= REPORT_INTERVAL;
+        if is_due {
+            let here = site::here(&self.worker.session.cx);
+            self.is_site_new |= std::mem::replace(&mut self.site, here) != here;
+        }
         if is_due || self.durable > before { self.report(is_due).await } else { Ok(()) }
     }
 

@@ -8,7 +8,7 @@ use ledgerline_value::Result;
 use super::progress::Progress;
 use crate::Context;
 
-fn here(cx: &Context) -> SiteId {
+pub(super) fn here(cx: &Context) -> SiteId {
     cx.session.node.site.get().map(Site::id).unwrap_or_default()
 }
 
