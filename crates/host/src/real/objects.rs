@@ -1,7 +1,7 @@
 //! An S3-compatible bucket or a folder, through the `object_store` crate.
 
 use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -141,10 +141,12 @@ impl ObjectStore for Store {
         let (path, file) = (Path::from(name), self.folder.as_ref().map(|root| root.join(name)));
         let root = self.folder.clone();
         self.run(|objects| async move {
-            if let Some(root) = root {
-                let made = THREADS
-                    .spawn_blocking(move || make_root(&root).map_err(|it| failure(&root, &it)))
-                    .await;
+            if let Some((root, file)) = root.zip(file.clone()) {
+                let make = move || {
+                    make_root(&root).map_err(|it| failure(&root, &it))?;
+                    make_folder_of(&file).map_err(|it| failure(&file, &it))
+                };
+                let made = THREADS.spawn_blocking(make).await;
                 made.map_err(|it| ObjectError::Unavailable(it.to_string()))??;
             }
             match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
@@ -241,6 +243,19 @@ fn make_root(root: &std::path::Path) -> std::io::Result<()> {
     root.ancestors().skip(1).take(missing).try_for_each(|it| std::fs::File::open(it)?.sync_all())
 }
 
+/// Makes a file's folder, for the owner of the one above. Root may restore from an archive, and the nodes
+/// must be able to read the folder of its hold.
+fn make_folder_of(file: &std::path::Path) -> std::io::Result<()> {
+    let Some(folder) = file.parent().filter(|it| !it.exists()) else { return Ok(()) };
+    make_folder_of(folder)?;
+    std::fs::create_dir_all(folder)?;
+    let above = std::fs::File::open(folder.join(".."))?;
+    let owner = above.metadata()?;
+    // Only root may give a folder away.
+    lchown(folder, Some(owner.uid()), Some(owner.gid())).ok();
+    above.sync_all()
+}
+
 /// Decides what a put that collided may say. `Exists` lets the caller count the object as durable.
 async fn taken_file(file: PathBuf) -> ObjectError {
     // Whoever made the file may have died before it synced the name.
@@ -318,6 +333,17 @@ mod tests {
         std::fs::set_permissions(&root, PermissionsExt::from_mode(0o755)).unwrap();
         store.put("volumes/b", "x".into()).await.unwrap();
         assert_eq!(for_others(), 0o5);
+    }
+
+    #[tokio::test]
+    async fn a_folder_within_belongs_to_the_owner_of_the_one_above() {
+        let root = tempfile::tempdir().unwrap();
+        // Only root can make the owner another than the writer.
+        lchown(root.path(), Some(65534), Some(65534)).ok();
+        let store = object_store(&format!("file://{}", root.path().display())).unwrap();
+        store.put("volume/holds/a", "x".into()).await.unwrap();
+        let owner = |name| root.path().join(name).metadata().unwrap().uid();
+        assert_eq!(owner("volume/holds"), owner(""));
     }
 
     #[tokio::test]
