@@ -1,5 +1,7 @@
 //! Damage in the store is found, shown and mended with no operator (R19).
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use ledgerline_archive::Target;
 use ledgerline_sim::cluster::Kind;
@@ -21,14 +23,27 @@ fn damage(stage: &Stage, is_meant: impl Fn(&str) -> bool) {
 }
 
 /// Waits until the archive's end can be restored again, and says whether a gap showed meanwhile.
+/// One must, unless upkeep happens to see the scrubber's note before the next round.
 async fn until_mended(stage: &Stage) -> bool {
     assert!(stage.restore(Target::Latest).await.is_err(), "the damage does not matter");
     let (deadline, mut has_shown) = (stage.sim.now() + 300 * SECOND, false);
+    let notes = || {
+        let is_note = |name: &&String| name.contains("/damaged-");
+        stage
+            .site()
+            .bucket
+            .with_objects(|all| BTreeSet::from_iter(all.keys().filter(is_note).cloned()))
+    };
+    let (earlier, mut unnoted_at) = (notes(), stage.sim.now());
     while stage.restore(Target::Latest).await.is_err() {
         assert!(stage.sim.now() < deadline, "the damage stays");
+        if notes().is_subset(&earlier) {
+            unnoted_at = stage.sim.now();
+        }
         stage.wait(500 * MILLISECOND).await;
         has_shown |= stage.archive_status().unwrap().has_open_gap;
     }
+    assert!(has_shown || stage.sim.now() < unnoted_at + 6 * SECOND, "known damage is not shown");
     stage.until("no gap is open", || !stage.archive_status().unwrap().has_open_gap).await;
     has_shown
 }
@@ -43,10 +58,12 @@ fn a_damaged_base_of_an_idle_volume_is_shown_and_replaced() {
         stage.site().switch_on();
         stage.restart(&stage.of_kind(Kind::Storage));
         stage.demand_whole_archive().await;
-        for _ in 0..3 {
+        let (mut shown, mut turns) = (0, 0..6);
+        while shown < 3 {
+            turns.next().expect("gaps show");
             stage.wait(10 * SECOND).await;
             damage(stage, |name| name.contains("-ba-"));
-            assert!(until_mended(stage).await);
+            shown += u32::from(until_mended(stage).await);
             stage.demand_whole_archive().await;
         }
     });
