@@ -9,7 +9,7 @@ Every node ran this release. Rounds went to the bare mount point, `status` was h
 A leader that resumed through a node of 0.2.0 has no term, so `check_term` checks nothing. `Archiving::poll` (`protocol/src/archiving/mod.rs`) asks again only every 60 s, and not when a node restarts.
 
 ## Fix
-None yet.
+A leader without a term also asks for one whenever a storage node has restarted. So it has one in the first round after it learns of the upgrade's last restart.
 
 ## Test
-`checks/known-bugs/W2500-upgraded-cluster-archives-into-a-bare-mount-point.py`, which is expected to fail.
+`a_leader_without_a_term_asks_again_once_for_each_restart_of_a_node` in `crates/protocol/tests/rules/archiving.rs`.

@@ -300,6 +300,10 @@ impl Leader {
         self.archiving.as_ref().map_or(0.0, Archiving::room_taken)
     }
 
+    pub fn is_archive_late(&self, now: Instant) -> bool {
+        self.archiving.as_ref().is_some_and(|archiving| archiving.is_late(now))
+    }
+
     pub fn handle_room(&mut self, bytes: u64) {
         if let Some(archiving) = &mut self.archiving {
             archiving.handle_room(bytes);

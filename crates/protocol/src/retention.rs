@@ -71,6 +71,7 @@ pub struct Held {
 pub struct Retention {
     limit_bytes: u64,
     is_a_disk_full: bool,
+    is_archive_late: bool,
     durable_bytes: u64,
     /// The sum of all the marks' loads.
     loaded_bytes: u64,
@@ -140,6 +141,11 @@ impl Retention {
         self.advance();
     }
 
+    /// While log is held for a late archive, what storage measures says nothing of the snapshots.
+    pub fn handle_archive(&mut self, is_late: bool) {
+        self.is_archive_late = is_late;
+    }
+
     /// Ends the oldest of the readers' snapshots, if it holds more than the limit.
     pub fn handle_readers(&mut self, now: Instant, readers: &PointSet) {
         // A new writer has yet to hear which points the replicas hold.
@@ -151,7 +157,9 @@ impl Retention {
         let oldest = readers.floor();
         while self.passed.pop_front_if(|mark| mark.lsn <= oldest).is_some() {}
         let within_limit = self.log_start.max(self.skipped_to);
-        let is_over = oldest < within_limit && self.measured_bytes > self.limit_bytes();
+        let is_over = oldest < within_limit
+            && self.measured_bytes > self.limit_bytes()
+            && (self.is_a_disk_full || !self.is_archive_late);
         self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
         if self.over_since.take_if(|since| now.since(*since) >= SETTLING).is_some() {
             let next = readers.gaps_above_floor().first().map_or(Lsn::MAX, |gap| gap.start);

@@ -23,7 +23,7 @@ pub use self::message::{
 use crate::metadata::Registration;
 use crate::recovery::Facts;
 use crate::status::ArchiveStatus;
-use crate::{DurablePoint, Layout, NodeId};
+use crate::{BootNumber, DurablePoint, Layout, NodeId};
 
 /// Rounds begin this far apart. Each costs a request of the store from every node that archives.
 const ROUND: Duration = Duration::from_secs(1);
@@ -36,8 +36,8 @@ const LEAST_PAUSE_MICROS: i64 = 10_000_000;
 const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 /// An archive that is less far behind is not what fills the disks, and a gap would gain nothing.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(60);
-/// A node of the last release begins no term. The leader asks again this often, so that it has one
-/// soon after an upgrade.
+/// A node of the last release begins no term. The leader asks again this often, and whenever a node
+/// has restarted, so that it has one as an upgrade ends.
 const ASK_FOR_TERM_EVERY: Duration = Duration::from_secs(60);
 /// Resuming and publishing go to the archiver of this group.
 const FIRST_GROUP: GroupId = GroupId(0);
@@ -72,6 +72,9 @@ pub struct Archiving {
     timeline: u32,
     term: Option<u64>,
     resumed_at: Instant,
+    /// The storage nodes' latest starts, and those as of which the leader last asked for a term.
+    boots: Vec<BootNumber>,
+    asked_boots: Vec<BootNumber>,
     round_began: Option<Instant>,
     /// The tails of the newest manifest, and its name.
     archived: Tails,
@@ -109,13 +112,14 @@ impl Archiving {
             }
         }
         let chosen = users.into_iter().max_by_key(|(_, nodes)| nodes.len());
+        let boots = Vec::from_iter(registrations.values().map(|entry| entry.boot));
         *archiving = chosen.map(|(archive, nodes)| match archiving.take() {
-            Some(same) if same.archive == archive => Self { nodes, ..same },
-            _ => Self::new(now, archive, nodes),
+            Some(same) if same.archive == archive => Self { nodes, boots, ..same },
+            _ => Self::new(now, archive, nodes, boots),
         });
     }
 
-    fn new(now: Instant, archive: u64, nodes: BTreeSet<NodeId>) -> Self {
+    fn new(now: Instant, archive: u64, nodes: BTreeSet<NodeId>, boots: Vec<BootNumber>) -> Self {
         Self {
             archive,
             nodes,
@@ -125,6 +129,8 @@ impl Archiving {
             timeline: 0,
             term: None,
             resumed_at: now,
+            asked_boots: boots.clone(),
+            boots,
             round_began: None,
             archived: Tails::default(),
             previous: None,
@@ -149,6 +155,11 @@ impl Archiving {
     /// Returns the point above which storage should fold nothing, as it is not yet archived (R21).
     pub fn floor(&self) -> Lsn {
         if self.has_given_way { Lsn::MAX } else { self.archived.lsn }
+    }
+
+    /// Says whether storage holds more log for the archive than a round or two explain.
+    pub fn is_late(&self, now: Instant) -> bool {
+        !self.has_given_way && self.lag(now) > HELD_UP_AFTER
     }
 
     /// Takes note of the disks' room for more log, which is `u64::MAX` until some have reported it.
@@ -176,8 +187,10 @@ impl Archiving {
         if is_idle {
             self.set_current_at(now);
         }
-        let wants_term = self.term.is_none() && now.since(self.resumed_at) >= ASK_FOR_TERM_EVERY;
-        if matches!(self.step, Step::Resting) && wants_term {
+        let may_get_term =
+            self.boots != self.asked_boots || now.since(self.resumed_at) >= ASK_FOR_TERM_EVERY;
+        if matches!(self.step, Step::Resting) && self.term.is_none() && may_get_term {
+            self.asked_boots.clone_from(&self.boots);
             self.enter(now, Step::Resuming);
         }
         // A survey comes with a round's answer.
@@ -294,7 +307,8 @@ impl Archiving {
         let Some(groups) = self.calls.end(now, from, call) else { return };
         match (outcome, &mut self.step) {
             (ArchiveOutcome::Resumed { timeline, term, newest }, Step::Resuming) => {
-                if (timeline, term) != (self.timeline, self.term) {
+                let end = newest.as_ref().map_or(Lsn::ZERO, |it| it.id.lsn);
+                if (timeline, term) != (self.timeline, self.term) || end < self.archived.lsn {
                     (self.survey, self.published_as_of) = (None, None);
                 }
                 (self.timeline, self.term, self.resumed_at) = (timeline, term, now);

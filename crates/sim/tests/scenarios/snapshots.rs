@@ -139,3 +139,24 @@ fn snapshots_outlive_many_times_the_limit_in_log_and_a_failover_and_every_disk()
         assert!(status.fleet.unwrap().storage.iter().all(|it| it.health.live_bytes < 1 << 20));
     });
 }
+
+#[test]
+fn a_snapshot_is_not_charged_the_log_that_a_late_archive_holds() {
+    let small_limit = |plan: &mut Plan| {
+        crate::archive::archived(plan);
+        plan.snapshot_log_bytes = 1 << 20;
+    };
+    play_times(2, small_limit, async |stage| {
+        churn(stage).await;
+        let reader = pages(&stage.replicas()[0]);
+        let point = reader.point().unwrap();
+        stage.site().bucket.set_conditions(crate::archive::DOWN);
+        churn(stage).await;
+        churn(stage).await;
+        reader.read(0, point.clone()).await.unwrap();
+        stage.site().bucket.set_conditions(ledgerline_sim::archive::FAIR_WEATHER);
+        churn(stage).await;
+        stage.wait(FLOOR_LEASE).await;
+        reader.read(0, point).await.unwrap();
+    });
+}

@@ -14,11 +14,13 @@ impl LeaderDriver<'_> {
         if let Some(own) = self.node.points.held() {
             readers = readers.union(&own);
         }
+        let has_room = self.leader.room_taken_unarchived() < self.node.config.archive_share_of_room;
         let retention = &mut self.replica.retention;
+        retention.handle_archive(has_room && self.leader.is_archive_late(now));
         retention.handle_readers(now, &readers);
         self.node.points.end_below(retention.ended_below());
         let mut unarchived = self.leader.archive_floor();
-        if self.leader.room_taken_unarchived() >= self.node.config.archive_share_of_room {
+        if !has_room {
             unarchived = unarchived.max(retention.log_start());
         }
         let readers = readers.at_or_above(retention.ended_below());
