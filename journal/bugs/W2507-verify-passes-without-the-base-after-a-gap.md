@@ -9,7 +9,12 @@ The whole window between the gaps was lost, and `--verify` exited with 0.
 The fix of W1500 covers only a chain that ends at zero. For any other, `losses` (`archive/src/verify.rs`) lets the note of skipped log excuse all that follows.
 
 ## Fix
-None yet.
+Collection records where each window after a gap begins, beside the horizon, and `--verify` reports a start that has not expired and cannot be restored.
+The log alone cannot show the loss, since a second gap may begin before the first is closed. A window that only 0.2.0 has collected has no record.
+
+## Cost
+A blank object for each gap, which 0.2.0 ignores.
 
 ## Test
-`checks/known-bugs/W2507-verify-passes-without-the-base-after-a-gap.py`, which is expected to fail.
+`the_bases_between_two_gaps_cannot_go_unreported_until_they_expire` in `crates/archive/tests/archive/expiry.rs`.
+Since N133's fix the bug's script makes no gap. It was rerun with gaps made by turning the archive off and on.

@@ -15,14 +15,27 @@ use crate::layer::{Kind, LayerId};
 use crate::objects::{BLANK, side_by_side};
 use crate::{Catalog, Error, GroupLayers, names};
 
+/// What collection has recorded as restorable, by which a loss is told from expiry and from a gap.
+#[derive(Default)]
+pub(crate) struct Extent {
+    /// How far expiry has come. The last counts.
+    horizons: Vec<(Lsn, u64)>,
+    /// Where the windows after gaps began.
+    pub starts: Vec<Lsn>,
+}
+
+impl Extent {
+    pub fn horizon(&self) -> Option<Lsn> {
+        self.horizons.last().map(|&(lsn, _)| lsn)
+    }
+}
+
 impl Catalog {
     /// Deletes all that is not needed to restore any batch of the last `retention`.
     pub async fn collect(&self, retention: Duration) -> Result<(), Error> {
-        let horizon = match self.horizon(retention).await {
-            // Without the clock page nothing expires, but what has been replaced can still go.
-            Err(error) if error.is_of_an_object() => Lsn::ZERO,
-            outcome => outcome?,
-        };
+        let outcome = self.horizon(retention).await;
+        // Without the clock page or the holds nothing expires, but what has been replaced can still go.
+        let horizon = outcome.clone().unwrap_or(Lsn::ZERO);
         self.record_horizon(horizon).await?;
         self.archive.collect_terms().await?;
         self.collect_manifests(horizon).await?;
@@ -32,26 +45,35 @@ impl Catalog {
             groups.map(|(at, it)| self.collect_layers(it, horizon, at == swept)).collect(),
         )
         .await?;
-        Ok(())
+        outcome.err().filter(|error| !error.is_of_an_object()).map_or(Ok(()), Err)
     }
 
-    /// Returns the records of how far expiry has come, of which the last counts.
-    pub(crate) async fn recorded_horizons(&self) -> Result<Vec<(Lsn, u64)>, Error> {
+    pub(crate) async fn recorded_extent(&self) -> Result<Extent, Error> {
         let listed = self.archive.0.objects.list(&self.archive.id().horizons()).await?;
-        Ok(listed.iter().filter_map(|it| names::parse_horizon(&it.name)).collect())
+        Ok(Extent {
+            horizons: listed.iter().filter_map(|it| names::parse_horizon(&it.name)).collect(),
+            starts: listed.iter().filter_map(|it| names::parse_window_start(&it.name)).collect(),
+        })
     }
 
     /// Records how far expiry is about to come, so that a loss at the old end is not taken for it. The
     /// record is made anew each time, or whatever deletes old objects would take it first.
     async fn record_horizon(&self, horizon: Lsn) -> Result<(), Error> {
-        let (archive, earlier) = (&self.archive, self.recorded_horizons().await?);
-        let oldest = self.spans().first().map(|span| *span.start());
-        let Some(reached) = earlier.last().map(|&(lsn, _)| lsn).or(oldest) else { return Ok(()) };
+        let (archive, earlier) = (&self.archive, self.recorded_extent().await?);
+        let starts = Vec::from_iter(self.spans().iter().map(|span| *span.start()));
+        let Some(reached) = earlier.horizon().or(starts.first().copied()) else { return Ok(()) };
         let seconds = u64::try_from(archive.host().runtime.wall_micros() / 1_000_000).unwrap_or(0);
         let record = (horizon.max(reached), seconds);
         archive.put(&archive.id().horizon(record), BLANK).await?;
-        let replaced = earlier.into_iter().filter(|&it| it < record);
-        archive.0.objects.delete_all(replaced.map(|it| archive.id().horizon(it)).collect()).await
+        for start in starts.into_iter().filter(|it| *it > record.0 && !earlier.starts.contains(it))
+        {
+            archive.put(&archive.id().window_start(start), BLANK).await?;
+        }
+        let replaced = earlier.horizons.into_iter().filter(|&it| it < record);
+        let expired = earlier.starts.into_iter().filter(|&it| it <= record.0);
+        let mut needless = Vec::from_iter(replaced.map(|it| archive.id().horizon(it)));
+        needless.extend(expired.map(|it| archive.id().window_start(it)));
+        archive.0.objects.delete_all(needless).await
     }
 
     /// Returns the oldest batch that must stay restorable. It is one that can be restored now, so the

@@ -27,8 +27,8 @@ pub enum Error {
          is gone for good"
     )]
     Absent(String, VolumeId),
-    /// The writer's term is not the timeline's last, so the writer has to resume again.
-    #[error("the archive {0} has another writer, or has been emptied or unmounted")]
+    /// The timeline's last term or manifest is not the writer's, so the writer has to resume again.
+    #[error("the archive {0} has another writer, or has been emptied, put back or unmounted")]
     Displaced(VolumeId),
     /// Nothing after this LSN can be trusted.
     #[error(

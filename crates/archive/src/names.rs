@@ -2,11 +2,13 @@
 //!
 //! ```text
 //! volumes/VOLUME
+//! VOLUME/recorded
 //! VOLUME/terms/NUMBER
 //! VOLUME/terms/NUMBER-NONCE
 //! VOLUME/terms/NONCE-KEYS-METADATA
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
+//! VOLUME/horizons/LSN
 //! VOLUME/pauses/FROM-UNTIL
 //! VOLUME/holds/LSN-TIME
 //! VOLUME/packs/LSN-NONCE-NUMBER
@@ -62,6 +64,11 @@ impl VolumeId {
         format!("{MARKERS}/{self}")
     }
 
+    /// Returns the name of a blank object, which is put before the metadata records the timeline.
+    pub(crate) fn record_note(self) -> String {
+        format!("{self}/recorded")
+    }
+
     pub(crate) fn terms(self) -> String {
         format!("{self}/terms")
     }
@@ -95,6 +102,11 @@ impl VolumeId {
     /// Returns the name of a blank object, which says that nothing from `lsn` on had expired by then.
     pub(crate) fn horizon(self, (lsn, seconds): (Lsn, u64)) -> String {
         format!("{}/{:016x}-{seconds:010x}", self.horizons(), lsn.0)
+    }
+
+    /// Returns the name of a blank object, which says that a window after a gap began at `lsn`.
+    pub(crate) fn window_start(self, lsn: Lsn) -> String {
+        format!("{}/{:016x}", self.horizons(), lsn.0)
     }
 
     pub(crate) fn pauses(self) -> String {
@@ -208,6 +220,10 @@ pub fn parse_term_site(name: &str) -> Option<(u64, SiteId)> {
 
 pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {
     numbers(name).map(|[lsn, seconds]| (Lsn(lsn), seconds))
+}
+
+pub fn parse_window_start(name: &str) -> Option<Lsn> {
+    numbers(name).map(|[lsn]| Lsn(lsn))
 }
 
 pub fn parse_pause(name: &str) -> Option<(i64, i64)> {

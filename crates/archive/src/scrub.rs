@@ -24,6 +24,8 @@ const LONGEST_REST: Duration = Duration::from_secs(24 * 60 * 60);
 const BYTES_PER_SECOND_OF_REST: u64 = 1 << 20;
 /// Reads are so many times slower than long jobs, since they never end on a large volume.
 const SLOWER_THAN_LONG_JOBS: f64 = 2.0;
+/// A layer counts as damaged once the store has withheld it at so many turns in a row, and given other objects.
+const WITHHELD_TURNS: u32 = 3;
 
 /// The bases and runs that a restore could need, as of the last survey.
 #[derive(Default)]
@@ -35,6 +37,7 @@ struct Candidate {
     layer: Layer,
     is_noted: bool,
     due: Instant,
+    withheld_turns: u32,
 }
 
 impl Scrubber {
@@ -43,9 +46,10 @@ impl Scrubber {
         for group in &catalog.groups {
             let bases = group.chains.iter().filter_map(|chain| chain.base.as_ref());
             for layer in bases.chain(&group.log).filter(|layer| layer.id.kind != Kind::Part) {
-                let due = known.get(&layer.object).map(|it| it.due).unwrap_or_default();
-                let candidate =
-                    Candidate { layer: layer.clone(), is_noted: group.is_damaged(layer), due };
+                let known = known.get(&layer.object).map(|it| (it.due, it.withheld_turns));
+                let (due, withheld_turns) = known.unwrap_or_default();
+                let is_noted = group.is_damaged(layer);
+                let candidate = Candidate { layer: layer.clone(), is_noted, due, withheld_turns };
                 self.layers.insert(layer.object.clone(), candidate);
             }
         }
@@ -69,7 +73,8 @@ impl Scrubber {
         if due.is_empty() {
             return Ok(false);
         }
-        let Candidate { layer, is_noted, due } = due.swap_remove(draw / 2 % due.len());
+        let Candidate { layer, is_noted, due, withheld_turns } =
+            due.swap_remove(draw / 2 % due.len());
 
         let seconds = u64::try_from(host.runtime.wall_micros() / 1_000_000).unwrap_or(0);
         let rest =
@@ -77,26 +82,37 @@ impl Scrubber {
         let rest = Duration::from_secs(rest).clamp(SHORTEST_REST, LONGEST_REST);
         // One that the store will not give at all must not keep the others from their turns.
         *due = now + SHORTEST_REST;
-        let has_changed = archive.scrub(layer, *is_noted, settings).await?;
-        *due = host.now() + rest;
+        let failure = archive.read_afresh(layer, settings).await.err();
+        let earlier_turns = std::mem::take(withheld_turns);
+        if let Some(error) = failure.clone().filter(|it| !it.is_of_an_object()) {
+            // A bad sector, or an object in cold storage, gives the same errors as an outage.
+            archive.0.objects.get(&archive.id().marker()).await?;
+            *withheld_turns = earlier_turns.saturating_add(1);
+            if *withheld_turns < WITHHELD_TURNS || *is_noted {
+                return Err(error);
+            }
+        }
+        let has_changed = archive.update_note(layer, *is_noted, failure).await?;
+        if *withheld_turns == 0 {
+            *due = host.now() + rest;
+        }
         Ok(has_changed)
     }
 }
 
 impl Archive {
     /// Brings a layer's note up to date, and says whether anything is new.
-    async fn scrub(
+    async fn update_note(
         &self,
         layer: &Layer,
         is_noted: bool,
-        settings: &Settings,
+        failure: Option<Error>,
     ) -> Result<bool, Error> {
         let (objects, group) = (&self.0.objects, layer.id.stretch.group);
         let note = self.id().damage_note(group, layer.id.nonce);
-        match self.read_afresh(layer, settings).await {
-            Ok(()) if is_noted => objects.delete_all(vec![note]).await?,
-            Err(error) if !error.is_of_an_object() => return Err(error),
-            Err(error) if !is_noted => {
+        match failure {
+            None if is_noted => objects.delete_all(vec![note]).await?,
+            Some(error) if !is_noted => {
                 // Collection takes a head before its pieces, so a layer that has its head has not expired.
                 let listed = objects.list(&self.id().layers(group)).await?;
                 if listed.iter().any(|it| *it.name == *layer.object) {

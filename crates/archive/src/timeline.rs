@@ -30,15 +30,19 @@ impl Owner {
     ) -> Result<Vec<VolumeId>, Error> {
         let mut ids = volumes(&objects.host, location).await?;
         ids.retain(|id| id.cluster == self.cluster);
-        // The recorded one may have lost only its marker.
-        if let Some(id) = self.absent_from(&ids)
-            && objects
-                .list(&id.terms())
-                .await?
-                .iter()
-                .any(|it| names::parse_term(&it.name).is_some())
-        {
-            ids.insert(ids.partition_point(|&it| it < id), id);
+        let Some(timeline) = self.timeline else { return Ok(ids) };
+        let id = VolumeId { cluster: self.cluster, timeline };
+        match ids.binary_search(&id) {
+            // The recorded one may have lost only its marker.
+            Err(at) if has_a_term(objects, id).await? => ids.insert(at, id),
+            // A mount point may have what a release without terms wrote while the mount was away.
+            Ok(at) if location.is_folder() && !has_a_term(objects, id).await? => {
+                match objects.get(&id.record_note()).await {
+                    Err(Error::Missing(_)) => _ = ids.remove(at),
+                    outcome => _ = outcome?,
+                }
+            }
+            _ => {}
         }
         Ok(ids)
     }
@@ -137,6 +141,9 @@ impl Archive {
                     let archive = Self::new(host, location, (id, geometry), Some(term));
                     // A new timeline's marker comes after its term, so nobody finds it without an owner.
                     archive.mend_marker().await?;
+                    if location.is_folder() && owner.timeline != Some(timeline) {
+                        archive.put(&id.record_note(), BLANK).await?;
+                    }
                     return Ok((archive, newest));
                 }
             }
@@ -177,6 +184,10 @@ impl Archive {
         }
         Err(outraced())
     }
+}
+
+async fn has_a_term(objects: &Objects, id: VolumeId) -> Result<bool, Error> {
+    Ok(objects.list(&id.terms()).await?.iter().any(|it| names::parse_term(&it.name).is_some()))
 }
 
 fn goes_on_from(history: &History, newest: Option<&Manifest>) -> Result<bool, Error> {

@@ -29,10 +29,10 @@ impl Catalog {
         let mut errors: Vec<Error> = self.manifests.damaged.values().cloned().collect();
         errors.extend(self.check_one_history(Lsn::MAX).await.err());
         // This is listed after the layers, so it covers whatever had expired from those.
-        let horizons = self.recorded_horizons().await;
-        let horizon = horizons.iter().flatten().last().map_or(Lsn::MAX, |&(lsn, _)| lsn);
-        errors.extend(horizons.err());
+        let extent = self.recorded_extent().await.map_err(|it| errors.push(it)).unwrap_or_default();
+        let horizon = extent.horizon().unwrap_or(Lsn::MAX);
         errors.extend(self.groups.iter().flat_map(|layers| losses(layers, horizon)));
+        errors.extend(self.check_windows(extent.starts).await.err());
         errors.extend(self.snapshot(Target::Latest).await.err().filter(|it| !errors.contains(it)));
 
         let legs: Vec<_> = self.groups.iter().flat_map(legs).collect();
@@ -49,6 +49,23 @@ impl Catalog {
         }
         progress(all, all);
         errors
+    }
+
+    /// Fails if one of the windows that began at `starts` has lost its bases. Its log cannot show that,
+    /// as a gap may also have lasted until the next.
+    async fn check_windows(&self, mut starts: Vec<Lsn>) -> Result<(), Error> {
+        let lacks = |catalog: &Self, lsn: &Lsn| !catalog.spans().iter().any(|it| it.contains(lsn));
+        starts.retain(|start| lacks(self, start));
+        if starts.is_empty() {
+            return Ok(());
+        }
+        // The window may have begun since the layers were listed, or have expired.
+        let later = self.archive.catalog().await?;
+        let horizon = later.recorded_extent().await?.horizon().unwrap_or_default();
+        match starts.into_iter().find(|start| *start > horizon && lacks(&later, start)) {
+            Some(start) => Err(Error::Missing(format!("with a base for the window from {start}"))),
+            None => Ok(()),
+        }
     }
 
     async fn verify_leg(

@@ -18,7 +18,7 @@ use crate::objects::Objects;
 use crate::seal::Seal;
 use crate::{Error, Key, Location, VolumeId};
 
-/// An idle round adds no log, so it checks its term only to notice a bucket that has been emptied.
+/// An idle round adds no log, so it checks its term only now and then.
 const IDLE_ROUNDS_PER_CHECK: u64 = 4;
 
 /// The object by which a timeline is found. It is never encrypted, so that a wrong key can be told
@@ -139,6 +139,13 @@ impl Archive {
 
     /// Makes a round count. All the parts that the manifest names must be in the store (R19).
     pub async fn publish(&self, manifest: &Manifest) -> Result<(), Error> {
+        if let Some(previous) = manifest.previous.filter(|_| self.term().is_some()) {
+            // A store that has failed over to an older copy has the term too. Collection may have replaced
+            // the previous manifest by an idle round's, so only the LSNs are compared.
+            if self.list_manifests().await?.last().is_none_or(|last| last.lsn < previous.lsn) {
+                return Err(Error::Displaced(self.id()));
+            }
+        }
         let name = self.id().manifest(manifest.id);
         self.put(&name, seal_value(self.host(), self.0.key.as_ref(), &name, manifest)).await?;
         let is_idle = manifest.previous.is_some_and(|previous| previous.lsn == manifest.id.lsn);

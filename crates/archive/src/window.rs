@@ -185,6 +185,14 @@ impl Catalog {
             }
             match snapshot::read_page(&self.archive, &links, CLOCK_PAGE, 1).await {
                 Err(Error::Missing(_)) if relistings < RELISTINGS => relistings += 1,
+                // A layer that the store withholds must not hide other times, or it would never expire.
+                Err(Error::Unavailable(why)) => {
+                    let layers = &self.groups[group.index()];
+                    return Err(match links.iter().find(|it| layers.is_damaged(&it.layer)) {
+                        Some(noted) => Error::damaged(&noted.layer.object, why),
+                        None => Error::Unavailable(why),
+                    });
+                }
                 outcome => return outcome,
             }
             let newer = self.archive.relist(group).await?;

@@ -65,3 +65,34 @@ fn the_first_base_of_a_volume_that_had_data_cannot_go_unreported() {
         assert_eq!(losses, GROUPS.len());
     });
 }
+
+#[test]
+fn the_bases_between_two_gaps_cannot_go_unreported_until_they_expire() {
+    run(0, None, async |model| {
+        model.rounds(1).await;
+        for _ in 0..2 {
+            let (archive, mut gap) = (model.archive().await, model.pack(5).await);
+            let mut notes = PackWriter::new(&archive, gap.id.lsn, model.settings.tuning);
+            gap.parts.drain(..).for_each(|part| notes.skip(part.stretch));
+            gap.skipped = notes.finish().await.unwrap().1;
+            archive.publish(&gap).await.unwrap();
+            (model.batch, model.previous) = (model.batch + 5, Some(gap.id));
+            model.write_bases().await;
+            model.rounds(1).await;
+            model.merge(1).await;
+            model.collect().await;
+        }
+        model.check([1, 12, model.batch]).await;
+        let sound = model.bucket.with_objects(|all| all.clone());
+        let base = sound.keys().find(|it| it.contains("/layers/") && it.contains("-ba-")).unwrap();
+        model.bucket.with_objects(|all| all.remove(base));
+        let errors = model.archive().await.catalog().await.unwrap().verify(&|_, _| {}).await;
+        assert!(matches!(errors[..], [Error::Missing(_)]), "{errors:?}");
+
+        model.settings.retention = Duration::from_secs(1);
+        model.host.sleep(Duration::from_secs(5)).await;
+        model.collect().await;
+        model.check([model.batch]).await;
+        assert_eq!(model.count("/horizons/"), 1);
+    });
+}

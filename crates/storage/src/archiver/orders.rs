@@ -81,7 +81,11 @@ impl Archiver {
             tracing::debug!("an order to archive has failed: {error}");
             let why = format!("{}: {error}", self.store.identity.name);
             match error {
-                Error::Displaced(_) => ArchiveOutcome::Displaced(why),
+                Error::Displaced(_) => {
+                    // The store may no longer have what was surveyed.
+                    self.duties.lock().survey = None;
+                    ArchiveOutcome::Displaced(why)
+                }
                 _ => ArchiveOutcome::Failed(why),
             }
         };

@@ -280,13 +280,14 @@ impl Archiver {
             self.store.metrics.archive_gaps.inc();
         }
         let catalog = Arc::new(archive.catalog().await?);
+        // The survey itself may fail on a layer, until the scrubber has noted that.
+        self.duties.lock().unscrubbed = Some((archive.id(), catalog.clone()));
         let survey = catalog.survey().await?;
         let Some(newest) = catalog.manifests().newest() else { return Ok(false) };
         if !self.may_build_on(&archive, newest).await? {
             return Ok(false);
         }
         self.duties.lock().survey = Some(survey);
-        self.duties.lock().unscrubbed = Some((archive.id(), catalog.clone()));
         catalog.collect(self.settings.retention).await?;
         Ok(survey.groups_without_base == 0)
     }
