@@ -66,11 +66,15 @@ pub async fn under_way(store: &dyn Store) -> Result<Option<Origin>, Error> {
     Ok(meta::read::<RestorePlan>(store, RESTORE_KEY).await?.map(|plan| plan.value.origin))
 }
 
+pub async fn has_volume(store: &dyn Store) -> Result<bool, Error> {
+    Ok(store.get(VOLUME_KEY).await?.is_some())
+}
+
 /// Records the plan, or takes up that of an earlier run to the same batch.
 pub async fn begin(store: &dyn Store, origin: &Origin) -> Result<(), Error> {
     if under_way(store).await?.is_none() && store.get(CLUSTER_KEY).await?.is_some() {
         // Only without a sign of a volume may the operator be told to empty the folders.
-        if store.get(VOLUME_KEY).await?.is_some() {
+        if has_volume(store).await? {
             return Err(Error::HasVolume);
         }
         refuse_old_copy(&read_registrations(store).await?)?;

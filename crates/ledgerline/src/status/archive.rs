@@ -88,6 +88,13 @@ pub(super) fn partly_set() -> Problem {
     )
 }
 
+pub(super) fn unsurveyed() -> Problem {
+    super::diagnose::problem(
+        "It is not yet known whether the archive can be restored.",
+        "Storage is listing it. If this lasts, see ArchiveUpkeepFailing in the runbook.",
+    )
+}
+
 pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
     let mut problems = Vec::new();
     let behind = span(status.lag.as_secs());
@@ -123,10 +130,7 @@ pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
     }
     // A new writer knows nothing of a gap that its predecessor showed.
     if problems.is_empty() && status.survey.is_none() {
-        problems.push(super::diagnose::problem(
-            "It is not yet known whether the archive can be restored.",
-            "Storage is listing it. If this lasts, see ArchiveUpkeepFailing in the runbook.",
-        ));
+        problems.push(unsurveyed());
     }
     problems
 }

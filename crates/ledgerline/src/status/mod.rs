@@ -356,6 +356,10 @@ impl Status {
             || self.health == Health::Degraded && self.problems.iter().all(needs_restarts)
     }
 
+    pub fn awaits_survey(&self) -> bool {
+        self.problems.iter().any(|problem| problem.what == archive::unsurveyed().what)
+    }
+
     pub fn writer(&self) -> Option<&NodeView> {
         self.nodes.iter().find(|node| node.role == NodeRole::Writer)
     }

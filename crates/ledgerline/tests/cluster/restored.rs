@@ -1,6 +1,12 @@
 //! A restored volume is a cluster of its own.
 
-use ledgerline_testbed::{Cluster, connect, ledgerline, query, run, until};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use ledgerline_testbed::{
+    Cluster, Etcd, complaint, connect, ledgerline, query, run, succeed, until,
+};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_postgres::error::SqlState;
 
 use crate::backups::{archived, until_archived};
@@ -120,4 +126,51 @@ async fn a_read_only_restore_shows_the_originals_slots_as_lost() {
     let past = original.annex(1).restore_from(&format!("--from {url} --read-only")).await;
     let state = query(&past.writer().await, "SELECT wal_status FROM pg_replication_slots").await;
     assert_eq!(state.unwrap(), "lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_a_killed_command_left_does_not_hide_the_volume() {
+    let (original, url, _) = archived(&format!("{SMALL} --groups 4")).await;
+    let client = original.writer().await;
+    query(&client, "CREATE TABLE t ()").await.unwrap();
+    until_archived(&client, &format!("--from {url}")).await;
+
+    let (fleet, etcd) = (original.annex(1), Etcd::start(&original.site, None));
+    let (file, port) = (fleet.dir.join("cluster.toml"), fleet.site.first_port);
+    succeed(ledgerline("certs --out").arg(fleet.dir.join("secrets"))).await;
+    let mut text = "secrets = 'secrets'\njournal_mb = 64\ncache_mb = 64\nthreads = 2\n".to_owned();
+    text += &format!("etcd = {:?}\n", Vec::from_iter(etcd.urls.split(',')));
+    let names = ["a1", "a2", "b1", "b2", "c1", "c2", "db"];
+    for (name, listen) in names.into_iter().zip((port + 1..).step_by(2)) {
+        text += &format!("[[node]]\nname = '{name}'\nlisten = '127.0.0.1:{listen}'\n");
+        text += &match name {
+            "db" => format!("role = 'db'\nzone = 'a'\nsql = '127.0.0.1:{port}'\n"),
+            _ => format!("role = 'storage'\nzone = '{}'\ndata = 'data/{name}'\n", &name[..1]),
+        };
+    }
+    std::fs::write(&file, text).unwrap();
+    let restore = || ledgerline(&format!("restore --from {url} --config {}", file.display()));
+    let mut first = restore().stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(first.stdout.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().starts_with("Start the") {}
+    fleet.start_together(&names[..6]).await;
+    fleet.until_status("the volume is recorded", |it| it.epoch > 0).await;
+    first.kill().await.unwrap();
+    fleet.start(&["db"]).await;
+    fleet.until_healthy().await;
+
+    let refusal = complaint(restore().arg("--to-lsn=1/1")).await;
+    assert!(refusal.contains("already has a volume"), "{refusal}");
+    let same = run(&mut restore()).await;
+    assert!(same.status.success() && String::from_utf8_lossy(&same.stderr).contains("not undone"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_gives_the_archives_first_survey_as_long_as_it_gives_a_late_node() {
+    let (cluster, ..) = archived(&format!("{SMALL} --groups 4")).await;
+    cluster.run("down").await;
+    let began = Instant::now();
+    cluster.run("up --detach").await;
+    let (took, status) = (began.elapsed(), cluster.run("status").await);
+    assert!(!status.contains("not yet known") || took > Duration::from_secs(5), "{status}");
 }

@@ -8,6 +8,7 @@ use ledgerline_archive::{Archive, Catalog, Error, Snapshot, Target};
 use ledgerline_host::real;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::origin::Origin;
+use ledgerline_volume::origin::Error::HasVolume;
 use tokio::time::sleep;
 
 use super::rollout::Rollout;
@@ -106,7 +107,16 @@ impl Args {
         let cluster = Cluster::read(file)?;
         let observer = Observer::connect(cluster.clone(), None)?;
         let earlier = Rollout::under_way(&observer).await?;
-        let origin = self.choose(earlier, cluster.archive_key.as_deref()).await?;
+        // A run that was killed leaves its plan, though the volume may have served for long since.
+        let is_restored = earlier.is_some() && Rollout::has_volume(&observer).await?;
+        let origin = self.choose(earlier, cluster.archive_key.as_deref()).await;
+        let origin = if is_restored { origin.context(HasVolume)? } else { origin? };
+        if is_restored {
+            eprintln!(
+                "warning: an earlier run has restored this volume, and this one only finishes it; \
+                 commits that it has taken since are not undone"
+            );
+        }
         let rollout = Rollout::new(observer, origin);
         rollout.begin().await?;
         println!("Start the storage and database nodes now, if they are not running.");
@@ -137,7 +147,7 @@ impl Args {
             volumes.retain(|id| id.to_string() == earlier.volume);
             ensure!(
                 earlier.url == self.from && earlier.asked == asked && !volumes.is_empty(),
-                "a restore from {} to {} was begun here; run that again, or start afresh",
+                "a restore from {} to {} was begun here; run that again to finish it, or restore into a new cluster",
                 earlier.url,
                 earlier.asked
             );

@@ -37,6 +37,10 @@ impl Rollout {
         patiently(|| origin::under_way(&*observer.meta)).await
     }
 
+    pub async fn has_volume(observer: &Observer) -> anyhow::Result<bool> {
+        patiently(|| origin::has_volume(&*observer.meta)).await
+    }
+
     fn store(&self) -> &dyn Store {
         &*self.observer.meta
     }

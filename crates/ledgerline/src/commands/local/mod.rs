@@ -30,7 +30,7 @@ const STOP_GRACE: Duration = Duration::from_secs(2);
 const CLOSE_LIMIT: Duration = Duration::from_secs(15);
 /// A killed process stays until its last fsync returns.
 const EXIT_LIMIT: Duration = Duration::from_secs(60);
-/// Once commits work, `up` waits this much longer for the other nodes.
+/// Once commits work, `up` waits this much longer for the other nodes, and for the archive's first survey.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(5);
 /// The first database node starts alone, so that the first port is normally the writer's.
 const HEAD_START: Duration = Duration::from_secs(3);
@@ -182,7 +182,7 @@ impl<'a> Launch<'a> {
                 let settled = status.nodes.iter().all(|node| {
                     node.trouble.is_none() || self.lost.iter().any(|lost| lost.name == node.name)
                 });
-                if settled
+                if settled && !status.awaits_survey()
                     || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
                 {
                     return Ok(());
