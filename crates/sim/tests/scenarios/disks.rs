@@ -823,7 +823,7 @@ async fn return_from_a_reused_epoch(stage: &Stage, kept: Lsn, harm: impl Fn(&Nod
 /// Only the orders tell two uses of an epoch's number apart.
 #[test]
 fn a_disk_without_its_orders_reports_and_keeps_an_epoch_whose_number_was_used_again() {
-    for is_empty in [true, false] {
+    for is_empty in [false, true] {
         play(six_nodes, async |stage| {
             let kept = if is_empty { Lsn::ZERO } else { stage.commit().await };
             let disk = return_from_a_reused_epoch(stage, kept, |node| damage(node, "orders")).await;
