@@ -11,7 +11,7 @@ That commit starts at the position of the LSN just before the first batch. `chec
 `start - 1` and `start - 2` only, and `History::is_skipped` is true of both.
 
 ## Fix
-None yet. Refusing only if `start` itself is annulled too should mend it.
+A start is refused only if its own position is outside the history too.
 
 ## Test
-`checks/known-bugs/W3500-an-epochs-first-change-is-not-in-the-history.py`, which is expected to fail.
+`replication::put_back::a_stream_can_start_at_an_epochs_first_change`.

@@ -49,6 +49,12 @@ impl Lsn {
         Self(Self::first(epoch).0 + LOWEST_DRAWN_SEQUENCE + nonce % (1 << (SEQUENCE_BITS - 1)))
     }
 
+    /// Whether it is so far after `other`, in an epoch of one number, that each had its own drawn start.
+    /// A thousand batches a second would take a year.
+    pub fn is_far_beyond(self, other: Self) -> bool {
+        self.epoch() == other.epoch() && self.0.saturating_sub(other.0) > 1 << 35
+    }
+
     pub fn epoch(self) -> Epoch {
         Epoch((self.0 >> SEQUENCE_BITS) as u32)
     }

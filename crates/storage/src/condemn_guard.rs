@@ -122,7 +122,11 @@ fn voters_to_ask(layout: &Layout, disk: NodeId, log: &Prefix, sound: &Answers) -
             Some(progress.map_or(Lsn::ZERO, |it| it.complete))
         });
         let complete = Vec::from_iter(answering);
-        let is_unmatched = complete.iter().all(|&theirs| theirs < ours);
+        // Without its cut, the disk's epoch cannot be told from another of that number, whose batches
+        // never reach it. Such a disk's files are kept, with an alarm, once it is given up.
+        let is_beyond_reach =
+            |theirs| ours.is_far_beyond(theirs) && log.history.opener(ours.epoch()).is_none();
+        let is_unmatched = complete.iter().all(|&theirs| theirs < ours && !is_beyond_reach(theirs));
         if is_unmatched || complete.len() < READ_QUORUM {
             let nodes = voters.iter().map(|voter| voter.node);
             wanted.extend(nodes.filter(|node| is_unmatched || !sound.contains_key(node)));

@@ -130,6 +130,7 @@ pub async fn until_sound(node: &Node, table: &str) {
     let (client, sql) = (node.client().await, format!("SELECT FROM ledgerline_verify('{table}')"));
     let rebuilt = async { while !client.query(&sql, &[]).await.unwrap().is_empty() {} };
     tokio::time::timeout(std::time::Duration::from_secs(120), rebuilt).await.unwrap();
+    assert!(problems(node, table).await.is_empty());
 }
 
 #[tokio::test]

@@ -46,3 +46,38 @@ async fn an_epoch_that_is_used_again_does_not_repeat_its_positions() {
     let printed = stream_from(&kept).await;
     assert!(printed.contains("id[integer]:199"), "{printed}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_can_start_at_an_epochs_first_change() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 1").await;
+    let writer = cluster.writer().await;
+    query(&writer, "CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    query(&writer, "SELECT pg_create_logical_replication_slot('s', 'test_decoding')")
+        .await
+        .unwrap();
+    cluster.run("switchover").await;
+    let writer = cluster.writer().await;
+    for id in [1, 2] {
+        query(&writer, &format!("INSERT INTO t VALUES ({id})")).await.unwrap();
+    }
+    let ends = "SELECT min(lsn), max(lsn) FROM pg_logical_slot_peek_changes('s', NULL, NULL)";
+    let ends = query(&writer, ends).await.unwrap();
+    let (start, end) = ends.split_once('|').unwrap();
+    let mut command = Command::new("pg_recvlogical");
+    command.args([
+        "-d",
+        &cluster.dsn,
+        "-S",
+        "s",
+        "--start",
+        "-n",
+        "-f",
+        "-",
+        "-I",
+        start,
+        "-E",
+        end,
+    ]);
+    let output = run(&mut command).await;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("id[integer]:2"), "{output:?}");
+}

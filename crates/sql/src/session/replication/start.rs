@@ -24,9 +24,15 @@ pub(super) async fn check_start(node: &SharedState, slot: &Slot, start: u64) -> 
     if last > newest {
         remember(node, (slot.id, start)).await?;
     }
+    let is_foreign = async || {
+        // An epoch's first change stands just after a gap.
+        Result::<_>::Ok(
+            is_annulled(start).await? && is_annulled(last).await? && is_annulled(last - 1).await?,
+        )
+    };
     let fault = if start > newest {
         format!("is ahead of this volume's position {}", PgLsn(newest))
-    } else if last > slot.confirmed && is_annulled(last).await? && is_annulled(last - 1).await?
+    } else if last > slot.confirmed && is_foreign().await?
         || read_refused(&mut begin_aside(node)).await?.contains(&(slot.id, start))
     {
         "is not in this volume's history".into()
