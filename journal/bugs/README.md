@@ -40,6 +40,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W620: three disks whose files were copied into the old folders lost commits](W620-files-copied-into-the-old-folder.md) | Mended |
 | [W621: a copy with the original's inode number passed for a move](W621-copy-with-the-same-inode-number.md) | Mended |
 | [W622: a journal with a garbled time of birth passed for a copy](W622-garbled-birth-passed-for-a-copy.md) | Mended |
+| [N102: An unmounted disk counts as a lost one](N102-unmounted-disk-counts-as-lost.md) | **Partly open** |
 
 ## Old or cloned metadata
 | Bug | Status |
@@ -86,10 +87,14 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W725: a successor that has just started needs the store, though no seat has changed](W725-a-new-successor-needs-the-store.md) | Mended |
 | [W730: a replica that has found the store old still doubts it when the right one is back](W730-a-restore-that-is-undone-costs-the-watch.md) | Mended |
 | [O114: metadata from during a restore told every storage node to empty its folder](O114-old-metadata-told-nodes-to-empty-their-folders.md) | Mended |
-| [W1900: a machine that was adopted on old metadata is never used](W1900-an-adoption-on-old-metadata.md) | **Open** |
+| [W1900: a machine that was adopted on old metadata is never used](W1900-an-adoption-on-old-metadata.md) | Mended |
 | [W1600: a repeated `restore` led the operator to empty the restored cluster's folders](W1600-a-repeated-restore-led-to-emptied-folders.md) | Mended |
 | [W1601: acknowledged nodes went on waiting when the right metadata was back](W1601-acknowledged-nodes-waited-though-the-store-was-back.md) | Mended |
 | [W1602: `status` doubted a certain loss, and promised that no disk would be erased](W1602-status-doubted-a-certain-loss.md) | Mended |
+| [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | **Partly open** |
+| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Partly open** |
+| [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | Mended |
+| [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | Mended |
 
 ## Lost metadata, and its size
 | Bug | Status |
@@ -165,10 +170,12 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W280: a condemned disk was erased on the word of copies that knew they were damaged](W280-last-sound-copy-erased-on-the-word-of-damaged-ones.md) | Mended |
 | [W281, W282, W283: the rescue of removed files spoiled a folder that was put back, missed the small files, and filled the disk](W281-W283-rescue-of-removed-files.md) | Mended |
 | [W284: a condemned disk was erased on the word of a copy that had since been lost](W284-erased-on-a-stale-answer.md) | Mended |
-| [W285: damage that is found on a full disk is forgotten by a restart](W285-damage-forgotten-on-a-full-disk.md) | **Open** |
+| [W285: damage that is found on a full disk is forgotten by a restart](W285-damage-forgotten-on-a-full-disk.md) | Mended |
 | [W365: layers with the last copy of a commit were erased for their room](W365-last-copy-erased-for-room.md) | Mended |
 | [W366: a former disk's files were erased on the word of old metadata](W366-former-disk-erased-on-the-word-of-old-metadata.md) | Mended |
 | [W368: layers were erased though nobody had been asked about their groups](W368-layers-of-segments-that-the-older-orders-lack.md) | Mended |
+| [W3101: A disk with a ruined journal was erased with no alarm](W3101-ruined-journal-is-erased-with-no-alarm.md) | **Partly open** |
+| [W3501: a disk beyond a drawn start raised no alarm](W3501-a-disk-beyond-a-drawn-start-raised-no-alarm.md) | Mended |
 
 ## Room on disks and in journals
 | Bug | Status |
@@ -232,6 +239,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W561: a `40001` told of a commit that was not durable](W561-a-conflict-told-of-a-commit-too-early.md) | Mended |
 | [W562: an upsert's count told of a row that was not durable](W562-an-upserts-count-told-of-a-row-too-early.md) | Mended |
 | [W564: a refused `COMMIT` told of a commit that was not durable](W564-a-refused-commit-told-of-another-too-early.md) | Mended |
+| [N105: A reply can rest on a commit that is not durable](N105-reply-rests-on-a-commit-that-is-taken-back.md) | Mended |
+| [N151: With `early_results`, rows that a transaction did not lock can be stale: a regression](N151-early-results-show-a-deposed-writers-rows.md) | Mended |
 
 ## Isolation and row locks
 | Bug | Status |
@@ -264,6 +273,15 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [T102: a range that a parallel worker read was forgotten](T102-workers-range-forgotten.md) | Mended |
 | [T106: an increment that failed on its row did not count it as read](T106-failed-increment-not-counted.md) | Mended |
 | [W1101, W1107, W1404: write skew over a definition, after a rollback to a savepoint](W1101-W1107-W1404-a-rollback-unguarded-a-definition.md) | Mended |
+| [N107: Two clients can believe that they hold one advisory lock](N107-an-idle-holder-of-an-advisory-lock-is-not-told.md) | Mended |
+| [N137: `ON CONFLICT DO NOTHING` may overlook an update, and waits by chance](N137-read-committed-fails-with-40001-and-do-nothing-differs.md) | **Partly open** |
+| [N154: A stable function can get `40001` at any isolation level](N154-a-stable-function-gets-40001-at-read-committed.md) | **Partly open** |
+| [T104: a duplicate INSERT waits for a mere row lock, so a client's retry kills a refund with 40P01](T104-duplicate-insert-waits-for-a-mere-lock-and-deadlocks.md) | Mended |
+| [W1104: two copies of one payment deadlock, if only one has ON CONFLICT](W1104-two-copies-of-one-payment-deadlock.md) | Mended |
+| [W1405: write skew when a function is replaced](W1405-write-skew-when-a-function-is-replaced.md) | Mended |
+| [W2750: write skew when a domain or an enum is altered](W2750-write-skew-when-a-type-is-altered.md) | Mended |
+| [W3300: a serializable reader uses a function's new default beside old rows](W3300-a-serializable-reader-uses-a-new-default.md) | Mended |
+| [W3301: write skew when a call gains an overload](W3301-write-skew-when-a-call-gains-an-overload.md) | **Open** |
 
 ## Foreign keys and triggers
 | Bug | Status |
@@ -347,6 +365,33 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1301: a `ROW` under `coalesce` still moved to other fields](W1301-a-wrapped-row-moved-to-other-fields.md) | Mended |
 | [W1302, W1304, W1305, W1306, W1307, W1308: what five fixes broke](W1302-W1304-W1305-W1306-W1307-W1308-what-five-fixes-broke.md) | **Partly open** |
 | [W1303, W1309, W1310: other ways into M105, C111 and M117](W1303-W1309-W1310-three-more-doors.md) | Mended |
+| [M101: an insert confirms three rows and keeps one, if its function's `DROP … CASCADE` rewrites a partition](M101-functions-ddl-loses-the-rows-of-its-write.md) | Mended |
+| [M104: a `MERGE` succeeds, and a cascade deletes the row that it inserted](M104-cascade-takes-the-row-that-its-statement-wrote.md) | Mended |
+| [M108: `ON CONFLICT DO NOTHING` gives `23505` on a unique index that is not valid](M108-do-nothing-fails-on-an-index-being-built.md) | Mended |
+| [M110: a field is renamed under an uncommitted index, and the table can then be neither read nor written](M110-field-is-renamed-under-an-index-being-built.md) | Mended |
+| [M115: `REINDEX INDEX` and `ALTER COLUMN … TYPE` fail on an index that they do not concern](M115-ddl-fails-on-an-index-that-it-does-not-name.md) | Mended |
+| [M116: a deleted row is still returned through an expression index](M116-deleted-row-is-still-found-by-its-index.md) | **Partly open** |
+| [S3: a view over a subquery, which is read-only in PostgreSQL, takes writes](S3-read-only-view-takes-writes.md) | **Partly open** |
+| [S8: a rewrite leaves a cancelled unique index unbuilt, and duplicates are stored](S8-rewrite-leaves-a-unique-index-unbuilt.md) | Mended |
+| [S9: once its table gains a column, a writable view's dump is refused by PostgreSQL, or restores as read-only](S9-dump-of-a-writable-view-does-not-restore.md) | Mended |
+| [S14: renaming a table's column makes working views fail with `42501` or `55000`](S14-renamed-column-breaks-views.md) | Mended |
+| [S20: `ALTER TYPE … ADD ATTRIBUTE` fails with `23514` under `CHECK (p IS NOT NULL)`](S20-new-field-fails-an-old-check.md) | Mended |
+| [S34: a routine that runs beside a migration stores a dropped field's value in the field that took its name](S34-held-row-keeps-a-replaced-field.md) | **Partly open** |
+| [W1311: privilege functions answer for the wrong kind](W1311-privilege-functions-answer-for-the-wrong-kind.md) | Mended |
+| [W1312: a table function cannot return whole rows](W1312-a-table-function-cannot-return-whole-rows.md) | Mended |
+| [W2102: a generated name can be a constraint trigger's](W2102-a-chosen-name-collides-with-a-constraint-trigger.md) | Mended |
+| [W2203: a repeated statement stores its first run's `lastval`](W2203-ddl-that-is-run-again-sees-its-first-runs-lastval.md) | Mended |
+| [W2501: the upgrade turns a stored row cast round](W2501-upgrade-turns-a-stored-row-cast-round.md) | Mended |
+| [W2504: `verify` passes an upgraded view whose dump fails](W2504-verify-passes-an-upgraded-view-whose-dump-fails.md) | **Partly open** |
+| [W2800: `ALTER TYPE` retyped only the first of several fields](W2800-only-the-first-field-is-retyped.md) | Mended |
+| [W2850: the upgrade outdates indexes on mended functions](W2850-upgrade-outdates-indexes-on-mended-functions.md) | **Partly open** |
+| [W2851: a stored body fails after the upgrade](W2851-stored-body-fails-after-the-upgrade.md) | Mended |
+| [W3200: a partial index's key ran on rows that its predicate excludes](W3200-a-key-runs-on-rows-that-its-predicate-excludes.md) | Mended |
+| [W3201: an index on a function of `taxid` was never searched](W3201-an-index-on-a-tax-id-is-never-searched.md) | Mended |
+| [W3203: a view of a natural join needed new rights after a rename](W3203-a-natural-view-needs-new-rights.md) | Mended |
+| [W3204: a scalar subquery with a star has no name](W3204-a-subquery-with-a-star-has-no-name.md) | **Open** |
+| [W3205: a view of whole rows turns read-only](W3205-a-view-of-whole-rows-turns-read-only.md) | **Open** |
+| [X112: a reader's view that has outgrown the limits stops the table's owner from adding or renaming a column](X112-a-readers-oversized-view-stops-the-owners-ddl.md) | Mended |
 
 ## Volatile calls, and functions that write
 | Bug | Status |
@@ -430,6 +475,19 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z6: an `xid8` became a JSON number](Z6-an-xid8-became-a-json-number.md) | Mended |
 | [Z13: `make_timestamptz` read `+0100` as 100 hours](Z13-an-offset-was-read-as-hours.md) | Mended |
 | [Z14: `has_table_privilege` answered for a schema](Z14-a-privilege-on-another-kind-of-object.md) | Mended |
+| [C110: the array of a user's type cannot be found by the name that `pg_type` gives it, so pgx's `LoadType("_currency")` fails](C110-array-types-cannot-be-found-by-name.md) | Mended |
+| [C113: a view's columns are described as its tables', so drivers take a nullable one for `NOT NULL`](C113-a-views-columns-are-described-as-its-tables.md) | Mended |
+| [N108: Text search differs from PostgreSQL in ways that the manual omits](N108-a-rank-differs-from-postgresqls.md) | Mended |
+| [S19: `COPY`'s `ENCODING` stores some valid bytes as other characters than PostgreSQL does](S19-copy-encoding-stores-other-characters.md) | Mended |
+| [W1202: `import` on a restored copy claims the original's slot, and its advice then drops it](W1202-import-on-a-clone-drops-the-originals-slot.md) | Mended |
+| [W2900: a guard makes a cheap condition come last](W2900-a-guard-makes-a-cheap-condition-come-last.md) | Mended |
+| [W2901: a trial hides its condition from indexes](W2901-a-trial-hides-its-condition-from-indexes.md) | Mended |
+| [W2902: a write is refused before a harmless condition](W2902-a-write-is-refused-before-a-harmless-condition.md) | Mended |
+| [W2904: a key's guard fails ahead of its own guard](W2904-a-keys-guard-fails-ahead-of-its-own-guard.md) | Mended |
+| [Y22: an `UPDATE` of an array's element or a `jsonb` key skips rows that the role may update](Y22-update-of-a-subscript-skips-rows.md) | Mended |
+| [Z3: a first condition with a function, a setting or a scalar subquery is tested last, so it guards nothing](Z3-guard-with-a-call-or-subquery-is-tested-last.md) | Mended |
+| [Z4: an index's search value is computed before the condition that guards it](Z4-index-key-is-computed-before-its-guard.md) | Mended |
+| [Z9: `pg_locks` has no row for a transaction's id, so its locks cannot be found by that id](Z9-pg-locks-has-no-row-for-a-transaction.md) | Mended |
 
 ## Routines and cursors
 | Bug | Status |
@@ -513,6 +571,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [C106: `CREATE DATABASE` in a pipeline reported success and was undone](C106-create-database-in-a-pipeline-was-undone.md) | Mended |
 | [G5: a `SERIALIZABLE` transaction ran at `READ COMMITTED` after concurrent DDL](G5-serializable-ran-at-read-committed.md) | Mended |
 | [W2000: a routine's rollback took a slot's move back](W2000-a-routines-rollback-took-a-move-back.md) | Mended |
+| [W1004: a timeout lets a handled error out](W1004-a-timeout-lets-a-handled-error-out.md) | Mended |
+| [W2002: a cancel after a routine's commit can end the connection](W2002-a-cancel-long-after-a-commit-ends-the-connection.md) | Mended |
+| [W2003: a timeout that was put off fails the next statement](W2003-a-finished-calls-timeout-strikes-the-next-statement.md) | Mended |
 
 ## Imports, subscriptions and slots
 | Bug | Status |
@@ -531,6 +592,43 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1700: `import` shut out a database's users, or let others in](W1700-import-shut-out-a-databases-users.md) | Mended |
 | [W1702: `import --finish` passed a table that had other partitions](W1702-finish-passed-other-partitions.md) | Mended |
 | [W1703: the case of a setting's name made two roles differ](W1703-a-settings-case-made-roles-differ.md) | Mended |
+| [L5: a consumer with a backlog gets again the transactions that it had confirmed](L5-consumer-gets-again-what-it-had-confirmed.md) | Mended |
+| [L8: an increment is streamed into the table that has since taken its table's name](L8-increment-is-streamed-to-the-table-that-took-the-name.md) | Mended |
+| [L9: a table with `FORCE ROW LEVEL SECURITY` passes `--check` and can never be copied](L9-import-cannot-copy-a-table-with-forced-row-security.md) | Mended |
+| [L10: rows that are older than a `NOT VALID` check pass `--check` and can never be copied](L10-import-cannot-copy-rows-older-than-a-not-valid-check.md) | Mended |
+| [L11: a subscription ignores the database's settings, so it stores wrong defaults and refuses good rows](L11-subscription-ignores-the-databases-settings.md) | Mended |
+| [L12: a `TRUNCATE` that includes a partitioned table with a foreign key stops an import for good](L12-truncate-with-a-partitioned-child-stops-an-import.md) | Mended |
+| [L13: after `--finish` a materialized view has other rows than the source's, and nothing says so](L13-finish-gives-materialized-views-other-rows.md) | Mended |
+| [L14: a hangup during `--finish` leaves the source closed, and `--abort` does not open it](L14-hangup-during-finish-leaves-the-source-closed.md) | Mended |
+| [L15: there is no way back to a source that is not UTF8, which shows only after the move](L15-no-way-back-to-a-source-that-is-not-utf8.md) | Mended |
+| [L17: with `disable_on_error`, a subscription stops before the good transactions that precede the bad one](L17-disable-on-error-drops-earlier-transactions.md) | Mended |
+| [L18: a first copy brings transactions from past `stop_lsn`](L18-first-copy-ignores-stop-lsn.md) | Mended |
+| [L20: a slow consumer that reads and confirms all the time is cut off after a minute, and its slot does not move](L20-slow-consumer-is-cut-off-and-its-slot-never-moves.md) | Mended |
+| [L21: the way back stops at the first update of a keyless table with a `json` column](L21-way-back-stops-at-a-keyless-table-with-json.md) | Mended |
+| [L22: following "Run any on Ledgerline first" for a dropped column stops the import](L22-dropping-a-column-on-ledgerline-first-stops-an-import.md) | Mended |
+| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | **Partly open** |
+| [N118: A PostgreSQL subscriber is stuck for good if the writer fails as a first copy ends](N118-a-lost-reply-stops-a-subscriber-for-good.md) | Mended |
+| [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | **Partly open** |
+| [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | **Partly open** |
+| [N132: A slot is lost at as little as 64 MB](N132-a-slot-is-lost-while-disks-have-room.md) | **Partly open** |
+| [W1701: a password that is given as `import` asks bars the second database](W1701-a-given-password-bars-the-second-database.md) | Mended |
+| [W1704: a column named `system_user` stops an import from PostgreSQL 15](W1704-a-column-named-system-user-stops-an-import.md) | Mended |
+| [W2001: a rollback takes back a suspended portal's move](W2001-a-rollback-moves-a-slot-back.md) | Mended |
+| [W2200: a portal that fails has moved its slot](W2200-a-failed-portal-has-moved-its-slot.md) | Mended |
+| [W2201: a procedure's first commit consumes its whole batch](W2201-a-routines-first-commit-consumes-all-its-loops-changes.md) | Mended |
+| [W2204: `ROLLBACK TO` forgets a surviving portal's move](W2204-rollback-to-a-savepoint-forgets-a-portals-move.md) | Mended |
+| [W2502: an old snapshot streams an enum's old label](W2502-old-snapshot-streams-an-enums-old-label.md) | Mended |
+| [W2503: `import` takes the schema of another server](W2503-import-takes-the-schema-of-another-server.md) | Mended |
+| [W2700: a `TRUNCATE` during the comparison fails `import --finish`](W2700-a-truncate-during-the-comparison-fails-the-finish.md) | Mended |
+| [W3302: a loop that commits a slot's changes in batches loses the last batch](W3302-a-loop-that-commits-in-batches-loses-the-last.md) | Mended |
+| [W3400: the way back rewinds a restarted sequence](W3400-the-way-back-rewinds-a-restarted-sequence.md) | Mended |
+| [W3401: the way back uses a sequence up](W3401-the-way-back-uses-a-sequence-up.md) | Mended |
+| [W3402: `--finish` misses changed types, views' options and second rules](W3402-finish-misses-types-options-and-second-rules.md) | Mended |
+| [W3404: a read-only database with a materialized view cannot finish](W3404-a-read-only-database-with-a-view-cannot-finish.md) | Mended |
+| [W3405: a materialized view's array of a domain's nulls stops `--finish`](W3405-a-views-array-of-domain-nulls-stops-finish.md) | **Open** |
+| [W3500: An epoch's first change is not in the history](W3500-an-epochs-first-change-is-not-in-the-history.md) | Mended |
+| [X101: a slot's bound leaves out most of what the slot holds, so an idle slot fills the disks and every write is refused](X101-slot-holds-far-more-than-its-bound.md) | Mended |
+| [Y17: import can never copy a table that its own owner may not `COPY` into](Y17-import-cannot-copy-a-table-with-forced-row-security.md) | Mended |
 
 ## Backups
 | Bug | Status |
@@ -549,6 +647,29 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [J3: one refused write left a gap in the backup](J3-refused-write-leaves-a-gap.md) | Mended |
 | [N125: the archive's veto gave up in silence](N125-the-veto-gives-up-in-silence.md) | Mended |
 | [W1500: verify passed without a volume's first base](W1500-verify-passes-without-the-first-base.md) | Mended |
+| [B10: on a link of 6 Mbit/s a base never lands, so the volume never has a backup](B10-base-never-lands-on-a-slow-link.md) | Mended |
+| [B12: a copy of the disks consumes the original's subscription, which then stops for good](B12-copy-of-disks-takes-the-originals-subscription.md) | Mended |
+| [N127: A start deletes backup history](N127-a-start-deletes-backup-history.md) | Mended |
+| [N128: Damage to a base backup goes unseen](N128-damaged-base-goes-unseen.md) | Mended |
+| [N133: An outage of the object store leaves a permanent gap](N133-an-outage-of-the-archive-leaves-a-gap.md) | **Partly open** |
+| [N134: A restore can expire under itself](N134-a-restore-expires-under-itself.md) | Mended |
+| [W1205: a restore that is run again records the volume on the reports of disks that are gone](W1205-a-restore-trusts-the-reports-of-emptied-disks.md) | Mended |
+| [W1207: a restored superuser's new password has the old one's expiry](W1207-a-restored-superusers-new-password-has-expired.md) | Mended |
+| [W1208: a read-only restore shows slots as `reserved`, and the original's temporary tables](W1208-a-read-only-restore-shows-live-slots-and-temporary-tables.md) | **Partly open** |
+| [W1209: a restored volume has fewer groups than the original](W1209-a-restored-volume-has-fewer-groups.md) | Mended |
+| [W1501: a copy of a running site stops the original's backup](W1501-copy-of-a-running-site-stops-its-backup.md) | Mended |
+| [W1502: a new authority and a later move split the backup](W1502-new-authority-and-a-later-move-split-the-backup.md) | Mended |
+| [W1503: an old `overrule-archive` lifts the veto again](W1503-an-old-overrule-lifts-the-veto-again.md) | Mended |
+| [W2500: an upgraded cluster archives into a bare mount point](W2500-upgraded-cluster-archives-into-a-bare-mount-point.md) | Mended |
+| [W2506: an archive that is put back leaves no backup, and no warning](W2506-archive-that-is-put-back-leaves-no-backup-and-no-warning.md) | Mended |
+| [W2507: `backups --verify` passes without the base after a gap](W2507-verify-passes-without-the-base-after-a-gap.md) | Mended |
+| [W2508: `restore` says to start afresh on a cluster with commits](W2508-restore-says-to-start-afresh-on-a-cluster-with-commits.md) | Mended |
+| [W2509: leftovers in a mount point lift the archive's veto](W2509-leftovers-in-a-mount-point-lift-the-veto.md) | **Partly open** |
+| [W3000: a new authority and a later etcd member stop a subscription](W3000-a-new-authority-and-a-later-etcd-member-stop-a-subscription.md) | Mended |
+| [W3001: a base that the store will not give goes unseen](W3001-a-base-that-the-store-will-not-give-goes-unseen.md) | Mended |
+| [W3002: a restore by root stops the archive's collection](W3002-a-restore-by-root-stops-the-archives-collection.md) | Mended |
+| [W3003: `up` leaves an archived cluster degraded](W3003-up-leaves-an-archived-cluster-degraded.md) | Mended |
+| [W3004: an outage of the archive ends a small snapshot](W3004-an-outage-of-the-archive-ends-a-small-snapshot.md) | Mended |
 
 ## Partitions
 | Bug | Status |
@@ -572,6 +693,11 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1402: a foreign key's action ran a tenant's code as another table's owner](W1402-a-keys-action-lent-its-owners-rights.md) | Mended |
 | [W1403: three forms of DDL got a tenant's function run as a superuser](W1403-three-forms-of-ddl-lent-their-rights.md) | Mended |
 | [W2100: a query's record was reordered by name](W2100-a-querys-record-was-reordered.md) | Mended |
+| [I10: retyping both ends of a partitioned table's key to itself fails with a false 23503 or 42804](I10-retyping-a-self-referring-partitioned-table-fails.md) | Mended |
+| [W1102: after an enum gains a label, an older snapshot gets XX001 on sound data](W1102-old-snapshot-gets-data-corrupted-after-an-enum-gains-a-label.md) | Mended |
+| [W1105: a nested partition that was detached concurrently accepts rows beyond its ancestors' bounds](W1105-detached-nested-partition-accepts-rows-beyond-its-ancestors-bounds.md) | Mended |
+| [W1406: a partition key that casts to a domain takes no rows](W1406-partition-key-cast-to-a-domain-takes-no-rows.md) | Mended |
+| [W2202: a view's row in a record is reordered by name](W2202-a-views-row-in-a-record-is-reordered-by-name.md) | Mended |
 
 ## Security
 | Bug | Status |
@@ -596,6 +722,14 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Y24: a domain's check was validated as the caller](Y24-domain-validated-as-the-caller.md) | Mended |
 | [Y25: rights on one table reached its partition tree](Y25-rights-reached-a-partition-tree.md) | Mended |
 | [Z2: an upsert took a row that its view hides](Z2-an-upsert-took-a-hidden-row.md) | Mended |
+| [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | **Partly open** |
+| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | **Open** |
+| [N113: Row security and column privileges shipped after a partial review](N113-a-barrier-views-own-cast-quotes-a-hidden-row.md) | Mended |
+| [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | Mended |
+| [W2510: the console shows what a subscriber's routine raises](W2510-console-shows-what-a-subscribers-routine-raises.md) | Mended |
+| [W3202: a failed rebuild left a role's code on a superuser's partition](W3202-a-failed-rebuild-leaves-code-on-a-partition.md) | Mended |
+| [W3403: the statement that opens the source runs an ordinary role's function](W3403-opening-the-source-runs-an-owners-function.md) | Mended |
+| [Y23: two errors quote rows that a policy hides](Y23-errors-quote-hidden-rows.md) | Mended |
 
 ## Commands and `status`
 | Bug | Status |
@@ -621,6 +755,14 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [U66: `bench` failed if a failover came while it created its tables](U66-bench-creates-its-tables-twice.md) | Mended |
 | [O111, W1203: a renewal in a partial copy lost the authority or the hosts](O111-W1203-a-renewal-trusted-what-was-missing.md) | Mended |
 | [W1206: `ledgerline psql` went to another server](W1206-psql-went-to-another-server.md) | Mended |
+| [M112: `verify` reports damage after a generated column is widened](M112-verify-reports-a-widened-generated-column.md) | **Partly open** |
+| [O102: `declare-lost` accepts a running node](O102-declare-lost-accepts-running-nodes.md) | Mended |
+| [O106: turning backups on stops the documented rolling restart at its first node](O106-turning-backups-on-stops-the-rolling-restart.md) | Mended |
+| [O108: on old metadata, `remove` calls a node with segments empty, and stops it](O108-remove-believes-old-metadata.md) | Mended |
+| [O115: `remove` forgets a node that commits still wait for, and `declare-lost` then cannot name it](O115-remove-forgets-a-node-that-commits-wait-for.md) | Mended |
+| [W1210: with a restored cluster's file, `status` and `psql` take the old cluster's writer for their own](W1210-status-and-psql-take-the-old-clusters-writer-for-their-own.md) | Mended |
+| [W2505: `verify` stops at a partition with two owners](W2505-verify-stops-at-a-partition-with-two-owners.md) | Mended |
+| [W2650: `drain` was refused just after another drain was cancelled](W2650-drain-refused-just-after-a-cancel.md) | Mended |
 
 ## Faults of the tests themselves
 | Bug | Status |
@@ -644,6 +786,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N149: a scenario outgrew its ports](N149-a-scenario-outgrew-its-ports.md) | Mended |
 | [N165: an early `vouch` was for a node's previous start](N165-an-early-vouch-was-for-the-previous-start.md) | Mended |
 | [N168: checks were left out in silence](N168-checks-were-left-out-in-silence.md) | Mended |
+| [N142: Seed 9300492 fails, and is not in `crates/sim/seeds-that-failed.txt`](N142-seed-9300492-fails.md) | Mended |
 
 ## Open, with no attempt yet
 | Bug | Status |
@@ -653,16 +796,12 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [A9: while commits are stalled, large writes and index builds ignore `statement_timeout`](A9-large-write-ignores-timeouts-while-storage-stalls.md) | **Open** |
 | [A10: a statement runs on, with its locks, after a client that had pipelined over 64 kB has closed its connection](A10-statement-of-a-closed-pipeline-runs-on.md) | **Open** |
 | [B7: the upgrade from 0.1.0 breaks definitions over `information_schema.routines` and `pg_subscription`](B7-upgrade-breaks-definitions-over-system-views.md) | **Open** |
-| [B10: on a link of 6 Mbit/s a base never lands, so the volume never has a backup](B10-base-never-lands-on-a-slow-link.md) | **Open** |
-| [B12: a copy of the disks consumes the original's subscription, which then stops for good](B12-copy-of-disks-takes-the-originals-subscription.md) | **Open** |
 | [C102: a client that dies in a batch or a `COPY` keeps its locks for as long as its statement waits](C102-closed-client-keeps-its-locks.md) | **Open** |
 | [C105: asyncpg cannot pass an array of a domain, and a binary `COPY` with enums in arrays or rows does not load into another database](C105-binary-arrays-and-rows-of-user-types-are-refused.md) | **Open** |
 | [C107: `idle_in_transaction_session_timeout` ends an asyncpg connection that has only prepared a statement](C107-idle-timeout-ends-a-session-that-only-prepared.md) | **Open** |
 | [C108: the shipped PgBouncer file turns JDBC away, and the shipped JDBC example retries for ever](C108-shipped-pgbouncer-file-turns-jdbc-away.md) | **Open** |
 | [C109: JDBC's `CallableStatement` cannot call a function or procedure that has a result](C109-jdbc-cannot-call-a-routine-with-a-result.md) | **Open** |
-| [C110: the array of a user's type cannot be found by the name that `pg_type` gives it, so pgx's `LoadType("_currency")` fails](C110-array-types-cannot-be-found-by-name.md) | **Open** |
 | [C112: `MOVE` on a portal that is bound to `EXECUTE` or `SHOW` gives `XX000`](C112-move-on-a-bound-portal-is-an-internal-error.md) | **Open** |
-| [C113: a view's columns are described as its tables', so drivers take a nullable one for `NOT NULL`](C113-a-views-columns-are-described-as-its-tables.md) | **Open** |
 | [D101: after etcd's machines hang and are reset, nodes wait for ever in a TLS handshake, and there is no failover](D101-a-handshake-with-etcd-never-ends.md) | **Open** |
 | [D102: after `systemctl reload haproxy`, open connections stay on a silent writer](D102-after-a-reload-haproxy-leaves-clients-on-a-silent-writer.md) | **Open** |
 | [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | **Open** |
@@ -678,7 +817,6 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [G3: CREATE INDEX, REINDEX and DETACH PARTITION with CONCURRENTLY ignore lock_timeout](G3-concurrent-ddl-ignores-lock-timeout.md) | **Open** |
 | [I5: pg_restore -j of a partitioned table deadlocks, and leaves indexes out](I5-parallel-pg-restore-of-partitions-deadlocks.md) | **Open** |
 | [I8: a dump does not restore a trigger that is disabled on one partition, so it fires again](I8-dump-loses-a-partitions-disabled-trigger.md) | **Open** |
-| [I10: retyping both ends of a partitioned table's key to itself fails with a false 23503 or 42804](I10-retyping-a-self-referring-partitioned-table-fails.md) | **Open** |
 | [I11: a primary key made from an attached index does not restore, and a foreign key is lost with it](I11-primary-key-from-an-attached-index-does-not-restore.md) | **Open** |
 | [I18: a lone TRUNCATE of a partition makes an ordinary transaction fail with 40P01](I18-truncate-of-a-partition-deadlocks-an-ordinary-transaction.md) | **Open** |
 | [J2: standbys keep their room while a write that would fit without them is refused](J2-standbys-keep-their-room-while-a-write-is-refused.md) | **Open** |
@@ -686,115 +824,47 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [J6: on nearly full disks, a table that is dropped under a snapshot does not give its room back](J6-table-dropped-under-a-snapshot-keeps-its-room.md) | **Open** |
 | [J7: a storage node that is out of descriptors when it is first told to archive panics](J7-first-backup-order-without-descriptors-kills-the-node.md) | **Open** |
 | [K101: a join of 62 tables of ten rows does not end in 20 s](K101-join-of-many-small-tables-never-ends.md) | **Open** |
-| [L5: a consumer with a backlog gets again the transactions that it had confirmed](L5-consumer-gets-again-what-it-had-confirmed.md) | **Open** |
-| [L8: an increment is streamed into the table that has since taken its table's name](L8-increment-is-streamed-to-the-table-that-took-the-name.md) | **Open** |
-| [L9: a table with `FORCE ROW LEVEL SECURITY` passes `--check` and can never be copied](L9-import-cannot-copy-a-table-with-forced-row-security.md) | **Open** |
-| [L10: rows that are older than a `NOT VALID` check pass `--check` and can never be copied](L10-import-cannot-copy-rows-older-than-a-not-valid-check.md) | **Open** |
-| [L11: a subscription ignores the database's settings, so it stores wrong defaults and refuses good rows](L11-subscription-ignores-the-databases-settings.md) | **Open** |
-| [L12: a `TRUNCATE` that includes a partitioned table with a foreign key stops an import for good](L12-truncate-with-a-partitioned-child-stops-an-import.md) | **Open** |
-| [L13: after `--finish` a materialized view has other rows than the source's, and nothing says so](L13-finish-gives-materialized-views-other-rows.md) | **Open** |
-| [L14: a hangup during `--finish` leaves the source closed, and `--abort` does not open it](L14-hangup-during-finish-leaves-the-source-closed.md) | **Open** |
-| [L15: there is no way back to a source that is not UTF8, which shows only after the move](L15-no-way-back-to-a-source-that-is-not-utf8.md) | **Open** |
-| [L17: with `disable_on_error`, a subscription stops before the good transactions that precede the bad one](L17-disable-on-error-drops-earlier-transactions.md) | **Open** |
-| [L18: a first copy brings transactions from past `stop_lsn`](L18-first-copy-ignores-stop-lsn.md) | **Open** |
-| [L20: a slow consumer that reads and confirms all the time is cut off after a minute, and its slot does not move](L20-slow-consumer-is-cut-off-and-its-slot-never-moves.md) | **Open** |
-| [L21: the way back stops at the first update of a keyless table with a `json` column](L21-way-back-stops-at-a-keyless-table-with-json.md) | **Open** |
-| [L22: following "Run any on Ledgerline first" for a dropped column stops the import](L22-dropping-a-column-on-ledgerline-first-stops-an-import.md) | **Open** |
-| [M101: an insert confirms three rows and keeps one, if its function's `DROP … CASCADE` rewrites a partition](M101-functions-ddl-loses-the-rows-of-its-write.md) | **Open** |
-| [M104: a `MERGE` succeeds, and a cascade deletes the row that it inserted](M104-cascade-takes-the-row-that-its-statement-wrote.md) | **Open** |
-| [M108: `ON CONFLICT DO NOTHING` gives `23505` on a unique index that is not valid](M108-do-nothing-fails-on-an-index-being-built.md) | **Open** |
-| [M110: a field is renamed under an uncommitted index, and the table can then be neither read nor written](M110-field-is-renamed-under-an-index-being-built.md) | **Open** |
-| [M112: `verify` reports damage after a generated column is widened](M112-verify-reports-a-widened-generated-column.md) | **Open** |
 | [M113: a composite type cannot have a field `xmin`, while `CREATE TABLE AS` makes such a column](M113-system-names-are-checked-on-the-wrong-paths.md) | **Open** |
 | [M114: `'{a,b}'::regclass[]` in a view, a check or a bound body gives `42P01`](M114-regclass-array-cannot-be-stored.md) | **Open** |
-| [M115: `REINDEX INDEX` and `ALTER COLUMN … TYPE` fail on an index that they do not concern](M115-ddl-fails-on-an-index-that-it-does-not-name.md) | **Open** |
-| [M116: a deleted row is still returned through an expression index](M116-deleted-row-is-still-found-by-its-index.md) | **Open** |
-| [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | **Open** |
-| [N102: An unmounted disk counts as a lost one](N102-unmounted-disk-counts-as-lost.md) | **Open** |
-| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Open** |
-| [N105: A reply can rest on a commit that is not durable](N105-reply-rests-on-a-commit-that-is-taken-back.md) | **Open** |
-| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | **Open** |
-| [N107: Two clients can believe that they hold one advisory lock](N107-an-idle-holder-of-an-advisory-lock-is-not-told.md) | **Open** |
-| [N108: Text search differs from PostgreSQL in ways that the manual omits](N108-a-rank-differs-from-postgresqls.md) | **Open** |
 | [N109: `status` and alerts understate trouble](N109-a-takeover-forgets-the-archives-lag.md) | **Open** |
 | [N110: One certificate is the whole cluster, and cannot be revoked](N110-a-replaced-certificate-still-opens-the-cluster.md) | **Open** |
-| [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | **Open** |
-| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | **Open** |
-| [N113: Row security and column privileges shipped after a partial review](N113-a-barrier-views-own-cast-quotes-a-hidden-row.md) | **Open** |
 | [N114: A reboot under a live writer stops commits until `vouch`: a regression](N114-a-reboot-under-a-live-writer-stops-commits-until-vouch-a-regression.md) | **Open** |
 | [N115: A tie after a zone and a node needs an operator: a regression from 0.1.0](N115-tie-after-a-zone-and-a-node.md) | **Open** |
 | [N116: `CREATE INDEX CONCURRENTLY` never ends](N116-a-concurrent-build-never-catches-up.md) | **Open** |
 | [N117: A stall of all storage and the metadata store for 1.5 s ends every session](N117-a-stall-of-all-storage-and-the-metadata-store-for-1-5-s-ends-every-session.md) | **Open** |
-| [N118: A PostgreSQL subscriber is stuck for good if the writer fails as a first copy ends](N118-a-lost-reply-stops-a-subscriber-for-good.md) | **Open** |
 | [N119: Memory outside the budgets](N119-a-large-delete-outgrows-the-budgets.md) | **Open** |
 | [N120: A new cluster's certificate expires after 365 days](N120-a-default-certificate-stops-the-cluster.md) | **Open** |
-| [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | **Open** |
-| [N127: A start deletes backup history](N127-a-start-deletes-backup-history.md) | **Open** |
-| [N128: Damage to a base backup goes unseen](N128-damaged-base-goes-unseen.md) | **Open** |
-| [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | **Open** |
-| [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | **Open** |
-| [N132: A slot is lost at as little as 64 MB](N132-a-slot-is-lost-while-disks-have-room.md) | **Open** |
-| [N133: An outage of the object store leaves a permanent gap](N133-an-outage-of-the-archive-leaves-a-gap.md) | **Open** |
-| [N134: A restore can expire under itself](N134-a-restore-expires-under-itself.md) | **Open** |
-| [N137: `ON CONFLICT DO NOTHING` may overlook an update, and waits by chance](N137-read-committed-fails-with-40001-and-do-nothing-differs.md) | **Open** |
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
-| [N142: Seed 9300492 fails, and is not in `crates/sim/seeds-that-failed.txt`](N142-seed-9300492-fails.md) | **Open** |
-| [N151: With `early_results`, rows that a transaction did not lock can be stale: a regression](N151-early-results-show-a-deposed-writers-rows.md) | **Open** |
 | [N153: A writer halts on a damaged tree](N153-a-writer-halts-on-a-damaged-tree.md) | **Open** |
-| [N154: A stable function can get `40001` at any isolation level](N154-a-stable-function-gets-40001-at-read-committed.md) | **Open** |
 | [N156: `verify` passes damage that it does not look at:](N156-verify-passes-a-row-that-breaks-a-check.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
 | [O101: one storage node that restarts on 0.2.0 leaves a running 0.1.0 cluster without failover, for good](O101-one-new-node-disables-a-0.1.0-cluster.md) | **Open** |
-| [O102: `declare-lost` accepts a running node](O102-declare-lost-accepts-running-nodes.md) | **Open** |
 | [O103: `remove` says that a silent database node is removed, and it comes back as the writer](O103-removed-node-comes-back-as-the-writer.md) | **Open** |
 | [O104: `verify --table` says that a partitioned table "is not a table"](O104-verify-refuses-a-partitioned-table.md) | **Open** |
 | [O105: after `accept-tear`, one damaged table stops every `pg_dump`](O105-one-damaged-table-stops-every-dump.md) | **Open** |
-| [O106: turning backups on stops the documented rolling restart at its first node](O106-turning-backups-on-stops-the-rolling-restart.md) | **Open** |
 | [O107: `ZoneLost` leaves the zone's etcd member dead while `status` is healthy, so the next lost zone has no failover](O107-zonelost-forgets-the-zones-etcd-member.md) | **Open** |
-| [O108: on old metadata, `remove` calls a node with segments empty, and stops it](O108-remove-believes-old-metadata.md) | **Open** |
 | [O109: after step 2 of `MetadataLost`, the alert pages for ever, and a writer refuses to hand over](O109-metadatalost-pages-for-ever.md) | **Open** |
 | [O110: a replica that is removed under a slow reader registers again, and the cluster stays degraded](O110-removed-replica-stays-in-status.md) | **Open** |
 | [O112: no alert fires for a storage node that waits for `adopt`](O112-no-alert-for-a-node-that-waits-for-adopt.md) | **Open** |
 | [O113: with `--etcd`, `rebuild-metadata` asks for `--lost` and then refuses it](O113-rebuild-without-a-file-cannot-name-a-lost-disk.md) | **Open** |
-| [O115: `remove` forgets a node that commits still wait for, and `declare-lost` then cannot name it](O115-remove-forgets-a-node-that-commits-wait-for.md) | **Open** |
-| [S3: a view over a subquery, which is read-only in PostgreSQL, takes writes](S3-read-only-view-takes-writes.md) | **Open** |
-| [S8: a rewrite leaves a cancelled unique index unbuilt, and duplicates are stored](S8-rewrite-leaves-a-unique-index-unbuilt.md) | **Open** |
-| [S9: once its table gains a column, a writable view's dump is refused by PostgreSQL, or restores as read-only](S9-dump-of-a-writable-view-does-not-restore.md) | **Open** |
 | [S11: a GIN search's terms are not charged, so a few searches take six times the memory budget](S11-gin-terms-escape-the-memory-budget.md) | **Open** |
-| [S14: renaming a table's column makes working views fail with `42501` or `55000`](S14-renamed-column-breaks-views.md) | **Open** |
-| [S19: `COPY`'s `ENCODING` stores some valid bytes as other characters than PostgreSQL does](S19-copy-encoding-stores-other-characters.md) | **Open** |
-| [S20: `ALTER TYPE … ADD ATTRIBUTE` fails with `23514` under `CHECK (p IS NOT NULL)`](S20-new-field-fails-an-old-check.md) | **Open** |
 | [S21: `CREATE AGGREGATE` says that a `VARIADIC` step does not exist](S21-variadic-aggregate-finds-no-step.md) | **Open** |
 | [S22: a unique index or a generated column is refused with `42P17` if it converts to a domain whose check is not immutable](S22-index-on-a-cast-to-a-domain-is-refused.md) | **Open** |
-| [S34: a routine that runs beside a migration stores a dropped field's value in the field that took its name](S34-held-row-keeps-a-replaced-field.md) | **Open** |
 | [S36: a domain is refused in three places that take its base type, and one of them fails every write of the table](S36-domain-is-refused-where-its-base-type-works.md) | **Open** |
 | [S38: text search stores other lexemes than PostgreSQL, so Russian words with "ё" and numbers in Arabic or full-width digits are not found](S38-text-search-stores-other-lexemes.md) | **Open** |
 | [T101: REINDEX CONCURRENTLY and DROP INDEX CONCURRENTLY stop all payments and reads of the table behind one open report](T101-concurrent-reindex-and-drop-index-stop-all-payments.md) | **Open** |
 | [T103: CREATE INDEX CONCURRENTLY locks rows, so NOWAIT fails and SKIP LOCKED leaves out jobs that no client holds](T103-concurrent-index-build-locks-rows.md) | **Open** |
-| [T104: a duplicate INSERT waits for a mere row lock, so a client's retry kills a refund with 40P01](T104-duplicate-insert-waits-for-a-mere-lock-and-deadlocks.md) | **Open** |
 | [T105: beside one open writer, CREATE INDEX CONCURRENTLY keeps new writers out for half of each second](T105-concurrent-index-build-stops-payments-half-of-the-time.md) | **Open** |
 | [W1000: each automatic hand-over doubles the node's next wait, even if it succeeded](W1000-each-hand-over-doubles-the-next-wait.md) | **Open** |
 | [W1001: after a failover takes a `DROP DATABASE` back, any error in that database ends its session on the former writer](W1001-lost-drop-database-makes-every-error-fatal.md) | **Open** |
 | [W1002: a writer that hands over for want of the metadata store keeps its clients, and answers every write with `57P03`](W1002-former-writer-keeps-its-clients-retrying.md) | **Open** |
 | [W1003: an idle snapshot on a replica ends with `40001` once that replica has been the writer](W1003-a-term-as-writer-ends-a-replicas-idle-snapshot.md) | **Open** |
-| [W1100: a row that moves out of a referenced partition leaves an orphan, if its child's partition is being detached](W1100-orphan-when-a-parent-moves-while-its-childs-partition-is-detached.md) | **Open** |
-| [W1101: write skew under SERIALIZABLE, when a key has no partition yet](W1101-write-skew-when-a-key-has-no-partition-yet.md) | **Open** |
-| [W1102: after an enum gains a label, an older snapshot gets XX001 on sound data](W1102-old-snapshot-gets-data-corrupted-after-an-enum-gains-a-label.md) | **Open** |
+| [W1100: a row that moves out of a referenced partition leaves an orphan, if its child's partition is being detached](W1100-orphan-when-a-parent-moves-while-its-childs-partition-is-detached.md) | Mended |
+| [W1101: write skew under SERIALIZABLE, when a key has no partition yet](W1101-write-skew-when-a-key-has-no-partition-yet.md) | Mended |
 | [W1103: ALTER TYPE … ADD VALUE stops all writers of the enum's tables behind one open transaction](W1103-adding-an-enum-label-stops-all-payments.md) | **Open** |
-| [W1104: two copies of one payment deadlock, if only one has ON CONFLICT](W1104-two-copies-of-one-payment-deadlock.md) | **Open** |
-| [W1105: a nested partition that was detached concurrently accepts rows beyond its ancestors' bounds](W1105-detached-nested-partition-accepts-rows-beyond-its-ancestors-bounds.md) | **Open** |
 | [W1106: a partitioned table takes fillfactor, and PostgreSQL then refuses its dump](W1106-dump-of-a-partitioned-table-with-fillfactor-is-refused-by-postgresql.md) | **Open** |
-| [W1107: write skew under SERIALIZABLE, when a check that refused a row is dropped](W1107-write-skew-when-a-check-that-refused-a-row-is-dropped.md) | **Open** |
-| [W1202: `import` on a restored copy claims the original's slot, and its advice then drops it](W1202-import-on-a-clone-drops-the-originals-slot.md) | **Open** |
+| [W1107: write skew under SERIALIZABLE, when a check that refused a row is dropped](W1107-write-skew-when-a-check-that-refused-a-row-is-dropped.md) | Mended |
 | [W1204: the console shows moved and removed nodes as down, and a healthy cluster as unavailable](W1204-console-shows-moved-and-removed-nodes-as-down.md) | **Open** |
-| [W1205: a restore that is run again records the volume on the reports of disks that are gone](W1205-a-restore-trusts-the-reports-of-emptied-disks.md) | **Open** |
-| [W1207: a restored superuser's new password has the old one's expiry](W1207-a-restored-superusers-new-password-has-expired.md) | **Open** |
-| [W1208: a read-only restore shows slots as `reserved`, and the original's temporary tables](W1208-a-read-only-restore-shows-live-slots-and-temporary-tables.md) | **Open** |
-| [W1209: a restored volume has fewer groups than the original](W1209-a-restored-volume-has-fewer-groups.md) | **Open** |
-| [W1210: with a restored cluster's file, `status` and `psql` take the old cluster's writer for their own](W1210-status-and-psql-take-the-old-clusters-writer-for-their-own.md) | **Open** |
-| [W1311: privilege functions answer for the wrong kind](W1311-privilege-functions-answer-for-the-wrong-kind.md) | **Open** |
-| [W1312: a table function cannot return whole rows](W1312-a-table-function-cannot-return-whole-rows.md) | **Open** |
-| [X101: a slot's bound leaves out most of what the slot holds, so an idle slot fills the disks and every write is refused](X101-slot-holds-far-more-than-its-bound.md) | **Open** |
 | [X102: a plain `EXPLAIN` of a query of 2 kB takes all memory, and ignores its timeout](X102-explain-takes-all-memory-and-ignores-cancels.md) | **Open** |
 | [X103: one small stored row makes each reader of a `test_decoding` slot take all memory, on every successive writer](X103-decoding-one-small-row-takes-all-memory.md) | **Open** |
 | [X104: on a year of daily partitions, a look-up of 5,000 keys takes five times the budget and is then refused](X104-a-list-of-keys-is-copied-for-each-partition.md) | **Open** |
@@ -805,37 +875,20 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [X109: `id = ANY($1) ORDER BY id` on a partitioned table holds its keys once for each partition, uncharged](X109-ordered-look-up-holds-its-keys-once-for-each-partition.md) | **Open** |
 | [X110: templates multiply the bound on all definitions, and any `DROP ROLE` then loads them all](X110-templates-multiply-the-bound-on-definitions.md) | **Open** |
 | [X111: `pg_publication_tables` is built whole, outside the budget and beyond a timeout](X111-pg-publication-tables-is-built-outside-the-budget.md) | **Open** |
-| [X112: a reader's view that has outgrown the limits stops the table's owner from adding or renaming a column](X112-a-readers-oversized-view-stops-the-owners-ddl.md) | **Open** |
 | [X113: a table with one `bytea` of 140 MB is dumped without a warning, and its dump does not restore](X113-dump-of-a-large-row-does-not-restore.md) | **Open** |
 | [Y5: an insert through a view fails on a serial or identity column, unless the role may use the table's schema](Y5-stored-regclass-needs-the-readers-usage.md) | **Open** |
-| [Y17: import can never copy a table that its own owner may not `COPY` into](Y17-import-cannot-copy-a-table-with-forced-row-security.md) | **Open** |
 | [Y21: Ledgerline's own `pg_dumpall` does not restore the memberships that another role granted](Y21-dumpall-loses-memberships-that-another-role-granted.md) | **Open** |
-| [Y22: an `UPDATE` of an array's element or a `jsonb` key skips rows that the role may update](Y22-update-of-a-subscript-skips-rows.md) | **Open** |
-| [Y23: two errors quote rows that a policy hides](Y23-errors-quote-hidden-rows.md) | **Open** |
-| [Z3: a first condition with a function, a setting or a scalar subquery is tested last, so it guards nothing](Z3-guard-with-a-call-or-subquery-is-tested-last.md) | **Open** |
-| [Z4: an index's search value is computed before the condition that guards it](Z4-index-key-is-computed-before-its-guard.md) | **Open** |
 | [Z5: a recursive term with `EXCEPT` or `INTERSECT` gets `42P19`](Z5-recursive-term-with-except-is-refused.md) | **Open** |
 | [Z8: `age(a, b)` is refused in a generated column or an index with `42P17`](Z8-age-of-two-timestamps-is-not-immutable.md) | **Open** |
-| [Z9: `pg_locks` has no row for a transaction's id, so its locks cannot be found by that id](Z9-pg-locks-has-no-row-for-a-transaction.md) | **Open** |
 | [Z10: a low estimate turns `EXISTS` into a set that cannot spill, and the query fails with `53200`](Z10-exists-becomes-a-set-that-cannot-spill.md) | **Open** |
 | [Z11: a sort that spills for want of memory then fails with `53200` in its merge](Z11-spilled-sort-runs-out-of-memory-in-its-merge.md) | **Open** |
 | [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | **Open** |
-| [W1701: a password that is given as `import` asks bars the second database](W1701-a-given-password-bars-the-second-database.md) | **Open** |
-| [W1704: a column named `system_user` stops an import from PostgreSQL 15](W1704-a-column-named-system-user-stops-an-import.md) | **Open** |
-| [W1405: write skew when a function is replaced](W1405-write-skew-when-a-function-is-replaced.md) | **Open** |
-| [W1406: a partition key that casts to a domain takes no rows](W1406-partition-key-cast-to-a-domain-takes-no-rows.md) | **Open** |
-| [W1501: a copy of a running site stops the original's backup](W1501-copy-of-a-running-site-stops-its-backup.md) | **Open** |
-| [W1502: a new authority and a later move split the backup](W1502-new-authority-and-a-later-move-split-the-backup.md) | **Open** |
-| [W1503: an old `overrule-archive` lifts the veto again](W1503-an-old-overrule-lifts-the-veto-again.md) | **Open** |
-| [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | **Open** |
-| [W1004: a timeout lets a handled error out](W1004-a-timeout-lets-a-handled-error-out.md) | **Open** |
-| [W2001: a rollback takes back a suspended portal's move](W2001-a-rollback-moves-a-slot-back.md) | **Open** |
-| [W2002: a cancel after a routine's commit can end the connection](W2002-a-cancel-long-after-a-commit-ends-the-connection.md) | **Open** |
-| [W2003: a timeout that was put off fails the next statement](W2003-a-finished-calls-timeout-strikes-the-next-statement.md) | **Open** |
-| [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | **Open** |
-| [W2102: a generated name can be a constraint trigger's](W2102-a-chosen-name-collides-with-a-constraint-trigger.md) | **Open** |
-| [W2200: a portal that fails has moved its slot](W2200-a-failed-portal-has-moved-its-slot.md) | **Open** |
-| [W2201: a procedure's first commit consumes its whole batch](W2201-a-routines-first-commit-consumes-all-its-loops-changes.md) | **Open** |
-| [W2202: a view's row in a record is reordered by name](W2202-a-views-row-in-a-record-is-reordered-by-name.md) | **Open** |
-| [W2203: a repeated statement stores its first run's `lastval`](W2203-ddl-that-is-run-again-sees-its-first-runs-lastval.md) | **Open** |
-| [W2204: `ROLLBACK TO` forgets a surviving portal's move](W2204-rollback-to-a-savepoint-forgets-a-portals-move.md) | **Open** |
+| [W2400: a storage node on a slow link fetches the same slices again and again, and commits that need it wait](W2400-node-on-a-slow-link-drowns-in-its-own-pulls.md) | **Open** |
+| [W2401: nobody takes over from a dead writer while storage's answers take over 0.6 s](W2401-no-failover-when-storage-answers-late.md) | **Open** |
+| [W2402: after one burst of writes, a replica on a slow link goes on refusing reads](W2402-replica-on-a-slow-link-never-recovers-from-a-burst.md) | **Open** |
+| [W2403: a writer whose link has a long delay refuses every login, and a sound replica never takes over](W2403-writer-with-a-late-link-serves-nobody-and-stays.md) | **Open** |
+| [W2404: an urgent repair stays with a source on a slow link, though a fast one has the data](W2404-urgent-repair-stays-with-a-slow-source.md) | **Open** |
+| [W2405: a relay that cannot reach its lane is kept, and every commit takes 0.8 s](W2405-relay-that-cannot-reach-its-lane-is-kept.md) | **Open** |
+| [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |
+| [W2903: `EXISTS` or a volatile call guards no key or call](W2903-exists-or-a-volatile-call-guards-no-key-or-call.md) | **Open** |
+| [W3100: A restore of only the changed files is not noticed](W3100-restore-of-changed-files-is-not-noticed.md) | **Open** |

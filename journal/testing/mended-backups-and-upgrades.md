@@ -1,6 +1,6 @@
 # Testing the mended backups, and upgrades from 0.2.0
 
-A model that had not written the fixes tried to break them on real processes. No restore gave a mixture. The finds are open, worst first, and have scripts in `checks/known-bugs`.
+A model that had not written the fixes tried to break them on real processes. No restore gave a mixture. The finds follow, worst first. Their entries in `bugs` have the fixes.
 
 ### W2501 WRONG, SECURITY: the upgrade turns a stored row cast round
 **Promise:** P240. **Needs:** A stored cast, made on 0.2.0, between row types with the same fields in another order.
