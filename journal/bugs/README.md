@@ -859,11 +859,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1001: after a failover takes a `DROP DATABASE` back, any error in that database ends its session on the former writer](W1001-lost-drop-database-makes-every-error-fatal.md) | **Open** |
 | [W1002: a writer that hands over for want of the metadata store keeps its clients, and answers every write with `57P03`](W1002-former-writer-keeps-its-clients-retrying.md) | **Open** |
 | [W1003: an idle snapshot on a replica ends with `40001` once that replica has been the writer](W1003-a-term-as-writer-ends-a-replicas-idle-snapshot.md) | **Open** |
-| [W1100: a row that moves out of a referenced partition leaves an orphan, if its child's partition is being detached](W1100-orphan-when-a-parent-moves-while-its-childs-partition-is-detached.md) | Mended |
-| [W1101: write skew under SERIALIZABLE, when a key has no partition yet](W1101-write-skew-when-a-key-has-no-partition-yet.md) | Mended |
 | [W1103: ALTER TYPE … ADD VALUE stops all writers of the enum's tables behind one open transaction](W1103-adding-an-enum-label-stops-all-payments.md) | **Open** |
 | [W1106: a partitioned table takes fillfactor, and PostgreSQL then refuses its dump](W1106-dump-of-a-partitioned-table-with-fillfactor-is-refused-by-postgresql.md) | **Open** |
-| [W1107: write skew under SERIALIZABLE, when a check that refused a row is dropped](W1107-write-skew-when-a-check-that-refused-a-row-is-dropped.md) | Mended |
 | [W1204: the console shows moved and removed nodes as down, and a healthy cluster as unavailable](W1204-console-shows-moved-and-removed-nodes-as-down.md) | **Open** |
 | [X102: a plain `EXPLAIN` of a query of 2 kB takes all memory, and ignores its timeout](X102-explain-takes-all-memory-and-ignores-cancels.md) | **Open** |
 | [X103: one small stored row makes each reader of a `test_decoding` slot take all memory, on every successive writer](X103-decoding-one-small-row-takes-all-memory.md) | **Open** |
