@@ -19,3 +19,4 @@ A cluster that goes back to 0.2.0 after the rebuild needs a `REINDEX` there.
 
 ## Test
 `indexes_on_what_is_now_computed_otherwise_are_rebuilt`.
+`checks/known-bugs/W2850-a-duplicate-enters-before-the-index-is-rebuilt.py` shows the rest, and is expected to fail.

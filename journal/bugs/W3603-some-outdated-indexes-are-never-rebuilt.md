@@ -1,0 +1,16 @@
+# W3603: some outdated indexes are never rebuilt
+
+Found by a model testing the last mends of SQL.
+
+## How it showed
+Unique indexes of 0.2.0 admit duplicates long after the upgrade, if their function reaches `make_timestamptz` through a view or an aggregate,
+or the JSON of an `xid8` through a second function. `verify` names them. W2850's entry admits only the aggregate.
+
+## Cause
+`changed_words` in `sql/src/ddl/outdated_indexes.rs` follows only functions' bodies and types. `may_hold_json_of_ids` in `catalog/src/store.rs` reads only the functions that the index itself calls.
+
+## Fix
+None yet, and none was tried. `REINDEX` after the upgrade avoids it.
+
+## Test
+`checks/known-bugs/W3603-some-outdated-indexes-are-never-rebuilt.py`, which is expected to fail.

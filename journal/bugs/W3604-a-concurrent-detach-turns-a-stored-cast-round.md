@@ -1,0 +1,16 @@
+# W3604: a concurrent detach turns a stored cast round
+
+Found by a model testing the last mends of SQL.
+
+## How it showed
+After `DETACH PARTITION … CONCURRENTLY` of a partition whose columns are in another order, a view shows payer and payee swapped, and a procedure stores them so.
+It came with W2501's fix. 0.2.0 swaps them even before the detach (I3).
+
+## Cause
+`run` in `sql/src/ddl/partition/detach.rs` notes the former ancestors on a fresh draft. It then adds the bound's check to its older `relation`, which lacks the note.
+
+## Fix
+None yet, and none was tried. `note_former_ancestors` should come after the check is added.
+
+## Test
+`checks/known-bugs/W3604-a-concurrent-detach-turns-a-stored-cast-round.py`, which is expected to fail.
