@@ -10,7 +10,7 @@ Found by a model testing the newer SQL features.
 crates/planner/src/bind/write_view.rs, `enter_view` and `only_renames`, cannot tell a user's subquery from one that the catalog wrote.
 
 ## Fix
-The query as it was first defined now decides. In part: a subquery that lists columns of a table, and has that table's name as its alias, still takes writes. 0.2.0 dumps a writable
+The query as it was first defined now decides. In part: a subquery that only lists columns of a table still takes writes. 0.2.0 dumps a writable
 view in just that form once its table has gained a column, so refusing it would make those dumps restore as read-only, or fail under `CHECK OPTION`. The same goes for the alias `view(…)`.
 
 ## Test

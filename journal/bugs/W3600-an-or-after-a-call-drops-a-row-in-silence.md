@@ -11,7 +11,7 @@ PostgreSQL and 0.2.0 give `22012`. It came with W2901's fix.
 But an arm tries its conditions one by one, and `id = 2` drops the row. So no arm has it.
 
 ## Fix
-None yet, and none was tried. The test of an earlier arm should be made of the same trials as that arm.
+An arm leaves a row to an earlier one only if that one's own trials pass it.
 
 ## Test
-`checks/known-bugs/W3600-an-or-after-a-call-drops-a-row-in-silence.py`, which is expected to fail.
+`guards::a_row_that_fails_one_arm_of_a_guarded_or_is_not_passed_over`.

@@ -11,7 +11,7 @@ It came with S3's fix, and 0.2.0 restores both views. The changelog warns only o
 `has_own_subquery` in `planner/src/bind/write_view.rs` accepts the catalog's subquery only under its table's name. The catalog gives it the view's alias, or the table's former name.
 
 ## Fix
-None yet, and none was tried. Accepting any alias would restore these, and widen what remains of S3.
+The subquery may have any alias, which narrows S3's fix.
 
 ## Test
-`checks/known-bugs/W3601-a-writable-view-does-not-survive-its-dump.py`, which is expected to fail.
+`earlier_rows::a_view_as_an_earlier_release_dumps_it_takes_writes`.

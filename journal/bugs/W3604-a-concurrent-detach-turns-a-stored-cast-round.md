@@ -10,7 +10,7 @@ It came with W2501's fix. 0.2.0 swaps them even before the detach (I3).
 `run` in `sql/src/ddl/partition/detach.rs` notes the former ancestors on a fresh draft. It then adds the bound's check to its older `relation`, which lacks the note.
 
 ## Fix
-None yet, and none was tried. `note_former_ancestors` should come after the check is added.
+The check is added to the table as it is after the note.
 
 ## Test
-`checks/known-bugs/W3604-a-concurrent-detach-turns-a-stored-cast-round.py`, which is expected to fail.
+`earlier_rows::a_concurrent_detach_keeps_casts_by_name`.

@@ -108,7 +108,7 @@ fn only_renames(select: &SelectStmt) -> bool {
 }
 
 /// Whether a view was defined over a subquery that is not as the catalog writes one, and as a dump may
-/// therefore have it: with a list of the view's names, or with some columns of a table under that table's name.
+/// therefore have it: with a list of the view's names, or with some columns of a table that has no alias.
 fn has_own_subquery(select: &SelectStmt) -> bool {
     let Some(source) = each!(select.from_clause, RangeSubselect).next() else { return false };
     let inside = source.subquery.as_ref().and_then(|it| it.node.as_ref());
@@ -121,7 +121,9 @@ fn has_own_subquery(select: &SelectStmt) -> bool {
     let has_star = each!(inside.target_list, ResTarget).flat_map(|it| &it.val).any(|it| {
         matches!(&it.node, Some(NodeEnum::ColumnRef(it)) if each!(it.fields, AStar).count() > 0)
     });
-    has_star || !each!(inside.from_clause, RangeVar).any(|it| it.relname == alias.aliasname)
+    has_star
+        || !alias.colnames.is_empty()
+        || !each!(inside.from_clause, RangeVar).any(|it| it.alias.is_none())
 }
 
 fn parse_select(sql: &str) -> Result<Box<SelectStmt>> {

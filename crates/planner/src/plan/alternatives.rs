@@ -29,12 +29,14 @@ fn split(need: &Need, at: usize) -> Option<Vec<Need>> {
         Kind::Trial => Expr::test(Kind::Trial, vec![term]),
         _ => term,
     };
+    let arm = |index: usize| terms[index].clone().into_conjuncts().into_iter().map(part);
+    // A row is left to an earlier arm only if that arm's own tests pass it.
+    let passes = |index| Expr::all_of(arm(index).collect()).unwrap_or_else(|| terms[index].clone());
     let alternative = |index: usize| {
-        let earlier = part(Expr::test(Kind::Or, terms[..index].to_vec()));
+        let earlier = Expr::test(Kind::Or, (0..index).map(passes).collect());
         let is_new = (index > 0).then(|| Expr::test(Kind::Is(Some(true)), vec![earlier]).negated());
         let mut need = need.clone();
-        let arm = terms[index].clone().into_conjuncts().into_iter().map(part);
-        need.filters.splice(at..=at, is_new.into_iter().chain(arm));
+        need.filters.splice(at..=at, is_new.into_iter().chain(arm(index)));
         need
     };
     Some((0..terms.len()).map(alternative).collect())

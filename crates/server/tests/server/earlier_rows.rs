@@ -107,3 +107,26 @@ async fn indexes_on_what_is_now_computed_otherwise_are_rebuilt() {
         assert_eq!(code(duplicate), "23505", "{changed}");
     }
 }
+
+#[tokio::test]
+async fn a_concurrent_detach_keeps_casts_by_name() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let schema =
+        "CREATE TABLE top (a int, b int) PARTITION BY LIST (a); CREATE TABLE t (b int, a int);
+        ALTER TABLE top ATTACH PARTITION t FOR VALUES IN (1); INSERT INTO top VALUES (1, 2);
+        CREATE VIEW v AS SELECT (t::top).a FROM t";
+    client.batch_execute(schema).await.unwrap();
+    client.batch_execute("ALTER TABLE top DETACH PARTITION t CONCURRENTLY").await.unwrap();
+    assert_eq!(ask(&client, "TABLE v").await, "1");
+}
+
+#[tokio::test]
+async fn a_view_as_an_earlier_release_dumps_it_takes_writes() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let dump = "CREATE TABLE t (id int, added int);
+        CREATE VIEW v AS SELECT * FROM (SELECT id FROM public.t) a WHERE id > 0 WITH CHECK OPTION";
+    client.batch_execute(dump).await.unwrap();
+    assert_eq!(ask(&client, "INSERT INTO v VALUES (1) RETURNING id").await, "1");
+}

@@ -145,3 +145,12 @@ async fn the_guard_of_a_key_does_not_fail_ahead_of_its_own_guard() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_row_that_fails_one_arm_of_a_guarded_or_is_not_passed_over() {
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute(TABLES).await.unwrap();
+    let sql = "SELECT id FROM payment WHERE NOT is_cheque(method) AND (ref::int > 5 AND id = 1 OR id = 2)";
+    assert_eq!(crate::node::code(client.simple_query(sql).await), "22P02");
+}

@@ -150,10 +150,10 @@ delete from guarded;
 -- A view over a subquery takes no writes.
 CREATE TABLE kept (id int);
 CREATE VIEW kept_1 AS SELECT * FROM (SELECT * FROM kept) kept;
-CREATE VIEW kept_2 (n) AS SELECT id FROM (SELECT id FROM kept) s;
+CREATE VIEW kept_2 (n) AS SELECT id FROM (SELECT id FROM kept k) s;
 CREATE VIEW kept_3 AS SELECT n FROM (SELECT id FROM kept WHERE id > 0) s (n);
 DELETE FROM kept_1;
 UPDATE kept_2 SET n = 1;
 INSERT INTO kept_3 VALUES (1);
 SELECT DISTINCT is_updatable FROM information_schema.views WHERE table_name LIKE 'kept%';
-CREATE VIEW kept_4 AS SELECT * FROM (SELECT id FROM kept) s WITH CHECK OPTION;
+CREATE VIEW kept_4 AS SELECT * FROM (SELECT * FROM kept) s WITH CHECK OPTION;

@@ -99,6 +99,7 @@ async fn run(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<()
         is_enforced: true,
         ..Constraint::default()
     };
+    let mut relation = cx.draft(relation.oid)?;
     constraint::add_all(cx, &mut relation, vec![check], Contents::Empty).await?;
     super::pass_down(cx, relation.oid).await
 }
