@@ -33,3 +33,4 @@ Nothing in a site that is put back whole shows it, so the evidence must come fro
 `an_epoch_that_is_used_again_does_not_repeat_its_positions` in `crates/ledgerline/tests/cluster/replication/put_back.rs`,
 `a_start_that_was_ahead_is_still_refused_once_the_volume_has_passed_it` in `crates/server/tests/server/slot_lifetimes.rs`,
 and `only_an_epoch_with_a_drawn_start_skips_positions` in `crates/protocol/src/history.rs`.
+`checks/known-bugs/N106-a-consumer-that-names-no-position-keeps-undone-commits.py` shows what is left, and is expected to fail.

@@ -20,3 +20,4 @@ A folder gains one blank object, which 0.2.0 ignores, and recovery one listing.
 
 ## Test
 `what_the_last_release_left_in_a_mount_point_is_not_the_archive` in `crates/archive/tests/archive/stand_ins.rs`.
+`checks/known-bugs/W2509-leftovers-after-a-rebuild-lift-the-veto.py` shows what is left, and is expected to fail.
