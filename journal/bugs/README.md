@@ -488,6 +488,15 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z3: a first condition with a function, a setting or a scalar subquery is tested last, so it guards nothing](Z3-guard-with-a-call-or-subquery-is-tested-last.md) | Mended |
 | [Z4: an index's search value is computed before the condition that guards it](Z4-index-key-is-computed-before-its-guard.md) | Mended |
 | [Z9: `pg_locks` has no row for a transaction's id, so its locks cannot be found by that id](Z9-pg-locks-has-no-row-for-a-transaction.md) | Mended |
+| [W3600: an `OR` after a call drops a row in silence](W3600-an-or-after-a-call-drops-a-row-in-silence.md) | Mended |
+| [W3601: a writable view does not survive its dump](W3601-a-writable-view-does-not-survive-its-dump.md) | Mended |
+| [W3602: a loop that commits before it keeps its last row loses it](W3602-a-loop-that-commits-before-it-keeps-its-last-row-loses-it.md) | **Open** |
+| [W3603: some outdated indexes are never rebuilt](W3603-some-outdated-indexes-are-never-rebuilt.md) | **Open** |
+| [W3604: a concurrent detach turns a stored cast round](W3604-a-concurrent-detach-turns-a-stored-cast-round.md) | Mended |
+| [W3700: a null in a column that draws from a sequence stops `--way-back`](W3700-a-null-in-a-drawn-column-stops-the-way-back.md) | **Open** |
+| [W3701: the way back ignores new rows whose keys older rows had](W3701-the-way-back-ignores-new-rows-with-a-strays-key.md) | **Open** |
+| [W3702: a late mount at an upgrade disowns the real archive](W3702-a-late-mount-at-an-upgrade-disowns-the-archive.md) | **Open** |
+| [W3703: `up` returns before the archive's first round](W3703-up-returns-before-the-archives-first-round.md) | **Open** |
 
 ## Routines and cursors
 | Bug | Status |
