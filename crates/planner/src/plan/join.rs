@@ -12,8 +12,8 @@ use super::{MAX_EFFORT, Need, PlanNode, Planner, SORT_COST, gate, late};
 use crate::expr::{ColumnSet, Expr, Kind, demanded_of, rejects_null};
 use crate::logical::{JoinKind, Logical, SortKey};
 
-/// How far ahead in `FROM` the next side is looked for. Planning would otherwise take time that grows
-/// with the cube of the number of tables.
+/// Bounds the [`candidates`] for the next side. Planning would otherwise take time that grows with the
+/// cube of the number of tables.
 const MAX_CANDIDATES: usize = 24;
 /// The next side is chosen by its rows. Its cost, weighted by this, only breaks ties.
 const COST_WEIGHT: f64 = 1e-3;
@@ -153,6 +153,20 @@ fn is_list(mut query: &Logical) -> bool {
     }
 }
 
+/// The sides among which the next is chosen: the first ones, and as many more that a condition links to
+/// the `placed` columns, or that has conditions of its own if there are none yet. Without those, the order
+/// of `FROM` could force cross joins. `reads` has the columns of each of the join's conditions.
+fn candidates(sides: &[Side<'_>], reads: &[ColumnSet], placed: &ColumnSet) -> Vec<usize> {
+    ledgerline_value::interrupt::checkpoint();
+    let links = reads.iter().filter(|read| read.intersects(placed));
+    let linked = links.fold(ColumnSet::default(), |all, read| all.union(read));
+    let further = (MAX_CANDIDATES..sides.len()).filter(|&at| match placed.is_empty() {
+        true => !sides[at].filters.is_empty(),
+        false => sides[at].made.intersects(&linked),
+    });
+    (0..sides.len().min(MAX_CANDIDATES)).chain(further.take(MAX_CANDIDATES)).collect()
+}
+
 impl Planner<'_> {
     pub(super) fn plan_join(
         &mut self,
@@ -260,7 +274,7 @@ impl Planner<'_> {
             sides = found.order.iter().filter_map(|&at| unplaced[at].take()).collect();
         }
         // The columns of the sides that have not been placed yet.
-        let mut later = all;
+        let mut later = all.clone();
         let mut steps = Vec::new();
         while !sides.is_empty() {
             let reads: Vec<_> = terms.iter().map(Expr::columns).collect();
@@ -275,9 +289,11 @@ impl Planner<'_> {
             };
 
             // A lateral side must wait for what it reads, and a cross join is the last resort.
-            let candidates = 0..sides.len().min(if found.is_some() { 1 } else { MAX_CANDIDATES });
-            let mut ready: Vec<_> =
-                candidates.filter(|&at| !sides[at].free.intersects(&later)).collect();
+            let mut ready = match found {
+                Some(_) => vec![0],
+                None => candidates(&sides, &reads, &all.without(&later)),
+            };
+            ready.retain(|&at| !sides[at].free.intersects(&later));
             let waits = |&at: &usize| {
                 repeats.iter().any(|it| it.waits && it.side.intersects(&sides[at].made))
             };

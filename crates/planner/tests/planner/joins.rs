@@ -100,3 +100,19 @@ fn a_call_that_may_write_comes_after_a_join_that_starts_from_a_list_of_keys() {
                WHERE o.shop = $2 AND o.till = $3";
     assert_eq!(operators(sql)[..3], ["Call", "Nested Loop, then Hash Join", "Function Scan"]);
 }
+
+#[test]
+fn a_long_chain_is_followed_from_its_known_key_whatever_the_order_of_from() {
+    const TABLES: usize = 101;
+    let links =
+        String::from_iter((1..TABLES).map(|at| format!(" AND p{}.payer = p{at}.id", at - 1)));
+    let lookups = (0..TABLES).map(|at| format!("Index Scan using payments_pkey on payments p{at}"));
+    for stride in [1, 37, 50, 100] {
+        let from =
+            Vec::from_iter((1..=TABLES).map(|at| format!("payments p{}", at * stride % TABLES)));
+        let mut scans =
+            operators(&format!("SELECT 1 FROM {} WHERE p0.id = $1{links}", from.join(", ")));
+        scans.retain(|title| title.contains("Scan"));
+        assert_eq!(scans, Vec::from_iter(lookups.clone()));
+    }
+}
