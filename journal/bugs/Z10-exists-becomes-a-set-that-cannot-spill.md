@@ -10,7 +10,8 @@ Found by a model testing the planner and values.
 `Estimator::origin` in crates/planner/src/plan/estimate.rs takes `f(column) = constant` to be as rare as an equality on the column, for any function outside `QUICK_FUNCTIONS`. `plan_semi_join` in semi_join.rs trusts that against `MAX_COLLECTED_ROWS`, and `collect_set` has no way back. The same estimate made a join hold a million rows of one key rather than the other side's 2,000, and fail likewise.
 
 ## Fix
-None yet.
+An `EXISTS` that starts from the inside is now an inner join with the subquery's distinct keys. Grouping spills, and the join changes from look-ups to hashing or merging as it
+runs, so no estimate is trusted. A merge join also spills the rows of one key. The estimate itself is unchanged: a better guess would only have moved the failure.
 
 ## Test
-`checks/known-bugs/Z10-exists-becomes-a-set-that-cannot-spill.py`, which is expected to fail.
+`small_budget::an_exists_that_finds_far_more_rows_than_expected_spills` and `small_budget::the_rows_of_one_key_of_a_join_spill`.

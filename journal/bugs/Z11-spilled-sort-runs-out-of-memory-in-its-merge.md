@@ -10,7 +10,7 @@ Found by a model testing the planner and values.
 `Sorter::finish` in crates/sql/src/exec/sorter.rs merges all runs in one pass, at 64 KB each. When memory is short, here through the query's own hash table, runs are 256 KB, so the merge needs a quarter of all that was spilled. docs/parallel.md admits the single pass only for index builds, at 100 GB.
 
 ## Fix
-None yet.
+A merge takes as many runs as there is memory for, counting a run's longest record. If that is not all, neighbouring runs are first merged into a new file, which needs the disk twice.
 
 ## Test
-`checks/known-bugs/Z11-spilled-sort-runs-out-of-memory-in-its-merge.py`, which is expected to fail.
+`small_budget::a_sort_with_more_runs_than_fit_merges_them_in_passes_and_keeps_ties_in_order`.

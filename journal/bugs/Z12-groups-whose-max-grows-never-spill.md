@@ -10,7 +10,8 @@ Found by a model testing the planner and values.
 `Groups::accumulate` in crates/sql/src/exec/aggregate.rs admits a group at its first size and must then keep it, up to 384 MB for all together. `min` has the same code.
 
 ## Fix
-None yet.
+Once the hashed groups may grow no more, their later rows go to the sorter too, and the stream from it takes over each group's accumulators. No state is written out or
+merged, so this serves `array_agg` and `string_agg` as well.
 
 ## Test
-`checks/known-bugs/Z12-groups-whose-max-grows-never-spill.py`, which is expected to fail.
+`small_budget::groups_that_grow_after_their_first_row_spill`.

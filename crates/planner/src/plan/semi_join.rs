@@ -2,7 +2,7 @@
 //!
 //! A semi-join starts from the outer rows, and looks for a partner of each. An `IN` starts from the
 //! subquery, whose values can then be looked up in an index of the outer table. As a term of `WHERE`
-//! the two pass the same rows, so each is planned as the other too. Their negations differ over nulls,
+//! the two pass the same rows, so each is planned from both sides. Their negations differ over nulls,
 //! and are left alone.
 
 use std::sync::Arc;
@@ -14,9 +14,6 @@ use super::join::as_keys;
 use super::{MAX_EFFORT, Need, PlanNode, Planner};
 use crate::expr::{Expr, Kind, cannot_fail};
 use crate::logical::{Branch, JoinKind, Logical, Subquery, SubqueryTest};
-
-/// The values of an `IN` cannot be spilled, so no more than this are collected by choice.
-const MAX_COLLECTED_ROWS: f64 = 200_000.0;
 
 impl Planner<'_> {
     /// Each choice doubles the work of planning what is beneath it, so they get a part of the budget.
@@ -86,46 +83,15 @@ impl Planner<'_> {
         left: &Logical,
         right: &Logical,
         on: &[Expr],
-        mut need: Need,
+        need: Need,
     ) -> Result<PlanNode> {
         let joined = self.plan_join(JoinKind::Semi, left, right, on, need.clone())?;
         if !self.may_try_both() || need.filters.iter().any(Expr::is_volatile) {
             return Ok(joined);
         }
-        let Some(term) = self.as_membership(left, right, on) else { return Ok(joined) };
-        let Kind::Subquery(query) = &term.kind else { return Ok(joined) };
-        let (once, is_correlated) = (self.plan_members(query)?, !query.params.is_empty());
-        if once >= joined.cost_for(&need) || self.estimator.list_length(&term) > MAX_COLLECTED_ROWS
-        {
-            return Ok(joined);
-        }
-        need.filters.insert(0, term);
-        let filtered = self.plan(left, need.clone())?;
-        // Unless an index takes a correlated one, it may run for each row that is read, at a cost of one or more.
-        let runs = if is_correlated { filtered.cost.max(1.0) } else { 1.0 };
-        if runs * once >= joined.cost_for(&need) {
-            return Ok(joined);
-        }
-        Ok(cheaper(joined, filtered, once, &need))
-    }
-
-    /// Returns an `IN` that stands for a semi-join, if one equality is all that links its sides.
-    fn as_membership(&mut self, left: &Logical, right: &Logical, on: &[Expr]) -> Option<Expr> {
-        let (outer, inner) = (left.made(), right.made());
-        let (own, links): (Vec<_>, Vec<_>) =
-            on.iter().cloned().partition(|term| !term.columns().intersects(&outer));
-        let [link] = &links[..] else { return None };
-        let (key, member) = as_keys(link, &outer, &inner)?;
-        let columns = vec![key.as_column().and(member.as_column())?];
-        if right.free().intersects(&outer) {
-            return None;
-        }
-        let body = Branch { query: right.clone().filter(own), columns };
-        // Every equality that is a plain comparison is computed in the same way.
-        let mut operators = ledgerline_value::builtin::operators("=").iter();
-        let operator = operators.find(|it| it.comparison == Some(Comparison::Eq))?;
-        let test = SubqueryTest::Quantified { operator, all: false };
-        Some(self.test_of(body, test, vec![key.clone()]))
+        let Some((members, link)) = distinct_members(left, right, on) else { return Ok(joined) };
+        let other = self.plan_join(JoinKind::Inner, &members, left, &[link], need.clone())?;
+        Ok(if other.cost_for(&need) < joined.cost_for(&need) { other } else { joined })
     }
 
     /// Makes a condition of a query that is not volatile. `args` has the left operands of the test.
@@ -150,6 +116,23 @@ impl Planner<'_> {
         };
         Expr::test(Kind::Subquery(Arc::new(query)), args)
     }
+}
+
+/// Returns the distinct keys of a semi-join's right side, and the condition by which an inner join with them
+/// stands for it, if one equality is all that links its sides. Unlike the set under an `IN` they can be
+/// spilled, so too low an estimate costs only time.
+fn distinct_members(left: &Logical, right: &Logical, on: &[Expr]) -> Option<(Logical, Expr)> {
+    let (outer, inner) = (left.made(), right.made());
+    let (own, links): (Vec<_>, Vec<_>) =
+        on.iter().cloned().partition(|term| !term.columns().intersects(&outer));
+    let [link] = &links[..] else { return None };
+    let (key, member) = as_keys(link, &outer, &inner)?;
+    let keys = vec![key.as_column().and(member.as_column())?];
+    if right.free().intersects(&outer) {
+        return None;
+    }
+    let input = Box::new(right.clone().filter(own));
+    Some((Logical::Aggregate { input, keys, calls: Vec::new(), always: Vec::new() }, link.clone()))
 }
 
 /// Chooses between a semi-join and a plan with an `IN`, whose subquery costs `once`.

@@ -127,7 +127,12 @@ async fn a_join_or_a_subquery_starts_from_its_selective_side() {
         .replace("AND referrer", "AND s.referrer");
     assert_first_scan(&client, &outer, "on shopper s").await;
     let exists = "SELECT * FROM shopper s WHERE EXISTS (SELECT FROM purchase WHERE shopper = s.id AND day = 9)";
-    assert!(plan(&client, exists).await.contains("Index Cond: (id = ANY"));
+    assert_first_scan(&client, exists, "purchase_day_idx").await;
+    let steps = plan(&client, exists).await;
+    assert!(steps.contains("Index Cond: (id = shopper)"), "{steps}");
+    let reads_shoppers = |it: &&str| it.contains("on shopper") && !it.contains("never executed");
+    let reads = Vec::from_iter(steps.lines().filter(reads_shoppers));
+    assert!(matches!(reads[..], [only] if only.contains("rows=1 loops=10")), "{steps}");
     let among = "SELECT * FROM shopper WHERE id < 3 AND id IN (SELECT shopper FROM purchase)";
     assert!(plan(&client, among).await.contains("Semi Join"));
 }

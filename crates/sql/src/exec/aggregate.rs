@@ -1,8 +1,9 @@
 //! Grouping and aggregates.
 //!
 //! Input whose groups come together is streamed. Other input is hashed until memory is full; from
-//! then on the rows of new groups go to a sorter, and are streamed from there at the end. No group
-//! is in both places, so accumulators never have to be written out.
+//! then on the rows of new groups go to a sorter, and are streamed from there at the end. If the hashed
+//! groups themselves grow too large, their later rows go there too, and the stream takes their accumulators
+//! over. So accumulators never have to be written out.
 //!
 //! If the input is divided among workers, each aggregates its piece to *partial* rows, which have a group's
 //! keys and the state of each accumulator. The leader reads those in place of the rest of its input.
@@ -152,6 +153,7 @@ struct Streaming<'p> {
     empty_groups: usize,
     keys: Vec<Value>,
     states: Vec<State>,
+    begun: Option<Box<Begun>>,
 }
 
 /// One aggregate's state for the current group.
@@ -173,12 +175,18 @@ impl<'p> Streaming<'p> {
             empty_groups: 0,
             keys,
             states,
+            begun: None,
         }
     }
 
     fn start_group(&mut self, run: &Run<'_>) {
         self.keys.clear();
         self.keys.extend_from_slice(&self.input.rows.row()[..self.plan.keys]);
+        if let Some(begun) = &mut self.begun
+            && begun.resume(self.plan, &mut self.keys, &mut self.states)
+        {
+            return;
+        }
         self.states.extend(self.plan.calls.iter().map(|call| {
             if !call.sorts() {
                 return State::Running(call.start());
@@ -308,6 +316,39 @@ struct Groups<'p> {
     /// How many groups have been started and not yet given out.
     held: usize,
     gives_partial: bool,
+    /// Empty until the groups may grow no more. Then it tells of each whether the sorter has rows of it.
+    is_unfinished: Vec<bool>,
+}
+
+/// The hashed groups whose later rows went to the sorter.
+struct Begun {
+    table: KeyTable,
+    states: Vec<Accumulator>,
+    budget: Budget,
+}
+
+impl Begun {
+    /// Moves a group's accumulators to `states`. Returns false if the group is not here.
+    fn resume(&mut self, plan: &Aggregate, keys: &mut [Value], states: &mut Vec<State>) -> bool {
+        let Some(group) = self.table.find(keys.iter()) else { return false };
+        // Equal keys may be written differently, and a group shows those of its first row.
+        keys.clone_from_slice(self.table.keys.row(group));
+        for state in take_states(plan, &mut self.states, group) {
+            self.budget.release(state.heap_bytes());
+            states.push(State::Running(state));
+        }
+        true
+    }
+}
+
+/// Leaves a group with accumulators that have seen no row.
+fn take_states(
+    plan: &Aggregate,
+    all: &mut [Accumulator],
+    group: usize,
+) -> impl Iterator<Item = Accumulator> {
+    let own = plan.calls.iter().zip(&mut all[group * plan.calls.len()..]);
+    own.map(|(call, state)| std::mem::replace(state, call.start()))
 }
 
 impl<'p> Hashing<'p> {
@@ -320,7 +361,9 @@ impl<'p> Hashing<'p> {
         }
         let table = KeyTable::default();
         let budget = Budget::new(run.cx);
-        let mut groups = Groups { plan, table, states: Vec::new(), budget, held: 0, gives_partial };
+        let (states, is_unfinished) = Default::default();
+        let mut groups =
+            Groups { plan, table, states, budget, held: 0, gives_partial, is_unfinished };
         // Hash the rows. Once memory is full, those of groups that are not in the table go to a
         // sorter.
         let order = sort::ascending(0..plan.keys);
@@ -331,7 +374,8 @@ impl<'p> Hashing<'p> {
                 let group = match &mut overflow {
                     None => groups.table.add(key).0,
                     Some(sorter) => {
-                        let Some(group) = groups.table.find(key) else {
+                        let Some(group) = groups.table.find(key).filter(|&it| groups.takes_row(it))
+                        else {
                             sorter.push_row(row, &order)?;
                             continue;
                         };
@@ -352,6 +396,7 @@ impl<'p> Hashing<'p> {
 
         // The result is the hashed groups together with those streamed from the sorter, merged in
         // order if the plan asks for that.
+        let begun = groups.take_unfinished(run).await?;
         let mut hashed = Source::of(groups);
         if self.sort_groups {
             hashed = sort::open(Reader::over(hashed), order, None);
@@ -361,6 +406,7 @@ impl<'p> Hashing<'p> {
             Input { is_partial: self.input.is_partial, ..Input::new(sort::read(sorter).await?) };
         let streamed = Source::of(Streaming {
             had_input: true,
+            begun,
             gives_partial,
             ..Streaming::new(plan, sorted)
         });
@@ -383,6 +429,28 @@ impl Operator for Hashing<'_> {
 }
 
 impl Groups<'_> {
+    /// Whether a group may have one more row. If not, the caller must give that row to the sorter.
+    #[inline]
+    fn takes_row(&mut self, group: usize) -> bool {
+        let Some(is_unfinished) = self.is_unfinished.get_mut(group) else { return true };
+        *is_unfinished = true;
+        false
+    }
+
+    async fn take_unfinished(&mut self, run: &mut Run<'_>) -> Result<Option<Box<Begun>>> {
+        if !self.is_unfinished.contains(&true) {
+            return Ok(None);
+        }
+        let (mut table, mut states) = (KeyTable::default(), Vec::new());
+        for group in (0..self.held).filter(|&group| self.is_unfinished[group]) {
+            table.add(self.table.keys.row(group).iter());
+            states.extend(take_states(self.plan, &mut self.states, group));
+            run.cx.spend(1).await?;
+        }
+        let budget = std::mem::replace(&mut self.budget, Budget::new(run.cx));
+        Ok(Some(Box::new(Begun { table, states, budget })))
+    }
+
     /// Adds a row to its group, which is started if it is new. Returns false if there is no room
     /// for further groups.
     #[inline]
@@ -414,9 +482,9 @@ impl Groups<'_> {
         if is_new {
             return Ok(self.budget.admit(grown));
         }
-        // The groups that are here must stay, however they grow.
-        if grown > 0 {
-            self.budget.require(grown)?;
+        if grown > 0 && !self.budget.stretch(grown) {
+            self.is_unfinished = vec![false; self.held];
+            return Ok(false);
         }
         Ok(true)
     }
@@ -428,6 +496,9 @@ impl Operator for Groups<'_> {
         while out.has_room(want) && self.held > 0 {
             let group = self.table.keys.len() - self.held;
             self.held -= 1;
+            if self.is_unfinished.get(group) == Some(&true) {
+                continue;
+            }
             for key in self.table.keys.take_row(group) {
                 out.push_value(key);
             }

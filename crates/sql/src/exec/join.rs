@@ -15,10 +15,10 @@ use ledgerline_planner::plan::{Bulk, Join, Lookup};
 use ledgerline_value::{Result, Value};
 
 use super::foresight::{Foreseen, first_scan, foresee_scan};
-use super::join_table::{END, JoinTable, Partners, key};
+use super::join_table::{END, JoinTable, Partners, SpilledPass, key};
 use super::memory::Budget;
 use super::shared_join::SharedJoin;
-use super::{BATCH_ROWS, Feed, Operator, Reader, Rest, Run, Sorter, Source, sort};
+use super::{BATCH_ROWS, Feed, Operator, Reader, Rest, Run, Sorter, Source, Spool, sort};
 
 /// A join may always make this many look-ups, which is quick whatever the tables' sizes. Only then
 /// does it ask for those sizes.
@@ -270,6 +270,7 @@ pub(super) async fn allowed_lookups(run: &mut Run<'_>, bulk: &Bulk) -> Result<u6
 struct Pairing {
     /// The next one to try with the current left row, once that has found its chain.
     trying: Option<u32>,
+    spilled: SpilledPass,
     /// Only for a full join: whether some left row has been joined to each. Those beyond its end have not.
     matched: Vec<bool>,
     /// How many of the rows [`Pairing::sweep`] has passed.
@@ -293,20 +294,27 @@ impl Pairing {
         while let Some(at) = self.trying
             && out.has_room(want)
         {
-            if at == END || (left.matched && !left.wants_every_partner()) {
+            let partner = match at {
+                _ if left.matched && !left.wants_every_partner() => None,
+                END => self.spilled.next(partners)?,
+                _ => {
+                    self.trying = Some(partners.next[at as usize]);
+                    Some((at as usize, partners.rows.row(at as usize)))
+                }
+            };
+            let Some((at, partner)) = partner else {
                 self.trying = None;
+                self.spilled.rewind();
                 left.finish_row(out);
                 break;
-            }
-            let at = at as usize;
-            self.trying = Some(partners.next[at]);
+            };
             self.pair.clear();
             let pairs = if left.wants_every_partner() { &mut *out } else { &mut self.pair };
-            pairs.push(left.rows.row().iter().chain(partners.rows.row(at)).cloned());
+            pairs.push(left.rows.row().iter().chain(partner).cloned());
             if run.passes(bulk.residual.as_ref(), pairs.last()).await? {
                 left.matched = true;
                 if left.plan.kind == JoinKind::Full {
-                    self.matched.resize(partners.rows.len(), false);
+                    self.matched.resize(self.matched.len().max(at + 1), false);
                     self.matched[at] = true;
                 }
             } else {
@@ -329,6 +337,31 @@ impl Pairing {
             self.swept += 1;
         }
         true
+    }
+
+    /// The same for the rows that were spilled.
+    async fn sweep_spilled(
+        &mut self,
+        run: &mut Run<'_>,
+        left: &mut Left<'_>,
+        partners: &Partners,
+        out: &mut Rows,
+        want: usize,
+    ) -> Result<bool> {
+        if left.plan.kind != JoinKind::Full || partners.spilled.is_none() {
+            return Ok(true);
+        }
+        while out.has_room(want) {
+            let Some((at, row)) = self.spilled.next(partners)? else {
+                self.spilled.rewind();
+                return Ok(true);
+            };
+            if self.matched.get(at) != Some(&true) {
+                left.emit_right_alone(row.iter().cloned(), out);
+            }
+            run.cx.spend(1).await?;
+        }
+        Ok(false)
     }
 }
 
@@ -396,7 +429,9 @@ impl Merging<'_> {
             if !partners.rows.is_empty() {
                 if has_left && order(left.rows.row(), partners.rows.row(0)).is_eq() {
                     pairing.trying = Some(0);
-                } else if pairing.sweep(left, partners, out, want) {
+                } else if pairing.sweep(left, partners, out, want)
+                    && pairing.sweep_spilled(run, left, partners, out, want).await?
+                {
                     partners.clear();
                     pairing.matched.clear();
                     pairing.swept = 0;
@@ -423,12 +458,21 @@ impl Merging<'_> {
                 }
                 Ordering::Greater => right.advance(),
                 Ordering::Equal => {
+                    let mut spool = None::<Box<Spool>>;
                     while right.has_row(run, BATCH_ROWS).await?
                         && order(left.rows.row(), right.row()).is_eq()
                     {
-                        partners.budget.require(row_bytes(right.row()))?;
+                        if let Some(spool) = &mut spool {
+                            spool.push(right.row())?;
+                            right.advance();
+                            continue;
+                        }
+                        if !partners.budget.stretch(row_bytes(right.row())) {
+                            spool = Some(Box::new(Spool::new(run.cx)));
+                        }
                         partners.push(right.take(), (partners.rows.len() as u32).checked_sub(1));
                     }
+                    partners.spilled = spool.map(|spool| spool.finish()).transpose()?;
                     pairing.trying = Some(0);
                 }
             }

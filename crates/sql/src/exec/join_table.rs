@@ -1,11 +1,13 @@
 //! The right rows that a join holds in memory.
 
+use std::sync::Arc;
+
 use ledgerline_catalog::row_format::{Rows, row_bytes};
 use ledgerline_planner::plan::Bulk;
 use ledgerline_value::{Result, Value};
 
 use super::key_table::KeyTable;
-use super::{BATCH_ROWS, Budget, Reader, Run};
+use super::{BATCH_ROWS, Budget, Reader, Run, Spool, SpoolReader};
 
 /// Ends a chain of [`Partners`].
 pub(super) const END: u32 = u32::MAX;
@@ -23,11 +25,13 @@ pub(super) struct Partners {
     /// For each row, the next one with the same key, or [`END`].
     pub next: Vec<u32>,
     pub budget: Budget,
+    /// In a merge join, the rest of the one chain, if it did not fit. These are numbered after `rows`.
+    pub spilled: Option<Arc<Spool>>,
 }
 
 impl Partners {
     pub fn new(budget: Budget) -> Partners {
-        Partners { rows: Rows::default(), next: Vec::new(), budget }
+        Partners { rows: Rows::default(), next: Vec::new(), budget, spilled: None }
     }
 
     pub fn push(&mut self, row: impl Iterator<Item = Value>, after: Option<u32>) {
@@ -42,6 +46,34 @@ impl Partners {
         self.rows.clear();
         self.next.clear();
         self.budget.reset();
+        self.spilled = None;
+    }
+}
+
+/// One pass over [`Partners::spilled`].
+#[derive(Default)]
+pub(super) struct SpilledPass {
+    /// With the number of the next row.
+    reader: Option<(Box<SpoolReader>, usize)>,
+    row: Rows,
+}
+
+impl SpilledPass {
+    /// Returns the next row, with its number.
+    #[inline]
+    pub fn next(&mut self, partners: &Partners) -> Result<Option<(usize, &[Value])>> {
+        let Some(spool) = &partners.spilled else { return Ok(None) };
+        let start = || (Box::new(SpoolReader::new(spool.clone())), partners.rows.len());
+        let (reader, number) = self.reader.get_or_insert_with(start);
+        self.row.clear();
+        reader.read(&mut self.row, 1)?;
+        *number += 1;
+        Ok((!self.row.is_empty()).then(|| (*number - 1, self.row.last())))
+    }
+
+    #[inline]
+    pub fn rewind(&mut self) {
+        self.reader = None;
     }
 }
 

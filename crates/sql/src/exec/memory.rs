@@ -33,6 +33,20 @@ impl Budget {
             && self.charge.cover_if_plenty(self.used.saturating_sub(FREE_BYTES))
     }
 
+    /// Like [`Budget::admit`] without the bound of `work_mem`, for bytes that are costly to spill.
+    #[inline]
+    pub fn stretch(&mut self, bytes: usize) -> bool {
+        self.used += bytes;
+        self.used <= OPERATOR_BYTES
+            && self.charge.cover_if_plenty(self.used.saturating_sub(FREE_BYTES))
+    }
+
+    /// Gives back bytes that were counted.
+    pub fn release(&mut self, bytes: usize) {
+        self.used = self.used.saturating_sub(bytes);
+        self.charge.shrink_to(self.used);
+    }
+
     /// Counts more bytes that cannot be spilled, and fails if there is no memory for them.
     #[inline]
     pub fn require(&mut self, bytes: usize) -> Result<()> {

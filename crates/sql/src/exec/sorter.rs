@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use ledgerline_host::write_temporary;
 use ledgerline_memory::Charge;
@@ -27,6 +27,8 @@ use crate::session::Backend;
 const INLINE_RECORDS: usize = 4096;
 /// However short memory is, a run has this much: each one costs a block of memory in the merge.
 const LEAST_RUN_BYTES: usize = 4 * BLOCK_BYTES;
+/// However short memory is, one merge reads runs whose blocks add up to this.
+const LEAST_MERGE_BYTES: usize = 8 * BLOCK_BYTES;
 /// Sorting a run takes about this many times as long as filling it with records that are ready made.
 const MAX_RUNS_AT_ONCE: usize = 8;
 /// How many of a key's bytes fit in its [`tag`].
@@ -55,6 +57,7 @@ pub struct Buffer {
     tags: Vec<u128>,
     /// Whether some key is longer than a tag's prefix, so that equal prefixes need a second sort.
     has_long_keys: bool,
+    longest_record_bytes: usize,
 }
 
 impl Buffer {
@@ -66,6 +69,7 @@ impl Buffer {
     #[inline]
     fn push(&mut self, key: &[u8], payload: &[u8]) {
         self.has_long_keys |= key.len() > PREFIX_BYTES;
+        self.longest_record_bytes = self.longest_record_bytes.max(key.len() + payload.len());
         self.tags.push(tag(key, self.bytes.len()));
         spill::append_record(&mut self.bytes, key, payload);
     }
@@ -95,8 +99,16 @@ impl Buffer {
         }
         self.bytes.clear();
         self.tags.clear();
+        self.longest_record_bytes = 0;
         Ok(self)
     }
+}
+
+/// Sorted records in a file.
+struct SortedRun {
+    part: Range<u64>,
+    /// The memory that it takes to read them: a block, or the longest record.
+    reader_bytes: usize,
 }
 
 pub struct Sorter {
@@ -113,8 +125,8 @@ pub struct Sorter {
     /// higher one can be among the first.
     cutoff: Option<Vec<u8>>,
     file: Option<Arc<File>>,
-    /// Where each sorted run is in `file`. The last ones may still be being written.
-    runs: Vec<Range<u64>>,
+    /// The runs in `file`. The last ones may still be being written.
+    runs: Vec<SortedRun>,
     writing: VecDeque<JoinHandle<io::Result<Buffer>>>,
     /// Set if several runs may be sorted at once. It is for the buffers of all but one of them.
     more_buffers: Option<Charge>,
@@ -215,9 +227,10 @@ impl Sorter {
             Some(file) => file.clone(),
             None => self.file.insert(spill::temporary_file()?).clone(),
         };
-        let start = self.runs.last().map_or(0, |run| run.end);
+        let start = self.runs.last().map_or(0, |run| run.part.end);
         let length = buffer.bytes.len() + buffer.tags.len() * spill::CHECKSUM_BYTES;
-        self.runs.push(start..start + length as u64);
+        let reader_bytes = buffer.longest_record_bytes.max(BLOCK_BYTES);
+        self.runs.push(SortedRun { part: start..start + length as u64, reader_bytes });
         ledgerline_engine::usage::count_temporary_bytes(length);
         let write = move || buffer.write_sorted(&file, start);
         self.writing.push_back(match self.more_buffers {
@@ -240,7 +253,7 @@ impl Sorter {
     }
 
     pub async fn finish(mut self) -> Result<Sorted> {
-        let Some(file) = self.file.clone() else {
+        let Some(mut file) = self.file.clone() else {
             let inline = self.buffer.tags.len() <= INLINE_RECORDS;
             let mut buffer = self.buffer;
             let sort = move || {
@@ -258,10 +271,54 @@ impl Sorter {
         while !self.writing.is_empty() {
             self.written().await?;
         }
-        self.budget.require(self.runs.len() * BLOCK_BYTES)?;
-        let runs = self.runs.into_iter().map(|run| RecordReader::new(file.clone(), run));
-        Ok(Sorted { order: Order::Merge(Merge::new(runs.collect())?), _budget: self.budget })
+        (self.file, self.buffer, self.more_buffers) = Default::default();
+        let mut runs = std::mem::take(&mut self.runs);
+        while self.runs_to_merge(&runs)? < runs.len() {
+            (file, runs) = Box::pin(self.merge_pass(file, &runs)).await?;
+        }
+        Ok(Sorted { order: Order::Merge(Merge::new(readers(&file, &runs))?), _budget: self.budget })
     }
+
+    /// Takes the memory to merge as many of the first runs as it can, and says how many those are.
+    fn runs_to_merge(&mut self, runs: &[SortedRun]) -> Result<usize> {
+        self.budget.reset();
+        let mut bytes = 0;
+        for (at, run) in runs.iter().enumerate() {
+            bytes += run.reader_bytes;
+            if bytes <= LEAST_MERGE_BYTES {
+                self.budget.require(run.reader_bytes)?;
+            } else if !self.budget.stretch(run.reader_bytes) && at >= 2 {
+                return Ok(at);
+            }
+        }
+        Ok(runs.len())
+    }
+
+    /// Merges neighbouring runs into fewer, in a new file.
+    async fn merge_pass(
+        &mut self,
+        from: Arc<File>,
+        mut runs: &[SortedRun],
+    ) -> Result<(Arc<File>, Vec<SortedRun>)> {
+        let (file, mut merged) = (spill::temporary_file()?, Vec::<SortedRun>::new());
+        while !runs.is_empty() {
+            let (group, rest) = runs.split_at(self.runs_to_merge(runs)?);
+            // The same records take the same part of the new file.
+            let part = group[0].part.start..group[group.len() - 1].part.end;
+            ledgerline_engine::usage::count_temporary_bytes((part.end - part.start) as usize);
+            let (readers, to, start) = (readers(&from, group), Arc::downgrade(&file), part.start);
+            let merging = spawn_pure(move || Merge::new(readers)?.write(&to, start));
+            self.backend.interruptible(merging).await?.map_err(stopped)??;
+            let reader_bytes = group.iter().map(|run| run.reader_bytes).fold(0, usize::max);
+            merged.push(SortedRun { part, reader_bytes });
+            runs = rest;
+        }
+        Ok((file, merged))
+    }
+}
+
+fn readers(file: &Arc<File>, runs: &[SortedRun]) -> Vec<RecordReader> {
+    runs.iter().map(|run| RecordReader::new(file.clone(), run.part.clone())).collect()
 }
 
 fn stopped(cause: tokio::task::JoinError) -> SqlError {
@@ -312,6 +369,27 @@ impl Merge {
         }
         heap.sort_by_key(|&tag| (runs[number(tag)].key(), tag));
         Ok(Merge { runs, heap, started: false })
+    }
+
+    /// Writes all the records as one run. It gives up once nobody else has the file, as after a cancel.
+    fn write(mut self, file: &Weak<File>, mut offset: u64) -> Result<()> {
+        let mut block = Vec::new();
+        while let Some(file) = file.upgrade() {
+            while block.len() < 3 * BLOCK_BYTES
+                && let Some(run) = self.next()?
+            {
+                let start = block.len();
+                spill::append_record(&mut block, run.key(), run.payload());
+                spill::append_checksum(&mut block, start);
+            }
+            if block.is_empty() {
+                break;
+            }
+            write_temporary(&file, &block, offset).map_err(io_error)?;
+            offset += block.len() as u64;
+            block.clear();
+        }
+        Ok(())
     }
 
     #[inline]
