@@ -11,7 +11,8 @@ Found by a model testing limits and large inputs.
 `Explain::node` in `crates/planner/src/plan/explain.rs` writes a CTE or a subplan out again at each mention. `Request::answer` in `crates/sql/src/statement/explain/mod.rs` builds the steps and the document outside `pure`, so nothing charges or cancels them.
 
 ## Fix
-None yet.
+A CTE's or a subplan's steps are shown under its first mention only. The steps and the text are built under `metered`, with checkpoints.
+A select list is written only for `VERBOSE`, which alone shows it.
 
 ## Test
-`checks/known-bugs/X102-explain-takes-all-memory-and-ignores-cancels.py`, which is expected to fail.
+Both tests of `shared_plans`, and `small_budget::the_text_of_explain_is_charged`.

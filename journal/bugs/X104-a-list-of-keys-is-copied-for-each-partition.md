@@ -11,7 +11,7 @@ Found by a model testing limits and large inputs.
 `scan_partitions` in `crates/planner/src/plan/partitions.rs` clones the filter and the range for each leaf, with no checkpoint in that loop, and counts each copy against `MAX_PLANNED_NODES`.
 
 ## Fix
-None yet.
+The leaves' scans share one filter and one range, and the loop has a checkpoint.
 
 ## Test
-`checks/known-bugs/X104-a-list-of-keys-is-copied-for-each-partition.py`, which is expected to fail.
+`small_budget::partitions_share_their_conditions_and_their_list_of_keys`.

@@ -12,7 +12,11 @@ Found by a model testing limits and large inputs.
 `needs_only_a_snapshot` in `crates/planner/src/plan/divisible.rs` walks a shared subplan once for each mention. `is_divisible` is first called from `crates/sql/src/exec/mod.rs` and `aggregate.rs`, outside `interruptible`, where a checkpoint does nothing. `has_stable_call` has the same shape.
 
 ## Fix
-None yet.
+Each node keeps its answer to `needs_only_a_snapshot`. The other passes over a plan go through `plan/walk.rs`, which visits a shared part once and has a checkpoint.
+`has_effects` in `guards.rs` had the same shape over volatile subqueries, and now keeps a set.
+
+Some 45 other nested shapes were then tried, 40 deep. Those that still double copy an expression, a `NOT MATERIALIZED` CTE, or the subquery by which
+`key IN (…)` prunes partitions, or must run a volatile subquery twice. Each ended with `53200`, `54001` or its timeout.
 
 ## Test
-`checks/known-bugs/X105-nested-subqueries-spin-for-ever-and-cannot-be-ended.py`, which is expected to fail.
+`shared_plans::nested_subqueries_are_each_visited_once`, which runs and explains each shape, 40 deep, in six kinds of statement.

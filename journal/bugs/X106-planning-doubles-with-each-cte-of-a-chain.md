@@ -12,7 +12,7 @@ A chain of self-joins ends 1.5 to 5.5 s after its timeout (4 of 4). Those of `EX
 `of_query` in `crates/sql/src/statement/prefetch.rs`, and `add_trees` in `crates/planner/src/plan/join_method.rs`, enter a CTE at each mention and have no checkpoint. `outline` and `PlanNode::find` keep a set of what they have seen.
 
 ## Fix
-None yet.
+Both use the one walk in `plan/walk.rs`, as `outline` and `find` now do.
 
 ## Test
-`checks/known-bugs/X106-planning-doubles-with-each-cte-of-a-chain.py`, which is expected to fail.
+`shared_plans::chained_ctes_are_each_visited_once`, which runs and explains each shape, 40 deep, in six kinds of statement.

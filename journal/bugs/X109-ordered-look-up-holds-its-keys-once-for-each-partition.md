@@ -12,7 +12,8 @@ Without the order there is no growth, but every id is sought in every partition:
 `ScanningPartitions::start` in `crates/sql/src/exec/partitions.rs` opens all leaves for a merge. For each, `key_prefixes` in `exec/scan.rs` encodes and keeps the whole array, and charges nothing.
 
 ## Fix
-None yet.
+The keys are encoded once, under `metered`, and all leaves read that one list (`exec/key_prefixes.rs`). The list of a plain table is charged too, and pruning has checkpoints.
+Each key is still sought in each partition that pruning keeps, as in PostgreSQL.
 
 ## Test
-`checks/known-bugs/X109-ordered-look-up-holds-its-keys-once-for-each-partition.py`, which is expected to fail.
+`small_budget::partitions_share_their_conditions_and_their_list_of_keys`.

@@ -367,11 +367,11 @@ impl Planner<'_> {
             table: table.clone(),
             index: index.map(|index| index.name.clone()),
             tree: index.map_or(decoder.table, |index| index.tree),
-            range: self.lower_range(range)?,
+            range: Arc::new(self.lower_range(range)?),
             direction: direction.unwrap_or(Direction::Forward),
             decoder,
-            invariants,
-            filter: self.lower_in_turn(&quick, &layout)?,
+            invariants: invariants.into(),
+            filter: self.lower_in_turn(&quick, &layout)?.map(Arc::new),
             partitions: None,
         };
         scan.partitions = self.scan_partitions(&scan, need, merged_by, &given, &layout)?;

@@ -6,7 +6,6 @@
 use ledgerline_catalog::Direction;
 use ledgerline_value::Volatility;
 use ledgerline_value::stack::with_stack;
-use rustc_hash::FxHashSet;
 
 use super::{Bounds, KeyTerm, Op, PlanNode, Scan};
 use crate::expr::{Expr, Kind};
@@ -55,7 +54,7 @@ impl PlanNode {
         };
         let is_safe = |expr: &Expr| expr.find(&may_fail).is_none();
         with_stack(|| match &self.op {
-            Op::Scan(scan) => scan.filter.iter().all(is_safe),
+            Op::Scan(scan) => scan.filter.as_deref().is_none_or(is_safe),
             Op::Filter(input, condition) => is_safe(condition) && input.cannot_fail(),
             Op::Project(input, exprs) => exprs.iter().all(is_safe) && input.cannot_fail(),
             _ => false,
@@ -64,51 +63,31 @@ impl PlanNode {
 
     /// Whether a pipeline's rows could change with a setting such as the time zone, once its scan has begun.
     pub fn follows_settings(&self) -> bool {
-        self.has_stable_call(true)
-    }
-
-    fn has_stable_call(&self, has_begun: bool) -> bool {
-        let is_stable = |expr: &Expr| match &expr.kind {
-            Kind::Subplan(subplan) => subplan.node.has_stable_call(false),
-            _ => expr.own_volatility() != Volatility::Immutable,
+        let is_stable = |expr: &Expr| {
+            !matches!(expr.kind, Kind::Subplan(_)) && expr.own_volatility() != Volatility::Immutable
         };
-        let exprs = match &self.op {
-            Op::Scan(scan) if has_begun => scan.filter.iter().collect(),
-            _ => self.own_exprs().unwrap_or_default(),
-        };
-        let mut inputs = self.inputs().into_iter().enumerate();
-        exprs.into_iter().any(|expr| expr.find(&is_stable).is_some())
-            || with_stack(|| inputs.any(|(at, input)| input.has_stable_call(has_begun && at == 0)))
-    }
-
-    /// Finds the operator that has this [`PlanNode::address`], here or beneath, or in a subquery.
-    pub fn find(&self, address: usize) -> Option<&PlanNode> {
-        let (mut pending, mut seen) = (vec![self], FxHashSet::default());
-        while let Some(node) = pending.pop() {
-            if node.address() == address {
-                return Some(node);
-            }
-            if seen.insert(node.address()) {
-                let mut exprs = node.own_exprs().unwrap_or_default();
-                while let Some(expr) = exprs.pop() {
-                    exprs.extend(expr.args.iter().filter(|arg| arg.waits));
-                    if let Kind::Subplan(subplan) = &expr.kind {
-                        pending.push(&subplan.node);
-                    }
+        let pipeline = std::iter::successors(Some(self), |node| node.inputs().first().copied());
+        let begun = pipeline.last().map(PlanNode::address);
+        self.operators_and_subqueries().any(|node| {
+            let exprs = match &node.op {
+                Op::Scan(scan) if Some(node.address()) == begun => {
+                    Vec::from_iter(scan.filter.as_deref())
                 }
-                pending.extend(node.inputs());
-            }
-        }
-        None
+                _ => node.own_exprs().unwrap_or_default(),
+            };
+            exprs.into_iter().any(|expr| expr.find(&is_stable).is_some())
+        })
     }
 
     fn needs_only_a_snapshot(&self) -> bool {
-        self.own_exprs().is_some_and(|exprs| exprs.into_iter().all(needs_only_a_snapshot))
-            && with_stack(|| self.inputs().into_iter().all(PlanNode::needs_only_a_snapshot))
+        *self.self_contained.get_or_init(|| {
+            self.own_exprs().is_some_and(|exprs| exprs.into_iter().all(needs_only_a_snapshot))
+                && with_stack(|| self.inputs().into_iter().all(PlanNode::needs_only_a_snapshot))
+        })
     }
 
     /// All that the operator itself evaluates, or `None` if it is of a kind that stays in its session.
-    fn own_exprs(&self) -> Option<Vec<&Expr>> {
+    pub(super) fn own_exprs(&self) -> Option<Vec<&Expr>> {
         fn of_bounds(bounds: &Bounds) -> Vec<&Expr> {
             bounds.count.iter().chain(&bounds.offset).collect()
         }
@@ -137,7 +116,7 @@ impl PlanNode {
     }
 }
 
-/// The scans of a table's partitions have copies of these.
+/// The scans of a table's partitions share these.
 fn exprs_of_scan(scan: &Scan) -> Vec<&Expr> {
     let equal = scan.range.equal.iter().filter_map(|term| match term {
         KeyTerm::Value(expr) | KeyTerm::Any(expr) => Some(expr),
@@ -147,7 +126,13 @@ fn exprs_of_scan(scan: &Scan) -> Vec<&Expr> {
     let invariants = scan.invariants.iter().map(|(_, expr)| expr);
     let pruning = scan.partitions.iter().flat_map(|it| &it.pruning.operands);
     let gin = scan.range.gin.iter().map(|condition| &condition.operand);
-    equal.chain(bounds).chain(gin).chain(invariants).chain(pruning).chain(&scan.filter).collect()
+    equal
+        .chain(bounds)
+        .chain(gin)
+        .chain(invariants)
+        .chain(pruning)
+        .chain(scan.filter.as_deref())
+        .collect()
 }
 
 /// A user's function is ruled out whatever it declares, since it may raise a notice or read a setting.

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use ledgerline_catalog::{Direction, Oid};
 use ledgerline_value::builtin::quote_literal;
+use ledgerline_value::interrupt::checkpoint;
 use ledgerline_value::key::Order;
 use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Value, wire};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Grouping, Join, KeyRange, KeyTerm, Op, PlanNode, Scan, Subplan, Victims, WriteAction, WritePlan,
@@ -51,6 +52,10 @@ pub struct Explain<'p> {
     steps: Vec<Step>,
     /// The subplans that the lines of the current node have mentioned.
     subplans: Vec<&'p Subplan>,
+    /// The top operators of the CTEs and subplans that have their steps, under their first mention.
+    shown: FxHashSet<usize>,
+    /// Whether [`Step::output`] will be read.
+    is_verbose: bool,
 }
 
 /// One operator. Those that it reads follow it, one deeper.
@@ -77,8 +82,10 @@ impl<'p> Explain<'p> {
         env: PlanEnv<'p>,
         names: Vec<String>,
         actuals: Option<&'p FxHashMap<usize, Actual>>,
+        is_verbose: bool,
     ) -> Explain<'p> {
-        Explain { env, names, actuals, steps: Vec::new(), subplans: Vec::new() }
+        let (steps, subplans, shown) = Default::default();
+        Explain { env, names, actuals, steps, subplans, shown, is_verbose }
     }
 
     pub fn into_steps(self) -> Vec<Step> {
@@ -152,6 +159,7 @@ impl<'p> Explain<'p> {
     }
 
     fn name(&self, id: ColId) -> String {
+        checkpoint();
         self.names.get(id.0).cloned().unwrap_or_else(|| "?column?".into())
     }
 
@@ -170,7 +178,9 @@ impl<'p> Explain<'p> {
         {
             let top = self.steps.len();
             self.beneath(node, |explain| explain.node(input, depth));
-            self.steps[top].output = self.show_all(exprs, &self.row(input));
+            if self.is_verbose {
+                self.steps[top].output = self.show_all(exprs, &self.row(input));
+            }
             return;
         }
         let actual =
@@ -188,9 +198,14 @@ impl<'p> Explain<'p> {
         let subplans = std::mem::take(&mut self.subplans);
         self.beneath(node, |explain| {
             for input in node.inputs() {
-                explain.node(input, depth + 1);
+                if !matches!(node.op, Op::Cte(_)) || explain.shown.insert(input.address()) {
+                    explain.node(input, depth + 1);
+                }
             }
             for subplan in subplans {
+                if !explain.shown.insert(subplan.node.address()) {
+                    continue;
+                }
                 let top = explain.steps.len();
                 explain.node(&subplan.node, depth + 1);
                 explain.steps[top].subplan = Some(subplan.id);
@@ -224,11 +239,11 @@ impl<'p> Explain<'p> {
                 let keys = index.iter().flat_map(|index| &index.keys);
                 let keys: Vec<_> = keys.map(|(key, _)| self.show(key, &[])).collect();
                 self.range(&scan.range, &keys);
-                for (id, expr) in &scan.invariants {
+                for (id, expr) in scan.invariants.iter() {
                     let text = self.show(expr, &[]);
                     self.give_name(*id, text);
                 }
-                self.condition("Filter", scan.filter.as_ref(), &row);
+                self.condition("Filter", scan.filter.as_deref(), &row);
                 if let Some((plan, all)) =
                     scan.partitions.as_ref().zip(scan.table.partitions.as_ref())
                 {

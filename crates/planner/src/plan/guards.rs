@@ -7,6 +7,7 @@ use std::convert::Infallible;
 
 use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Comparison, Result, Volatility};
+use rustc_hash::FxHashSet;
 
 use super::{Need, Planner};
 use crate::expr::{ColumnSet, Expr, Kind, cannot_fail};
@@ -34,20 +35,28 @@ impl Expr {
 
     /// Whether it calls a built-in that may leave something behind, as `nextval` does and `random` does not.
     pub(super) fn has_effects(&self) -> bool {
-        let has_own = |it: &Expr| match &it.kind {
+        self.has_effects_beyond(&mut FxHashSet::default())
+    }
+
+    /// `seen` has the subqueries that have been looked into, since many expressions may share one.
+    fn has_effects_beyond(&self, seen: &mut FxHashSet<usize>) -> bool {
+        let has_own = match &self.kind {
+            _ if !self.waits => return false,
             Kind::System(function) => function.volatility == Volatility::Volatile,
-            Kind::Subquery(query) => query.volatile && has_effects(&query.body.query),
+            Kind::Subquery(query) => {
+                query.volatile && seen.insert(query.id) && has_effects(&query.body.query, seen)
+            }
             _ => false,
         };
-        self.find(&has_own).is_some()
+        has_own || with_stack(|| self.args.iter().any(|arg| arg.has_effects_beyond(seen)))
     }
 }
 
-fn has_effects(query: &Logical) -> bool {
+fn has_effects(query: &Logical, seen: &mut FxHashSet<usize>) -> bool {
     // A `WITH` query is not looked into, since it may have many mentions.
     let mut found = matches!(query, Logical::Cte { .. });
-    query.for_each_expr(|expr| found = found || expr.has_effects());
-    found || with_stack(|| query.inputs().into_iter().any(has_effects))
+    query.for_each_expr(|expr| found = found || with_stack(|| expr.has_effects_beyond(seen)));
+    found || with_stack(|| query.inputs().into_iter().any(|input| has_effects(input, seen)))
 }
 
 /// Splits terms, which are in their order, before the first that waits. The first part also gets trials of

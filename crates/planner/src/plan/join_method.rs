@@ -43,8 +43,7 @@ struct Forecast {
 
 /// Adds the trees of the tables that an operator reads.
 fn add_trees(node: &PlanNode, trees: &mut Vec<TreeId>) {
-    let mut pending = vec![node];
-    while let Some(node) = pending.pop() {
+    for node in node.operators() {
         if let Op::Scan(scan) = &node.op
             && !trees.contains(&scan.decoder.table)
         {
@@ -52,7 +51,6 @@ fn add_trees(node: &PlanNode, trees: &mut Vec<TreeId>) {
             let leaves = scan.partitions.iter().flat_map(|it| it.scans.iter().flatten());
             trees.extend(leaves.map(|leaf| leaf.decoder.table));
         }
-        pending.extend(node.inputs());
     }
 }
 

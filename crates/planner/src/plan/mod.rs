@@ -38,6 +38,7 @@ mod row_identity;
 mod row_security;
 mod semi_join;
 mod system;
+mod walk;
 mod write;
 
 use std::sync::Arc;

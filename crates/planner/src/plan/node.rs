@@ -31,12 +31,24 @@ pub struct PlanNode {
     pub(super) effects: OnceLock<bool>,
     /// The answer of [`PlanNode::is_divisible`].
     pub(super) divisible: OnceLock<bool>,
+    /// Whether it, and all that it runs, needs nothing but a snapshot.
+    pub(super) self_contained: OnceLock<bool>,
 }
 
 impl PlanNode {
     pub(super) fn new(op: Op, layout: Vec<ColId>, rows: f64, cost: f64, ordered: bool) -> PlanNode {
-        let (effects, divisible) = Default::default();
-        PlanNode { op, layout, rows, cost, ordered, hides_rows: false, effects, divisible }
+        let (effects, divisible, self_contained) = Default::default();
+        PlanNode {
+            op,
+            layout,
+            rows,
+            cost,
+            ordered,
+            hides_rows: false,
+            effects,
+            divisible,
+            self_contained,
+        }
     }
 
     /// Returns a number that tells this node from the others of its plan.
@@ -51,7 +63,7 @@ impl PlanNode {
                 with_stack(|| input.drop_futile_scan())
             }
             Op::Values(rows) => rows.is_empty(),
-            Op::Scan(scan) if scan.filter.as_ref().is_some_and(Expr::is_false) => {
+            Op::Scan(scan) if scan.filter.as_deref().is_some_and(Expr::is_false) => {
                 self.op = Op::Values(Vec::new());
                 true
             }
@@ -136,20 +148,21 @@ pub enum Op {
     },
 }
 
-/// Reads ranges of one tree: the table's own, or an index and through it the table's.
+/// Reads ranges of one tree: the table's own, or an index and through it the table's. The scans of a
+/// table's partitions share their expressions.
 pub struct Scan {
     pub table: Arc<Table>,
     /// The index's name, or `None` if no index narrows or orders the scan.
     pub index: Option<String>,
     pub tree: TreeId,
-    pub range: KeyRange,
+    pub range: Arc<KeyRange>,
     pub direction: Direction,
     pub decoder: Decoder,
     /// The filter's operands that cannot change during a statement, such as `now() - $1`. They are
     /// computed once, and read as outer columns.
-    pub invariants: Vec<(ColId, Expr)>,
+    pub invariants: Arc<[(ColId, Expr)]>,
     /// The condition that each row must pass. It never has to wait ([`Expr::waits`]).
-    pub filter: Option<Expr>,
+    pub filter: Option<Arc<Expr>>,
     pub partitions: Option<Box<super::PartitionScans>>,
 }
 

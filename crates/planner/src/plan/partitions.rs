@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::Layout;
 use ledgerline_catalog::{ColumnId, ColumnMap, Index, Relation, TreeId};
+use ledgerline_value::interrupt::checkpoint;
 use ledgerline_value::key::Order;
 use ledgerline_value::{Context, Result, Type, Value, datetime, error};
 
@@ -67,6 +68,7 @@ impl Pruning {
                     let (level, conditions) = (&self.partitions.levels[at], &self.conditions[at]);
                     let mut found = Vec::new();
                     for prefix in conditions.prefixes(operands) {
+                        checkpoint();
                         let follows = prefix.len() == conditions.equal.len();
                         let ends = conditions
                             .ends
@@ -103,6 +105,7 @@ impl Conditions {
                 }
             };
             let longer = choices.into_iter().flat_map(|value| {
+                checkpoint();
                 prefixes.iter().map(move |prefix| [prefix, std::slice::from_ref(value)].concat())
             });
             prefixes = longer.collect();
@@ -145,7 +148,8 @@ impl Planner<'_> {
 
         let mut scans: Vec<_> = partitions.leaves.iter().map(|_| None).collect();
         for position in pruning.leaves(&constants, self.env.eval) {
-            self.count_nodes(need.filters.iter().map(Expr::size).sum())?;
+            checkpoint();
+            self.count_nodes(1)?;
             let leaf = &partitions.leaves[position];
             let columns = ColumnMap::new(leaf, &table.relation);
             let stored = Layout::of(leaf)?.renumbered(&columns, table.columns.len());
@@ -193,6 +197,7 @@ impl Planner<'_> {
             })
         };
         for level in 0..partitions.levels.len() {
+            checkpoint();
             let key = partitions.key_over(level, &table.columns).into_iter();
             let key: Vec<_> = key.map(|part| (part, Order::ASC)).collect();
             let range = self.range_over(&key, &mut Matcher::new(&need.filters, &own));

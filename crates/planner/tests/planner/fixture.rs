@@ -81,7 +81,7 @@ pub fn write_plan(sql: &str) -> Box<WritePlan> {
 fn steps(sql: &str) -> Vec<Step> {
     let planned = OWNER.plan(sql).unwrap();
     let mut steps = OWNER.with_env(|env| {
-        let mut explain = Explain::new(env, planned.found.names.clone(), None);
+        let mut explain = Explain::new(env, planned.found.names.clone(), None, true);
         explain.add(planned.body.subject());
         explain.into_steps()
     });

@@ -30,6 +30,7 @@ mod increment;
 mod join;
 mod join_table;
 mod key_change;
+mod key_prefixes;
 mod key_table;
 mod lock;
 mod memory;

@@ -5,9 +5,11 @@ use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::{Columns, Isolation};
 use ledgerline_planner::plan::{KeyRange, KeyTerm, PartitionScans, Scan, WriteAction};
 use ledgerline_planner::write_rules::{Moves, Routes, Target};
+use ledgerline_value::interrupt::interruptible;
 use ledgerline_value::{Result, Value, bail, error};
 
 use super::gather::Patience;
+use super::key_prefixes::KeyPrefixes;
 use super::modify::{
     fire_before_row, insert_row, may_change, move_row_out, prepare_row, route, update_row,
 };
@@ -27,6 +29,8 @@ pub(super) struct ScanningPartitions<'p> {
     current: Option<(Scanning<'p>, usize)>,
     /// All the leaves at once, if their rows must be merged.
     merged: Option<Source<'p>>,
+    /// Set if the scan seeks a list of keys, which is then encoded once for all the leaves.
+    prefixes: Option<KeyPrefixes>,
     patience: Patience,
     rest: Option<Box<Rest>>,
 }
@@ -42,6 +46,7 @@ impl<'p> ScanningPartitions<'p> {
             pending,
             current: None,
             merged: None,
+            prefixes: None,
             patience,
             rest: None,
         }
@@ -51,7 +56,9 @@ impl<'p> ScanningPartitions<'p> {
         let (leaf, span) = self.pending.as_mut()?.pop()?;
         let feed = if span.is_some() { Feed::Spans(span.as_slice(), &[]) } else { Feed::Whole };
         let scan = self.plan.scans[leaf].as_ref().expect("only leaves with a scan are chosen");
-        Some((Scanning::new(scan, feed), leaf))
+        let mut scanning = Scanning::new(scan, feed);
+        scanning.shared_prefixes = self.prefixes.clone();
+        Some((scanning, leaf))
     }
 
     async fn start(&mut self, run: &mut Run<'_>) -> Result<()> {
@@ -64,9 +71,12 @@ impl<'p> ScanningPartitions<'p> {
         for operand in &pruning.operands {
             operands.push(Some(eval!(run, operand, &[])?));
         }
-        let leaves = pruning.leaves(&operands, &run.cx.env).into_iter();
-        let chosen = leaves.rev().filter(|&leaf| scans[leaf].is_some());
+        let leaves = interruptible(|| Ok(pruning.leaves(&operands, &run.cx.env)))?;
+        let chosen = leaves.into_iter().rev().filter(|&leaf| scans[leaf].is_some());
         let chosen = self.pending.insert(chosen.map(|leaf| (leaf, None)).collect());
+        if chosen.len() > 1 && self.scan.range.has_list() {
+            self.prefixes = Some(KeyPrefixes::of(self.scan, run).await?);
+        }
         if chosen.len() > 1 && !order.is_empty() {
             let leaves = std::iter::from_fn(|| self.open_next_leaf());
             let readers = leaves.map(|(leaf, _)| Reader::over(Source::of(leaf))).collect();

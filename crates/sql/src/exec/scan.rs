@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use ledgerline_catalog::EngineResult;
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_engine::{Cursor, Direction};
+use ledgerline_engine::Cursor;
 use ledgerline_planner::plan::{KeyBound, KeyRange, KeyTerm, Scan};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{LARGE_BYTES, Result, Value, datetime, error};
@@ -14,6 +14,7 @@ use super::foresight::{
 };
 use super::gather::Patience;
 use super::gin::Candidates;
+use super::key_prefixes::KeyPrefixes;
 use super::{BATCH_ROWS, Feed, Operator, Rest, Run};
 use crate::parallel::Span;
 use crate::session::TreeEvent;
@@ -45,34 +46,7 @@ pub(super) async fn encode_exact_key(
     Ok(true)
 }
 
-/// Every key prefix that the equalities allow, in the tree's order.
-async fn key_prefixes(range: &KeyRange, run: &mut Run<'_>) -> Result<Vec<Vec<u8>>> {
-    let mut prefixes = vec![Vec::new()];
-    for (term, order) in range.equal.iter().zip(&range.orders) {
-        let value = match term {
-            KeyTerm::Value(expr) | KeyTerm::Any(expr) => run.eval(expr, &[]).await?,
-            KeyTerm::Null => Value::Null,
-        };
-        match (term, &value) {
-            (KeyTerm::Value(_) | KeyTerm::Any(_), Value::Null) => return Ok(Vec::new()),
-            (KeyTerm::Any(_), Value::Array(array)) => {
-                let items = array.items().iter().filter(|item| !item.is_null());
-                let pairs = items.flat_map(|item| prefixes.iter().map(move |p| (p.clone(), item)));
-                let extended = pairs.map(|(mut prefix, item)| {
-                    key::encode(&mut prefix, item, *order);
-                    prefix
-                });
-                prefixes = extended.collect();
-                prefixes.sort_unstable();
-                prefixes.dedup();
-            }
-            _ => prefixes.iter_mut().for_each(|prefix| key::encode(prefix, &value, *order)),
-        }
-    }
-    Ok(prefixes)
-}
-
-/// Encodes the range's inequalities as two suffixes. After any prefix from [`key_prefixes`], they
+/// Encodes the range's inequalities as two suffixes. After any of its [`KeyPrefixes`], they
 /// make the scan's inclusive start and its exclusive end. `None` if no row can match.
 async fn key_suffixes(range: &KeyRange, run: &mut Run<'_>) -> Result<Option<[Vec<u8>; 2]>> {
     let mut ends = [Vec::new(), vec![AFTER_ALL]];
@@ -228,7 +202,7 @@ async fn emit_row_at(scan: &Scan, run: &mut Run<'_>, key: &[u8], out: &mut Rows)
 
 /// What opening one of the scan's ranges counts as, and what each entry in it does.
 fn events_of(scan: &Scan) -> (TreeEvent, TreeEvent) {
-    let KeyRange { equal, low, high, .. } = &scan.range;
+    let KeyRange { equal, low, high, .. } = &*scan.range;
     match scan.index.is_none() && equal.is_empty() && low.is_none() && high.is_none() {
         true => (TreeEvent::SeqScan, TreeEvent::SeqRow),
         false => (TreeEvent::IndexScan, TreeEvent::IndexRow),
@@ -261,8 +235,9 @@ pub async fn read_one(
 pub(super) struct Scanning<'p> {
     scan: &'p Scan,
     started: bool,
-    /// The key prefixes that are still to be read, with the next one last.
-    prefixes: Vec<Vec<u8>>,
+    prefixes: KeyPrefixes,
+    /// What `prefixes` will be at the start, if the scans of several partitions share them.
+    pub shared_prefixes: Option<KeyPrefixes>,
     suffixes: [Vec<u8>; 2],
     cursor: Option<Cursor>,
     candidates: Option<Box<Candidates>>,
@@ -285,7 +260,8 @@ impl<'p> Scanning<'p> {
             spans: feed.spans().iter().rev().cloned().collect(),
             patience: Patience::of(feed),
             rest: None,
-            prefixes: Vec::new(),
+            prefixes: KeyPrefixes::default(),
+            shared_prefixes: None,
             suffixes: [vec![], vec![]],
             cursor: None,
             candidates: None,
@@ -300,7 +276,7 @@ impl<'p> Scanning<'p> {
             let Some(suffixes) = key_suffixes(&self.scan.range, run).await? else { return Ok(()) };
             self.suffixes = suffixes;
         }
-        for (id, expr) in &self.scan.invariants {
+        for (id, expr) in self.scan.invariants.iter() {
             let value = run.eval(expr, &[]).await?;
             run.set_outer(*id, value);
         }
@@ -312,10 +288,10 @@ impl<'p> Scanning<'p> {
             }
             return Ok(());
         }
-        self.prefixes = key_prefixes(&self.scan.range, run).await?;
-        if self.scan.direction == Direction::Forward {
-            self.prefixes.reverse();
-        }
+        self.prefixes = match self.shared_prefixes.take() {
+            Some(shared) => shared,
+            None => KeyPrefixes::of(self.scan, run).await?,
+        };
         Ok(())
     }
 
@@ -335,7 +311,7 @@ impl<'p> Scanning<'p> {
         }
         while let Some(prefix) = self.prefixes.pop() {
             run.cx.session.count(tree, events_of(self.scan).0, 1);
-            let [low, high] = self.suffixes.each_ref().map(|end| [&prefix[..], end].concat());
+            let [low, high] = self.suffixes.each_ref().map(|end| [prefix, end].concat());
             rest.spans.push(Span { tree, low, high: Some(high), label });
         }
         Ok(())
@@ -354,7 +330,8 @@ impl Operator for Scanning<'_> {
         let row_cost = if scan.decoder.reads_index() { SEEK_ROWS } else { 1 };
         let reads_rows = scan.decoder.reads_index() && scan.decoder.needs_value();
         while out.has_room(want) {
-            if self.patience.has_run_out(run) && self.prefixes.len() <= MAX_DIVIDED_RANGES {
+            if self.patience.has_run_out(run) && self.prefixes.unread().len() <= MAX_DIVIDED_RANGES
+            {
                 let mut rest = self.rest.take().unwrap_or_default();
                 Box::pin(self.give_up(run, 0, &mut rest)).await?;
                 self.rest = Some(rest);
@@ -396,17 +373,12 @@ impl Operator for Scanning<'_> {
                 continue;
             }
             // Start on the next range. One that is a whole key needs a look-up, and no cursor.
-            for ahead in
-                self.foreseen_prefixes.advance(run, self.prefixes.len().min(want - out.len()))
-            {
-                foresee_read(run, scan.tree, &self.prefixes[self.prefixes.len() - 1 - ahead]);
+            let unread = self.prefixes.unread();
+            for ahead in self.foreseen_prefixes.advance(run, unread.len().min(want - out.len())) {
+                foresee_read(run, scan.tree, &unread[unread.len() - 1 - ahead]);
             }
-            if scan.range.exact
-                && reads_rows
-                && self.prefixes.len() > 1
-                && run.cx.txn.expects_misses()
-            {
-                let next = self.prefixes.iter().rev().take(ROWS_AHEAD.min(want - out.len()));
+            if scan.range.exact && reads_rows && unread.len() > 1 && run.cx.txn.expects_misses() {
+                let next = unread.iter().rev().take(ROWS_AHEAD.min(want - out.len()));
                 self.keys_with_rows +=
                     foresee_rows_of_keys(run, scan, next.skip(self.keys_with_rows));
             }
@@ -414,11 +386,11 @@ impl Operator for Scanning<'_> {
             let Some(prefix) = self.prefixes.pop() else { break };
             run.cx.spend(SEEK_ROWS).await?;
             if scan.range.exact {
-                emit_row_at(scan, run, &prefix, out).await?;
+                emit_row_at(scan, run, prefix, out).await?;
                 continue;
             }
             run.cx.session.count(scan.tree, events_of(scan).0, 1);
-            let [start, end] = self.suffixes.each_ref().map(|end| [&prefix[..], end].concat());
+            let [start, end] = self.suffixes.each_ref().map(|end| [prefix, end].concat());
             let low = Bound::Included(&start[..]);
             let high = Bound::Excluded(&end[..]);
             let snapshot = run.state.snapshot();

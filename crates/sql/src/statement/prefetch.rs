@@ -217,11 +217,12 @@ fn of_write(write: &WritePlan, key_templates: &mut Vec<KeyTemplate>) {
 }
 
 fn of_query(node: &PlanNode, key_templates: &mut Vec<KeyTemplate>) {
-    match &node.op {
-        Op::Scan(scan) if scan.is_one_key() => {
-            key_templates.extend(of_range(scan.tree, &scan.range))
+    for node in node.operators() {
+        if let Op::Scan(scan) = &node.op
+            && scan.is_one_key()
+        {
+            key_templates.extend(of_range(scan.tree, &scan.range));
         }
-        _ => node.inputs().into_iter().for_each(|input| of_query(input, key_templates)),
     }
 }
 

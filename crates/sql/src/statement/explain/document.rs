@@ -2,6 +2,7 @@
 //!
 //! It is written as it comes, since a plan may be deeper than a library's recursive writer could go.
 
+use ledgerline_value::interrupt::checkpoint;
 use serde_json::Value;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,6 +110,7 @@ impl Document {
     }
 
     fn line(&mut self, start: &str) {
+        checkpoint();
         let depth = self.open.len() - usize::from(self.format == Format::Yaml);
         self.text += &format!("\n{}{start}", "  ".repeat(depth));
     }

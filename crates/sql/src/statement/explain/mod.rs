@@ -10,6 +10,8 @@ use ledgerline_engine::usage::Usage;
 use ledgerline_planner::bind::{Binder, Found};
 use ledgerline_planner::plan::{Actual, Explain, Subject};
 use ledgerline_planner::{Body, Command};
+use ledgerline_value::interrupt::checkpoint;
+use ledgerline_value::panics::metered;
 use ledgerline_value::{Result, SqlError, Value};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{ExecuteStmt, ExplainStmt, Node};
@@ -68,9 +70,8 @@ impl Request {
         run: &mut Run<'_>,
         out: &mut Spool,
     ) -> Result<()> {
-        let options = &self.options;
         let mut whole = None;
-        if options.analyze {
+        if self.options.analyze {
             run.state.actuals = Some(Box::default());
             let began = (Instant::now(), Usage::now());
             let count = plan.run_to_end(run, None).await?;
@@ -78,8 +79,19 @@ impl Request {
             let actual = whole.insert(Actual::default());
             add_cost(actual, began, true, if is_silent { 0 } else { count });
         }
+        let (rows, _memory) = metered(|| Ok(self.rows(plan, run, whole)))?;
+        for row in rows {
+            out.push(&[row])?;
+            run.cx.spend(1).await?;
+        }
+        Ok(())
+    }
+
+    /// `whole` is what the statement took, if it was run.
+    fn rows(&self, plan: &Plan, run: &Run<'_>, whole: Option<Actual>) -> Vec<Value> {
+        let (options, actuals) = (&self.options, run.state.actuals.as_deref());
         let mut outline =
-            Explain::new(run.cx.plan_env(), self.names.clone(), run.state.actuals.as_deref());
+            Explain::new(run.cx.plan_env(), self.names.clone(), actuals, options.verbose);
         for (_, write) in &plan.writes {
             outline.add(Subject::Write(write));
         }
@@ -97,9 +109,9 @@ impl Request {
             execution_time: whole.map(|whole| whole.time),
         };
         match options.format {
-            None => report.lines().try_for_each(|line| out.push(&[Value::text(line)])),
-            Some(Format::Json) => out.push(&[Value::Json(report.document(Format::Json).into())]),
-            Some(format) => out.push(&[Value::text(report.document(format))]),
+            None => report.lines().inspect(|_| checkpoint()).map(Value::text).collect(),
+            Some(Format::Json) => vec![Value::Json(report.document(Format::Json).into())],
+            Some(format) => vec![Value::text(report.document(format))],
         }
     }
 }
