@@ -12,7 +12,7 @@ Under a slot, a one-row `INSERT` into 100 columns of an enum of 60,000 labels to
 `EnumType::to_type` in `crates/catalog/src/types.rs` makes new labels at each `type_by_oid`. Only `link_types` shares them, afterwards, and DDL is not metered.
 
 ## Fix
-None yet.
+A catalog makes the type of an enum, a domain or a relation once, when it is first asked for, and forgets it when the object is replaced. The script's statement now takes 2 MB.
 
 ## Test
-`checks/known-bugs/X107-each-enum-column-copies-all-its-labels.py`, which is expected to fail.
+`small_budget::all_mentions_of_an_enum_share_its_labels`.

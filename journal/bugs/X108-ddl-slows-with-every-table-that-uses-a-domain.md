@@ -11,7 +11,7 @@ Found by a model testing limits and large inputs.
 `needs_linking` in `crates/catalog/src/load.rs` is true for any object that mentions a user's type, so enums and row types too. `link_types` in `types.rs` then clones every such object.
 
 ## Fix
-None yet.
+Only the changed objects are linked, and, if one of them redefines a type, the objects that use that type, directly or not.
 
 ## Test
-`checks/known-bugs/X108-ddl-slows-with-every-table-that-uses-a-domain.py`, which is expected to fail.
+`linking_reaches_all_users_of_a_changed_type_and_copies_nothing_else`, in `crates/catalog/src/types.rs`.

@@ -11,7 +11,11 @@ Found by a model testing limits and large inputs.
 `Growth::check` in `crates/catalog/src/size.rs` counts one database, and `copy` in `crates/sql/src/ddl/database/template.rs` does not ask it. `newest_catalogs` in `session/databases.rs` loads every catalog, and none is evicted. `largest_tables` in `session/monitor/overview.rs` calls it too.
 
 ## Fix
-None yet.
+All databases together may have 512 MB of definitions, checked under the header's lock at each commit of DDL. With one bound of 256 MB, whoever filled one
+database would have stopped DDL in all. The writer keeps the sum in memory, by generation, so no format changed. It reads the catalog's tree to find the sum
+at the first such commit after it starts or a database comes or goes. A superuser's DDL needs no sum.
+
+A node still keeps every catalog that it has read, which is now bounded.
 
 ## Test
-`checks/known-bugs/X110-templates-multiply-the-bound-on-definitions.py`, which is expected to fail.
+`catalog_size::more_databases_do_not_multiply_the_bound`.

@@ -11,6 +11,7 @@ use crate::EngineResult;
 use crate::amend::Sources;
 use crate::load::load;
 use crate::oids::{Counter, Position};
+use crate::size::VolumeSizes;
 use crate::store::{Origin, read_header};
 use crate::{Catalog, DatabaseId};
 use ledgerline_value::panics::Mutex;
@@ -27,6 +28,8 @@ pub struct CatalogCache {
     whole_load: tokio::sync::Mutex<()>,
     /// One for all databases. Locked before `versions`.
     pub(crate) oids: Arc<Mutex<Counter>>,
+    /// One for all databases.
+    pub(crate) volume_sizes: Arc<Mutex<VolumeSizes>>,
 }
 
 #[derive(Default)]
@@ -52,12 +55,18 @@ impl CatalogCache {
             versions: Mutex::default(),
             whole_load: Default::default(),
             oids: Arc::default(),
+            volume_sizes: Arc::default(),
         }
     }
 
     /// Makes another database's, on the same node.
     pub fn sibling(&self, database: DatabaseId) -> CatalogCache {
-        CatalogCache { database, oids: self.oids.clone(), ..CatalogCache::new(self.system) }
+        CatalogCache {
+            database,
+            oids: self.oids.clone(),
+            volume_sizes: self.volume_sizes.clone(),
+            ..CatalogCache::new(self.system)
+        }
     }
 
     pub fn database(&self) -> DatabaseId {

@@ -8,7 +8,7 @@ use ledgerline_value::Result;
 
 use crate::EngineResult;
 use crate::encoding::plain_bytes;
-use crate::load::{differences, needs_linking};
+use crate::load::differences;
 use crate::size::Growth;
 use crate::store::{HEADER_KEY, Header, Origin, decode_header};
 use crate::{Catalog, CatalogCache, Claim, Index, Object, Oid, Position};
@@ -85,12 +85,10 @@ impl Catalog {
         let (oid, value) = (object.oid(), self.encode_object(&object)?);
         let key = self.database.key_of(&object);
         let growth = self.growth_with(oid, plain_bytes(&value), is_exempt)?;
-        let must_link = needs_linking(self.object(oid), Some(&object));
+        let old = self.object(oid).cloned();
         let catalog = self.change(Some((oid, growth)));
         catalog.insert(object);
-        if must_link {
-            catalog.link_types();
-        }
+        catalog.link_types([(oid, old.as_ref())]);
         txn.put(TreeId::CATALOG, &key, &value).await.sql()
     }
 
@@ -126,9 +124,7 @@ impl Catalog {
         for object in objects.iter().filter_map(|&oid| self.object(oid)) {
             catalog.insert(object.clone());
         }
-        if objects.iter().any(|&oid| needs_linking(base.object(oid), self.object(oid))) {
-            catalog.link_types();
-        }
+        catalog.link_types(objects.iter().map(|&oid| (oid, base.object(oid))));
         (catalog.origin, catalog.withheld) = (Origin::Changed, self.withheld.clone());
         (catalog.header.generation, catalog.plans.own) = (rand::random(), self.plans.own);
         catalog.changes = Some(Changes { base, ..changes.clone() });
@@ -157,10 +153,12 @@ impl CatalogCache {
             first_draw.map_or(Ok(()), |first| oids.confirm_recent(first))?;
             oids.position()
         };
+        let before = previous.generation;
         let header = match &catalog.changes {
             Some(it) => previous.followed_by(next, it.objects.iter().copied().collect()),
             None => Header::new(next),
         };
+        self.check_volume(txn, catalog, [before, header.generation]).await?;
         txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()
     }
 }

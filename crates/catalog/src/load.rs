@@ -13,7 +13,7 @@ use crate::EngineResult;
 use crate::encoding::{decode, plain_bytes};
 use crate::store::{HEADER_KEY, Header};
 use crate::system_sources::follow_system_changes;
-use crate::{Catalog, Column, DatabaseId, FIRST_USER_OID, Object, Oid, Relation};
+use crate::{Catalog, DatabaseId, Object, Oid};
 
 /// The bytes of a committed catalog's objects, in the order of their oids.
 pub(crate) type Stored = Vec<(Oid, Arc<[u8]>)>;
@@ -51,9 +51,7 @@ pub(crate) async fn load(
             catalog.insert(object);
         }
     }
-    if changed.iter().any(|&oid| needs_linking(known.object(oid), catalog.object(oid))) {
-        catalog.link_types();
-    }
+    catalog.link_types(changed.iter().map(|&oid| (oid, known.object(oid))));
     catalog.stored_bytes = stored.iter().map(|(_, bytes)| plain_bytes(bytes)).sum();
     (catalog.header, catalog.stored) = (header, Arc::new(stored));
     catalog.outdate_plans(known, &changed);
@@ -136,27 +134,6 @@ pub(crate) fn differences(old: &Stored, new: &Stored) -> Vec<Oid> {
     different
 }
 
-/// Whether putting `new` in the place of `old` can leave a mention of a user's type out of date.
-pub(crate) fn needs_linking(old: Option<&Object>, new: Option<&Object>) -> bool {
-    let Some(new) = new else { return false };
-    // Linking goes through the whole catalog, and `CREATE TABLE` alone saves its table several times.
-    let redefines_type = match (old, new) {
-        (Some(Object::Relation(old)), Object::Relation(new)) => !has_same_row_type(old, new),
-        (old, _) => matches!(old, Some(Object::Enum(_) | Object::Domain(_) | Object::Relation(_))),
-    };
-    redefines_type || new.types().iter().any(|ty| ty.oid() >= FIRST_USER_OID)
-}
-
-fn has_same_row_type(old: &Relation, new: &Relation) -> bool {
-    let is_same = |(old, new): (&Column, &Column)| {
-        (&old.name, old.ty.oid(), old.typmod, old.dropped)
-            == (&new.name, new.ty.oid(), new.typmod, new.dropped)
-    };
-    old.name == new.name
-        && old.columns.len() == new.columns.len()
-        && old.columns.iter().zip(&new.columns).all(is_same)
-}
-
 impl Catalog {
     /// Gives new generations to those sessions whose plans the `changed` objects may have spoilt.
     fn outdate_plans(&mut self, known: &Catalog, changed: &[Oid]) {
@@ -207,35 +184,5 @@ impl Catalog {
         let stored = self.stored.iter().filter_map(|(oid, _)| self.object(*oid));
         let mut shared = stored.filter(|object| self.private_schema(object).is_none());
         shared.any(|object| self.references(object).into_iter().any(|it| self.is_temporary(it)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use ledgerline_value::{NO_TYPMOD, Type};
-
-    use super::*;
-
-    #[test]
-    fn only_a_change_to_its_row_type_makes_a_saved_table_relink_the_catalog() {
-        let old = Arc::new(Relation {
-            oid: FIRST_USER_OID,
-            schema: crate::PUBLIC_SCHEMA,
-            name: "pair".into(),
-            owner: crate::BOOTSTRAP_SUPERUSER,
-            acl: None,
-            comment: None,
-            columns: vec![Column::new("id", Type::Int4, NO_TYPMOD)],
-            kind: crate::RelationKind::Composite,
-        });
-        let needs_linking_after = |change: fn(&mut Relation)| {
-            let mut new = Relation::clone(&old);
-            change(&mut new);
-            needs_linking(Some(&Object::Relation(old.clone())), Some(&new.into()))
-        };
-        assert!(!needs_linking_after(|table| table.columns[0].not_null ^= true));
-        assert!(needs_linking_after(|table| table.columns[0].name.push('x')));
-        assert!(needs_linking_after(|table| table.columns[0].dropped = true));
-        assert!(needs_linking_after(|table| table.name.push('x')));
     }
 }

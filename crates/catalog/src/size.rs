@@ -1,14 +1,20 @@
-//! The bounds on one object and on the whole catalog. Every node holds all of it in memory, and must
+//! The bounds on one object, on a database's catalog, and on all of those. Every node holds all of it in memory, and must
 //! read it before anyone can log in. Sizes are those before compression.
 
+use std::ops::Bound;
+
+use ledgerline_engine::{Direction, Transaction, TreeId};
 use ledgerline_value::{Result, SqlError, error};
 
 use crate::encoding::{encode_within, plain_bytes};
-use crate::{Catalog, Object, Oid};
+use crate::store::HEADER_KEY;
+use crate::{Catalog, CatalogCache, EngineResult, Object, Oid};
 
 const MAX_OBJECT_BYTES: usize = 32 << 20;
 /// Beyond this only a superuser adds to the catalog, so nobody else can keep one from acting.
 const MAX_CATALOG_BYTES: usize = 256 << 20;
+/// The same for all databases together. It is more, so that filling one stops no other.
+const MAX_VOLUME_BYTES: usize = 2 * MAX_CATALOG_BYTES;
 /// Dropping a column may add a few bytes, and should work in a full catalog. So a
 /// transaction that adds no more than this may use the reserve.
 const SMALL_GROWTH_BYTES: usize = 256;
@@ -28,18 +34,74 @@ pub(crate) struct Growth {
 impl Growth {
     /// Fails if the changes would leave `committed` too large. Those that do not add to it never fail.
     pub fn check(&self, committed: &Catalog) -> Result<()> {
-        let added = usize::try_from(self.bytes).unwrap_or(0);
-        let reserve = if added <= SMALL_GROWTH_BYTES { RESERVE_BYTES } else { 0 };
-        if !self.is_bounded
-            || added == 0
-            || committed.stored_bytes + added <= MAX_CATALOG_BYTES + reserve
-        {
+        self.check_total(
+            committed.stored_bytes.saturating_add_signed(self.bytes),
+            MAX_CATALOG_BYTES,
+            "objects",
+        )
+    }
+
+    fn may_be_refused(&self) -> bool {
+        self.is_bounded && self.bytes > 0
+    }
+
+    fn check_total(&self, total: usize, limit: usize, of_all: &str) -> Result<()> {
+        let reserve =
+            if self.bytes <= SMALL_GROWTH_BYTES.cast_signed() { RESERVE_BYTES } else { 0 };
+        if !self.may_be_refused() || total <= limit + reserve {
             return Ok(());
         }
-        let limit = MAX_CATALOG_BYTES >> 20;
-        Err(error!(PROGRAM_LIMIT_EXCEEDED, "the definitions of all objects exceed {limit} MB")
-            .with_hint("Drop objects that are not needed. A superuser can still add more."))
+        Err(error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "the definitions of all {of_all} exceed {} MB",
+            limit >> 20
+        )
+        .with_hint("Drop objects that are not needed. A superuser can still add more."))
     }
+}
+
+/// The size of all databases' definitions, by generation: before and after the last change that was sealed,
+/// since that may not have committed.
+pub(crate) type VolumeSizes = [Option<(u64, usize)>; 2];
+
+impl CatalogCache {
+    /// Fails if the changes in `catalog` leave all the databases too large together. The caller holds the
+    /// header's lock, and gives its generations before and after.
+    pub(crate) async fn check_volume(
+        &self,
+        txn: &mut Transaction,
+        catalog: &Catalog,
+        [before, after]: [u64; 2],
+    ) -> Result<()> {
+        let Some(changes) = &catalog.changes else { return Ok(()) };
+        let growth = &changes.growth;
+        // The objects that come or go with a database are in no transaction's growth.
+        let is_database = |it: &Catalog, oid| matches!(it.object(oid), Some(Object::Database(_)));
+        let is_counted = changes
+            .objects
+            .iter()
+            .all(|&oid| is_database(catalog, oid) == is_database(&changes.base, oid));
+        let known = self.volume_sizes.lock().into_iter().flatten().find(|it| it.0 == before);
+        let total = match known.filter(|_| is_counted) {
+            Some((_, bytes)) => bytes.saturating_add_signed(growth.bytes),
+            None if growth.may_be_refused() => measure_volume(txn).await?,
+            None => return Ok(()),
+        };
+        let earlier = is_counted.then(|| (before, total.saturating_add_signed(-growth.bytes)));
+        *self.volume_sizes.lock() = [known.or(earlier), Some((after, total))];
+        growth.check_total(total, MAX_VOLUME_BYTES, "databases")
+    }
+}
+
+/// Adds up the objects of all databases, as the transaction would leave them.
+async fn measure_volume(txn: &mut Transaction) -> Result<usize> {
+    let (snapshot, mut total) = (txn.latest().sql()?, 0);
+    let (low, high) = (Bound::Excluded(HEADER_KEY), Bound::Unbounded);
+    let mut objects = txn.scan(&snapshot, TreeId::CATALOG, low, high, Direction::Forward);
+    while let Some((_, bytes)) = objects.next(txn).await.sql()? {
+        total += plain_bytes(bytes);
+    }
+    Ok(total)
 }
 
 impl Catalog {

@@ -89,6 +89,9 @@ pub struct Catalog {
     pub(crate) withheld: Vec<crate::TreeId>,
     /// Everything below this field is derived from it by `insert` and `remove`.
     pub(crate) objects: OrdMap<Oid, Object>,
+    /// The type that each enum, domain and relation defines, made when it is first asked for. All mentions
+    /// share it, since a type may be far larger than its name.
+    pub(crate) types: OrdMap<Oid, Arc<std::sync::OnceLock<ledgerline_value::Type>>>,
     schemas: SharedMap<String, Oid>,
     roles: SharedMap<String, Oid>,
     pub(crate) databases: OrdMap<String, Arc<Database>>,
@@ -465,10 +468,11 @@ impl Catalog {
                 }
             }
         }
-        self.objects.insert(oid, object);
+        self.set_object(object);
     }
 
     pub fn remove(&mut self, oid: Oid) {
+        self.types.remove(&oid);
         let object = self.objects.remove(&oid);
         match &object {
             None => {}

@@ -11,7 +11,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Catalog, EnumType, FIRST_USER_OID, Object, Oid, PG_CATALOG, Relation, RelationKind, SearchPath,
+    Catalog, Column, EnumType, FIRST_USER_OID, Object, Oid, PG_CATALOG, Relation, RelationKind,
+    SearchPath,
 };
 
 /// Types that PostgreSQL has and we do not, so that naming one is 0A000 and not "does not exist".
@@ -59,7 +60,7 @@ impl Relation {
 
     /// Returns the type of a whole row: the columns that have not been dropped.
     pub fn row_type(&self) -> Type {
-        let field = |(id, column): (_, &crate::Column)| Field {
+        let field = |(id, column): (_, &Column)| Field {
             name: column.name.clone(),
             ty: column.ty.clone(),
             typmod: column.typmod,
@@ -129,12 +130,14 @@ impl Catalog {
 
     /// Finds a type by its oid, whether it is built in or not.
     pub fn type_by_oid(&self, oid: Oid) -> Option<Type> {
-        let ty = match self.type_definition(oid) {
-            Some(Object::Enum(ty)) => ty.to_type(),
-            Some(Object::Domain(domain)) => domain.to_type(),
-            Some(Object::Relation(relation)) => relation.row_type(),
-            _ => return Type::from_oid(oid),
-        };
+        let Some(definition) = self.type_definition(oid) else { return Type::from_oid(oid) };
+        let ty = self.types[&definition.oid()].get_or_init(|| match definition {
+            Object::Enum(ty) => ty.to_type(),
+            Object::Domain(domain) => domain.to_type(),
+            Object::Relation(relation) => relation.row_type(),
+            _ => unreachable!("nothing else defines a type"),
+        });
+        let ty = ty.clone();
         Some(if ty.oid() == oid { ty } else { ty.array() })
     }
 
@@ -144,38 +147,67 @@ impl Catalog {
         is_users.then(|| self.type_by_oid(ty.oid())).flatten().map_or(Cow::Borrowed(ty), Cow::Owned)
     }
 
-    /// Gives each mention of a user's type its present labels or fields.
-    pub(crate) fn link_types(&mut self) {
-        let mentions = |object: &&Object| object.types().iter().any(|t| t.oid() >= FIRST_USER_OID);
-        let mut unlinked: BTreeSet<Oid> =
-            self.objects.values().filter(mentions).map(Object::oid).collect();
-        // All mentions share one copy, since a type may be far larger than its name.
-        let mut types = FxHashMap::default();
+    /// Gives each mention of a user's type its present labels or fields. `changed` has each object that was
+    /// put here since the last call, with the one that it replaced.
+    pub(crate) fn link_types<'o>(
+        &mut self,
+        changed: impl IntoIterator<Item = (Oid, Option<&'o Object>)>,
+    ) {
+        let (mut unlinked, mut redefined) = (BTreeSet::new(), Vec::new());
+        for (oid, old) in changed {
+            let Some(new) = self.object(oid) else { continue };
+            unlinked.extend(self.mentioned_definitions(new).next().map(|_| oid));
+            redefined.extend(old.filter(|old| redefines_type(old, new)).map(|_| oid));
+        }
+        if !redefined.is_empty() {
+            unlinked.extend(self.users_of_types(redefined));
+        }
         while let Some(&oid) = unlinked.first() {
-            self.link(oid, &mut unlinked, &mut types);
+            self.link(oid, &mut unlinked);
         }
     }
 
+    fn mentioned_definitions(&self, object: &Object) -> impl Iterator<Item = Oid> {
+        object.types().into_iter().filter_map(|ty| self.type_definition(ty.oid())).map(Object::oid)
+    }
+
+    /// Returns the objects that mention the types of these definitions, if only through other types.
+    fn users_of_types(&self, mut definitions: Vec<Oid>) -> BTreeSet<Oid> {
+        let mut users: FxHashMap<Oid, Vec<Oid>> = FxHashMap::default();
+        for object in self.objects.values() {
+            for definition in self.mentioned_definitions(object) {
+                users.entry(definition).or_default().push(object.oid());
+            }
+        }
+        let mut found = BTreeSet::new();
+        while let Some(definition) = definitions.pop() {
+            let direct = users.remove(&definition).into_iter().flatten();
+            definitions.extend(direct.filter(|&user| found.insert(user)));
+        }
+        found
+    }
+
     /// Links one object, after those that define the types which it mentions.
-    fn link(
-        &mut self,
-        oid: Oid,
-        unlinked: &mut BTreeSet<Oid>,
-        types: &mut FxHashMap<Oid, Option<Type>>,
-    ) {
+    fn link(&mut self, oid: Oid, unlinked: &mut BTreeSet<Oid>) {
         let Some(mut object) = unlinked.take(&oid).and_then(|oid| self.object(oid)).cloned() else {
             return;
         };
         object.for_each_type(|ty| {
             let Some(definition) = self.type_definition(ty.oid()).map(Object::oid) else { return };
-            self.link(definition, unlinked, types);
-            if let Some(linked) =
-                types.entry(ty.oid()).or_insert_with(|| self.type_by_oid(ty.oid()))
-            {
-                *ty = linked.clone();
+            self.link(definition, unlinked);
+            if let Some(linked) = self.type_by_oid(ty.oid()) {
+                *ty = linked;
             }
         });
-        self.objects.insert(oid, object);
+        self.set_object(object);
+    }
+
+    /// The only way in which an object enters `objects`, so that no type outlives its definition.
+    pub(crate) fn set_object(&mut self, object: Object) {
+        if matches!(object, Object::Enum(_) | Object::Domain(_) | Object::Relation(_)) {
+            self.types.insert(object.oid(), Arc::default());
+        }
+        self.objects.insert(object.oid(), object);
     }
 
     /// Returns the type that a name means. `schema` is empty if the name is unqualified.
@@ -228,7 +260,10 @@ impl Catalog {
             return Ok(self.type_by_oid(definition.oid()));
         }
         let relation = self.find_class(path, schema, name)?.and_then(|oid| self.relation(oid));
-        Ok(relation.map(|relation| relation.row_type()))
+        Ok(relation.and_then(|relation| match relation.oid {
+            oid @ FIRST_USER_OID.. => self.type_by_oid(oid + 1),
+            _ => Some(relation.row_type()),
+        }))
     }
 
     /// Returns the schema and name of a user's type, or of the element of its array.
@@ -301,6 +336,24 @@ impl Catalog {
     }
 }
 
+/// Whether putting `new` in the place of `old` can leave another object's mention of a type out of date.
+fn redefines_type(old: &Object, new: &Object) -> bool {
+    match (old, new) {
+        (Object::Relation(old), Object::Relation(new)) => !has_same_row_type(old, new),
+        _ => matches!(old, Object::Enum(_) | Object::Domain(_) | Object::Relation(_)),
+    }
+}
+
+fn has_same_row_type(old: &Relation, new: &Relation) -> bool {
+    let is_same = |(old, new): (&Column, &Column)| {
+        (&old.name, old.ty.oid(), old.typmod, old.dropped)
+            == (&new.name, new.ty.oid(), new.typmod, new.dropped)
+    };
+    old.name == new.name
+        && old.columns.len() == new.columns.len()
+        && old.columns.iter().zip(&new.columns).all(is_same)
+}
+
 fn string_of(node: &Node) -> Option<&str> {
     match &node.node {
         Some(NodeEnum::String(string)) => Some(&string.sval),
@@ -318,4 +371,69 @@ fn modifier(node: &Node) -> Result<i32> {
         _ => None,
     }
     .ok_or_else(|| error!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers"))
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_value::NO_TYPMOD;
+
+    use super::*;
+
+    fn composite(number: u32, ty: Type) -> Relation {
+        Relation {
+            oid: FIRST_USER_OID + number * Relation::OIDS,
+            schema: crate::PUBLIC_SCHEMA,
+            name: format!("c{number}"),
+            owner: crate::BOOTSTRAP_SUPERUSER,
+            acl: None,
+            comment: None,
+            columns: vec![Column::new("id", ty, NO_TYPMOD)],
+            kind: RelationKind::Composite,
+        }
+    }
+
+    #[test]
+    fn linking_reaches_all_users_of_a_changed_type_and_copies_nothing_else() {
+        let mut catalog = Catalog::default();
+        let mut save = |relation: &Relation| {
+            let old = catalog.object(relation.oid).cloned();
+            catalog.insert(relation.clone().into());
+            catalog.link_types([(relation.oid, old.as_ref())]);
+            catalog.clone()
+        };
+        let inner = composite(0, Type::Int4);
+        let middle = composite(2, inner.row_type());
+        let outer = composite(1, middle.row_type());
+        let [.., first] = [&inner, &middle, &outer].map(&mut save);
+        let second = save(&composite(3, inner.row_type()));
+        assert!(Arc::ptr_eq(
+            first.relation(outer.oid).unwrap(),
+            second.relation(outer.oid).unwrap()
+        ));
+
+        let innermost = |catalog: &Catalog| {
+            let mut ty = catalog.type_by_oid(outer.oid + 1).unwrap();
+            while let Type::Composite(row) = ty {
+                ty = row.fields[0].ty.clone();
+            }
+            ty
+        };
+        assert_eq!(innermost(&second), Type::Int4);
+        assert_eq!(innermost(&save(&composite(0, Type::Text))), Type::Text);
+        assert_eq!(innermost(&second), Type::Int4);
+    }
+
+    #[test]
+    fn only_a_change_to_its_row_type_makes_a_saved_table_relink_the_catalog() {
+        let old = Arc::new(composite(0, Type::Int4));
+        let needs_linking_after = |change: fn(&mut Relation)| {
+            let mut new = Relation::clone(&old);
+            change(&mut new);
+            redefines_type(&Object::Relation(old.clone()), &new.into())
+        };
+        assert!(!needs_linking_after(|table| table.columns[0].not_null ^= true));
+        assert!(needs_linking_after(|table| table.columns[0].name.push('x')));
+        assert!(needs_linking_after(|table| table.columns[0].dropped = true));
+        assert!(needs_linking_after(|table| table.name.push('x')));
+    }
 }

@@ -82,6 +82,34 @@ async fn a_full_catalog_refuses_to_grow_and_can_be_made_smaller() {
     eve.batch_execute("CREATE TABLE small (a int, b int)").await.unwrap();
 }
 
+#[tokio::test]
+async fn more_databases_do_not_multiply_the_bound() {
+    let (node, admin) = node_with_role().await;
+    admin.batch_execute("ALTER ROLE eve CREATEDB").await.unwrap();
+    let eve = as_ordinary_role(&node).await;
+    let enter = async |database: &str| {
+        let client = connect(&format!("{} dbname={database}", node.dsn())).await.unwrap();
+        client.batch_execute("SET ROLE eve").await.unwrap();
+        client
+    };
+    let copy = |table: usize| format!("CREATE TABLE t{table} (LIKE t0 INCLUDING COMMENTS);");
+    eve.batch_execute("CREATE DATABASE model").await.unwrap();
+    let (first, more) = (comment("COLUMN t0.a", 30 << 20), String::from_iter((1..8).map(copy)));
+    enter("model")
+        .await
+        .batch_execute(&format!("CREATE TABLE t0 (a int); {first}; {more}"))
+        .await
+        .unwrap();
+    eve.batch_execute("CREATE DATABASE a TEMPLATE model").await.unwrap();
+    assert_eq!(code(eve.batch_execute("CREATE DATABASE b TEMPLATE model").await), "54000");
+
+    // There is room for one more such table, in any database.
+    eve.batch_execute(&format!("CREATE TABLE t0 (a int); {first}")).await.unwrap();
+    assert_eq!(code(eve.batch_execute(&copy(1)).await), "54000");
+    eve.batch_execute("DROP DATABASE a").await.unwrap();
+    eve.batch_execute(&copy(1)).await.unwrap();
+}
+
 /// A writer's client, and a replica that takes longer to read the catalog than a login may wait.
 async fn slow_replica_of_a_large_catalog(database: &str) -> (Node, Client, Node) {
     let node = Node::writer();
