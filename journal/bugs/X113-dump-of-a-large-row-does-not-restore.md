@@ -11,7 +11,7 @@ Found by a model testing limits and large inputs.
 `crates/sql/src/copy/decode.rs` bounds a line by `MAX_VALUE_BYTES`, while `encode.rs` writes up to 1 GB. Hex doubles a `bytea`. By reading, text full of escapes and nested records meet it too.
 
 ## Fix
-None yet.
+A line that is read may have 1 GB, as one that is written. It is charged while it arrives, and so is the parsing of its fields.
 
 ## Test
-`checks/known-bugs/X113-dump-of-a-large-row-does-not-restore.py`, which is expected to fail.
+`a_line_may_be_longer_than_any_value` in `crates/sql/src/copy/decode.rs`, and `small_budget::a_line_of_copy_is_charged_before_its_end_has_come`.

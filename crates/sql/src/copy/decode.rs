@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use ledgerline_value::{MAX_VALUE_BYTES, Result, bail};
+use ledgerline_value::{Result, bail};
 
-use super::encode::BINARY_SIGNATURE;
+use super::encode::{BINARY_SIGNATURE, MAX_LINE_BYTES};
 use super::options::{Format, Options};
 
 pub struct Decoder {
@@ -104,12 +104,8 @@ impl Decoder {
             self.input.drain(..used);
             self.start = 0;
             self.scanned = self.scanned.saturating_sub(used);
-            if self.input.len() > MAX_VALUE_BYTES {
-                bail!(
-                    PROGRAM_LIMIT_EXCEEDED,
-                    "a row of COPY data exceeds {} MB",
-                    MAX_VALUE_BYTES >> 20
-                );
+            if self.input.len() > MAX_LINE_BYTES {
+                bail!(PROGRAM_LIMIT_EXCEEDED, "a row of COPY data exceeds 1 GB");
             } else if last && self.options.format == Format::Binary && !self.past_signature {
                 bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized");
             } else if last && !self.input.is_empty() {
@@ -391,6 +387,13 @@ mod tests {
             let whole_line = [&[delimiter; 1000][..], b"\n"].concat();
             assert_eq!(decode(format, &whole_line, 2000).unwrap()[0].len(), 3);
         }
+    }
+
+    #[test]
+    fn a_line_may_be_longer_than_any_value() {
+        let mut decoder = Decoder::new(Options::new(Format::Text, 1));
+        decoder.input = vec![0; ledgerline_value::MAX_VALUE_BYTES + 1];
+        assert!(!decoder.next_row(false).unwrap());
     }
 
     #[test]

@@ -7,9 +7,9 @@ use ledgerline_value::{self as value, Result, Value, bail, wire};
 use super::options::{Format, Options};
 
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
-/// The longest line that is written, as in PostgreSQL. Columns may share one large value, so a row
+/// The longest line that is written or read, as in PostgreSQL. Columns may share one large value, so a row
 /// can be far larger written out than it is in memory.
-const MAX_LINE_BYTES: usize = 1 << 30;
+pub(super) const MAX_LINE_BYTES: usize = 1 << 30;
 
 pub struct Encoder {
     pub options: Options,

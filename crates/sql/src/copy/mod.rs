@@ -17,7 +17,8 @@ use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_planner::bind::Binder;
 use ledgerline_planner::expr::Expr;
 use ledgerline_value::{
-    Coercion, NO_TYPMOD, Result, SqlError, Type, Value, apply_typmod, bail, error, wire,
+    Coercion, MAX_VALUE_BYTES, NO_TYPMOD, Result, SqlError, Type, Value, apply_typmod, bail, error,
+    wire,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, RangeVar};
@@ -239,6 +240,7 @@ async fn from_client(
     let mut count = 0;
     let mut more = true;
     let mut chunks = Chunks::new(format);
+    let mut unfinished_line = cx.account().charge();
     // Take the data as it arrives, and insert each row once the whole of it has come.
     while more {
         let place = |line| format!("COPY {}, line {line}", table.name);
@@ -262,6 +264,7 @@ async fn from_client(
         }
         while decoder.next_row(!more).map_err(|error| error.with_context(place(line + 1)))? {
             line += 1;
+            unfinished_line.shrink_to(0);
             if line.is_multiple_of(ROWS_AHEAD as u64) && cx.txn.expects_misses() {
                 let mut ahead = decoder.ahead();
                 for _ in 0..ROWS_AHEAD {
@@ -307,6 +310,9 @@ async fn from_client(
             } else {
                 moves_at = large_load::next_try(cx);
             }
+        }
+        if decoder.input.len() >= ledgerline_memory::meter::STEP_BYTES {
+            unfinished_line.cover(decoder.input.len())?;
         }
     }
     writer.finish(cx).await.map(|()| count)
@@ -354,36 +360,45 @@ fn parse_row(
     ids: &[ColumnId],
     values: &mut Vec<Value>,
 ) -> Result<()> {
-    let mut fields = decoder.fields();
-    // A row without columns is an empty line, which would otherwise be one empty field.
-    let is_empty_row = ids.is_empty()
-        && format != Format::Binary
-        && decoder.fields().all(|it| it.is_none_or(<[u8]>::is_empty));
-    if fields.len() > ids.len() + usize::from(is_empty_row) {
-        values.resize(ids.len(), Value::Null);
-        bail!(BAD_COPY_FILE_FORMAT, "extra data after last expected column");
-    }
-    values.clear();
-    for column in ids.iter().map(|&id| &table.columns[id]) {
-        let value = match fields.next() {
-            None => {
-                return Err(error!(
-                    BAD_COPY_FILE_FORMAT,
-                    "missing data for column \"{}\"", column.name
-                ));
+    ledgerline_value::panics::pure(|| {
+        let mut fields = decoder.fields();
+        // A row without columns is an empty line, which would otherwise be one empty field.
+        let is_empty_row = ids.is_empty()
+            && format != Format::Binary
+            && decoder.fields().all(|it| it.is_none_or(<[u8]>::is_empty));
+        if fields.len() > ids.len() + usize::from(is_empty_row) {
+            values.resize(ids.len(), Value::Null);
+            bail!(BAD_COPY_FILE_FORMAT, "extra data after last expected column");
+        }
+        values.clear();
+        for column in ids.iter().map(|&id| &table.columns[id]) {
+            let value = match fields.next() {
+                None => {
+                    return Err(error!(
+                        BAD_COPY_FILE_FORMAT,
+                        "missing data for column \"{}\"", column.name
+                    ));
+                }
+                Some(None) => Value::Null,
+                Some(Some(bytes)) if format == Format::Binary => {
+                    wire::parse_binary(&cx.env, &column.ty, bytes)?
+                }
+                Some(Some(bytes)) => {
+                    wire::parse_field(&cx.env, &column.ty, column.typmod, wire::check_text(bytes)?)?
+                }
+            };
+            if value.as_str().is_some_and(|text| text.len() > MAX_VALUE_BYTES) {
+                bail!(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "a value of COPY data exceeds {} MB",
+                    MAX_VALUE_BYTES >> 20
+                );
             }
-            Some(None) => Value::Null,
-            Some(Some(bytes)) if format == Format::Binary => {
-                wire::parse_binary(&cx.env, &column.ty, bytes)?
-            }
-            Some(Some(bytes)) => {
-                wire::parse_field(&cx.env, &column.ty, column.typmod, wire::check_text(bytes)?)?
-            }
-        };
-        values.push(match column.typmod {
-            NO_TYPMOD => value,
-            typmod => apply_typmod(value, &column.ty, typmod, false)?,
-        });
-    }
-    Ok(())
+            values.push(match column.typmod {
+                NO_TYPMOD => value,
+                typmod => apply_typmod(value, &column.ty, typmod, false)?,
+            });
+        }
+        Ok(())
+    })
 }
