@@ -10,7 +10,8 @@ Found by a model testing the newer SQL features.
 crates/sql/src/exec/gin.rs, `Candidates::open`, builds every condition's `Search` (crates/value/src/gin.rs, `Key::search`), an allocation for each term, and charges only for cursors. `encode_terms` in crates/sql/src/exec/modify/gin.rs seems to do the same for writes.
 
 ## Fix
-None yet.
+Each condition's terms were charged only while they were being made. They now stay charged until the index has been searched.
+A write's terms were already charged while they are made, and what is kept of them is packed.
 
 ## Test
-`checks/known-bugs/S11-gin-terms-escape-the-memory-budget.py`, which is expected to fail.
+`small_budget::the_terms_of_all_of_a_gin_searchs_conditions_are_charged`.

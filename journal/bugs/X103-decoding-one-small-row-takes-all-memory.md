@@ -11,7 +11,11 @@ Found by a model testing limits and large inputs.
 `row` and `literal` in `crates/sql/src/session/replication/test_decoding.rs` call `wire::to_text` outside `interruptible`, and bound no line. `exec/modify/violation.rs` also writes each whole value for "Failing row contains": with 60 such columns it ran 3 s past its timeout.
 
 ## Fix
-None yet.
+The decoder calls either plugin under `pure`, with a checkpoint and a bound of 1 GB after each value, and a large batch counts against the budget until it is sent.
+Errors quote values through `wire::excerpt`, which a cancel ends. `RAISE`, and casts in PL/pgSQL's assignments, had the same gap.
+
+The script's readers now get `53200` in 0.7 s. The first grew the writer by 723 MB, probably since a buffer that doubles is charged only afterwards.
+A slot that meets such a row needs a larger budget, or `pg_replication_slot_advance`.
 
 ## Test
-`checks/known-bugs/X103-decoding-one-small-row-takes-all-memory.py`, which is expected to fail.
+`small_budget::a_small_row_with_a_large_text_is_charged_when_it_is_decoded`.

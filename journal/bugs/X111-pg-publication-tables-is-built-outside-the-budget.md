@@ -11,7 +11,8 @@ Found by a model testing limits and large inputs.
 `SystemRelation::rows` in `crates/sql/src/system_object/relation.rs` meters only the views of `information_schema`. This one, too, can be far larger than the catalog.
 
 ## Fix
-None yet.
+Every view that is computed from the catalog alone is metered, with a checkpoint for each row. The script's query now gets `53200`.
+Views of the node's sessions and locks are not, since an operator needs them most when the budget is spent.
 
 ## Test
-`checks/known-bugs/X111-pg-publication-tables-is-built-outside-the-budget.py`, which is expected to fail.
+`small_budget::the_rows_of_the_catalogs_views_are_charged`.

@@ -13,6 +13,7 @@ use ledgerline_value::Result;
 use ledgerline_value::gin::Search;
 use ledgerline_value::interrupt::interruptible;
 use ledgerline_value::key::{self, Order};
+use ledgerline_value::panics::metered;
 
 use super::foresight::{ROWS_AHEAD, foresee_read};
 use super::scan::{AFTER_ALL, SEEK_ROWS};
@@ -40,18 +41,20 @@ pub(super) struct Candidates {
 impl Candidates {
     /// Returns `None` if the operands rule no row out, as in `@> '{}'`.
     pub async fn open(scan: &Scan, run: &mut Run<'_>) -> Result<Option<Box<Candidates>>> {
-        let mut searches = Vec::new();
+        let (mut searches, mut footprints) = (Vec::new(), Vec::new());
         for GinCondition { key, strategy, operand, is_list } in &scan.range.gin {
             let operand = run.eval(operand, &[]).await?;
-            searches.push(interruptible(|| match operand.as_array().filter(|_| *is_list) {
+            let (search, footprint) = metered(|| match operand.as_array().filter(|_| *is_list) {
                 Some(list) => {
                     let each = list.items().iter().map(|item| key.search(*strategy, item));
                     Ok(Search::any(each.collect::<Result<Vec<_>>>()?))
                 }
                 None => key.search(*strategy, &operand),
-            })?);
+            })?;
+            searches.push(search);
+            footprints.push(footprint);
         }
-        let search = Search::all(searches);
+        let search = interruptible(|| Ok(Search::all(searches)))?;
         if search == Search::EveryRow {
             return Ok(None);
         }

@@ -42,7 +42,7 @@ use crate::system_object::function::FunctionTable;
 use crate::system_object::{SystemRelation, row};
 
 static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
-    let all = [
+    let of_catalog = [
         empty::relations(),
         aggregates::relations(),
         classes::relations(),
@@ -54,17 +54,20 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         policies::relations(),
         publications::relations(),
         text_search::relations(),
-        crate::progress::relations(),
-        crate::session::relations(),
-        crate::session::replication::relations(),
-        crate::statistics::relations(),
-        crate::session::subscriber::relations(),
         routines::relations(),
         rules::relations(),
         summaries::relations(),
         types::relations(),
     ];
-    all.into_iter().flatten().map(|relation| (relation.oid, relation)).collect()
+    let of_node = [
+        crate::progress::relations(),
+        crate::session::relations(),
+        crate::session::replication::relations(),
+        crate::statistics::relations(),
+        crate::session::subscriber::relations(),
+    ];
+    let metered = of_catalog.into_iter().flatten().map(SystemRelation::metered);
+    metered.chain(of_node.into_iter().flatten()).map(|relation| (relation.oid, relation)).collect()
 });
 
 static FUNCTIONS: LazyLock<FunctionTable> = LazyLock::new(|| {

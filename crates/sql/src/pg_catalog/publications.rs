@@ -78,6 +78,7 @@ fn tables<'a>(
     catalog: &'a Catalog,
     it: &'a Publication,
 ) -> impl Iterator<Item = &'a Arc<Relation>> {
+    ledgerline_value::interrupt::checkpoint();
     catalog.user_relations().filter(|table| catalog.publishes(it, table))
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_catalog::Catalog;
 use ledgerline_planner::ResultColumn;
 use ledgerline_planner::expr::set_json_path;
+use ledgerline_value::panics::pure;
 use ledgerline_value::{
     Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, SqlError, Type, Value, apply_typmod,
     bail, wire,
@@ -46,10 +47,10 @@ fn convert_other(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<V
             // An enum may have gained a label since the routine began.
             let to =
                 if shape_of(to).is_some() { Cow::Borrowed(to) } else { cx.catalog.renewed(to) };
-            match Cast::find(from, &to, Coercion::Assignment) {
+            pure(|| match Cast::find(from, &to, Coercion::Assignment) {
                 Some(cast) => cast.apply(&cx.env, value),
                 None => wire::parse_text(&cx.env, &to, &wire::to_text(&cx.env, &value)),
-            }
+            })
         }
     }
 }

@@ -1,5 +1,6 @@
 //! `RAISE`, `ASSERT` and `GET DIAGNOSTICS`.
 
+use ledgerline_value::panics::pure;
 use ledgerline_value::{Reason, Result, SqlError, SqlState, Type, Value, bail, error, state, wire};
 
 use super::fragment::Fragment;
@@ -18,7 +19,7 @@ impl Frame<'_> {
         budget: &mut Budget,
     ) -> Result<Option<String>> {
         let (value, _) = self.evaluate(cx, fragment).await?;
-        let text = (!value.is_null()).then(|| wire::to_text(&cx.env, &value));
+        let text = pure(|| Ok((!value.is_null()).then(|| wire::to_text(&cx.env, &value))))?;
         budget.require(text.as_ref().map_or(0, String::len)).map(|()| text)
     }
 

@@ -18,7 +18,10 @@ pub(crate) type Row = Vec<Value>;
 
 /// A [`Row`] from anything that converts to values.
 macro_rules! row {
-    ($($value:expr),* $(,)?) => { vec![$(ledgerline_value::Value::from($value)),*] };
+    ($($value:expr),* $(,)?) => {{
+        ledgerline_value::interrupt::checkpoint();
+        vec![$(ledgerline_value::Value::from($value)),*]
+    }};
 }
 pub(crate) use row;
 
@@ -37,6 +40,7 @@ pub(crate) struct SystemRelation {
     columns: Vec<(Column, Option<Value>)>,
     source: Source,
     public: bool,
+    is_metered: bool,
     /// Whether it shows state that no snapshot fixes, to those who have a right to it.
     pub(crate) is_live: bool,
 }
@@ -58,6 +62,7 @@ impl SystemRelation {
             columns,
             source: Source::Now(rows),
             public: true,
+            is_metered: false,
             is_live: false,
         }
     }
@@ -79,6 +84,12 @@ impl SystemRelation {
 
     pub fn for_superusers(self) -> Self {
         SystemRelation { public: false, ..self }
+    }
+
+    /// For rows that can be far larger than the catalog, as with one for each column and grant. They must be
+    /// made under no lock, since a checkpoint may pause or end that.
+    pub fn metered(self) -> Self {
+        SystemRelation { is_metered: true, ..self }
     }
 
     /// For rows that show the present even to an old snapshot, so that the newest rights must decide
@@ -104,9 +115,7 @@ impl SystemRelation {
 
     pub(crate) async fn rows(&self, cx: &mut Context) -> Result<(Vec<Row>, Footprint)> {
         let rows = match self.source {
-            // A view of `information_schema` can have a row for each column and grant, and so be
-            // far larger than the catalog. It takes no lock, so a checkpoint may end it.
-            Source::Now(rows) if self.oid > INFORMATION_SCHEMA => {
+            Source::Now(rows) if self.is_metered => {
                 return metered(|| Ok(self.with_constants(rows(cx))));
             }
             Source::Now(rows) => rows(cx),

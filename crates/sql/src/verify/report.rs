@@ -77,15 +77,8 @@ pub(super) fn show_columns(
 }
 
 pub(super) fn show_value(cx: &Context, value: &Value) -> String {
-    const SHOWN_CHARACTERS: usize = 200;
-    if value.is_null() {
-        return "null".into();
-    }
-    let text = wire::to_text(&cx.env, value);
-    match text.char_indices().nth(SHOWN_CHARACTERS) {
-        Some((end, _)) => format!("{}...", &text[..end]),
-        None => text,
-    }
+    const SHOWN_BYTES: usize = 200;
+    wire::excerpt(&cx.env, value, SHOWN_BYTES)
 }
 
 /// Names a row that can be read: by its primary key, or by all its columns if it has none.

@@ -177,6 +177,23 @@ pub fn to_text(context: &Context, value: &Value) -> String {
     String::from_utf8(out).expect("text forms are UTF-8")
 }
 
+/// A value as an error quotes it: `null`, or its text up to `most_bytes` and then `...`. A cancel or a lack of
+/// memory leaves only the dots, so the error itself is still the one reported.
+pub fn excerpt(context: &Context, value: &Value, most_bytes: usize) -> String {
+    if value.is_null() {
+        return "null".into();
+    }
+    let mut out = Vec::new();
+    if write_result(context, value, &mut out).is_err() {
+        return "...".into();
+    }
+    let text = String::from_utf8(out).expect("text forms are UTF-8");
+    if text.len() <= most_bytes {
+        return text;
+    }
+    format!("{}...", &text[..text.floor_char_boundary(most_bytes)])
+}
+
 fn show(out: &mut Vec<u8>, value: impl Display) {
     write!(out, "{value}").expect("writing to memory cannot fail");
 }

@@ -319,11 +319,10 @@ impl Columns {
 
     fn report_missing(&self, cx: &Context, sought: &[Value]) -> Result<()> {
         /// A full identity may have values of any size.
-        const SHOWN_LETTERS: usize = 64;
+        const SHOWN_BYTES: usize = 64;
         let part = |&id: &ColumnId| {
-            let value = &sought[id];
-            let text = if value.is_null() { "null".into() } else { wire::to_text(&cx.env, value) };
-            format!("{} = {text:.SHOWN_LETTERS$}", self.table.columns[id].name)
+            let text = wire::excerpt(&cx.env, &sought[id], SHOWN_BYTES);
+            format!("{} = {text}", self.table.columns[id].name)
         };
         let parts: Vec<_> = self.identity.iter().map(part).collect();
         let name = &self.table.name;

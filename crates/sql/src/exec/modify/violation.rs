@@ -10,6 +10,8 @@ use crate::Context;
 
 /// PostgreSQL cuts each value of a failing row to this many bytes.
 const SHOWN_BYTES: usize = 64;
+/// It shows keys whole. No key of an index is this long, unless its text is far larger than its value.
+const SHOWN_KEY_BYTES: usize = 1 << 20;
 
 fn about(cx: &Context, table: &Relation, error: SqlError) -> SqlError {
     error.with_table(cx.catalog.schema_name(table.schema), &table.name)
@@ -31,10 +33,6 @@ fn may_read_key(cx: &Context, table: &Relation, keys: &[IndexKey]) -> bool {
     may_read(cx, table, columns.unwrap_or_else(|| table.live_columns().map(|it| it.0).collect()))
 }
 
-fn shown(cx: &Context, value: &Value) -> String {
-    if value.is_null() { "null".into() } else { wire::to_text(&cx.env, value) }
-}
-
 fn with_failing_row(cx: &Context, table: &Relation, row: &[Value], error: SqlError) -> SqlError {
     let error = about(cx, table, error);
     let readable: Vec<_> =
@@ -47,19 +45,14 @@ fn with_failing_row(cx: &Context, table: &Relation, row: &[Value], error: SqlErr
         true => String::new(),
         false => format!("({}) = ", names.join(", ")),
     };
-    let values = readable.iter().map(|&(id, _)| {
-        let text = shown(cx, &row[id]);
-        match (0..=SHOWN_BYTES).rev().find(|&at| text.is_char_boundary(at)) {
-            Some(end) if text.len() > SHOWN_BYTES => format!("{}...", &text[..end]),
-            _ => text,
-        }
-    });
+    let values = readable.iter().map(|&(id, _)| wire::excerpt(&cx.env, &row[id], SHOWN_BYTES));
     let values = values.collect::<Vec<_>>().join(", ");
     error.with_detail(format!("Failing row contains {names}({values})."))
 }
 
 fn key_text(cx: &Context, names: impl Iterator<Item = String>, values: &[Value]) -> String {
-    let values: Vec<_> = values.iter().map(|value| shown(cx, value)).collect();
+    let values: Vec<_> =
+        values.iter().map(|value| wire::excerpt(&cx.env, value, SHOWN_KEY_BYTES)).collect();
     format!("Key ({})=({})", names.collect::<Vec<_>>().join(", "), values.join(", "))
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use ledgerline_catalog::{DatabaseId, EngineResult, Oid, Slot};
 use ledgerline_engine::{ChangedCommit, Isolation, Run, Snapshot, Transaction};
 use ledgerline_log::Lsn;
+use ledgerline_value::panics::pure;
 use ledgerline_value::{Result, bail, datetime};
 
 use super::plugin::{CommitInfo, Messages, Options, Plugin, Tables};
@@ -178,7 +179,8 @@ impl Decoder {
                 return Ok(false);
             }
             if tables[table].description.database == self.database {
-                self.plugin.change(commit, at.next, &tables[table], change, out)?;
+                pure(|| self.plugin.change(commit, at.next, &tables[table], change, out))?;
+                out.charge();
             }
             at.next = after;
         }

@@ -13,7 +13,8 @@ use ledgerline_value::{self as value, Result, Value, bail, error, wire};
 use rustc_hash::FxHashMap;
 
 use super::plugin::{
-    CommitInfo, MAX_KNOWN_TABLES, Messages, Options, Plugin, Table, flag, unknown_option,
+    CommitInfo, MAX_KNOWN_TABLES, Messages, Options, Plugin, Table, check_length, flag,
+    unknown_option,
 };
 use crate::session::settings::table::split_names;
 
@@ -131,6 +132,7 @@ impl PgOutput {
                 true => wire::write_binary(&column.ty, &value, out)?,
                 false => wire::write_result(&self.env, &value, out)?,
             }
+            check_length(out)?;
             let length = (out.len() - start) as u32;
             out[start - 4..start].copy_from_slice(&length.to_be_bytes());
         }

@@ -6,7 +6,9 @@ use ledgerline_catalog::encoding::decode;
 use ledgerline_catalog::row_format::Layout;
 use ledgerline_catalog::{Catalog, OutputPlugin, TableDescription};
 use ledgerline_engine::{Change, StoredRow};
-use ledgerline_value::{self as value, Result, SqlError, Value, error};
+use ledgerline_memory::{Charge, meter};
+use ledgerline_value::interrupt::checkpoint;
+use ledgerline_value::{self as value, Result, SqlError, Value, bail, error};
 use rustc_hash::FxHashMap;
 
 use super::pgoutput::PgOutput;
@@ -57,6 +59,17 @@ pub(super) fn flag((name, value): &(String, Option<String>)) -> Result<bool> {
 
 pub(super) fn unknown_option(name: &str) -> SqlError {
     error!(INVALID_PARAMETER_VALUE, "option \"{name}\" is unknown")
+}
+
+/// Call after each value of a message, since a small row can be far larger written out.
+pub(super) fn check_length(messages: &[u8]) -> Result<()> {
+    /// As in PostgreSQL. It keeps a message's length within its 31 bits.
+    const MAX_BYTES: usize = 1 << 30;
+    checkpoint();
+    if messages.len() > MAX_BYTES {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "a decoded change exceeds 1 GB");
+    }
+    Ok(())
 }
 
 pub(super) struct CommitInfo {
@@ -111,6 +124,7 @@ pub(super) struct Messages {
     starts: Vec<(u64, usize, u32)>,
     /// The transaction of the messages that are added next.
     pub next_xid: u32,
+    memory: Option<Charge>,
 }
 
 impl Messages {
@@ -128,7 +142,19 @@ impl Messages {
         self.bytes.len()
     }
 
+    /// Counts an unusually large batch against the budget until it has been sent. Failing now would only
+    /// have it made again.
+    pub fn charge(&mut self) {
+        if let Some(excess) = self.bytes.len().checked_sub(KEPT_BYTES) {
+            self.memory = meter::charge();
+            if let Some(memory) = &mut self.memory {
+                memory.force(excess);
+            }
+        }
+    }
+
     pub fn clear(&mut self) {
+        self.memory = None;
         self.bytes.clear();
         self.bytes.shrink_to(KEPT_BYTES);
         self.starts.clear();

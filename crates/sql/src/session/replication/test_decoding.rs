@@ -7,7 +7,9 @@ use ledgerline_engine::{Change, StoredRow, Truncation};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{self as value, Result, Type, Value, wire};
 
-use super::plugin::{CommitInfo, Messages, Options, Plugin, Table, flag, unknown_option};
+use super::plugin::{
+    CommitInfo, Messages, Options, Plugin, Table, check_length, flag, unknown_option,
+};
 
 pub(super) struct TestDecoding {
     env: value::Context,
@@ -44,30 +46,50 @@ impl TestDecoding {
     }
 
     /// An old row shows only its replica identity, and no nulls.
-    fn row(&self, table: &Table, stored: StoredRow<'_>, is_old: bool) -> Result<String> {
-        let (mut row, mut line) = (Vec::new(), String::new());
+    fn row(
+        &self,
+        table: &Table,
+        stored: StoredRow<'_>,
+        is_old: bool,
+        line: &mut Vec<u8>,
+    ) -> Result<()> {
+        let mut row = Vec::new();
         table.decode(stored, &mut row)?;
-        for (id, (column, value)) in table.description.columns.iter().zip(&row).enumerate() {
+        for (id, (column, value)) in table.description.columns.iter().zip(row).enumerate() {
             let is_left_out =
                 is_old && (value.is_null() || !table.description.identity.contains(&id));
             if !column.dropped && !is_left_out {
-                let (name, literal) = (quote_ident(&column.name), self.literal(&column.ty, value));
-                line += &format!(" {name}[{}]:{literal}", type_name(column));
+                let name = quote_ident(&column.name);
+                line.extend(format!(" {name}[{}]:", type_name(column)).bytes());
+                self.literal(&column.ty, value, line);
+                check_length(line)?;
             }
         }
-        Ok(line)
+        Ok(())
     }
 
-    fn literal(&self, ty: &Type, value: &Value) -> String {
+    fn literal(&self, ty: &Type, value: Value, line: &mut Vec<u8>) {
         use Type::{Float4, Float8, Int2, Int4, Int8, Numeric, Oid};
-        match (value, ty) {
-            (Value::Null, _) => "null".into(),
-            (Value::Text(bits), Type::Bit | Type::VarBit) => format!("B'{bits}'"),
-            (Value::Bool(truth), _) => truth.to_string(),
-            (_, Int2 | Int4 | Int8 | Oid | Float4 | Float8 | Numeric) => {
-                wire::to_text(&self.env, value)
+        match (&value, ty) {
+            (Value::Null, _) => line.extend(b"null"),
+            (Value::Text(bits), Type::Bit | Type::VarBit) => {
+                line.extend(format!("B'{bits}'").bytes())
             }
-            _ => format!("'{}'", wire::to_text(&self.env, value).replace('\'', "''")),
+            (Value::Bool(truth), _) => line.extend(truth.to_string().bytes()),
+            (_, Int2 | Int4 | Int8 | Oid | Float4 | Float8 | Numeric) => {
+                wire::write_text(&self.env, &value, line)
+            }
+            _ => {
+                let text = wire::to_text(&self.env, &value);
+                drop(value);
+                line.reserve(text.len() + 2);
+                // Where two parts meet, their quotes stand for the one that was between them.
+                for part in text.split('\'') {
+                    line.push(b'\'');
+                    line.extend(part.as_bytes());
+                    line.push(b'\'');
+                }
+            }
         }
     }
 }
@@ -85,33 +107,37 @@ impl Plugin for TestDecoding {
             out.add(commit.start).extend(self.with_xid("BEGIN", commit).bytes());
         }
         let description = &table.description;
-        let mut name = [&description.schema, &description.name].map(|it| quote_ident(it)).join(".");
-        let what = match change {
-            Change::Insert(new) => format!("INSERT:{}", self.row(table, new, false)?),
-            Change::Update { old: None, new } => format!("UPDATE:{}", self.row(table, new, false)?),
-            Change::Update { old: Some(old), new } => {
-                let (old, new) = (self.row(table, old, true)?, self.row(table, new, false)?);
-                format!("UPDATE: old-key:{old} new-tuple:{new}")
-            }
-            Change::Delete(None) => "DELETE: (no-tuple-data)".into(),
-            Change::Delete(Some(old)) => format!("DELETE:{}", self.row(table, old, true)?),
+        let name = [&description.schema, &description.name].map(|it| quote_ident(it)).join(".");
+        let (action, old, new) = match change {
+            Change::Insert(new) => ("INSERT:", None, Some(new)),
+            Change::Update { old: None, new } => ("UPDATE:", None, Some(new)),
+            Change::Update { old, new } => ("UPDATE: old-key:", old, Some(new)),
+            Change::Delete(None) => ("DELETE: (no-tuple-data)", None, None),
+            Change::Delete(old) => ("DELETE:", old, None),
             Change::Truncate(Truncation { cascades, restarts_sequences, is_last }) => {
                 self.truncated.push(name);
-                if !is_last {
-                    return Ok(());
+                if is_last {
+                    let names = std::mem::take(&mut self.truncated).join(", ");
+                    let flags = match (restarts_sequences, cascades) {
+                        (false, false) => "(no-flags)",
+                        (false, true) => "cascade",
+                        (true, false) => "restart_seqs",
+                        (true, true) => "restart_seqs cascade",
+                    };
+                    out.add(position).extend(format!("table {names}: TRUNCATE: {flags}").bytes());
                 }
-                name = std::mem::take(&mut self.truncated).join(", ");
-                match (restarts_sequences, cascades) {
-                    (false, false) => "TRUNCATE: (no-flags)",
-                    (false, true) => "TRUNCATE: cascade",
-                    (true, false) => "TRUNCATE: restart_seqs",
-                    (true, true) => "TRUNCATE: restart_seqs cascade",
-                }
-                .into()
+                return Ok(());
             }
         };
-        out.add(position).extend(format!("table {name}: {what}").bytes());
-        Ok(())
+        let line = out.add(position);
+        line.extend(format!("table {name}: {action}").bytes());
+        if let Some(old) = old {
+            self.row(table, old, true, line)?;
+            if new.is_some() {
+                line.extend(b" new-tuple:");
+            }
+        }
+        new.map_or(Ok(()), |new| self.row(table, new, false, line))
     }
 
     fn commit(&mut self, commit: &CommitInfo, out: &mut Messages) {
