@@ -155,7 +155,11 @@ impl CatalogCache {
         };
         let before = previous.generation;
         let header = match &catalog.changes {
-            Some(it) => previous.followed_by(next, it.objects.iter().copied().collect()),
+            Some(it) => previous.followed_by(
+                next,
+                it.objects.iter().copied().collect(),
+                newest.stored.len(),
+            ),
             None => Header::new(next),
         };
         self.check_volume(txn, catalog, [before, header.generation]).await?;

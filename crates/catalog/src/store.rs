@@ -18,9 +18,10 @@ use crate::{
 
 /// The key of the catalog's header. It sorts before every object, whose key is its oid.
 pub(crate) const HEADER_KEY: &[u8] = &[0];
-/// These keep the header, which every commit of DDL writes, to a kilobyte or two.
+/// These keep the header, which every commit of DDL writes, to a kilobyte or two. After a large change it
+/// lists up to as many more objects as a node would otherwise have to read.
 const MAX_RECENT_STEPS: usize = 64;
-const MAX_RECENT_OBJECTS: usize = 256;
+const RECENT_OBJECTS: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,13 +58,14 @@ impl Header {
         }
     }
 
-    /// The header that replaces this one when a change to these objects commits.
-    pub(crate) fn followed_by(self, next: Position, objects: Vec<Oid>) -> Header {
-        let mut listed = 0;
+    /// The header that replaces this one when a change to these objects commits, in a catalog that had
+    /// `existing` objects.
+    pub(crate) fn followed_by(self, next: Position, objects: Vec<Oid>, existing: usize) -> Header {
+        let (mut listed, most) = (0, RECENT_OBJECTS + existing + objects.len());
         let steps = [Step { from: self.generation, objects }].into_iter().chain(self.recent);
         let recent = steps.take(MAX_RECENT_STEPS).take_while(|step| {
             listed += step.objects.len();
-            listed <= MAX_RECENT_OBJECTS
+            listed <= most
         });
         Header { recent: recent.collect(), ..Header::new(next) }
     }
@@ -403,7 +405,7 @@ pub async fn adopt_superuser(engine: &Arc<Engine>, user: &str, password: &str) -
     let snapshot = txn.statement().sql()?;
     let header = read_header(&mut txn, &snapshot).await?;
     let position = header.position();
-    let header = header.followed_by(position, vec![BOOTSTRAP_SUPERUSER]);
+    let header = header.followed_by(position, vec![BOOTSTRAP_SUPERUSER], 0);
     let key = BOOTSTRAP_SUPERUSER.to_be_bytes();
     let stored = txn.get(&snapshot, TreeId::CATALOG, &key).await.sql()?;
     let Some(Object::Role(role)) = stored.map(|bytes| decode(&bytes)).transpose()? else {

@@ -155,16 +155,24 @@ async fn a_small_change_to_a_large_catalog_does_not_keep_a_login_out() {
     assert!(reads() - whole < whole / 10, "{} pages were read, of {whole}", reads() - whole);
 }
 
-/// Known bug W64: the header lists no commit that changes over 256 objects.
+#[tokio::test]
+async fn a_change_to_many_small_objects_does_not_keep_a_login_out() {
+    log_in_after_many_schemas(|number| format!("CREATE SCHEMA s{number};")).await;
+}
+
+/// Known bug W64: the header lists only the last 64 commits.
 #[tokio::test]
 #[should_panic(expected = "the whole catalog was read")]
-async fn a_change_to_many_small_objects_does_not_keep_a_login_out() {
+async fn many_small_changes_do_not_keep_a_login_out_of_an_idle_node() {
+    log_in_after_many_schemas(|number| format!("BEGIN; CREATE SCHEMA s{number}; COMMIT;")).await;
+}
+
+async fn log_in_after_many_schemas(create: fn(usize) -> String) {
     let (_node, admin, replica) = slow_replica_of_a_large_catalog("ledgerline").await;
     until(async || connect(&replica.dsn()).await.is_ok()).await;
     let reads = || replica.engine.stats().cache_misses;
     let whole = reads();
-    let create: String = (0..300).map(|number| format!("CREATE SCHEMA s{number};")).collect();
-    admin.batch_execute(&create).await.unwrap();
+    admin.batch_execute(&String::from_iter((0..300).map(create))).await.unwrap();
     until(async || match connect(&replica.dsn()).await {
         Ok(client) => client.batch_execute("SELECT 's299'::regnamespace").await.is_ok(),
         Err(_) => false,
@@ -185,7 +193,7 @@ async fn a_node_that_has_missed_any_amount_of_ddl_finds_all_of_it() {
     };
     admin.batch_execute("CREATE TABLE t0 ()").await.unwrap();
     let mut last = 0;
-    // The header lists 64 commits, or 256 objects.
+    // The header lists 64 commits, or 256 objects more than the catalog has.
     for (commits, each) in [(1, 1), (3, 2), (64, 1), (65, 1), (1, 300), (3, 100), (1, 1)] {
         for _ in 0..commits {
             let mut sql = format!("BEGIN; ALTER TABLE t{last} ADD a int;");
