@@ -5,7 +5,7 @@ import threading
 from rig import *
 
 BLOCK = """do $$declare x text := repeat('aé', 60000000); begin
-    perform pg_advisory_xact_lock(1); perform to_json(x) is null; end$$"""
+    perform pg_advisory_xact_lock(1); perform x::int is null; end$$"""
 
 with Cluster(replicas=0) as cluster:
     worker, watcher = cluster.session(), cluster.session()

@@ -10,8 +10,8 @@ Loops whose time is linear in one value had no checkpoint.
 The slowest of 23 functions that were timed now have checkpoints: `translate`, `reverse`, `initcap`, and the trimming and
 splitting of text. So have `md5` and `sha224` to `sha512`. Every function that takes text or bytes first was then timed on 24 MB.
 Quoting, padding, `encode`, `decode`, `digest`, `hmac`, the escapes of patterns, and the text forms of bytes, arrays and rows gained
-checkpoints. Copying and searching one value, one long string of JSON, and errors that quote a value still have none. With 120 MB, on a busy
-machine, a cancel waited about half a second for those, and seconds for such an error. The script in `checks/known-bugs` shows `to_json`. It
+checkpoints, and later the reading and writing of one long string of JSON. Copying and searching one value, and errors that quote a value still have none. With 120 MB, on a busy
+machine, a cancel waited about half a second for those, and seconds for such an error. The script in `checks/known-bugs` shows such an error. It
 used to allow a fixed 0.3 s, which a quiet machine could meet, and now compares the wait with the whole pass.
 
 Running every call with a large argument on another thread would cover them all. It was not done, since a loop that

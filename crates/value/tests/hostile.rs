@@ -191,5 +191,12 @@ fn a_cancel_ends_the_quoting_and_the_encoding_of_one_value() {
         Ok(())
     };
     assert!(cancelled(&write));
+    let string = format!("\"{long}\"");
+    assert!(cancelled(&|| wire::parse_text(&context, &Type::Json, &string).map(drop)));
+    let json = wire::parse_text(&context, &Type::Jsonb, &string).unwrap();
+    assert!(cancelled(&|| {
+        wire::to_text(&context, &json);
+        Ok(())
+    }));
     assert!(cancelled(&|| wire::parse_text(&context, &Type::Bytea, &long).map(drop)));
 }

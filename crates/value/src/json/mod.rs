@@ -17,7 +17,7 @@ pub(crate) use document::Printed;
 pub(crate) use edit::Edit;
 pub(crate) use reader::{Raw, validate};
 
-use crate::interrupt::checkpoint;
+use crate::interrupt::{checkpoint, in_pieces};
 use crate::{Numeric, Result, SqlError, Text, error};
 
 /// Everything that walks a document recurses, so none is let in or built deeper than this.
@@ -260,7 +260,7 @@ impl fmt::Display for Quoted<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_char('"')?;
         let mut rest = self.0;
-        while let Some(at) = rest.bytes().position(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
+        while let Some(at) = in_pieces(rest.as_bytes()).flatten().position(is_escaped) {
             checkpoint();
             f.write_str(&rest[..at])?;
             match rest.as_bytes()[at] {
@@ -276,6 +276,11 @@ impl fmt::Display for Quoted<'_> {
         }
         write!(f, "{rest}\"")
     }
+}
+
+/// Whether a string cannot hold this byte as it is.
+fn is_escaped(byte: &u8) -> bool {
+    matches!(byte, ..b' ' | b'"' | b'\\')
 }
 
 fn too_deep() -> SqlError {

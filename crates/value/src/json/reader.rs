@@ -1,6 +1,7 @@
 //! Reading JSON text: into a tree, or just far enough to find where its parts lie.
 
-use super::{Jsonb, MAX_DEPTH, position, too_deep};
+use super::{Jsonb, MAX_DEPTH, is_escaped, position, too_deep};
+use crate::interrupt::{checkpoint, in_pieces};
 use crate::value::check_size;
 use crate::{Numeric, Result, SqlError, Text, bail, error};
 
@@ -124,7 +125,7 @@ impl<'a> Reader<'a> {
         }
         if !self.eat(close) {
             loop {
-                crate::interrupt::checkpoint();
+                checkpoint();
                 let mut key = "";
                 if is_object {
                     key = self.string()?;
@@ -145,7 +146,9 @@ impl<'a> Reader<'a> {
         self.expect(b'"')?;
         let mut length = 0;
         loop {
-            length += match &self.rest.as_bytes()[length..] {
+            checkpoint();
+            let unread = &self.rest.as_bytes()[length..];
+            length += match unread {
                 [b'"', ..] => break,
                 [b'\\', b'u', digits @ ..]
                     if digits.get(..4).is_some_and(|d| d.iter().all(u8::is_ascii_hexdigit)) =>
@@ -154,7 +157,7 @@ impl<'a> Reader<'a> {
                 }
                 [b'\\', escape, ..] if b"\"\\/bfnrt".contains(escape) => 2,
                 [] | [b'\\' | ..b' ', ..] => return Err(invalid()),
-                _ => 1,
+                _ => in_pieces(unread).flatten().position(is_escaped).ok_or_else(invalid)?,
             };
         }
         let string = &self.rest[..length];
@@ -239,10 +242,12 @@ fn unescape(escaped: &str) -> Result<Text> {
     let mut text = String::new();
     let mut rest = escaped;
     while let Some((before, after)) = rest.split_once('\\') {
+        checkpoint();
         text.push_str(before);
         rest = &rest[before.len()..];
         let mut units = Vec::new();
         while let Some(digits) = rest.strip_prefix("\\u") {
+            checkpoint();
             units.push(u16::from_str_radix(&digits[..4], 16).map_err(|_| invalid())?);
             rest = &digits[4..];
         }
