@@ -58,7 +58,7 @@ async fn savepoints_exception_blocks_and_unique_checks_reach_rows_on_disk() {
     expect(&mut raw, &script).await;
     // The rewrite filled trees of its own, whose rows go straight to their pages.
     assert_eq!(node.engine.stats().spilled_commits, 1);
-    assert_eq!(node.engine.memory().used(), 0);
+    node.until_memory_used(0, "the script").await;
 }
 
 #[tokio::test]
@@ -93,7 +93,7 @@ async fn queued_and_deferred_triggers_and_key_checks_go_to_disk_in_order() {
         ("SELECT count(*) FROM child", "(7)"),
     ];
     expect(&mut raw, &script).await;
-    assert_eq!(node.engine.memory().used(), 0);
+    node.until_memory_used(0, "the script").await;
 }
 
 #[tokio::test]

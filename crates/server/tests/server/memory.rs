@@ -50,7 +50,7 @@ async fn whatever_a_statement_hoards_fails_it_and_is_given_back() {
         let replies = raw.query(text).await;
         assert!(replies.ends_with("ERROR 53200, ready I"), "{text}: {replies}");
         raw.query("SELECT pg_advisory_unlock_all()").await;
-        assert_eq!(node.engine.memory().used(), 0, "{text}");
+        node.until_memory_used(0, text).await;
     }
 }
 
@@ -61,7 +61,7 @@ async fn writes_and_queued_triggers_that_do_not_fit_go_to_disk() {
     assert_eq!(raw.query(rows).await, "INSERT 0 100000, ready I");
     let triggers = "INSERT INTO watched SELECT generate_series(1, 20000)";
     assert_eq!(raw.query(triggers).await, "INSERT 0 20000, ready I");
-    assert_eq!(node.engine.memory().used(), 0);
+    node.until_memory_used(0, triggers).await;
 }
 
 #[tokio::test]
@@ -83,7 +83,7 @@ async fn views_of_grants_and_exported_snapshots_are_charged() {
     ] {
         let replies = raw.query(hoarder).await;
         assert!(replies.ends_with("ERROR 53200, ready I"), "{hoarder}: {replies}");
-        assert_eq!(node.engine.memory().used(), used, "{hoarder}");
+        node.until_memory_used(used, hoarder).await;
     }
 }
 

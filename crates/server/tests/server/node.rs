@@ -78,6 +78,18 @@ impl Node {
     pub async fn until_statements(&self, count: u64) {
         until(async || self.server.stats().statements >= count).await;
     }
+
+    /// A parallel worker that its statement has given up keeps its charge until its thread next runs.
+    pub async fn until_memory_used(&self, bytes: usize, after: &str) {
+        let used = || self.engine.memory().used();
+        let settled = async {
+            while used() != bytes {
+                tokio::time::sleep(Duration::from_millis(2)).await;
+            }
+        };
+        let outcome = tokio::time::timeout(PATIENCE, settled).await;
+        assert!(outcome.is_ok(), "{} bytes stay charged after {after}, not {bytes}", used());
+    }
 }
 
 pub async fn connect(dsn: &str) -> Result<Client, tokio_postgres::Error> {

@@ -198,10 +198,14 @@ async fn work_goes_on_while_other_sessions_workers_keep_every_thread() {
     }
     let check = "CREATE INDEX ON u (name); SELECT * FROM ledgerline_verify('u')";
     assert!(answer(&mut raw, FORCE, check).await.ends_with("SELECT 0, ready I"));
+    // The threads are the process's, so another node's workers are given up too, and leave nothing behind.
+    let (neighbour, mut starved) = loaded().await;
+    assert!(answer(&mut starved, FORCE, check).await.ends_with("SELECT 0, ready I"));
     for mut other in others {
         other.cancel(other.key).await;
         assert!(other.replies().await.ends_with("ERROR 57014, ready I"));
     }
+    neighbour.until_memory_used(0, check).await;
 }
 
 #[tokio::test]
