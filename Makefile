@@ -46,7 +46,7 @@ check: static-checks ## The lints and the light tests, in a few minutes. Install
 		--lib $(addprefix --test ,$(LIGHT_TESTS)) -- --skip long_lists::
 
 test: ## Every test, with real clusters, PostgreSQL and stock clients, which it installs first
-	@scripts/setup.sh test
+	@scripts/setup.sh test && scripts/setup.sh pooler
 	$(PROMTOOL) test rules deploy/tests/alerts.yml
 	cargo test --workspace --locked --profile quick --no-fail-fast
 

@@ -10,7 +10,7 @@ Found by a model testing clients and drivers.
 `take_oid` in `crates/value/src/wire/binary.rs` demands the exact OID. PostgreSQL compares the two only if both are built in. asyncpg sends the domain's base type.
 
 ## Fix
-None yet.
+Only two built-in types are compared, as in PostgreSQL.
 
 ## Test
-`checks/known-bugs/C105-binary-arrays-and-rows-of-user-types-are-refused.py`, which is expected to fail.
+`a_binary_array_must_name_its_type_only_among_built_in_ones` in `crates/server/tests/server/driver_habits.rs`.

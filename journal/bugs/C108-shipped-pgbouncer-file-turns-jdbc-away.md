@@ -10,7 +10,7 @@ Found by a model testing clients and drivers.
 `deploy/pgbouncer.ini` lacks that line.
 
 ## Fix
-None yet.
+The file ignores that parameter.
 
 ## Test
-`checks/known-bugs/C108-shipped-pgbouncer-file-turns-jdbc-away.py`, which is expected to fail.
+`crates/ledgerline/tests/cluster/pgbouncer.rs`.

@@ -10,7 +10,7 @@ Found by a model testing clients and drivers.
 pgjdbc sends each OUT parameter as a null of type `void`. PostgreSQL leaves such a parameter out of a function's arguments, and treats it as untyped in a `CALL`. `arguments` in `crates/planner/src/bind/call.rs` and `ProcedureCall::compile_with` in `crates/sql/src/routine/procedure.rs` do neither.
 
 ## Fix
-None yet.
+A function's call leaves such a parameter out, and `CALL` infers its type.
 
 ## Test
-`checks/known-bugs/C109-jdbc-cannot-call-a-routine-with-a-result.py`, which is expected to fail.
+`a_void_parameter_stands_for_a_routines_output` in `crates/server/tests/server/driver_habits.rs`.

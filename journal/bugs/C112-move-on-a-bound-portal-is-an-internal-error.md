@@ -10,7 +10,7 @@ Found by a model testing clients and drivers.
 `Session::fetch` in `crates/sql/src/session/cursor.rs` calls `start_plan` for any unstarted portal that has columns.
 
 ## Fix
-None yet.
+`start_query` starts any portal that can serve as a cursor, for `FETCH` as for Execute. One that is bound to `CALL` or `FETCH` and has not been executed gets `0A000`.
 
 ## Test
-`checks/known-bugs/C112-move-on-a-bound-portal-is-an-internal-error.py`, which is expected to fail.
+`a_bound_portal_of_any_query_is_a_cursor` in `crates/server/tests/server/driver_habits.rs`.

@@ -185,7 +185,7 @@ impl Connection<'_> {
         self.ready();
         let mut is_between_requests = true;
         loop {
-            let frame = match self.next_frame().await {
+            let frame = match self.next_frame(is_between_requests).await {
                 Ok(Some(frame)) if frame.kind != kind::TERMINATE => frame,
                 Ok(Some(_)) => return self.session.take_leave(),
                 Ok(None) => return,
@@ -229,7 +229,7 @@ impl Connection<'_> {
 
     /// Waits for the next message, and for room for its replies. Gives `None` if the client has gone,
     /// and an error if the session has been terminated or idle for too long.
-    async fn next_frame(&mut self) -> Result<Option<Frame>> {
+    async fn next_frame(&mut self, is_between_requests: bool) -> Result<Option<Frame>> {
         if self.client.requests_this_turn >= REQUESTS_PER_TURN && !self.session.in_transaction() {
             self.client.requests_this_turn = 0;
             self.client.backlog.grew(std::time::Instant::now());
@@ -238,6 +238,8 @@ impl Connection<'_> {
         let idle_limit = self.session.idle_limit();
         let mut idle = None;
         let in_transaction = self.session.in_transaction();
+        // Drivers pause within a request, after preparing a statement or between a portal's rows.
+        let may_pause = !is_between_requests && self.session.block() == Block::None;
         poll_fn(|task| {
             self.prefetcher.after_wait();
             let backend = self.session.backend();
@@ -259,7 +261,8 @@ impl Connection<'_> {
             if let (Poll::Pending, Some(limit)) = (&polled, idle_limit) {
                 let timer = idle.get_or_insert_with(|| Box::pin(tokio::time::sleep(limit)));
                 while timer.as_mut().poll(task).is_ready() {
-                    if !self.client.awaits_reply() {
+                    let is_excused = may_pause && !self.session.is_awaited();
+                    if !self.client.awaits_reply() && !is_excused {
                         return Poll::Ready(Err(Session::idle_error(in_transaction)));
                     }
                     timer.as_mut().reset(tokio::time::Instant::now() + limit);

@@ -27,6 +27,7 @@ mod monitoring;
 mod notify;
 mod operations;
 mod overwritten;
+mod pgbouncer;
 mod repair;
 mod replicas;
 mod replication;

@@ -39,6 +39,13 @@ enum Callee<'c> {
     Variadic(&'c Arc<ledgerline_catalog::Function>),
 }
 
+/// What a call gives for a routine's `VARIADIC` parameter.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Variadic {
+    Items,
+    Array,
+}
+
 /// One of the overloads that a call may mean, with the signature that it has for this call.
 type Candidate<'c> = (Callee<'c>, Cow<'c, Signature>);
 
@@ -47,9 +54,10 @@ fn routine_candidate<'c>(
     function: &'c Arc<ledgerline_catalog::Function>,
     count: usize,
     names: &[&str],
+    variadic: Variadic,
 ) -> Option<Candidate<'c>> {
     let Signature { mut params, returns, .. } = function.signature();
-    if function.variadic {
+    if function.variadic && variadic == Variadic::Items {
         // Its last parameter is declared as an array, and matches any number of the elements.
         if let Some(last) = params.last_mut() {
             *last = last.variadic_element().unwrap_or(last).clone();
@@ -314,6 +322,8 @@ impl Binder<'_> {
                     names.push(named.name.as_str());
                     args.push(self.operand(&named.arg)?);
                 }
+                // JDBC sends one of these for each of a function's outputs.
+                Some(NodeEnum::ParamRef(_)) if self.expr(node)?.ty == Type::Void => {}
                 _ if names.is_empty() => args.push(self.expr(node)?),
                 _ => bail!(SYNTAX_ERROR, "positional argument cannot follow named argument"),
             }
@@ -325,6 +335,17 @@ impl Binder<'_> {
     /// plain call.
     pub(super) fn plain_call(
         &mut self,
+        schema: &str,
+        name: &str,
+        args: Vec<Expr>,
+        names: &[&str],
+    ) -> Result<Expr> {
+        self.call_giving(Variadic::Items, schema, name, args, names)
+    }
+
+    pub(super) fn call_giving(
+        &mut self,
+        variadic: Variadic,
         schema: &str,
         name: &str,
         mut args: Vec<Expr>,
@@ -340,7 +361,7 @@ impl Binder<'_> {
         }
         for function in catalog.find_callees(&self.path, schema, name)? {
             if self.stored_uses.as_ref().is_none_or(|uses| uses.contains(&function.oid)) {
-                candidates.extend(routine_candidate(function, args.len(), names));
+                candidates.extend(routine_candidate(function, args.len(), names, variadic));
             }
         }
 

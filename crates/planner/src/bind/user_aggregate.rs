@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledgerline_catalog::{Function, Privileges, StoredSql, SupportFunction};
 use ledgerline_value::{Body, Category, Coercion, Result, SqlError, Type, Value, bail};
 
+use super::call::Variadic;
 use super::{Binder, malformed};
 use crate::expr::{Expr, Kind, UserAggregate};
 
@@ -19,7 +20,8 @@ impl Binder<'_> {
     ) -> Result<(SupportFunction, Expr)> {
         let slot = |(at, ty): (usize, &Type)| Expr::new(Kind::Slot(at), Vec::new(), ty.clone());
         let args = types.iter().enumerate().map(slot).collect();
-        let call = self.in_level(|binder| binder.plain_call(schema, name, args, &[]))?;
+        let call =
+            self.in_level(|binder| binder.call_giving(Variadic::Array, schema, name, args, &[]))?;
         let is_converted = |(arg, given): (&Expr, &Type)| {
             !matches!(arg.kind, Kind::Slot(_))
                 || arg.ty.base() != given.base() && given.category() != Category::String
@@ -54,7 +56,12 @@ impl Binder<'_> {
             Kind::Call(it) | Kind::Int(_, it) => it.strict,
             _ => return Err(malformed()),
         };
-        if is_strict && initial.is_none() && types.get(1) != Some(&types[0]) {
+        let is_state = |ty: &Type| {
+            *ty == types[0]
+                || *ty.base() == types[0]
+                || (ty.base(), &types[0]) == (&Type::Varchar, &Type::Text)
+        };
+        if is_strict && initial.is_none() && !types.get(1).is_some_and(is_state) {
             bail!(
                 INVALID_FUNCTION_DEFINITION,
                 "must not omit initial value when transition function is strict and transition \

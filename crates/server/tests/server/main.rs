@@ -11,6 +11,7 @@ mod commutative;
 mod concurrent_ddl;
 mod databases;
 mod descriptions;
+mod driver_habits;
 mod earlier_builds;
 mod earlier_rows;
 mod early_key_checks;

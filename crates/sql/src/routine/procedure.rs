@@ -68,6 +68,10 @@ impl ProcedureCall {
         if call.agg_star || call.agg_distinct || call.func_variadic || !call.agg_order.is_empty() {
             return Err(SqlError::unsupported("this form of CALL"));
         }
+        // JDBC declares an output's parameter as `void`, and leaves its type to the procedure.
+        for declared in &mut binder.found.params {
+            declared.take_if(|ty| *ty == Type::Void);
+        }
         let given: Vec<(Option<&str>, &Node)> = call.args.iter().map(split_name).collect();
         let exprs = given.iter().map(|(_, node)| binder.call_argument(node));
         let exprs = exprs.collect::<Result<Vec<_>>>()?;

@@ -81,7 +81,7 @@ impl Session {
         let mut portal = self.cx.session.portals.take("cursor", &fetch.portalname)?;
         let fetched = async {
             if portal.progress == Progress::Ready && portal.columns().is_some() {
-                self.start_plan(&mut portal, 0, false).await?;
+                self.start_query(&mut portal, 0).await?;
                 portal.progress = Progress::Started;
             }
             let Some(columns) = portal.columns().map(<[_]>::to_vec) else {

@@ -127,6 +127,12 @@ impl Session {
         self.cx.session.settings.statement_timeout
     }
 
+    /// Whether another session waits for one of this one's locks. It looks at every wait.
+    pub fn is_awaited(&self) -> bool {
+        let Backend { client, pid, .. } = &*self.cx.session.backend;
+        client.engine().lock_waits().iter().any(|wait| wait.blocker == *pid)
+    }
+
     /// How long the client may now be silent.
     #[inline]
     pub fn idle_limit(&self) -> Option<Duration> {

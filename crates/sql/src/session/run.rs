@@ -160,6 +160,27 @@ impl Session {
         }
     }
 
+    /// Starts a statement whose portal can serve as a cursor, and reads up to `first` rows ahead.
+    pub(super) async fn start_query(&mut self, portal: &mut Portal, first: usize) -> Result<()> {
+        let statement = portal.statement.clone().expect("an open portal has a statement");
+        match (&statement.kind, statement.node.as_deref()) {
+            (Kind::Plan(_) | Kind::Cursor(_), _) => self.start_plan(portal, first, false).await,
+            (_, Some(NodeEnum::VariableShowStmt(show))) => {
+                portal.stream = Stream::of(self.cx.show(&show.name).await?);
+                portal.columns = self.utility_columns(&statement);
+                Ok(())
+            }
+            (_, Some(NodeEnum::ExecuteStmt(execute))) => {
+                self.execute_prepared(portal, execute, None, first).await
+            }
+            (_, Some(NodeEnum::ExplainStmt(request))) => {
+                let execute = explain::executed(request).expect("any other has a plan");
+                self.execute_prepared(portal, execute, Some(request), first).await
+            }
+            _ => Err(SqlError::unsupported("FETCH or MOVE on this portal before it is executed")),
+        }
+    }
+
     /// Starts a statement that is neither a plan nor transaction control. Gives its tag, or `None`
     /// if it has left rows in the portal's stream.
     async fn start_other(
@@ -185,18 +206,10 @@ impl Session {
                     return Ok(Some(Tag::Plain("CALL")));
                 }
             }
-            (_, NodeEnum::VariableShowStmt(show)) => {
-                rows = self.cx.show(&show.name).await?;
-                portal.columns = self.utility_columns(&statement);
-            }
-            (_, NodeEnum::ExecuteStmt(execute)) => {
-                return self.execute_prepared(portal, execute, None, max_rows).await.map(|()| None);
-            }
-            (_, NodeEnum::ExplainStmt(request)) => {
-                let execute = explain::executed(request).expect("any other has a plan");
-                let started = self.execute_prepared(portal, execute, Some(request), max_rows);
-                return started.await.map(|()| None);
-            }
+            (
+                _,
+                NodeEnum::VariableShowStmt(_) | NodeEnum::ExecuteStmt(_) | NodeEnum::ExplainStmt(_),
+            ) => return self.start_query(portal, max_rows).await.map(|()| None),
             (_, NodeEnum::FetchStmt(fetch)) => {
                 return self.fetch(portal, fetch, max_rows, describes, out).await;
             }

@@ -147,9 +147,12 @@ fn take_i32(input: &mut &[u8]) -> Result<i32> {
     take(input).map(i32::from_be_bytes)
 }
 
+/// Only built-in types are compared. Other OIDs differ between databases, and drivers give a domain its
+/// base type's.
 fn take_oid(input: &mut &[u8], expected: &Type) -> Result<()> {
+    const FIRST_VARYING_OID: u32 = 10_000;
     match u32::from_be_bytes(take(input)?) {
-        oid if oid == expected.oid() => Ok(()),
+        oid if oid == expected.oid() || oid.max(expected.oid()) >= FIRST_VARYING_OID => Ok(()),
         oid => bail!(DATATYPE_MISMATCH, "binary data has type {oid} instead of {expected}"),
     }
 }

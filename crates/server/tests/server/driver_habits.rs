@@ -1,0 +1,99 @@
+//! What stock drivers send beyond the plainest use of the extended protocol.
+
+use crate::node::Node;
+use crate::raw::{bind, execute, message, parse, run, sync};
+
+const INT4: u32 = 23;
+const INT8: u32 = 20;
+const VOID: u32 = 2278;
+
+fn parse_typed(text: &str, types: &[u32]) -> Vec<u8> {
+    let mut body = format!("\0{text}\0").into_bytes();
+    body.extend((types.len() as u16).to_be_bytes());
+    body.extend(types.iter().flat_map(|it| it.to_be_bytes()));
+    message(b'P', &body)
+}
+
+fn bind_binary(params: &[Option<&[u8]>]) -> Vec<u8> {
+    let mut body = vec![0, 0, 0, 1, 0, 1];
+    body.extend((params.len() as u16).to_be_bytes());
+    for param in params {
+        body.extend(param.map_or(-1, |it| it.len() as i32).to_be_bytes());
+        body.extend(param.unwrap_or_default());
+    }
+    message(b'B', &[&body[..], &[0, 0]].concat())
+}
+
+#[tokio::test]
+async fn a_void_parameter_stands_for_a_routines_output() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    let routines = "CREATE FUNCTION fare(km int) RETURNS int RETURN km * 150;
+        CREATE PROCEDURE charge(km int, OUT cents int) LANGUAGE sql AS 'SELECT fare(km)'";
+    raw.query(routines).await;
+    for (text, tag) in [("SELECT * FROM fare($2, $1)", "SELECT 1"), ("CALL charge($1, $2)", "CALL")]
+    {
+        let given = bind_binary(&[Some(&7i32.to_be_bytes()), None]);
+        let request = [parse_typed(text, &[INT4, VOID]), given, execute("", 0), sync()];
+        assert_eq!(raw.exchange(&request).await, format!("1, 2, (1050), {tag}, ready I"));
+    }
+}
+
+#[tokio::test]
+async fn a_binary_array_must_name_its_type_only_among_built_in_ones() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE DOMAIN cents AS bigint CHECK (VALUE > 0)").await;
+    for (ty, oid, item, answer) in [
+        ("cents", INT8, 5, "2, ({5}), SELECT 1"),
+        ("cents", 999_999, 5, "2, ({5}), SELECT 1"),
+        ("cents", INT8, 0, "ERROR 23514"),
+        ("float8", INT8, 5, "ERROR 42804"),
+    ] {
+        let array = [1, 0, oid, 1, 1, 8, 0, item].map(u32::to_be_bytes).concat();
+        let text = format!("SELECT $1::{ty}[]");
+        let request = [parse("", &text), bind_binary(&[Some(&array)]), execute("", 0), sync()];
+        let replies = raw.exchange(&request).await;
+        assert!(replies.ends_with(&format!("{answer}, ready I")), "{ty} as {oid}: {replies}");
+    }
+}
+
+#[tokio::test]
+async fn a_bound_portal_of_any_query_is_a_cursor() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("PREPARE rides AS SELECT generate_series(1, 5)").await;
+    for (text, fetch, answer) in [
+        ("EXECUTE rides", "MOVE 2 p; FETCH p", "MOVE 2, T, (3), FETCH 1"),
+        ("SHOW client_encoding", "FETCH p", "T, (UTF8), FETCH 1"),
+        ("EXPLAIN EXECUTE rides", "MOVE p", "MOVE 1"),
+    ] {
+        raw.query("BEGIN").await;
+        raw.exchange(&[parse("", text), bind("p", "", &[]), sync()]).await;
+        assert_eq!(raw.query(fetch).await, format!("{answer}, ready T"));
+        raw.query("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn a_pause_within_a_request_is_idleness_only_once_it_holds_others_up() {
+    let node = Node::writer();
+    let (mut paused, mut other) = (node.raw().await, node.raw().await);
+    paused.query("CREATE TABLE t (id int PRIMARY KEY)").await;
+    paused.query("SET idle_in_transaction_session_timeout = 1").await;
+    paused.send(&[parse("", "SELECT 7"), message(b'H', &[])].concat()).await;
+    assert_eq!(paused.reply().await, "1");
+    // A much longer timeout runs out meanwhile.
+    let mut witness = node.raw().await;
+    witness.query("SET idle_in_transaction_session_timeout = 200; BEGIN").await;
+    assert_eq!(witness.replies().await, "FATAL 25P03, closed");
+    let rest = [bind("", "", &[]), execute("", 0), sync()];
+    assert_eq!(paused.exchange(&rest).await, "2, (7), SELECT 1, ready I");
+
+    paused.send(&[run("INSERT INTO t VALUES (1)"), message(b'H', &[])].concat()).await;
+    for expected in ["1", "2", "INSERT 0 1"] {
+        assert_eq!(paused.reply().await, expected);
+    }
+    assert_eq!(other.query("INSERT INTO t VALUES (1)").await, "INSERT 0 1, ready I");
+    assert_eq!(paused.replies().await, "FATAL 25P03, closed");
+}
