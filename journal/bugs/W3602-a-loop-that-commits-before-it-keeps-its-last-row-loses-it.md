@@ -10,7 +10,7 @@ A routine stores and commits a full batch, and then starts the next with the row
 `finish_loop` in `sql/src/routine/iterations.rs` takes any commit in the last row's turn to have covered that row.
 
 ## Fix
-None yet, and none was tried. The move would have to wait for the next commit in every case.
+The end of a loop stores nothing. The move waits for the next commit in every case, so a routine that commits each row and fails after its loop gets them all again, as it does if it fails within it.
 
 ## Test
-`checks/known-bugs/W3602-a-loop-that-commits-before-it-keeps-its-last-row-loses-it.py`, which is expected to fail.
+The case of a `COMMIT` in each turn, in `a_routines_commit_moves_the_slot_only_for_the_queries_that_it_has_finished_with`. It had demanded the early move.

@@ -98,7 +98,9 @@ async fn a_routines_commit_moves_the_slot_only_for_the_queries_that_it_has_finis
         (format!("{read} IF right(d, 1) = '2' THEN COMMIT; END IF; END LOOP;"), "3"),
         (format!("{each} END LOOP; COMMIT;"), "0"),
         (format!("{each} EXIT; END LOOP; COMMIT;"), "0"),
-        (format!("{each} COMMIT; END LOOP;"), "0"),
+        // The last row may still be in a variable, whatever was committed in its turn.
+        (format!("{each} COMMIT; END LOOP;"), "3"),
+        (format!("{each} COMMIT; END LOOP; COMMIT;"), "0"),
         (format!("INSERT INTO sink SELECT NULL FROM {GET}; COMMIT;"), "0"),
         (format!("SELECT data INTO d FROM {GET}; CALL commits();"), "0"),
         (format!("d := (SELECT max(data) FROM {GET}); COMMIT;"), "0"),

@@ -305,7 +305,7 @@ impl<'a> Frame<'a> {
                     return Ok(Flow::Jump(*done));
                 }
             }
-            Op::Finish(iteration) => self.finish_loop(cx, *iteration).await?,
+            Op::Finish(iteration) => self.finish_loop(*iteration),
             Op::Fetch(iteration, targets) => {
                 let found = self.advance(cx, *iteration, targets, true).await?;
                 self.row_count = found.into();
@@ -533,7 +533,7 @@ impl<'a> Frame<'a> {
         if !self.may_commit() {
             bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
         }
-        self.detach_iterations(cx, commit).await?;
+        self.detach_iterations(cx).await?;
         if commit {
             Box::pin(cx.read_held_cursors()).await?;
         }

@@ -27,8 +27,6 @@ pub struct Iterating {
     pub number: u64,
     /// Whether a `FOR` is going through it, so that it must outlast a commit.
     is_loop: bool,
-    /// What `passed` was at the routine's last commit.
-    committed: Option<i64>,
 }
 
 enum Items {
@@ -87,14 +85,8 @@ impl Frame<'_> {
     ) -> Result<()> {
         let portal = self.claim_cursor(cx, at, source)?;
         let items = self.start(cx, source).await?;
-        self.iterations[at] = Some(Iterating {
-            items,
-            passed: 0,
-            portal,
-            number: self.started,
-            is_loop: false,
-            committed: None,
-        });
+        self.iterations[at] =
+            Some(Iterating { items, passed: 0, portal, number: self.started, is_loop: false });
         self.started += 1;
         if matches!(source, Source::Cursor { .. }) && !self.named.contains(&at) {
             self.named.push(at);
@@ -303,32 +295,20 @@ impl Frame<'_> {
         Ok(found)
     }
 
-    pub async fn finish_loop(&mut self, cx: &mut Context, at: Iteration) -> Result<()> {
-        let ended = self.iterations[at].take().map(|it| (it.passed, it.committed));
-        let (passed, committed) = ended.unwrap_or_default();
-        self.set_found(passed > 0);
-        // No other commit need follow one that covered the last row. Rows that came after a commit may
-        // still be in variables, so they wait for the next.
-        if committed == Some(passed) && !cx.txn.has_writes() {
-            Box::pin(cx.commit_slot_moves()).await?;
-        }
-        Ok(())
+    pub fn finish_loop(&mut self, at: Iteration) {
+        let ended = self.iterations[at].take();
+        self.set_found(ended.is_some_and(|it| it.passed > 0));
     }
 
     /// Before the transaction ends, closes the cursors of this routine and its callers, and reads
     /// their loops to the end.
-    pub async fn detach_iterations(&mut self, cx: &mut Context, commits: bool) -> Result<()> {
+    pub async fn detach_iterations(&mut self, cx: &mut Context) -> Result<()> {
         let callers = self.callers.iter_mut().flat_map(|callers| callers.0.iter_mut().flatten());
         for place in callers.chain(&mut self.iterations) {
             place.take_if(|open| !open.is_loop);
-            let Some(Iterating { items: Items::Rows { stream, .. }, passed, committed, .. }) =
-                place
-            else {
+            let Some(Iterating { items: Items::Rows { stream, .. }, .. }) = place else {
                 continue;
             };
-            if commits {
-                *committed = Some(*passed);
-            }
             // Its rows would tell of writes that a rollback had undone.
             if stream.plan().is_some_and(|plan| !plan.is_lazy()) {
                 bail!(
