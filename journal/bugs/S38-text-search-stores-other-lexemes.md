@@ -10,7 +10,9 @@ Found by a model testing types and definitions.
 crates/value/src/text_search/config.rs, `lexeme`, uses `rust-stemmers`, whose rules seem to be an older Snowball's. `is_letter` in crates/value/src/text_search/tokens.rs leaves out other scripts' digits, and has a short list of marks. A mend changes stored vectors and indexes.
 
 ## Fix
-None yet.
+Finnish, French and Russian use the stemmers of Snowball 2.2, from `tantivy-stemmers`. The other languages keep their library, so that their stored lexemes cannot change. Other scripts' digits are letters, and every combining mark continues a word.
+
+This changes what is stored for those words. A new writer rebuilds the indexes on `to_tsvector` that differ, which costs it a read of each such index. A stored vector cannot be migrated, as its text may be gone, so the changelog says how to compute it again.
 
 ## Test
-`checks/known-bugs/S38-text-search-stores-other-lexemes.py`, which is expected to fail.
+The end of `crates/sql/tests/scripts/text_search.sql`.

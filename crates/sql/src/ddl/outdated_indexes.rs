@@ -19,12 +19,16 @@ use crate::session::{Session, SharedState};
 use crate::{Context, verify};
 
 /// Release 0.2.0 erased the nested fields that the JSON lacks, and misread an offset such as `+0100`.
-const CHANGED_BUILTINS: [&str; 5] = [
+/// It also made other lexemes of some words.
+const CHANGED_BUILTINS: [&str; 8] = [
     "json_populate_record",
     "json_populate_recordset",
     "jsonb_populate_record",
     "jsonb_populate_recordset",
     "make_timestamptz",
+    "to_tsvector",
+    "json_to_tsvector",
+    "jsonb_to_tsvector",
 ];
 
 impl SharedState {

@@ -57,3 +57,9 @@ SELECT * FROM notes WHERE made @@ plainto_tsquery('charging') ORDER BY ts_rank(m
 UPDATE notes SET kept = NULL, title = title WHERE id = 1 RETURNING kept;
 SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'keep';
 SELECT '[' || ts_headline('english', t, 'cat & dog'::tsquery, 'MinWords=2, MaxWords=4') || ']' FROM unnest(ARRAY['dog dog of the big cat', 'dog x-ray of a cat', 'dog runs of the big cat', 'dog of running the big cat']) t;
+
+-- Letters that later stemmers treat differently, other scripts' digits, and combining marks.
+select to_tsvector('russian', 'счёт платёж отчёты') @@ plainto_tsquery('russian', 'счет');
+select to_tsvector('french', 'aiguë ambiguïtés maïs'), to_tsvector('finnish', 'Fidži Fidžin');
+select to_tsvector('arabic', 'فاتورة ١٢٣'), to_tsvector('simple', 'INV １２３ a-１ 1１ x१y');
+select to_tsvector('simple', U&'a\0483b c\20D7d \0E01\0E48\0E32');

@@ -1,12 +1,15 @@
 //! The built-in configurations, which turn tokens into lexemes.
 //!
 //! The stemmers and the lists of stop words are the Snowball project's, as PostgreSQL's are. Stored vectors
-//! and indexes rest on what they give, so a change to either is a change of format.
+//! and indexes rest on what they give, so a change to either is a change of format. They are those of
+//! Snowball 2.2. `rust-stemmers` has older rules for three languages, which come from another library.
 
+use std::borrow::Cow;
 use std::sync::LazyLock;
 
 use rust_stemmers::{Algorithm, Stemmer};
 use rustc_hash::FxHashSet;
+use tantivy_stemmers::algorithms::{finnish, french, russian};
 
 use super::tokens::{Kind, Token, Tokens};
 use super::vector::MAX_LEXEME_BYTES;
@@ -21,7 +24,7 @@ const MISSING: &str =
 struct Language {
     oid: Oid,
     name: &'static str,
-    stemmer: Option<Algorithm>,
+    stemmer: Option<fn(&str) -> Cow<'_, str>>,
     stop_words: &'static str,
 }
 
@@ -33,7 +36,7 @@ macro_rules! language {
         Language {
             oid: $oid,
             name: $name,
-            stemmer: Some(Algorithm::$stemmer),
+            stemmer: Some(|word| Stemmer::create(Algorithm::$stemmer).stem(word)),
             stop_words: $stop_words,
         }
     };
@@ -46,8 +49,18 @@ static LANGUAGES: [Language; 19] = [
     language!(13152, "arabic", Arabic, ""),
     language!(13160, "danish", Danish),
     language!(13162, "dutch", Dutch),
-    language!(13166, "finnish", Finnish),
-    language!(13168, "french", French),
+    Language {
+        oid: 13166,
+        name: "finnish",
+        stemmer: Some(finnish),
+        stop_words: include_str!("stop_words/finnish.txt"),
+    },
+    Language {
+        oid: 13168,
+        name: "french",
+        stemmer: Some(french),
+        stop_words: include_str!("stop_words/french.txt"),
+    },
     language!(13170, "german", German),
     language!(13172, "greek", Greek, ""),
     language!(13176, "hungarian", Hungarian),
@@ -55,7 +68,12 @@ static LANGUAGES: [Language; 19] = [
     language!(13188, "norwegian", Norwegian),
     language!(13190, "portuguese", Portuguese),
     language!(13192, "romanian", Romanian, ""),
-    language!(13194, "russian", Russian),
+    Language {
+        oid: 13194,
+        name: "russian",
+        stemmer: Some(russian),
+        stop_words: include_str!("stop_words/russian.txt"),
+    },
     language!(13198, "spanish", Spanish),
     language!(13200, "swedish", Swedish),
     language!(13202, "tamil", Tamil, ""),
@@ -137,8 +155,7 @@ impl Config {
         if STOP_WORDS[config.0].contains(word.as_str()) {
             return None;
         }
-        let stem =
-            LANGUAGES[config.0].stemmer.map(|it| Stemmer::create(it).stem(&word).into_owned());
+        let stem = LANGUAGES[config.0].stemmer.map(|stem| stem(&word).into_owned());
         Some(stem.filter(|stem| !stem.is_empty()).unwrap_or(word))
     }
 }

@@ -5,6 +5,8 @@
 use std::collections::VecDeque;
 
 use super::markup::{entity_length, tag_length};
+use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeGeneralCategory};
+
 use crate::interrupt::checkpoint;
 
 /// The numbers are those that `ts_parse` shows.
@@ -68,9 +70,14 @@ pub struct Tokens<'a> {
     at_signs: u8,
 }
 
+/// The digits of other scripts count as letters.
+fn begins_word(c: char) -> bool {
+    c.is_alphabetic() || !c.is_ascii() && c.general_category() == GeneralCategory::DecimalNumber
+}
+
 /// Whether a character continues a word. Combining marks do, though they are no letters.
 fn is_letter(c: char) -> bool {
-    c.is_alphabetic() || matches!(c, '\u{300}'..='\u{36f}' | '\u{93c}' | '\u{94d}' | '\u{bcd}')
+    begins_word(c) || !c.is_ascii() && c.general_category_group() == GeneralCategoryGroup::Mark
 }
 
 fn is_letter_or_digit(c: char) -> bool {
@@ -153,7 +160,7 @@ impl<'a> Tokens<'a> {
             _ if first.is_ascii_alphabetic() => {
                 Some(self.after_ascii(start, self.run(start, |c| c.is_ascii_alphabetic())))
             }
-            _ if first.is_alphabetic() => Some(self.word(start)),
+            _ if begins_word(first) => Some(self.word(start)),
             _ => None,
         }
     }
@@ -165,8 +172,7 @@ impl<'a> Tokens<'a> {
     }
 
     fn blank(&self, at: usize) -> Found {
-        let may_begin =
-            |c: char| c.is_alphabetic() || matches!(c, '0'..='9' | '-' | '+' | '&' | '/');
+        let may_begin = |c: char| begins_word(c) || matches!(c, '0'..='9' | '-' | '+' | '&' | '/');
         (Kind::Blank, self.run(at, |c| c != '<' && (self.is_in_script || !may_begin(c))))
     }
 
@@ -226,7 +232,7 @@ impl<'a> Tokens<'a> {
         let mut end = first_end;
         while self.byte(end) == b'-' {
             let next = self.run(end + 1, is_letter_or_digit);
-            if !self.text[end + 1..next].contains(char::is_alphabetic) {
+            if !self.text[end + 1..next].contains(begins_word) {
                 break;
             }
             end = next;
