@@ -10,7 +10,7 @@ Found by a model testing partitions.
 `crates/sql/src/ddl/constraint.rs`, `adopt_index`, ignores `inherits`, and makes a state that `is_same_index` forbids.
 
 ## Fix
-None yet.
+`ALTER INDEX … ATTACH PARTITION` takes a partition's primary key as its part of a unique index, as PostgreSQL does.
 
 ## Test
-`checks/known-bugs/I11-primary-key-from-an-attached-index-does-not-restore.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

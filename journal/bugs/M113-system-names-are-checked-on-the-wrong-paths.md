@@ -10,7 +10,7 @@ Found by a model testing the paths of writes and of DDL.
 ddl/table.rs: `check_column_name` is called for fields and for renaming a view's column, and not by `columns_of_query` or `copy_columns`.
 
 ## Fix
-None yet.
+The name is checked for every column of a table or a materialized view, and for no other.
 
 ## Test
-`checks/known-bugs/M113-system-names-are-checked-on-the-wrong-paths.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -10,7 +10,7 @@ Found by a model testing the paths of writes and of DDL.
 crates/catalog/src/mentions.rs, `Walk::visit`, ignores the cast's array bounds.
 
 ## Fix
-None yet.
+The walk leaves an array alone. The binder stores it with qualified names, and notes each item as a dependency, for every kind of `reg` type.
 
 ## Test
-`checks/known-bugs/M114-regclass-array-cannot-be-stored.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -10,7 +10,7 @@ Found by a model testing the newer SQL features.
 crates/planner/src/bind/user_aggregate.rs, `support_call`, binds the step as an ordinary call, which expands `VARIADIC`.
 
 ## Fix
-None yet.
+A step is chosen with its variadic parameter as an array.
 
 ## Test
-`checks/known-bugs/S21-variadic-aggregate-finds-no-step.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

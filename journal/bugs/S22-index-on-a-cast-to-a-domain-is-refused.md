@@ -10,7 +10,7 @@ Found by a model testing the newer SQL features.
 crates/planner/src/expr/domain.rs, `DomainRules::volatility`, makes the cast stable, which `require_immutable` and `generation` in crates/sql/src/ddl then refuse.
 
 ## Fix
-None yet.
+Indexes and generated columns ask whether the value is fixed, and a domain's test can only refuse it. The planner still does not settle such a test early.
 
 ## Test
-`checks/known-bugs/S22-index-on-a-cast-to-a-domain-is-refused.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -10,7 +10,7 @@ Found by a model testing types and definitions.
 these compare types without `base()`: `update_tsvector` in crates/sql/src/routine/built_in.rs, `json_subscript` in crates/planner/src/bind/expr.rs, `subscript_for` in crates/sql/src/routine/assign.rs, and `user_aggregate` in crates/planner/src/bind/user_aggregate.rs.
 
 ## Fix
-None yet.
+Each of them takes the base type.
 
 ## Test
-`checks/known-bugs/S36-domain-is-refused-where-its-base-type-works.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -10,7 +10,7 @@ Found by a model testing isolation and locks.
 the check of storage parameters in `crates/sql/src/ddl/table.rs` (line 88) does not ask whether the table is partitioned.
 
 ## Fix
-None yet.
+`ALTER TABLE` refuses it, and the catalog shows no option of a partitioned table, so those already stored leave the dump. `CREATE TABLE` still accepts one, without effect, since the dumps of 0.2.0 have them.
 
 ## Test
-`checks/known-bugs/W1106-dump-of-a-partitioned-table-with-fillfactor-is-refused-by-postgresql.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

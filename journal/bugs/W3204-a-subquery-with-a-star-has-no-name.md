@@ -9,7 +9,8 @@ Found by a model testing the mends of DDL, views and indexes.
 `output_name` in bind/naming.rs goes by the syntax, before the star is expanded.
 
 ## Fix
-None yet, and none was tried. The name must come from the binder, also where ddl/view.rs uses it, and stored views must keep their meaning. An `AS` avoids it.
+The binder notes each scalar subquery's name. A new view that takes a name from such a star is stored with the star written out.
+A view that is already stored now reads as in PostgreSQL, so one that spells `"?column?"` for such an output must be made again.
 
 ## Test
-`checks/known-bugs/W3204-a-subquery-with-a-star-has-no-name.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

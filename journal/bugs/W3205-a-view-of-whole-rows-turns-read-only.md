@@ -9,7 +9,7 @@ A view with `to_json(t)` takes no more writes (`55000`) once a column of `t` is 
 From reading: ddl/view_columns.rs does not spell the whole row as `t.*`, so the view still gets the subquery of S14.
 
 ## Fix
-None yet, and none was tried.
+A whole row whose name a column has taken is respelled as `t.*`.
 
 ## Test
-`checks/known-bugs/W3205-a-view-of-whole-rows-turns-read-only.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -10,7 +10,7 @@ Found by a model testing rights.
 `grant` in crates/sql/src/ddl/role.rs refuses another grantor even to a superuser, while `add_member` records one.
 
 ## Fix
-None yet.
+A superuser may name any grantor. Others get `42501`.
 
 ## Test
-`checks/known-bugs/Y21-dumpall-loses-memberships-that-another-role-granted.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -10,7 +10,7 @@ Found by a model testing rights.
 definitions are stored as text (crates/sql/src/ddl/stored_sql.rs). The name inside such a literal, as in `nextval('closed.a_id_seq')`, is evidently looked up again with the current role's rights. Other names in stored text are not.
 
 ## Fix
-None yet.
+A `reg` literal in stored SQL is read without the test of `USAGE`, like every other name there. Its author was tested when it was stored.
 
 ## Test
-`checks/known-bugs/Y5-stored-regclass-needs-the-readers-usage.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -10,7 +10,7 @@ Found by a model testing the planner and values.
 `recursion` in crates/planner/src/bind/with.rs takes the counts by which bind/set_op.rs computes these operations for the user's aggregates.
 
 ## Fix
-None yet.
+Those counts are no longer taken for aggregates. A recursive reference is refused where PostgreSQL refuses it: on the right of `EXCEPT`, and on either side with `ALL`.
 
 ## Test
-`checks/known-bugs/Z5-recursive-term-with-except-is-refused.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

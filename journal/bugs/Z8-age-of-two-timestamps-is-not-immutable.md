@@ -10,7 +10,7 @@ Found by a model testing the planner and values.
 crates/value/src/builtin/time.rs marks both forms of `age` stable, though only that with one argument is, and all `overlaps` with an interval, though only those of `timestamptz` are. `Cast::volatility` does so for `time` to text and for integers to `regconfig`.
 
 ## Fix
-None yet.
+All those are immutable. `age` of two `timestamptz` stays stable, though PostgreSQL calls it immutable: its result depends on the time zone, so an index on it would give wrong rows.
 
 ## Test
-`checks/known-bugs/Z8-age-of-two-timestamps-is-not-immutable.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -221,7 +221,8 @@ impl Walk<'_> {
                 "type_name" => self.add(Kind::Type, names(&value["names"]), value),
                 "FuncCall" => self.call(value),
                 "TypeCast"
-                    if names(&value["type_name"]["names"]).ends_with(&["regclass".into()]) =>
+                    if names(&value["type_name"]["names"]).ends_with(&["regclass".into()])
+                        && items(&value["type_name"]["array_bounds"]).next().is_none() =>
                 {
                     self.class_literal(&value["arg"]);
                 }

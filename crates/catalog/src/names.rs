@@ -141,6 +141,12 @@ impl Namer {
 }
 
 impl ObjectNames for Namer {
+    fn for_stored_sql(&self) -> Arc<dyn ObjectNames> {
+        let role = crate::BOOTSTRAP_SUPERUSER;
+        let path = SearchPath { role, is_stored: true, ..self.path.clone() };
+        Arc::new(Namer { catalog: self.catalog.clone(), path })
+    }
+
     fn name_of(&self, kind: &Type, oid: Oid) -> Option<String> {
         let catalog = &self.catalog;
         match kind {

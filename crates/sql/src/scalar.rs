@@ -24,6 +24,8 @@ pub struct Scalar {
     /// The table's columns that it reads.
     pub columns: Vec<ColumnId>,
     pub volatility: Volatility,
+    /// Whether an index or a generated column may store its result.
+    pub(crate) has_fixed_value: bool,
     /// Only if it was compiled to be stored.
     pub(crate) choices: Option<Box<Choices>>,
     /// Whether it calls a routine that reads with its caller's snapshot.
@@ -110,6 +112,7 @@ impl Scalar {
             definitions: Definitions::default(),
             columns: expr.columns().iter().map(|id| id.0).collect(),
             volatility: expr.volatility(),
+            has_fixed_value: expr.has_fixed_value(),
             choices: None,
             needs_snapshot: WriteEffects::of(expr).reads_snapshot,
             footprint: Footprint::default(),

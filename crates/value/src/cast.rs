@@ -104,6 +104,8 @@ impl Cast {
         let either = |test: fn(&Type) -> bool| test(&self.from) || test(&self.to);
         let stable = match &self.method {
             Method::Identity | Method::Columns(..) => false,
+            Method::Direct if self.to == Type::RegConfig && self.from.is_integer() => false,
+            Method::Text if self.from == Type::Time => false,
             Method::Direct => self.to.is_reg() || either(|ty| *ty == Type::TimestampTz),
             Method::Text => either(|ty| {
                 use Category::*;

@@ -13,6 +13,8 @@ pub trait ObjectNames: Send + Sync {
     fn name_of(&self, kind: &Type, oid: Oid) -> Option<String>;
     /// `name` is as the user wrote it, so it may be quoted and qualified. It is never a number.
     fn oid_of(&self, kind: &Type, name: &str) -> Result<Oid>;
+    /// For the names in stored SQL, whose schemas its author was allowed to use.
+    fn for_stored_sql(&self) -> Arc<dyn ObjectNames>;
 }
 
 /// A session keeps one and updates its fields. Times are as in [`crate::Value::TimestampTz`].

@@ -8,9 +8,10 @@ use crate::{Catalog, Oid, Relation, Table};
 const OPTION: &str = "detached_from=";
 
 impl Table {
-    /// The options that users have set.
+    /// The options that users have set. A partitioned table stores no rows, and so has none.
     pub fn storage_options(&self) -> Vec<String> {
-        self.options.iter().filter(|it| !it.starts_with(OPTION)).cloned().collect()
+        let counts = |it: &&String| self.partition_key.is_none() && !it.starts_with(OPTION);
+        self.options.iter().filter(counts).cloned().collect()
     }
 
     pub fn note_detached_from(&mut self, ancestor: Oid) {

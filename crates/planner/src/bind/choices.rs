@@ -47,6 +47,8 @@ pub struct Choices {
     pub reads: Vec<Read>,
     /// The names of the columns that each star stands for.
     pub stars: BTreeMap<Location, Vec<String>>,
+    /// Whether an output has the name of a column that a star stands for, in a scalar subquery.
+    pub names_by_star: bool,
     /// What the columns of the relations and functions in `FROM` are, whatever their ids.
     origins: BTreeMap<ColId, Read>,
 }
@@ -195,13 +197,13 @@ impl Binder<'_> {
 
     /// Call when a literal has been read as a value of `ty`.
     pub(super) fn note_literal(&mut self, location: Location, ty: &Type, value: &Value) {
-        let catalog = self.env.catalog;
+        let (catalog, eval) = (self.env.catalog, self.env.eval);
         let Some(choices) = self.choices().filter(|_| !value.is_null()) else { return };
         add_enums(ty, &mut choices.enums);
         let mut rows = Vec::new();
         add_filled(value, &mut rows);
         choices.reads.extend(rows);
-        if *ty == Type::RegConfig {
+        if *ty.innermost() == Type::RegConfig {
             return choices.verbatim.extend([location]);
         }
         if let Value::Reg(oid, _) = value {
@@ -215,6 +217,16 @@ impl Binder<'_> {
                 if let Some(name) = Namer::qualifying(catalog).name_of(ty, *oid) {
                     choices.spellings.entry(location).or_default().insert(name);
                 }
+            }
+            Value::Array(array) if ty.innermost().is_reg() => {
+                let namer = Namer::qualifying(catalog);
+                let names = array.map(|item| {
+                    let Value::Reg(oid, _) = item else { return Ok(item.clone()) };
+                    choices.reads.push(Read::Object(*oid));
+                    Ok(namer.name_of(ty.innermost(), *oid).map_or(item.clone(), Value::from))
+                });
+                let spelling = names.map(|it| ledgerline_value::wire::to_text(eval, &it.into()));
+                choices.spellings.entry(location).or_default().extend(spelling);
             }
             _ => choices.verbatim.extend((!involves_time(ty)).then_some(location)),
         }

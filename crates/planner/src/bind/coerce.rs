@@ -113,18 +113,19 @@ impl Binder<'_> {
             }
             Kind::Const(text) if expr.ty == Type::Unknown => {
                 let value = cast
-                    .apply(&self.literal_context(), text.clone())
+                    .apply(&self.literal_context(ty), text.clone())
                     .map_err(|error| error.at(location))?;
                 self.note_literal(location, ty, &value);
                 match &value {
                     // Configurations are built in, so nothing depends on one.
-                    _ if *ty == Type::RegConfig => {}
+                    _ if *ty.innermost() == Type::RegConfig => {}
                     Value::Reg(oid, _) => self.note_use(*oid),
                     Value::Array(array) => {
-                        let oid = |item: &Value| {
-                            if let Value::Reg(oid, _) = item { Some(*oid) } else { None }
-                        };
-                        self.found.resolved.extend(array.items().iter().filter_map(oid));
+                        for item in array.items() {
+                            if let Value::Reg(oid, _) = item {
+                                self.note_use(*oid);
+                            }
+                        }
                     }
                     Value::Enum(label)
                         if self
@@ -193,11 +194,14 @@ impl Binder<'_> {
         Ok(converted.map(|expr| Binder::fit(expr, typmod, how == Coercion::Explicit)))
     }
 
-    /// Stored SQL has the month first, whatever the session's order.
-    fn literal_context(&self) -> Cow<'_, ledgerline_value::Context> {
+    /// Stored SQL has the month first, whatever the session's order, and needs no right to a schema.
+    fn literal_context(&self, ty: &Type) -> Cow<'_, ledgerline_value::Context> {
         let mut context = Cow::Borrowed(self.env.eval);
         if context.day_first && self.stored_uses.is_some() {
             context.to_mut().day_first = false;
+        }
+        if ty.innermost().is_reg() && self.stored_uses.is_some() {
+            context.to_mut().names = self.env.eval.names.as_ref().map(|it| it.for_stored_sql());
         }
         context
     }

@@ -384,7 +384,7 @@ impl Binder<'_> {
 
     pub(super) fn json_subscript(&mut self, node: &Node) -> Result<Expr> {
         let subscript = self.expr(node)?;
-        let ty = if subscript.ty.is_integer() { Type::Int4 } else { Type::Text };
+        let ty = if subscript.ty.base().is_integer() { Type::Int4 } else { Type::Text };
         (self.try_coerce(subscript, &ty, Coercion::Implicit)?)
             .ok_or_else(|| error!(DATATYPE_MISMATCH, "jsonb subscript must be integer or text"))
     }

@@ -95,6 +95,7 @@ pub struct Binder<'a> {
     forbids_subqueries: Option<&'static str>,
     /// What encloses this point, which decides whether a recursive query may refer to itself here.
     nesting: with::Nesting,
+    subquery_names: naming::SubqueryNames,
     /// The aggregates that were written in a subquery over only an enclosing query's columns, and
     /// so belong to that query: the column that stands for each, the query's level, and the call.
     outer_aggregates: Vec<(ColId, usize, Expr)>,
@@ -210,6 +211,7 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             forbids_subqueries: None,
             nesting: with::Nesting::default(),
+            subquery_names: naming::SubqueryNames::new(),
             outer_aggregates: Vec::new(),
             usage: limits::Usage::default(),
             stored_depth: 0,

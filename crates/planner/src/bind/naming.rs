@@ -1,5 +1,7 @@
 //! What can be read off a parse tree alone: where a node is, and what its column is called.
 
+use std::collections::BTreeMap;
+
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AExprKind, MinMaxOp, Node, SqlValueFunctionOp, SubLinkType};
 
@@ -64,16 +66,24 @@ pub(super) fn kind(node: &NodeEnum) -> &'static str {
     }
 }
 
+/// The name of each bound scalar subquery, which its text lacks if it has a star, by the subquery's location.
+pub(super) type SubqueryNames = BTreeMap<i32, String>;
+
 pub fn output_name(node: &Node) -> &str {
-    name_of(node).map_or("?column?", |(name, _)| name)
+    static UNBOUND: SubqueryNames = SubqueryNames::new();
+    bound_name(node, &UNBOUND)
+}
+
+pub(super) fn bound_name<'a>(node: &'a Node, bound: &'a SubqueryNames) -> &'a str {
+    name_of(node, bound).map_or("?column?", |(name, _)| name)
 }
 
 /// Derives a column name from an expression. Also returns whether the name is a strong one, which a
 /// cast around it does not replace.
-fn name_of(node: &Node) -> Option<(&str, bool)> {
+fn name_of<'a>(node: &'a Node, bound: &'a SubqueryNames) -> Option<(&'a str, bool)> {
     use NodeEnum::*;
     let strong = |name| Some((name, true));
-    let within = |node| Option::as_deref(node).and_then(name_of);
+    let within = |node| Option::as_deref(node).and_then(|it| name_of(it, bound));
     match node.node.as_ref()? {
         ColumnRef(reference) => strong(strings(&reference.fields).pop()?),
         AIndirection(path) => {
@@ -98,6 +108,9 @@ fn name_of(node: &Node) -> Option<(&str, bool)> {
             SubLinkType::ExistsSublink => strong("exists"),
             SubLinkType::ArraySublink => strong("array"),
             SubLinkType::ExprSublink => {
+                if let Some(name) = bound.get(&link.location) {
+                    return strong(name);
+                }
                 // A scalar subquery is named for the first output of its leftmost `SELECT`.
                 let Some(SelectStmt(select)) = &link.subselect.as_ref()?.node else { return None };
                 let select =

@@ -280,12 +280,15 @@ impl Binder<'_> {
             match self.in_place(place, |binder| binder.star(node))? {
                 Some(columns) => outputs.extend(columns),
                 None => {
-                    let name = if target.name.is_empty() {
-                        naming::output_name(node)
-                    } else {
-                        &target.name
-                    };
-                    outputs.push((name.to_owned(), self.expr_in(place, node)?));
+                    let value = self.expr_in(place, node)?;
+                    let mut name = target.name.clone();
+                    if name.is_empty() {
+                        name = naming::bound_name(node, &self.subquery_names).to_owned();
+                        if let Some(choices) = self.choices() {
+                            choices.names_by_star |= name != naming::output_name(node);
+                        }
+                    }
+                    outputs.push((name, value));
                 }
             }
             check_width("target lists", outputs.len())?;

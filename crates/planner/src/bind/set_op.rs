@@ -41,9 +41,20 @@ impl Binder<'_> {
     }
 
     pub(super) fn set_operation(&mut self, select: &SelectStmt) -> Result<Query> {
-        let left = self.select(required(&select.larg)?)?;
-        let right = self.select(required(&select.rarg)?)?;
+        let counts_both = select.all && select.op() != SetOperation::SetopUnion;
+        let counts_right = counts_both || select.op() == SetOperation::SetopExcept;
+        let left = self.operand_query(required(&select.larg)?, counts_both)?;
+        let right = self.operand_query(required(&select.rarg)?, counts_right)?;
         self.combine(select, left, right)
+    }
+
+    fn operand_query(&mut self, select: &SelectStmt, is_counted: bool) -> Result<Query> {
+        // A definition that was once accepted stays readable.
+        let depth = usize::from(is_counted && self.stored_uses.is_none());
+        self.nesting.counted_sides += depth;
+        let side = self.select(select);
+        self.nesting.counted_sides -= depth;
+        side
     }
 
     /// Gives both sides the same types, and names the columns of their combination.

@@ -20,7 +20,10 @@ struct Start {
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Expr> {
         let start = self.start(link);
+        // A view within it has a text of its own, whose locations must not replace this one's.
+        let names = std::mem::take(&mut self.subquery_names);
         let mut query = self.subquery(link)?;
+        self.subquery_names = names;
         let mut left = Vec::new();
         let mut typmod = ledgerline_value::NO_TYPMOD;
         // The kind of subquery decides the test, the result's type and how many columns are
@@ -30,7 +33,8 @@ impl Binder<'_> {
                 query.outputs.clear();
                 (SubqueryTest::Exists, Type::Bool)
             }
-            (SubLinkType::ExprSublink, [(_, only)]) => {
+            (SubLinkType::ExprSublink, [(name, only)]) => {
+                self.subquery_names.insert(link.location, name.clone());
                 typmod = only.typmod;
                 (SubqueryTest::Scalar, only.ty.clone())
             }

@@ -15,6 +15,8 @@ use crate::logical::{Cte, Logical};
 pub(super) struct Nesting {
     pub subqueries: usize,
     pub nullable_sides: usize,
+    /// The sides of set operations whose rows must all be known at once.
+    pub counted_sides: usize,
     ctes: usize,
 }
 
@@ -215,7 +217,12 @@ impl Binder<'_> {
                 [only] => Some(only),
                 _ => None,
             });
-        if tops.any(|node| matches!(node, Logical::Aggregate { calls, .. } if !calls.is_empty())) {
+        // Those over an `Append` are the counts of `EXCEPT` and `INTERSECT`.
+        let aggregates = |node: &Logical| {
+            matches!(node, Logical::Aggregate { calls, input, .. }
+                if !calls.is_empty() && !matches!(**input, Logical::Append { .. }))
+        };
+        if tops.any(aggregates) {
             bail!(
                 INVALID_RECURSION,
                 "aggregate functions are not allowed in a recursive query's recursive term"
@@ -294,6 +301,9 @@ impl Binder<'_> {
             }
             Meaning::WorkTable { nesting, .. } if nesting.nullable_sides != here.nullable_sides => {
                 return Err(misplaced("within an outer join"));
+            }
+            Meaning::WorkTable { nesting, .. } if nesting.counted_sides != here.counted_sides => {
+                return Err(misplaced("within EXCEPT or INTERSECT"));
             }
             Meaning::WorkTable { nesting, .. } if nesting != here => {
                 return Err(SqlError::unsupported(

@@ -332,6 +332,12 @@ impl Expr {
         self.args.iter().map(Expr::volatility).fold(self.own_volatility(), Ord::max)
     }
 
+    /// Whether the same input always gives the same value. A domain's test can only refuse one.
+    pub fn has_fixed_value(&self) -> bool {
+        (matches!(self.kind, Kind::Domain(_)) || self.own_volatility() == Volatility::Immutable)
+            && self.args.iter().all(Expr::has_fixed_value)
+    }
+
     pub fn is_volatile(&self) -> bool {
         self.volatility() == Volatility::Volatile
     }

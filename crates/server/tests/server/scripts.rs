@@ -86,7 +86,7 @@ scripts!(stored_text stored_meaning);
 scripts!(inspection listen);
 scripts!(changing_row_types stable_snapshots generated_columns interval_fields);
 scripts!(routine_commits routine_returns retyped_indexes);
-scripts!(stored_stars);
+scripts!(stored_stars accepted_definitions);
 scripts!(hidden_functions named_functions);
 scripts!(repeated_subqueries);
 scripts!(late_columns);

@@ -271,6 +271,9 @@ async fn apply(
         }
         kind @ (AtSetRelOptions | AtResetRelOptions) => {
             let given = storage_options(list_of(command))?;
+            if kind == AtSetRelOptions && table.is_partitioned() && !given.is_empty() {
+                bail!(INVALID_PARAMETER_VALUE, "a partitioned table has no storage parameters");
+            }
             let same = |a: &str, b: &str| a.split('=').next() == b.split('=').next();
             let options = &mut table_mut(&mut table)?.options;
             options.retain(|old| !given.iter().any(|new| same(old, new)));

@@ -7,7 +7,7 @@ use ledgerline_catalog::{
 };
 use ledgerline_engine::{LockMode, TreeId};
 use ledgerline_planner::bind::output_name;
-use ledgerline_value::{Result, SqlError, Type, Volatility, bail, error};
+use ledgerline_value::{Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
 
@@ -176,7 +176,7 @@ fn column(table: &Relation, name: &str) -> Result<ColumnId> {
 }
 
 pub(super) fn require_immutable(scalar: &Scalar, part: &str) -> Result<()> {
-    if scalar.volatility != Volatility::Immutable {
+    if !scalar.has_fixed_value {
         bail!(INVALID_OBJECT_DEFINITION, "functions in index {part} must be marked IMMUTABLE");
     }
     Ok(())

@@ -34,10 +34,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTableAsStmt) -> R
         view::reads_temporary(&view) || cx.catalog.is_temporary(relation.schema),
         "a temporary object in a materialized view",
     )?;
-    relation
-        .columns
-        .iter()
-        .try_for_each(|column| table::check_storable(&column.name, &column.ty))?;
+    relation.columns.iter().try_for_each(|column| table::check_taken_column(&relation, column))?;
     table_mut(&mut relation)?.materialized = Some(Materialized { view, populated: false });
     let oid = relation.oid;
     cx.save(relation).await?;
@@ -84,7 +81,8 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
             };
             let plan = Arc::new(compile_bound(cx, binder, &query)?);
             // A view's rows may break a domain's rules, as an outer join's nulls do, so given ones come untested.
-            let compared = |ty: &Type| if givers_path.is_some() { ty.base() } else { ty }.clone();
+            let compared =
+                |ty: &Type| if givers_path.is_some() { without_domains(ty) } else { ty.clone() };
             let types = plan.columns.iter().flatten().map(|column| compared(&column.ty));
             refuse(
                 !types.eq(new.columns.iter().map(|it| compared(&it.ty))),
@@ -99,4 +97,11 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
     }
     rewrite::drop_trees(cx, &old).await?;
     cx.save(new).await.map(|()| count)
+}
+
+fn without_domains(ty: &Type) -> Type {
+    match ty.base().element() {
+        Some(item) if item.base().element().is_none() => item.base().clone().array(),
+        _ => ty.base().clone(),
+    }
 }

@@ -124,7 +124,7 @@ fn rename_part(cx: &mut Context, relation: &mut Relation, part: Item, new: &str)
     let table_name = relation.name.clone();
     if let Item::Column(_, id) = part {
         refuse(relation.sequence().is_some(), "renaming a sequence's column")?;
-        check_column_name(new)?;
+        check_column_name(relation, new)?;
         if relation.column_id(new).is_some() {
             bail!(DUPLICATE_COLUMN, "column \"{new}\" of relation \"{table_name}\" already exists");
         }

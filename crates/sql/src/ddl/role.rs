@@ -154,8 +154,10 @@ async fn configure(
         for spec in each!(list.items, RoleSpec) {
             let other = cx.specified_role(spec)?;
             match option.defname.as_str() {
-                "addroleto" => add_member(cx, other, oid, false).await?,
-                name if adding => add_member(cx, oid, other, name == "adminmembers").await?,
+                "addroleto" => add_member(cx, other, oid, false, cx.path.role).await?,
+                name if adding => {
+                    add_member(cx, oid, other, name == "adminmembers", cx.path.role).await?
+                }
                 _ => remove_member(cx, oid, other, false).await?,
             }
         }
@@ -305,8 +307,12 @@ fn check_unused(cx: &Context, others: &[Arc<Catalog>], role: Oid) -> Result<()> 
 }
 
 pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result<()> {
-    if let Some(grantor) = statement.grantor.as_ref().filter(|_| statement.is_grant) {
-        refuse(cx.specified_role(grantor)? != cx.path.role, "GRANTED BY another role")?;
+    let grantor = match statement.grantor.as_ref().filter(|_| statement.is_grant) {
+        Some(grantor) => cx.specified_role(grantor)?,
+        None => cx.path.role,
+    };
+    if grantor != cx.path.role && !cx.catalog.is_superuser(cx.path.role) {
+        bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to set grantor");
     }
     let mut admin = false;
     for option in options(&statement.opt)? {
@@ -319,7 +325,7 @@ pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result
         for spec in each!(statement.grantee_roles, RoleSpec) {
             let member = cx.specified_role(spec)?;
             match statement.is_grant {
-                true => add_member(cx, role, member, admin).await?,
+                true => add_member(cx, role, member, admin, grantor).await?,
                 false => remove_member(cx, role, member, admin).await?,
             }
         }
@@ -339,7 +345,13 @@ fn require_admin(cx: &Context, role: Oid) -> Result<()> {
     bail!(INSUFFICIENT_PRIVILEGE, "must have admin option on role \"{}\"", catalog.role_name(role))
 }
 
-async fn add_member(cx: &mut Context, role: Oid, member: Oid, admin: bool) -> Result<()> {
+async fn add_member(
+    cx: &mut Context,
+    role: Oid,
+    member: Oid,
+    admin: bool,
+    grantor: Oid,
+) -> Result<()> {
     require_admin(cx, role)?;
     refuse(is_predefined(member), "making a predefined role a member of another")?;
     let mut member = draft(cx, member)?;
@@ -355,7 +367,7 @@ async fn add_member(cx: &mut Context, role: Oid, member: Oid, admin: bool) -> Re
         Some(_) => {
             cx.tell(format!("role \"{}\" is already a member of role \"{name}\"", member.name))
         }
-        None => member.member_of.push(Membership { role, grantor: cx.path.role, admin }),
+        None => member.member_of.push(Membership { role, grantor, admin }),
     }
     cx.save(member).await
 }

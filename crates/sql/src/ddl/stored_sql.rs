@@ -10,9 +10,7 @@ use ledgerline_catalog::{
 use ledgerline_planner::Variables;
 use ledgerline_planner::bind::{Binder, Choices};
 use ledgerline_value::builtin::{quote_ident, quote_literal};
-use ledgerline_value::{
-    Coercion, Result, SqlError, Type, Volatility, apply_typmod, bail, error, wire,
-};
+use ledgerline_value::{Coercion, Result, SqlError, Type, apply_typmod, bail, error, wire};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, a_const};
 
@@ -234,7 +232,7 @@ pub(super) fn generation(
             other.name
         );
     }
-    if scalar.volatility != Volatility::Immutable {
+    if !scalar.has_fixed_value {
         bail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
     }
     expression(cx, node, &scalar, Some(table))

@@ -227,11 +227,20 @@ pub(super) fn collation_of(definition: &ColumnDef, ty: &Type) -> Result<Option<C
     Collation::named(&name.unwrap_or_default(), ty)
 }
 
-pub(super) fn check_column_name(name: &str) -> Result<()> {
-    if matches!(name, "tableoid" | "xmin" | "cmin" | "xmax" | "cmax" | "ctid") {
+/// Only tables and materialized views have system columns.
+pub(super) fn check_column_name(relation: &Relation, name: &str) -> Result<()> {
+    if relation.table().is_some()
+        && matches!(name, "tableoid" | "xmin" | "cmin" | "xmax" | "cmax" | "ctid")
+    {
         bail!(DUPLICATE_COLUMN, "column name \"{name}\" conflicts with a system column name");
     }
     Ok(())
+}
+
+/// Checks a column that a table takes from a query or from another relation.
+pub(super) fn check_taken_column(table: &Relation, column: &Column) -> Result<()> {
+    check_column_name(table, &column.name)?;
+    check_storable(&column.name, &column.ty)
 }
 
 fn push_column(columns: &mut Vec<Column>, column: Column) -> Result<ColumnId> {
@@ -254,7 +263,7 @@ pub(super) fn declare_column(
     refuse(!definition.compression.is_empty(), "COMPRESSION")?;
     refuse(!definition.storage_name.is_empty(), "STORAGE")?;
     let name = &definition.colname;
-    check_column_name(name)?;
+    check_column_name(table, name)?;
     let (ty, typmod, _) = column_type(cx, name, required(&definition.type_name)?)?;
     let generated = each!(definition.constraints, Constraint)
         .any(|constraint| constraint.contype() == ConstrType::ConstrGenerated);
@@ -373,7 +382,7 @@ fn copy_columns(
     cx.catalog.require(cx.path.role, &*model, Privileges::SELECT)?;
     let includes = |what: u32| like.options & what != 0;
     for (_, column) in model.live_columns() {
-        check_storable(&column.name, &column.ty)?;
+        check_taken_column(table, column)?;
         let generated = column.generated && includes(including::GENERATED);
         let plain = !column.generated && column.identity.is_none();
         let keeps_default = generated || plain && includes(including::DEFAULTS);
@@ -487,7 +496,7 @@ pub(super) async fn create_as(
     let plan = Arc::new(compile(cx, query, arguments.types, arguments.variables)?);
     refuse(plan.param_types.len() > arguments.values.len(), "a parameter in CREATE TABLE AS")?;
     table.columns = columns_of_query(&plan, &strings(&into.col_names))?;
-    table.columns.iter().try_for_each(|column| check_storable(&column.name, &column.ty))?;
+    table.columns.iter().try_for_each(|column| check_taken_column(&table, column))?;
     let before = cx.catalog.clone();
     let count =
         if into.skip_data { None } else { Some(fill(cx, &table, &plan, arguments.values).await?) };

@@ -12,7 +12,7 @@ use ledgerline_catalog::{Catalog, StoredSql, View};
 use ledgerline_planner::bind::{Binder, Choices, Read, output_name};
 use ledgerline_value::Result;
 use pg_query::NodeEnum;
-use pg_query::protobuf::ColumnRef;
+use pg_query::protobuf::{AStar, ColumnRef, Node};
 
 use super::deparse::deparse;
 use super::pin::name;
@@ -111,16 +111,25 @@ impl Speller<'_> {
         let mut old_names = Vec::new();
         visit_unnamed_outputs(query, |_, implied| old_names.push(implied.to_owned()));
         visit_nodes(query, &mut |node| {
-            if let NodeEnum::ColumnRef(reference) = node
-                && let Some(parts) = self.spelling(reference)
-            {
+            let NodeEnum::ColumnRef(reference) = node else { return };
+            if let Some(parts) = self.spelling(reference) {
                 reference.fields = parts.map(name).into();
+            } else if self.is_hidden_row(reference) {
+                reference.fields.push(Node { node: Some(NodeEnum::AStar(AStar {})) });
             }
         });
         let mut old_names = old_names.into_iter();
         visit_unnamed_outputs(query, |alias, implied| {
             alias.extend(old_names.next().filter(|old| old != implied));
         });
+    }
+
+    /// Whether it meant a whole row, by a name that one of the row's columns has taken.
+    fn is_hidden_row(&self, reference: &ColumnRef) -> bool {
+        self.choices.column_sources.get(&reference.location).is_some_and(|source| {
+            let relation = self.after.relation(source.relation);
+            source.is_bare_row && relation.and_then(|it| it.column_id(&source.qualifier)).is_some()
+        })
     }
 
     /// Names a relation's column with its qualifier, so that no other can take its place.

@@ -130,6 +130,10 @@ fn dependencies(cx: &Context) -> Vec<Row> {
     }
     for (table, trigger) in constraints::triggers(catalog) {
         all.push(((PG_TRIGGER, trigger.oid, 0), (PG_CLASS, table.oid, 0), "a"));
+        if let Some(original) = trigger.inherits {
+            all.push(((PG_TRIGGER, trigger.oid, 0), (PG_TRIGGER, original, 0), "P"));
+            all.push(((PG_TRIGGER, trigger.oid, 0), (PG_CLASS, table.oid, 0), "S"));
+        }
     }
     for (table, policy) in policies::all(catalog) {
         all.push(((PG_POLICY, policy.oid, 0), (PG_CLASS, table.oid, 0), "a"));

@@ -88,8 +88,8 @@ pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Val
 /// Converts a subscript that has kept its type. Of `jsonb`, a number and a text mean different things.
 fn subscript_for(cx: &Context, container: &Type, subscript: Value) -> Result<Value> {
     let Value::Record(typed) = subscript else { return Ok(subscript) };
-    let (value, from) = (typed.values[0].clone(), &typed.fields[0].ty);
-    if *container != Type::Jsonb || from.is_integer() {
+    let (value, from) = (typed.values[0].clone(), typed.fields[0].ty.base());
+    if *container.base() != Type::Jsonb || from.is_integer() {
         return convert(cx, value, from, &Type::Int4);
     }
     match Cast::find(from, &Type::Text, Coercion::Implicit) {

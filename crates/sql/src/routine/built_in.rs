@@ -47,7 +47,7 @@ pub(super) fn update_tsvector(
         );
     };
     let column = |name: &str, types: &[Type]| match table.column_id(name) {
-        Some(id) if types.contains(&table.columns[id].ty) => Ok(id),
+        Some(id) if types.contains(table.columns[id].ty.base()) => Ok(id),
         Some(_) => bail!(DATATYPE_MISMATCH, "column \"{name}\" is not of {} type", types[0]),
         None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
     };

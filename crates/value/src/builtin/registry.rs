@@ -112,6 +112,10 @@ impl Declared<'_> {
         self.with(|builtin| builtin.volatility = Volatility::Stable)
     }
 
+    pub fn stable_if(self, is_stable: bool) -> Self {
+        if is_stable { self.stable() } else { self }
+    }
+
     pub fn casts_to_text(self) -> Self {
         self.stable().with(|builtin| builtin.casts_to_text = true)
     }

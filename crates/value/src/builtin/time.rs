@@ -38,7 +38,8 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("isfinite(interval) bool", |_, _| Ok(true.into()));
     for ty in ["timestamp", "timestamptz"] {
         r.scalar(format!("isfinite({ty}) bool"), |_, a| Ok(is_finite(a.micros(0)?).into()));
-        r.scalar(format!("age({ty}, {ty}?) interval"), age).stable();
+        r.scalar(format!("age({ty}) interval"), age).stable();
+        r.scalar(format!("age({ty}, {ty}) interval"), age).stable_if(ty == "timestamptz");
         r.scalar(format!("date_bin(interval, {ty}, {ty}) {ty}"), |_, a| date_bin(a));
         r.scalar(format!("overlaps({ty}, {ty}, {ty}, {ty}) bool"), |_, a| Ok(overlaps(a)))
             .takes_nulls();
@@ -54,7 +55,7 @@ pub(super) fn register(r: &mut Registry) {
                 Ok(overlaps(&[a[0].clone(), end(&a[0], &a[1])?, a[2].clone(), end(&a[2], &a[3])?]))
             })
             .takes_nulls()
-            .stable();
+            .stable_if(ty == "timestamptz");
         }
     }
     r.scalar("overlaps(time, time, time, time) bool", |_, a| Ok(overlaps(a))).takes_nulls();

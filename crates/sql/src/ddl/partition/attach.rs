@@ -7,7 +7,7 @@ use ledgerline_value::{Result, bail, error};
 use pg_query::protobuf::{ObjectType, PartitionBoundSpec, PartitionCmd, RangeVar};
 
 use super::definition;
-use super::inherit::{adopt, is_same_index, is_same_sql};
+use super::inherit::{adopt, can_serve_as, is_same_sql};
 use crate::Context;
 use crate::ddl::access::{plain_table_of, table_mut, table_of};
 use crate::ddl::dependency::Item;
@@ -235,7 +235,7 @@ pub(in crate::ddl) async fn attach_index(
         return Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}").with_detail(problem));
     }
     let model = parent.numbered_like(table);
-    if !model.indexes().any(|it| it.oid == oid && is_same_index(cx, (&model, it), (table, index))) {
+    if !model.indexes().any(|it| it.oid == oid && can_serve_as(cx, (&model, it), (table, index))) {
         return Err(error!(INVALID_OBJECT_DEFINITION, "{message}")
             .with_detail("The index definitions do not match."));
     }

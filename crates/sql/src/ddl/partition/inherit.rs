@@ -80,10 +80,22 @@ pub(super) fn is_same_index(
     (model, wanted): (&Relation, &Index),
     (table, own): (&Relation, &Index),
 ) -> bool {
-    let traits = |table: &Relation, it: &Index| {
-        let is_primary = table.table().is_some_and(|table| table.tree == it.tree);
-        (is_primary, it.unique, it.nulls_not_distinct, it.keys.len(), it.predicate.is_some())
-    };
+    is_primary(model, wanted) == is_primary(table, own)
+        && can_serve_as(cx, (model, wanted), (table, own))
+}
+
+fn is_primary(table: &Relation, index: &Index) -> bool {
+    table.table().is_some_and(|table| table.tree == index.tree)
+}
+
+/// The same, but a partition's primary key can also be its part of a unique index.
+pub(super) fn can_serve_as(
+    cx: &Context,
+    (model, wanted): (&Relation, &Index),
+    (table, own): (&Relation, &Index),
+) -> bool {
+    let traits =
+        |it: &Index| (it.unique, it.nulls_not_distinct, it.keys.len(), it.predicate.is_some());
     let is_same_key = |(a, b): (&IndexKey, &IndexKey)| {
         (a.descending, a.nulls_first) == (b.descending, b.nulls_first)
             && a.operator_class == b.operator_class
@@ -94,7 +106,8 @@ pub(super) fn is_same_index(
                 (a, b) => a == b,
             }
     };
-    traits(model, wanted) == traits(table, own)
+    traits(wanted) == traits(own)
+        && (!is_primary(model, wanted) || is_primary(table, own))
         && wanted.method == own.method
         && wanted.include == own.include
         && (wanted.constraint.is_none() || own.constraint.is_some())
