@@ -9,7 +9,7 @@ A view had `array_agg` of an outer join's column, whose domain is `NOT NULL`. `-
 `copy_rows` in `import/views.rs` avoids a column's own domain, but casts to an array of one, which tests its items.
 
 ## Fix
-None yet, and none was tried. The refresh would have to take arrays and rows of base types for those of domains. To move, make the view again on both sides with a cast to the base type.
+An array of a domain is read as an array of its base type. A domain within a composite type, or one over an array within an array, is still tested, and such a view is refused before the pause.
 
 ## Test
-`checks/known-bugs/W3405-a-views-array-of-domain-nulls-stops-finish.py`, which is expected to fail.
+`the_way_back_takes_nulls_and_keys_that_are_drawn_again` in `crates/ledgerline/tests/cluster/replication/import_edges.rs`.

@@ -10,7 +10,7 @@ It came with W3401's fix. 0.2.0 moved that database.
 `strays` in `import/sequences.rs` reads each value as `concat(column)::numeric`, and `concat` of a null is the empty text.
 
 ## Fix
-None yet, and none was tried. The query should leave nulls out.
+Nulls are left out.
 
 ## Test
-`checks/known-bugs/W3700-a-null-in-a-drawn-column-stops-the-way-back.py`, which is expected to fail.
+`the_way_back_takes_nulls_and_keys_that_are_drawn_again` in `crates/ledgerline/tests/cluster/replication/import_edges.rs`.

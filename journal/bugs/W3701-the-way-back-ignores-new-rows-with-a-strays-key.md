@@ -10,7 +10,8 @@ It worked before W3401's fix. 0.2.0 fails too, as it moves no sequence on the wa
 `strays` in `import/sequences.rs` notes values by their sequence alone. `set_sequences` in `import/sequences.sql` then passes over them, even if Ledgerline has drawn them since.
 
 ## Fix
-None yet, and none was tried. Set such a sequence yourself before you open the source.
+A stray's value counts as drawn if newer rows have at least half of the sequence's values up to it. So a refilled table moves its sequence, and an updated house account does not.
+That is a judgement, since the source cannot tell an insert from an update. Values that were drawn and then mostly deleted are left to the operator, as the manual says of deleted ones.
 
 ## Test
-`checks/known-bugs/W3701-the-way-back-ignores-new-rows-with-a-strays-key.py`, which is expected to fail.
+`the_way_back_takes_nulls_and_keys_that_are_drawn_again` in `crates/ledgerline/tests/cluster/replication/import_edges.rs`.

@@ -49,7 +49,8 @@ pub async fn copy(import: &mut Import) -> anyhow::Result<()> {
 pub async fn strays(source: &mut Side) -> anyhow::Result<String> {
     // A value is read through its text, as any cast could be its owner's code.
     let sql = format!(
-        "SELECT format('SELECT DISTINCT %s, value FROM (SELECT concat(%I)::numeric FROM ONLY %s) AS t (value)
+        "SELECT format('SELECT DISTINCT %s, value FROM
+                 (SELECT nullif(concat(%I), '''')::numeric FROM ONLY %s) AS t (value)
                  WHERE sign(value - (SELECT last_value FROM %s)) = %s ORDER BY 2 %s LIMIT {STRAYS};',
              seqrelid, attname, leaf::regclass, seqrelid::regclass, sign(seqincrement),
              CASE WHEN seqincrement > 0 THEN 'DESC' END)

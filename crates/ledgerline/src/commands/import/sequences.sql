@@ -50,6 +50,16 @@ BEGIN
                 s.latest := nextval(s.seqrelid);
             END LOOP;
             s.latest := coalesce(setval(s.seqrelid, drawn), s.latest);
+            -- Strays' values were drawn again as far as newer rows have half of the sequence's next values.
+            EXECUTE format(
+                'SELECT value FROM (SELECT value, rank() OVER (ORDER BY value / $2) AS rows
+                     FROM (SELECT DISTINCT value FROM ledgerline_way_back.strays WHERE seqrelid = $3) AS strays
+                     WHERE (value - $1) / $2 BETWEEN 1 AND 2000 AND (value - $1) %% $2 = 0 AND value BETWEEN $5 AND $6
+                         AND EXISTS (SELECT FROM %2$s AS t
+                             WHERE t.%1$I = least(greatest(strays.value, $5), $6)::bigint AND age(t.xmin) <= age($4))
+                 ) AS newer WHERE (value - $1) / $2 <= 2 * rows ORDER BY rows DESC LIMIT 1', c.attname, c.name)
+            INTO drawn USING coalesce(s.latest, s.seqstart), s.seqincrement, s.seqrelid, moved, s.seqmin, s.seqmax;
+            s.latest := coalesce(setval(s.seqrelid, drawn), s.latest);
         END LOOP;
     END LOOP;
 END $$;

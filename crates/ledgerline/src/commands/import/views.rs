@@ -56,12 +56,14 @@ async fn copy_rows(
 ) -> Result<String, SqlError> {
     let sql = format!(
         "WITH RECURSIVE a AS (
-             SELECT attnum, attname, atttypid, atttypmod FROM pg_attribute
+             SELECT attnum, attname, atttypid, atttypmod, '' AS brackets, 0 AS depth FROM pg_attribute
              WHERE attrelid = {}::regclass AND attnum > 0
-             UNION ALL SELECT attnum, attname, typbasetype, typtypmod
-             FROM a JOIN pg_type t ON t.oid = atttypid WHERE typtype = 'd')
-         SELECT attname, format_type(atttypid, atttypmod)
-         FROM a JOIN pg_type t ON t.oid = atttypid WHERE typtype <> 'd' ORDER BY attnum",
+             UNION ALL SELECT attnum, attname, d.typbasetype, d.typtypmod,
+                 CASE d.oid WHEN atttypid THEN brackets ELSE '[]' END, depth + 1
+             FROM a JOIN pg_type d ON d.typtype = 'd'
+                 AND (d.oid = atttypid OR d.typarray = atttypid AND d.typcategory <> 'A'))
+         SELECT DISTINCT ON (attnum) attname, format_type(atttypid, atttypmod) || brackets
+         FROM a ORDER BY attnum, depth DESC",
         quote_literal(view)
     );
     let columns = to.query::<2>(&sql).await?;

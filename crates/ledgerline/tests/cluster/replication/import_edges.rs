@@ -27,6 +27,26 @@ async fn an_update_on_the_way_back_neither_rewinds_a_sequence_nor_uses_it_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_way_back_takes_nulls_and_keys_that_are_drawn_again() {
+    let (cluster, postgres, [ours, _]) = servers().await;
+    let schema = "CREATE TABLE seeded (id serial PRIMARY KEY); INSERT INTO seeded SELECT generate_series(1, 5);
+        CREATE TABLE reserved (id serial PRIMARY KEY, n int); INSERT INTO reserved VALUES (DEFAULT), (101), (102);
+        CREATE SEQUENCE s; CREATE TABLE optional (id int PRIMARY KEY, n int DEFAULT nextval('s'));
+        INSERT INTO optional VALUES (1, NULL);
+        CREATE DOMAIN key AS int NOT NULL; CREATE TABLE t (id key PRIMARY KEY);
+        CREATE MATERIALIZED VIEW m AS SELECT array_agg(id) FROM (SELECT) one LEFT JOIN t ON true";
+    on_source(&postgres, schema).await;
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    succeed(&mut import(&cluster, &postgres, "--finish --way-back")).await;
+    assert_eq!(query(&ours, "TABLE m").await.unwrap(), "{NULL}");
+    let arrive = "BEGIN READ WRITE; SET session_replication_role = replica; DELETE FROM seeded;
+        INSERT INTO seeded VALUES (1), (2), (4); UPDATE reserved SET n = 1 WHERE id = 101; COMMIT";
+    on_source(&postgres, arrive).await;
+    let draw = "BEGIN READ WRITE; INSERT INTO seeded DEFAULT VALUES RETURNING id, nextval('reserved_id_seq')";
+    assert_eq!(on_source(&postgres, draw).await, "5|2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_read_only_database_moves_with_its_materialized_views() {
     let (cluster, postgres, [ours, _]) = servers().await;
     let schema = "CREATE MATERIALIZED VIEW one AS SELECT 1;
