@@ -1,0 +1,16 @@
+# W4008: a checked view that reads a materialized one is not restored
+
+Found by a model testing dumps and the runbook.
+
+## How it showed
+A view `WITH CHECK OPTION` whose subquery reads a materialized view is not restored.
+A dump fills materialized views last.
+
+## Cause
+`is_simple_view` in `planner/src/bind/write_view.rs` takes any error of binding for "not updatable", here that of `require_populated`.
+
+## Fix
+None yet. Create the view after the restore.
+
+## Test
+`checks/known-bugs/W4008-a-checked-view-that-reads-a-materialized-one-is-not-restored.py`.
