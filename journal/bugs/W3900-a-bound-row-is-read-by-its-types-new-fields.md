@@ -13,7 +13,7 @@ When only the number of fields changes, as by `ADD COLUMN`, the form with `unnes
 `Session::bind` decodes the parameters by the types of that moment. `start_plan` in `sql/src/session/run.rs` compiles the statement again after the wait, and runs it with the old `portal.params`, whose fields it takes by position. `execute_prepared` takes the same path.
 
 ## Fix
-None yet.
+A portal that must be compiled again fails with `40001` if a parameter's type has other fields, or has renamed a label, since the parameter was read.
 
 ## Test
-`checks/known-bugs/W3900-a-bound-row-is-read-by-its-types-new-fields.py`, which is expected to fail.
+`a_parameter_does_not_outlive_a_change_of_its_type` in `crates/server/tests/server/driver_habits.rs`.

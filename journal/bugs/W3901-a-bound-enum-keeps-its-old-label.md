@@ -11,7 +11,7 @@ The row had `open`, and the outbox that its trigger filled had `new`. PostgreSQL
 As in W3900: `start_plan` in `sql/src/session/run.rs` keeps `portal.params` when it compiles again, and an enum's value carries its label.
 
 ## Fix
-None yet.
+A portal that must be compiled again fails with `40001` if a parameter's type has other fields, or has renamed a label, since the parameter was read.
 
 ## Test
-`checks/known-bugs/W3901-a-bound-enum-keeps-its-old-label.py`, which is expected to fail.
+`a_parameter_does_not_outlive_a_change_of_its_type` in `crates/server/tests/server/driver_habits.rs`.

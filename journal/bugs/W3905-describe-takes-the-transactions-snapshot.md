@@ -11,7 +11,7 @@ The count was 0, where PostgreSQL gives 1. Likewise a pipeline's `BEGIN ISOLATIO
 `describe_statement` in `sql/src/session/requests.rs` reaches `refresh_catalog` by `current_prepared`, and that takes the snapshot. `peek_at_catalog` would not.
 
 ## Fix
-None yet.
+Before the first query, Describe reads the newest catalog aside.
 
 ## Test
-`checks/known-bugs/W3905-describe-takes-the-transactions-snapshot.py`, which is expected to fail.
+`describing_a_statement_takes_no_snapshot` in `crates/server/tests/server/driver_habits.rs`.

@@ -138,6 +138,21 @@ impl Catalog {
         Some(if ty.oid() == oid { ty } else { ty.array() })
     }
 
+    /// Whether the values of `ty`, which may be an older catalog's, mean the same here. They carry their
+    /// labels' names, and their fields by position.
+    pub fn keeps_values_of(&self, ty: &Type) -> bool {
+        let is_relabelled = |part: &Type| match (part, &*self.renewed(part)) {
+            (Type::Enum(was), Type::Enum(is)) => {
+                let mut labels = is.labels.iter();
+                !was.labels
+                    .iter()
+                    .all(|old| labels.any(|it| (&it.rank, &it.name) == (&old.rank, &old.name)))
+            }
+            _ => false,
+        };
+        *self.renewed(ty) == *ty && !ty.any_part(&mut |part| is_relabelled(part))
+    }
+
     /// The type with the labels or fields that it has here. One that was dropped stays as it is.
     pub fn renewed<'a>(&self, ty: &'a Type) -> Cow<'a, Type> {
         let is_users = ty.oid() >= FIRST_USER_OID;

@@ -1,6 +1,6 @@
 //! What stock drivers send beyond the plainest use of the extended protocol.
 
-use crate::node::Node;
+use crate::node::{Node, until_answer};
 use crate::raw::{bind, execute, message, parse, run, sync};
 
 const INT4: u32 = 23;
@@ -96,4 +96,58 @@ async fn a_pause_within_a_request_is_idleness_only_once_it_holds_others_up() {
     }
     assert_eq!(other.query("INSERT INTO t VALUES (1)").await, "INSERT 0 1, ready I");
     assert_eq!(paused.replies().await, "FATAL 25P03, closed");
+}
+
+#[tokio::test]
+async fn a_parameter_does_not_outlive_a_change_of_its_type() {
+    for (insert, value, change, answer) in [
+        (
+            "(debit) SELECT ($1::pay).debit",
+            "(0,100,7,)",
+            "ALTER TABLE pay DROP legacy",
+            "ERROR 40001",
+        ),
+        (
+            "(debit) SELECT debit FROM unnest($1::pay[])",
+            r#"{"(0,100,7,)"}"#,
+            "ALTER TABLE pay DROP legacy, ADD fee int",
+            "ERROR 40001",
+        ),
+        (
+            "(stage) VALUES ($1)",
+            "new",
+            "ALTER TYPE stage RENAME VALUE 'new' TO 'open'",
+            "ERROR 40001",
+        ),
+        (
+            "(stage) VALUES ($1)",
+            "new",
+            "ALTER TYPE stage ADD VALUE 'draft' BEFORE 'new'",
+            "INSERT 0 1",
+        ),
+    ] {
+        let node = Node::writer();
+        let (mut client, mut admin) = (node.raw().await, node.raw().await);
+        admin.query("CREATE TYPE stage AS ENUM ('new'); CREATE TABLE pay (legacy int, debit int, credit int, stage stage)").await;
+        client.exchange(&[parse("s", &format!("INSERT INTO pay {insert}")), sync()]).await;
+        assert!(admin.query(&format!("BEGIN; LOCK pay; {change}")).await.ends_with("ready T"));
+        client.send(&[bind("", "s", &[value]), execute("", 0), sync()].concat()).await;
+        until_answer(&node.client().await, "SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+            .await;
+        admin.query("COMMIT").await;
+        assert_eq!(client.replies().await, format!("2, {answer}, ready I"), "{change}");
+    }
+}
+
+#[tokio::test]
+async fn describing_a_statement_takes_no_snapshot() {
+    let node = Node::writer();
+    let (mut client, mut other) = (node.raw().await, node.raw().await);
+    other.query("CREATE TABLE pay (cents int)").await;
+    client.exchange(&[parse("s", "TABLE pay"), sync()]).await;
+    client.query("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    assert_eq!(client.exchange(&[message(b'D', b"Ss\0"), sync()]).await, "t, T, ready T");
+    other.query("INSERT INTO pay VALUES (100)").await;
+    let replies = client.exchange(&[bind("", "s", &[]), execute("", 0), sync()]).await;
+    assert_eq!(replies, "2, (100), SELECT 1, ready T");
 }

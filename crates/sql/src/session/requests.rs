@@ -315,11 +315,19 @@ impl Session {
     pub(super) async fn current_prepared(
         &mut self,
         name: &str,
-        mut statement: Arc<Statement>,
+        statement: Arc<Statement>,
     ) -> Result<Arc<Statement>> {
         if statement.is_bound() {
             self.cx.refresh_catalog().await?;
         }
+        self.recompile_prepared(name, statement)
+    }
+
+    fn recompile_prepared(
+        &mut self,
+        name: &str,
+        mut statement: Arc<Statement>,
+    ) -> Result<Arc<Statement>> {
         if !statement.is_current(&self.cx) {
             if name.is_empty() && self.cx.session.has_fresh_unnamed {
                 statement.confirm_same_types(&self.cx)?;
@@ -336,11 +344,11 @@ impl Session {
         Ok(statement)
     }
 
-    async fn enter_prepared(&mut self, name: &str) -> Result<Arc<Statement>> {
+    fn enter_prepared(&mut self, name: &str) -> Result<Arc<Statement>> {
         self.start_request();
         let statement = self.prepared(name)?.clone();
         self.enter(&statement.text, statement.node.as_deref())?;
-        self.current_prepared(name, statement).await
+        Ok(statement)
     }
 
     /// Handles Bind: decodes the parameters, and opens a portal for the prepared statement `name`.
@@ -353,7 +361,8 @@ impl Session {
         formats: Formats,
     ) -> Result<()> {
         let deadline = Deadline::of(&mut self.cx);
-        let statement = self.enter_prepared(name).await?;
+        let statement = self.enter_prepared(name)?;
+        let statement = self.current_prepared(name, statement).await?;
         self.note_intent(&statement);
         let given = params.len();
         let wanted = statement.param_types.len();
@@ -431,7 +440,14 @@ impl Session {
         name: &str,
     ) -> Result<(Vec<Type>, Option<Vec<ResultColumn>>)> {
         let _deadline = Deadline::of(&mut self.cx);
-        let statement = self.enter_prepared(name).await?;
+        let statement = self.enter_prepared(name)?;
+        // A transaction's snapshot is taken by its first query, which may follow a `LOCK`.
+        let statement = if statement.is_bound() && !self.cx.session.has_queried {
+            self.cx.peek_at_catalog().await?;
+            self.recompile_prepared(name, statement)?
+        } else {
+            self.current_prepared(name, statement).await?
+        };
         let columns =
             self.utility_columns(&statement).or_else(|| statement.columns().map(<[_]>::to_vec));
         Ok((statement.param_types.clone(), columns))

@@ -148,6 +148,11 @@ impl Session {
             {
                 return Ok(());
             }
+            // The parameters were read before the catalog changed.
+            let mut given = statement.param_types.iter().zip(&portal.params);
+            if given.any(|(ty, value)| !value.is_null() && !self.cx.catalog.keeps_values_of(ty)) {
+                return Err(ledgerline_catalog::altered_concurrently());
+            }
             if portal.is_fresh {
                 statement.confirm_same_types(&self.cx)?;
             }
