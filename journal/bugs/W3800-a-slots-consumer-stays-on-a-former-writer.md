@@ -11,7 +11,7 @@ A former writer should give `57P01` or `25006` (P177), and slots should outlive 
 `Session::fail` in `sql/src/session/mod.rs` ends a session on a former writer only for `25006`. By reading, `pg_current_wal_lsn` has the same fault with `55000`.
 
 ## Fix
-None yet.
+On a former writer the error is `25006`, which ends the session as a refused write does.
 
 ## Test
-`checks/known-bugs/W3800-a-slots-consumer-stays-on-a-former-writer.py`, which is expected to fail.
+`a_former_writer_sends_a_slots_consumer_away` in `crates/server/tests/server/slot_readers.rs`.

@@ -113,3 +113,13 @@ async fn a_routines_commit_moves_the_slot_only_for_the_queries_that_it_has_finis
         assert_eq!(changes_left(&other).await, left, "{body}");
     }
 }
+
+#[tokio::test]
+async fn a_former_writer_sends_a_slots_consumer_away() {
+    let (node, mut raw, _) = with_slot().await;
+    let (replica, poll) = (node.replica(), format!("SELECT FROM {GET}"));
+    assert!(replica.raw().await.query(&poll).await.ends_with("ERROR 0A000, ready I"));
+    node.volume.promote(&replica.engine);
+    let replies = raw.query(&poll).await;
+    assert!(replies.contains("FATAL") && replies.ends_with("closed"), "{replies}");
+}

@@ -22,7 +22,7 @@ pub(crate) use create::check_name;
 pub(super) use functions::functions;
 use ledgerline_catalog::{Catalog, Oid};
 use ledgerline_engine::Ticket;
-use ledgerline_value::{Result, bail, error};
+use ledgerline_value::{Result, SqlError, bail};
 pub(super) use moves::Delivery;
 pub(super) use slots::Holders;
 pub use upkeep::SlotUpkeep;
@@ -61,7 +61,12 @@ impl Context {
         let mut aside = slots::begin_aside(&self.session.node);
         require_right(&*self.catalogs.newest(&mut aside).await?, self.session.role())?;
         aside.check_writable().map_err(|_| {
-            error!(FEATURE_NOT_SUPPORTED, "logical decoding cannot be used while in recovery")
+            // A consumer that came for the writer must look for it again, as after a refused write.
+            let state = match self.is_on_former_writer() {
+                true => ledgerline_value::state::READ_ONLY_SQL_TRANSACTION,
+                false => ledgerline_value::state::FEATURE_NOT_SUPPORTED,
+            };
+            SqlError::new(state, "logical decoding cannot be used while in recovery")
                 .with_hint("Connect to the writer, with target_session_attrs=read-write.")
         })
     }
