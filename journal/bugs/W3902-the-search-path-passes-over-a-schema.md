@@ -11,7 +11,7 @@ Both inserts went to `public.pay`, where PostgreSQL puts each in its tenant's ta
 `split_names` in `sql/src/session/settings/table.rs` does not cut names to 63 bytes as the parser does, and ends an unquoted name only at a comma or a space.
 
 ## Fix
-None yet.
+Any white space ends a name, and `cut_name` cuts it. The names in `regclass` and its kin were not cut either, and now are.
 
 ## Test
-`checks/known-bugs/W3902-the-search-path-passes-over-a-schema.py`, which is expected to fail.
+The unit test of `split_names`, and `crates/sql/tests/scripts/accepted_definitions.sql`.

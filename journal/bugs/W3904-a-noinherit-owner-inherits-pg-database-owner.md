@@ -11,7 +11,7 @@ A member read a table that is granted only to `pg_database_owner`. PostgreSQL 15
 `roles_reached` in `catalog/src/privilege.rs` adds `DATABASE_OWNER` before it tests `role.inherit`.
 
 ## Fix
-None yet.
+A role that does not inherit passes on neither kind of membership.
 
 ## Test
-`checks/known-bugs/W3904-a-noinherit-owner-inherits-pg-database-owner.py`, which is expected to fail.
+`crates/sql/tests/scripts/accepted_definitions.sql`.

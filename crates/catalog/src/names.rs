@@ -231,7 +231,7 @@ fn split_name(text: &str) -> Option<Vec<String>> {
         if part.is_empty() || parts.len() == MAX_PARTS {
             return None;
         }
-        parts.push(part);
+        parts.push(ledgerline_value::wire::cut_name(&part).to_owned());
         match rest.trim_start() {
             "" => return Some(parts),
             more => rest = more.strip_prefix('.')?.trim_start(),

@@ -357,11 +357,13 @@ impl Catalog {
         let mut next = 0;
         while let Some(&oid) = reached.get(next) {
             next += 1;
-            let Some(role) = self.role(oid) else { continue };
+            let Some(role) = self.role(oid).filter(|it| it.inherit || !inheriting) else {
+                continue;
+            };
             if oid == self.database().owner {
                 reached.push(crate::DATABASE_OWNER);
             }
-            for membership in role.member_of.iter().filter(|_| role.inherit || !inheriting) {
+            for membership in &role.member_of {
                 if !reached.contains(&membership.role) {
                     reached.push(membership.role);
                 }

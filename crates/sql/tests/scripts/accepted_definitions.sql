@@ -131,3 +131,15 @@ set role definitions_manager;
 grant definitions_team to definitions_manager granted by definitions_clerk;
 reset role;
 drop role definitions_clerk, definitions_team, definitions_manager;
+
+-- A database's owner inherits from pg_database_owner as from any other role.
+create role definitions_keeper noinherit;
+select current_database() as db \gset
+alter database :"db" owner to definitions_keeper;
+select pg_has_role('definitions_keeper', 'pg_database_owner', 'usage'), pg_has_role('definitions_keeper', 'pg_database_owner', 'member');
+alter database :"db" owner to current_user;
+drop role definitions_keeper;
+
+-- A name in a string is cut as one in a statement is.
+create table n23456789012345678901234567890123456789012345678901234567890123 ();
+select 'n234567890123456789012345678901234567890123456789012345678901234567890'::regclass;

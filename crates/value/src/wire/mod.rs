@@ -19,6 +19,11 @@ use crate::{Context, Jsonb, Numeric, Oid, Result, SqlError, Type, Value, bail, e
 /// A value of type `name` holds at most this many bytes.
 const MAX_NAME_BYTES: usize = 63;
 
+/// As much of an identifier as counts.
+pub fn cut_name(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
+}
+
 pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
     use Type::*;
     Ok(match ty {
@@ -34,10 +39,7 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
         Float8 => Value::Float8(float::parse(ty, text)?),
         Numeric => Value::Numeric(self::Numeric::parse(text)?),
         BpChar => Value::BpChar(text.into()),
-        Name => {
-            let fits = |end: &usize| text.is_char_boundary(*end);
-            Value::text(&text[..(0..=MAX_NAME_BYTES).rev().find(fits).unwrap_or(0)])
-        }
+        Name => Value::text(cut_name(text)),
         Char => char_value(char_byte(text))?,
         Bytea => Value::Bytea(match text.strip_prefix("\\x") {
             Some(digits) => parse_hex(digits)?.into(),

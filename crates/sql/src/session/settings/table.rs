@@ -409,11 +409,12 @@ pub fn split_names(list: &str) -> Option<Vec<String>> {
                 rest = after;
             }
         } else {
-            let end = rest.find([',', ' ']).unwrap_or(rest.len());
+            let end =
+                rest.find(|c: char| c == ',' || c.is_ascii_whitespace()).unwrap_or(rest.len());
             name = Some(rest[..end].to_ascii_lowercase()).filter(|name| !name.is_empty())?;
             rest = &rest[end..];
         }
-        names.push(name);
+        names.push(ledgerline_value::wire::cut_name(&name).to_owned());
         if names.len() > MAX_NAMES {
             return None;
         }
@@ -448,5 +449,7 @@ mod tests {
     fn name_lists_follow_identifier_rules() {
         assert_eq!(split_names(r#""$user", Public,"a""b""#).unwrap(), ["$user", "public", "a\"b"]);
         assert_eq!(split_names("a,,b"), None);
+        let (long, cut) = ("é".repeat(40), "é".repeat(31));
+        assert_eq!(split_names(&format!("a\n,{long}\t, b")).unwrap(), ["a", &cut, "b"]);
     }
 }
