@@ -34,7 +34,7 @@ pub use bucket::{Bucket, BucketConditions};
 pub use clock::WALL_START;
 pub use disk::{DiskConditions, DiskImage, Drive, FailedSync};
 pub use machine::{Machine, MachineId, Process};
-pub use net::{Envelope, Fate, Net, NetConditions, NetCosts, Tampering};
+pub use net::{Direction, Envelope, Fate, Net, NetConditions, NetCosts, Tampering};
 pub use processor::Processor;
 pub use rng::Rng;
 pub use sim::{Scheduling, Sim};

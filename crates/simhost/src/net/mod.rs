@@ -1,5 +1,6 @@
 //! The network between machines: what it does to each message, and the faults that it can have.
 
+mod bandwidth;
 mod costs;
 mod port;
 mod tamper;
@@ -15,6 +16,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::bandwidth::Direction;
+use self::bandwidth::{Bottleneck, Side};
 use self::costs::Billing;
 pub use self::costs::NetCosts;
 use self::port::Packet;
@@ -97,6 +100,7 @@ struct State {
     /// afterwards.
     stuck: BTreeMap<(MachineId, MachineId), Vec<Packet>>,
     held: Vec<Packet>,
+    bottlenecks: FxHashMap<Side, Bottleneck>,
 }
 
 impl Net {
@@ -110,6 +114,7 @@ impl Net {
             cuts: FxHashMap::default(),
             stuck: BTreeMap::new(),
             held: Vec::new(),
+            bottlenecks: FxHashMap::default(),
         };
         let (state, filter, messages) = (Mutex::new(state), Mutex::new(None), AtomicU64::new(0));
         let (tamperers, billing) = Default::default();
@@ -190,8 +195,9 @@ impl Net {
         let filter = self.0.filter.lock().take();
         let mut state = self.0.state.lock();
         let packets = (std::mem::take(&mut state.stuck), std::mem::take(&mut state.held));
+        let bottlenecks = std::mem::take(&mut state.bottlenecks);
         drop(state);
-        drop((filter, packets));
+        drop((filter, packets, bottlenecks));
     }
 
     /// Whether `listener` would learn that a connection with `peer` has closed.
@@ -230,6 +236,12 @@ impl Net {
     }
 
     fn send_in_order(&self, state: &mut State, packet: Packet) {
+        if let Some(packet) = self.throttle(state, packet) {
+            self.propagate(state, packet);
+        }
+    }
+
+    fn propagate(&self, state: &mut State, packet: Packet) {
         let extra = |machine| state.extra_latency.get(&machine).copied().unwrap_or_default();
         let extra =
             extra(packet.from) + extra(packet.to) + self.charge(packet.from, |it| it.message);

@@ -353,6 +353,10 @@ impl Packet {
         Self::new(path, self.dialled, &self.connection, &self.flow, self.message.clone())
     }
 
+    pub fn shares_flow_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.flow, &other.flow)
+    }
+
     pub fn envelope(&self) -> Envelope<'_> {
         Envelope { from: self.from, to: self.to, dialled: self.dialled, message: &self.message }
     }
