@@ -9,8 +9,8 @@ A site was put back, and used an epoch's number again. A disk of the first use r
 A node gives its disk up only once another copy has reached its last slice. With drawn starts, the second use of an epoch may never reach the first's.
 
 ## Fix
-If the disk lacks its epoch's cut, a slice that is 2³⁵ batches beyond the others' no longer holds it back. It is set aside with the alarm, as when they have passed it.
-In about one case in 60 the two starts are nearer than that, and the node waits until the next failover. Its files are kept.
+If the disk lacks its epoch's cut, a slice that is 2³⁰ batches beyond the others' no longer holds it back. It is set aside with the alarm, as when they have passed it.
+The bound was 2³⁵ at first, and the test then failed for about one change of timing in ten. In about one case in 2,000 the two starts are nearer than that, and the node waits until the next failover. Its files are kept.
 
 ## Test
 `disks::a_disk_without_its_orders_reports_and_keeps_an_epoch_whose_number_was_used_again`.

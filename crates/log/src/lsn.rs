@@ -50,9 +50,9 @@ impl Lsn {
     }
 
     /// Whether it is so far after `other`, in an epoch of one number, that each had its own drawn start.
-    /// A thousand batches a second would take a year.
+    /// A thousand batches a second would take twelve days, and two starts are nearer once in a thousand times.
     pub fn is_far_beyond(self, other: Self) -> bool {
-        self.epoch() == other.epoch() && self.0.saturating_sub(other.0) > 1 << 35
+        self.epoch() == other.epoch() && self.0.saturating_sub(other.0) > 1 << 30
     }
 
     pub fn epoch(self) -> Epoch {
