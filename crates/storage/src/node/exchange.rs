@@ -132,6 +132,7 @@ impl StorageNode {
         let durable = self.raise_durable(pulled.durable, pulled.digest, Lsn::ZERO);
         self.intake.measure_room();
         let headers = pulled.headers.iter().map(|header| (header.lsn, *header)).collect();
+        let mut yields = Vec::new();
         for (group, gift) in pulled.gifts {
             let result = match gift {
                 Gift::Slices { after, slices } => {
@@ -140,8 +141,9 @@ impl StorageNode {
                 Gift::Flushed => Yield::Flushed,
                 Gift::Nothing => Yield::Nothing,
             };
-            self.holes.answered(from, group, result);
+            yields.push((group, result));
         }
+        self.holes.answered(from, &yields);
     }
 
     fn take_slices(
@@ -153,7 +155,8 @@ impl StorageNode {
         headers: &BTreeMap<Lsn, BatchHeader>,
     ) -> Yield {
         // With none, the reply was full before it came to this group: ask again at once.
-        let mut result = if slices.is_empty() { Yield::Slices } else { Yield::Nothing };
+        let mut result = if slices.is_empty() { Yield::NoNews } else { Yield::Nothing };
+        let (end, bytes) = (self.store.segment(group).map(|it| it.end()), slices.len());
         while let (Ok(distance), Ok(records)) =
             (varint::take(&mut slices), varint::take_bytes(&mut slices))
         {
@@ -176,7 +179,7 @@ impl StorageNode {
             }
             self.store.metrics.pulled.inc();
             previous = lsn;
-            result = Yield::Slices;
+            result = if Some(lsn) > end { Yield::Slices(bytes) } else { Yield::NoNews };
         }
         result
     }

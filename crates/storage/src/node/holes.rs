@@ -14,14 +14,13 @@ use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{Assign, Want};
 
 use super::Queues;
+use super::pulls::{LEAST_PATIENCE, Owed, next_patience};
 use crate::peer::{CopyJob, Peer, PeerRequest};
 use crate::segment::Segment;
 use crate::store::{CopyError, Store};
 
 /// Time for a slice that was merely overtaken to arrive, and for gaps to be gathered.
 const GRACE: Duration = Duration::from_millis(3);
-/// A late answer is still used, so this can be short.
-const PULL_PATIENCE: Duration = Duration::from_millis(120);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 const REPAIR_RETRY: Duration = Duration::from_millis(500);
 /// A peer that did not answer is asked last for this long.
@@ -59,6 +58,8 @@ pub struct Holes {
     due: Option<Instant>,
     /// A pull that no commit waits for dials no peer before this.
     next_dial: Instant,
+    /// How long a pull may take before another peer is asked.
+    patience: Duration,
 }
 
 struct Contact {
@@ -66,6 +67,7 @@ struct Contact {
     /// Dialled when first needed.
     peer: Option<Peer>,
     suspect_until: Instant,
+    owed: Owed,
 }
 
 struct Hole {
@@ -102,7 +104,10 @@ struct Shrinking {
 /// Holds what came of asking a peer for one group.
 #[derive(Clone, Copy)]
 pub enum Yield {
-    Slices,
+    /// So many bytes, which took the segment further.
+    Slices(usize),
+    /// Slices that had come already, or none for lack of room in the answer.
+    NoNews,
     Flushed,
     Nothing,
 }
@@ -145,6 +150,7 @@ impl Holes {
             due,
             queues,
             next_dial,
+            patience: LEAST_PATIENCE,
         }
     }
 
@@ -164,6 +170,7 @@ impl Holes {
                 address: address.clone(),
                 peer: None,
                 suspect_until: Instant::default(),
+                owed: Owed::Nothing,
             });
             self.contacts.insert(*id, contact);
         }
@@ -219,19 +226,38 @@ impl Holes {
         }
     }
 
-    pub fn answered(&mut self, from: NodeId, group: GroupId, result: Yield) {
+    /// Takes a peer's answer to one pull.
+    pub fn answered(&mut self, from: NodeId, yields: &[(GroupId, Yield)]) {
         let now = self.store.host.now();
-        if let Some(contact) = self.contacts.get_mut(&from) {
+        let took = self.contacts.get_mut(&from).and_then(|contact| {
             contact.suspect_until = Instant::default();
+            contact.owed.handle_answer(now, yields.is_empty())
+        });
+        if took.is_some() && yields.is_empty() {
+            for hole in self.holes.values_mut().filter(|hole| hole.asked == Some(from)) {
+                (hole.asked, hole.due) = (None, now);
+            }
         }
-        let Some(hole) = self.holes.get_mut(&group) else { return };
-        match result {
-            Yield::Slices => (hole.asked, hole.donor, hole.due) = (None, None, now),
-            Yield::Flushed => _ = hole.donor.get_or_insert((from, 0)),
-            Yield::Nothing => {}
+        let mut new_bytes = 0;
+        for &(group, result) in yields {
+            let Some(hole) = self.holes.get_mut(&group) else { continue };
+            match result {
+                Yield::Slices(bytes) => {
+                    new_bytes += bytes;
+                    (hole.asked, hole.donor, hole.due) = (None, None, now);
+                }
+                Yield::NoNews if hole.asked == Some(from) => {
+                    (hole.asked, hole.donor, hole.due) = (None, None, now);
+                }
+                Yield::Flushed => _ = hole.donor.get_or_insert((from, 0)),
+                Yield::NoNews | Yield::Nothing => {}
+            }
+            if hole.asked == Some(from) {
+                hole.miss(now, &self.store.host);
+            }
         }
-        if hole.asked == Some(from) {
-            hole.miss(now, &self.store.host);
+        if let Some(took) = took.filter(|_| new_bytes > 0) {
+            self.patience = next_patience(self.patience, took, new_bytes);
         }
         self.wake_at(now);
     }
@@ -331,6 +357,9 @@ impl Holes {
     pub fn act(&mut self, now: Instant) {
         let late = self.holes.values().filter(|hole| hole.due <= now).filter_map(|hole| hole.asked);
         for peer in late.collect::<BTreeSet<_>>() {
+            if let Some(contact) = self.contacts.get_mut(&peer) {
+                contact.owed.handle_timeout(now);
+            }
             self.suspect(peer);
         }
         self.due = None;
@@ -348,6 +377,9 @@ impl Holes {
             end < hole.upto
         });
         open.sort_by_key(|&(patient, rank, ..)| (patient, rank));
+        if open.is_empty() {
+            self.patience = LEAST_PATIENCE;
+        }
 
         self.repair(now, self.repairs.values().any(|repair| repair.due <= now));
         let mut pulls = BTreeMap::<NodeId, Vec<(GroupId, Lsn)>>::new();
@@ -372,7 +404,10 @@ impl Holes {
         if std::mem::take(&mut self.has_mended) {
             self.repair(now, true);
         }
-        for (id, groups) in pulls {
+        for (id, mut groups) in pulls {
+            if self.contacts.get_mut(&id).is_some_and(|contact| !contact.owed.pull(now)) {
+                groups.clear();
+            }
             if let Some(peer) = self.peer(id) {
                 peer.ask(&self.store, &PeerRequest::Pull(groups));
             }
@@ -430,8 +465,8 @@ impl Holes {
     fn await_pull(&mut self, group: GroupId, asked: Option<NodeId>, now: Instant) {
         let hole = self.holes.get_mut(&group).expect("it is open");
         hole.asked = asked;
-        hole.due = now + PULL_PATIENCE;
-        self.wake_at(now + PULL_PATIENCE);
+        hole.due = now + self.patience;
+        self.wake_at(now + self.patience);
     }
 
     /// Whichever repair is due, free places go to those that have waited longest. Otherwise a few

@@ -8,6 +8,7 @@ mod dispatcher;
 mod exchange;
 mod holes;
 mod intake;
+mod pulls;
 mod queues;
 mod requests;
 mod stamps;

@@ -9,6 +9,7 @@
 
 mod budget;
 mod plan;
+mod race;
 mod sources;
 mod transfer;
 pub mod trial;
@@ -24,6 +25,7 @@ use ledgerline_log::Lsn;
 use ledgerline_protocol::NodeId;
 pub use plan::{CopyPlan, Interrupted, find_interrupted};
 use plan::{bytes_of, covered_from};
+use race::Races;
 use sources::{Drawing, Load, Offer};
 use transfer::Transfer;
 
@@ -59,6 +61,11 @@ pub struct CopyJob {
 }
 
 impl CopyJob {
+    /// Layers are wanted for `after < lsn <= until`.
+    fn range(&self) -> (Lsn, Lsn) {
+        self.replaced.unwrap_or((self.segment.stack().upto(), Lsn::MAX))
+    }
+
     /// Makes this peer the source. False if it is not one of the group's.
     fn turn_to(&mut self, peer: NodeId) -> bool {
         if let Some(other) = self.others.iter_mut().find(|other| other.id == peer) {
@@ -73,6 +80,7 @@ struct Copier {
     store: Arc<Store>,
     budget: Budget,
     load: Load,
+    races: Races,
     finished: Queue<Finished>,
 }
 
@@ -95,8 +103,8 @@ struct Holdings {
 /// are found again. The journal's task bounds how many jobs run at once.
 pub async fn run(store: Arc<Store>, jobs: Arc<Queue<CopyJob>>, mut interrupted: Vec<Interrupted>) {
     let budget = Budget::new(store.host.now());
-    let copier =
-        Arc::new(Copier { store, budget, load: Load::default(), finished: Queue::default() });
+    let (load, races, finished) = Default::default();
+    let copier = Arc::new(Copier { store, budget, load, races, finished });
     let store = &*copier.store;
     let starting = async {
         while !store.is_stopped() {
@@ -240,9 +248,18 @@ impl Copier {
         pin: u64,
     ) -> Result<(Offer, Drawing<'_>), CopyError> {
         let store = &*self.store;
-        let (after, until) = job.replaced.unwrap_or((job.segment.stack().upto(), Lsn::MAX));
-        let (group, Known { durable, digest, .. }) = (job.segment.group, store.known());
-        let open = CopyStep::Open { pin, group, after, until, durable, digest };
+        let ((after, until), open) = (job.range(), self.open_step(job, pin));
+        let winner = self.races.winner(job.segment.id);
+        if let Some(peer) = job.others.iter().chain([&job.source]).find(|it| Some(it.id) == winner)
+        {
+            match sources::ask_for_offer(store, peer, open).await {
+                Ok(offer) if self.is_of_use(job, &offer.layers) => {
+                    return Ok(self.load.choose(offer, Vec::new()));
+                }
+                _ => self.races.forget(job.segment.id),
+            }
+            sources::release(store, peer, pin);
+        }
         let first = sources::ask_for_offer(store, &job.source, open).await?;
         if !self.is_of_use(job, &first.layers) {
             return Err(CopyError::Failed);
@@ -262,6 +279,11 @@ impl Copier {
             sources::release(store, loser, pin);
         }
         Ok((best, drawing))
+    }
+
+    fn open_step(&self, job: &CopyJob, pin: u64) -> CopyStep {
+        let ((after, until), Known { durable, digest, .. }) = (job.range(), self.store.known());
+        CopyStep::Open { pin, group: job.segment.group, after, until, durable, digest }
     }
 
     fn is_large(&self, layers: &[Offered]) -> bool {

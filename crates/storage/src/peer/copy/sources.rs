@@ -112,6 +112,10 @@ impl Load {
         self.0.lock().values().sum::<u32>() as usize
     }
 
+    pub fn copies_from(&self, source: NodeId) -> u32 {
+        self.0.lock().get(&source).copied().unwrap_or(0)
+    }
+
     pub fn draw_on(&self, source: NodeId) -> Drawing<'_> {
         *self.0.lock().entry(source).or_default() += 1;
         Drawing(self, source)

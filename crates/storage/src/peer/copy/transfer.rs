@@ -12,7 +12,7 @@ use ledgerline_log::Lsn;
 use ledgerline_protocol::DurablePoint;
 
 use super::plan::{CopyPlan, bytes_of};
-use super::{Copier, CopyError, CopyJob, budget, sources};
+use super::{Copier, CopyError, CopyJob, budget, race, sources};
 use crate::layer::{Arrival, Layer, Output};
 use crate::peer::{CopyStep, Peer, PeerReply};
 
@@ -38,6 +38,8 @@ pub struct Transfer<'a> {
 /// Why the bytes stopped coming.
 enum Stop {
     Source(CopyError),
+    /// Another peer would be much faster.
+    Outrun,
     /// The segment is no longer this node's, or this boot is over.
     Needless,
     Disk(io::Error),
@@ -56,12 +58,16 @@ impl Transfer<'_> {
             None => Err(Stop::Source(CopyError::Failed)),
         };
         let whole = self.plan.whole_layers(self.output.position());
+        if matches!(outcome, Ok(()) | Err(Stop::Needless)) {
+            self.copier.races.forget(self.job.segment.id);
+        }
         match outcome {
+            Err(Stop::Outrun) if whole == 0 => Err(CopyError::Failed),
             Err(Stop::Needless) => Err(CopyError::Failed),
             Err(Stop::Disk(error)) => Err(self.copier.refused(self.job, &error)),
             Err(Stop::Source(error)) if whole == 0 => Err(error),
             // Any source can go on from the end of a whole layer.
-            Ok(()) | Err(Stop::Source(_)) => self.finish(whole).await,
+            Ok(()) | Err(Stop::Source(_) | Stop::Outrun) => self.finish(whole).await,
         }
     }
 
@@ -134,9 +140,17 @@ impl Transfer<'_> {
         let step_bytes = budget::step_bytes(store, self.plan.bytes());
         let (mut requested, mut asked) = (self.output.position(), FuturesOrdered::new());
         let mut last_chunk = store.host.now();
+        let mut pace = race::Pace::new(last_chunk);
         loop {
-            while asked.len() * step_bytes
-                < budget::window(segment, copier.load.copies(), step_bytes)
+            if let Some(rate) = pace.poll_review(store.host.now())
+                && let left @ 1.. = self.plan.bytes().saturating_sub(self.output.position())
+                && segment.urgent.load(Relaxed)
+                && copier.is_outrun(self.job, left, rate).await
+            {
+                return Err(Stop::Outrun);
+            }
+            let window = budget::window(segment, copier.load.copies(), step_bytes);
+            while asked.len() * step_bytes < window.min(step_bytes + pace.recent_bytes())
                 && let Some((layer, fetched)) = self.plan.locate(requested)
             {
                 let length = (layer.info.bytes - fetched).min(step_bytes as u64) as u32;
@@ -147,10 +161,13 @@ impl Transfer<'_> {
                 asked.push_back(chunk.map(move |answer| (answer, fetched, length, ends_layer)));
                 requested += u64::from(length);
             }
-            let Some((answer, offset, length, ends_layer)) = asked.next().await else {
-                return Ok(());
-            };
+            let began = store.host.now();
+            let next = store.host.timeout(race::REVIEW_EVERY, asked.next()).await;
+            pace.waited += store.host.now().since(began);
+            let Some(next) = next else { continue };
+            let Some((answer, offset, length, ends_layer)) = next else { return Ok(()) };
             let answer = answer.map_err(Stop::Source)?;
+            pace.bytes += length as usize;
             // Each chunk is paid for as it arrives, so none waits for the budget of later ones.
             copier.budget.spend(store, segment, length as usize).await;
             if !copier.is_ours(segment) {
