@@ -8,8 +8,9 @@ use ledgerline_log::{BatchHeader, Lsn};
 
 /// Bounds the answers that are kept while the batches that they speak of are on their way.
 const MAX_ANSWERS: usize = 64;
-/// Knowing of a batch for this long without getting any means that the feed's last message was lost.
-const STUCK_AFTER: Duration = Duration::from_millis(200);
+/// If a question from this long after the last batch is answered before the next batch comes, the feed's
+/// last message was lost. Time alone would not show that: on a slow link, answers queue behind batches.
+const STUCK_AFTER: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug, Default)]
 pub struct Freshness {
@@ -83,7 +84,7 @@ impl Freshness {
     /// Whether the next probe should ask for the feed again from the applied point.
     pub fn poll_rewind(&mut self, now: Instant) -> bool {
         let rewind = std::mem::take(&mut self.gap)
-            || !self.answers.is_empty() && now.since(self.moved) > STUCK_AFTER;
+            || self.answers.iter().any(|(_, sent)| sent.since(self.moved) > STUCK_AFTER);
         if rewind {
             self.moved = now;
         }
