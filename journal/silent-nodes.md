@@ -63,10 +63,21 @@ These were argued, and not modelled:
 | Pad only into two fixed groups, and open if either has no silent node | Two slices instead of 32, and it works from twelve nodes up. It has the same flaw. |
 | Judge by the header alone, with no padding | It loses nothing, but helps only if the writer died in the middle of sending a batch. |
 | Acknowledge a narrow batch only once other nodes have synced its durable point | It loses nothing new, and adds a round trip and an fsync to each commit under light load. |
-| Send a narrow batch's header alone to a dozen more nodes, and wait for their fsyncs, but never count it as a slice | It loses nothing new and adds no round trip. It needs a new kind of journal entry and a new condition for a commit. **Build this one** if the command proves a burden. |
+| Send a narrow batch's header alone to a dozen more nodes, and wait for their fsyncs, but never count it as a slice | It loses nothing new and adds no round trip. It needs a new kind of journal entry and a new condition for a commit. [It has since been modelled](#headers-modelled-and-not-built). |
 
 None keeps the sentence above whole. Take a power cut after which one machine stays off. Now take a last commit that touched one of that machine's groups alone, and put back every other disk
 in the fleet. Recovery reads the same in both, so a rule that opens the first loses a commit that the silent disk has. Each variant only makes that take more old disks.
+
+## Headers: modelled, and not built
+`model/padding.rs` now has the last variant too. The added groups get only the header, and recovery goes on if the groups with a silent node could not hide all that the next batch lacks.
+
+| Rule, over the same 18,125 schedules | Loses a batch whose records all survive | Loses one that ignoring silence keeps |
+|---|---|---|
+| Wait (built) | 0 | 0 |
+| Send headers | **180** | 0 |
+
+The disks that had the header are put back with those that had the slice. A restore of the whole fleet from device snapshots, with one machine left off, does just that.
+The failure model promises that commit, so the rule would buy availability with safety. Nor would it help on six nodes, where every group has the silent one.
 
 ## A restore needs no word
 A restore goes on without stragglers, but its disks had no marks, so all were doubtful, and the new wait kept the volume closed. A boot from before the volume exists

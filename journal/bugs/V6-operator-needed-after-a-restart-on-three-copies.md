@@ -34,6 +34,9 @@ Both runs, in `sim/tests/scenarios/doubt.rs`:
 
 That mends the part of W150 in which one old disk was enough, and the part of [V2](V2-old-metadata-opens-the-volume.md) in which a seal stood in for the fourth reply.
 
+## A second attempt
+Sending each batch's header to more nodes was [modelled](../silent-nodes.md#headers-modelled-and-not-built). It loses commits that a silent disk still has, so it was not built.
+
 ## Cost
 A restart of the writer and of one of a group's last three nodes needs `vouch`, as it did at first. So does a restart of the store that no database node watches (W142), even after a long stall.
 In return a stall ends without the metadata store again. The volume's value keeps the field `sealed`, which is ignored, so that earlier builds' volumes open.

@@ -54,6 +54,8 @@ enum Rule {
     Wait,
     /// Waits only if the groups with a silent node could hide all that the next batch lacks.
     Pad,
+    /// The same, but the added groups get only the header, which no cut needs.
+    SendHeaders,
 }
 
 /// Whether the shipped recovery cuts on these replies, and if so whether it keeps the slice.
@@ -150,6 +152,10 @@ impl Schedule {
             Rule::Wait => self.groups.iter().all(|it| !it.awaits_silent),
             // Without a slice there is no header to say how many were sent.
             Rule::Pad => hiding < if found == 0 { WIDTH } else { sent - found },
+            Rule::SendHeaders => {
+                let has_header = (0..GROUPS).any(|at| self.padded[at] && self.groups[at].is_shown);
+                hiding < if has_header { sent - found } else { WIDTH }
+            }
         };
         opens && found < sent
     }
@@ -176,4 +182,15 @@ fn padding_is_safe_while_its_empty_slices_survive_but_loses_batches_that_any_oth
     println!("{} schedules; lost though the records survive: {by_rule:?}", schedules.len());
     println!("lost only with padding: {newly_lost}");
     assert!(newly_lost > 0);
+}
+
+/// The disks that have the header can be put back like those that have the slice.
+#[test]
+fn sending_headers_loses_fewer_batches_than_going_on_but_some_that_a_silent_disk_still_has() {
+    let schedules = Schedule::all();
+    let lost = Vec::from_iter(schedules.iter().filter(|it| it.loses(Rule::SendHeaders)));
+    assert!(lost.iter().all(|it| it.loses(Rule::IgnoreSilence)));
+    let needlessly = Vec::from_iter(lost.iter().filter(|it| it.survives(it.data)));
+    println!("lost though the records survive: {}", needlessly.len());
+    assert!(!needlessly.is_empty() && needlessly.iter().all(|it| !it.loses(Rule::Wait)));
 }
