@@ -59,6 +59,21 @@ The outside checker's `long-absence` met it on nine nodes, where 0.1.0 had gone 
 
 **If the disk that stood in as lost runs again,** its machine no longer speaks for it. After `declare-lost` or `adopt` no machine knows, and [that is those commands' contract](restarted-disks.md#the-contract-of-declare-lost-and-adopt).
 
+## Which ties must wait
+**A zone with two usable nodes.** Call them a1 and a2. The loss of a1 and zone c leaves a2 and zone b, and the loss of a2 and zone b leaves a1 and zone c. Those share no node, so a partition with a clone of the store
+gives both at once, and under any rule one must wait. Let the other go on, and only its three voters know. Put one of them back with the store, and the remaining three with that one are a zone's loss and one reboot, which must open. So both must wait.
+
+**With three in every zone,** any two sets of survivors share a node, so no tie is needed. It is enough that no node be in every group, and an empty group witnesses as well as a full one.
+So a seat of an empty group that ends a tie moves ahead of all others. If a tie lasts 2 s and there are fewer than three empty groups, the volume gains a stripe.
+That covers volumes of one or two groups, and the time in which segments spread back. It costs that stripe: once, the number of groups may double.
+
+**A short group** held up all others, through the three witnesses of every group. Those are there to find a rival that came before, and a writer's own recovery has done that.
+A later rival has fenced three of every group, so it meets any four. A writer's change is therefore witnessed once four former voters of one group have really stored it; a lost disk does not count there.
+A successor, and a leader that is still recovering, need the three as before. The short group itself keeps its seats.
+
+The model check passes with this rule in every scope below, and the mutant that gives it to every leader still loses a commit. It also passed with two groups and two leaders, where two disks of either group were put back
+(3,027,424 and 2,194,429 states), two were emptied (407,720), or one of each (1,294,773).
+
 ## The last timer
 A deposed writer is cut off with a zone and a node. The store is put back to a copy that names it, and one of its successor's witnesses is put back too. That disk passes
 the writer's check, and gives one group four voters. The watch made such a writer leave its epoch three seconds after the store's return; the generation alone does not stop it.

@@ -10,7 +10,11 @@ Found by a model testing recovery and repair.
 `crates/protocol/src/repair.rs`, `plan_groups`, judges voters and learners only by `Roster::condition`, which is `Up` for whoever answers the leader. Nothing looks at whether a segment makes progress, and `leader/ferry.rs` did not help.
 
 ## Fix
-None yet.
+A node is *stuck* if it has been told its sources, and for 5 s has neither advanced a segment nor copied a byte (`protocol/src/progress.rs`). Its segments that are behind then count as away.
+So `status` leaves them out, and repair replaces them: at once if commits need that, and otherwise after the usual grace. A stuck learner or standby makes way if another node can try.
+The patience doubles with each verdict, and grows with the size of a copy that is being read back. The writer also carries slices to a stuck voter that commits wait for.
+
+It cannot carry layers. So if the slices have been flushed and the zone has no spare, a node must be added or the firewall mended.
 
 ## Test
-`checks/known-bugs/F4-node-that-cannot-dial-peers-is-never-replaced.py`, which is expected to fail.
+`a_voter_that_cannot_catch_up_is_not_counted_and_is_replaced_when_commits_need_it`, in `crates/sim/tests/scenarios/slow_links.rs`, and the three after it. On real processes the insert now ends 1 s after the zone is lost.

@@ -7,10 +7,11 @@ A tie after a zone and a node needs an operator: a regression from 0.1.0. If the
 Recorded: `journal/generation.md`, "The tie"; `docs/promises.md`; `CHANGELOG.md`. Cure: a fixed winner and vouching for the store were rejected as unsafe.
 
 ## Cause
-As above. It has not been traced further.
+R13 wants four former voters of some group, and three of every group. A node that is in every group leaves no four, and a group with two voters has no three.
 
 ## Fix
-None yet.
+In part. [The ties that need not wait](../generation.md#which-ties-must-wait) are gone: with three usable nodes in a zone no node stays in every group, and a short group holds up no other while there is a writer.
+A zone with only two usable nodes still has the tie, and that entry shows why no rule can end it.
 
 ## Test
-`checks/known-bugs/N115-tie-after-a-zone-and-a-node.py`, which is expected to fail.
+`crates/sim/tests/scenarios/ties.rs`. For what remains, `checks/known-bugs/N115-tie-after-a-zone-and-a-node.py` and `unaided.rs` are expected to fail.

@@ -12,6 +12,7 @@ use ledgerline_log::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::doubt::replies_needed;
+use crate::lateness::{LONGEST_ROUND_TRIP, Lateness};
 use crate::layout::{COPIES, Members, READ_QUORUM, WRITE_QUORUM};
 use crate::metadata::{Registration, VolumeState};
 use crate::placement::Placer;
@@ -70,6 +71,9 @@ pub struct StallNotice {
     pub stalled_for: Duration,
     /// It does not reach the metadata store, so it can seat nobody.
     pub lacks_store: bool,
+    /// Its link to this node has too long a delay for it to keep a lease.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_link_late: bool,
 }
 
 /// A limit on the recovery of `epoch`: `usual`, doubled for each recovery just before it that was cut
@@ -161,6 +165,10 @@ pub struct Suspicion {
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     /// When we last asked each node that said that the leader had closed its connection.
     hang_ups: BTreeMap<NodeId, Instant>,
+    /// The run of late answers of each node, and whether its last answer was far from late.
+    links: BTreeMap<NodeId, (Lateness, bool)>,
+    /// When we last asked each node that answers us promptly, and the leader too late.
+    nearer: BTreeMap<NodeId, Instant>,
     guilty_since: Option<Instant>,
     is_only_for_repair: bool,
     /// Those that the leader's last change of voters is waiting for, by the metadata store (R13).
@@ -190,6 +198,8 @@ impl Suspicion {
             survey_backoff: FRUITLESS_SURVEYS,
             answers: BTreeMap::new(),
             hang_ups: BTreeMap::new(),
+            links: BTreeMap::new(),
+            nearer: BTreeMap::new(),
             guilty_since: None,
             is_only_for_repair: false,
             former_voters: Voters::new(),
@@ -217,6 +227,7 @@ impl Suspicion {
             self.next_survey = now;
             self.survey_backoff.reset();
             self.said_stuck = None;
+            self.links.clear();
         }
     }
 
@@ -251,6 +262,31 @@ impl Suspicion {
     /// Notes that the process at the leader's address holds no epoch.
     pub fn handle_absent(&mut self) {
         self.absent = true;
+    }
+
+    /// Corrects `asked` and `silent_for` of an answer that has just come. On a link that is always late, no
+    /// newer answer can be had, so it counts as new. The leader's link may be as late, which excuses that much silence.
+    pub fn allow_for_delay(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        asked: Instant,
+        silent_for: Duration,
+    ) -> (Instant, Duration) {
+        let (lateness, is_prompt) = self.links.entry(node).or_default();
+        *is_prompt = now.since(asked) < LONGEST_ROUND_TRIP / 2;
+        match lateness.handle_answer(now, asked) {
+            Some(_) => (now, silent_for.saturating_sub(now.since(asked))),
+            None => (asked, silent_for),
+        }
+    }
+
+    /// The leader has told `node` that their link is late. That is as bad as none, unless ours is no better.
+    pub fn handle_late_link(&mut self, node: NodeId, asked: Instant) {
+        if self.links.get(&node).is_some_and(|&(_, is_prompt)| is_prompt) {
+            self.nearer.insert(node, asked);
+            self.said_stuck = self.said_stuck.max(Some(asked));
+        }
     }
 
     pub fn handle_hearing(&mut self, node: NodeId, asked: Instant, silent_for: Duration) {
@@ -451,8 +487,10 @@ impl Suspicion {
         let has_hung_up = || self.hang_ups.get(&node) == self.answers.get(&node).map(|it| &it.0);
         // A survey reaches idle nodes, which get fewer heartbeats than the sample does.
         let least = self.surveyed.map_or(Duration::ZERO, |_| SILENCE_WHEN_PUNCTUAL);
-        self.answer(now, node)
-            .is_some_and(|it| it >= self.patience().max(least) || self.refused && has_hung_up())
+        let is_nearer = self.nearer.get(&node).is_some_and(|&at| now.since(at) < ANSWER_LIFE);
+        self.answer(now, node).is_some_and(|it| {
+            it >= self.patience().max(least) || self.refused && has_hung_up() || is_nearer
+        })
     }
 
     /// How many of a group's voters answer us, and how many of those do not hear the leader.

@@ -146,6 +146,13 @@ impl Layout {
         (last + 1).next_multiple_of(self.geometry.stripe_groups as usize).min(self.groups.len())
     }
 
+    /// The nodes that vote in every group. Without one of them and a zone, no repair has its witnesses (R13).
+    pub fn in_every_group(&self) -> Vec<NodeId> {
+        let votes_in = |node, members: &Members| members.iter().any(|it| it.voter.node == node);
+        let first = self.groups.first().into_iter().flatten().map(|member| member.voter.node);
+        first.filter(|&node| self.groups.iter().all(|members| votes_in(node, members))).collect()
+    }
+
     /// The place of the other member in the zone of member `index`.
     pub fn sibling(&self, members: &Members, index: usize) -> Option<usize> {
         let zone = |at: usize| &self.nodes[&members[at].voter.node].zone;

@@ -8,6 +8,7 @@ mod panel;
 mod recipients;
 mod repeats;
 mod sending;
+mod slow_links;
 mod status;
 mod upkeep;
 mod witnessing;
@@ -21,6 +22,7 @@ use ledgerline_log::port::{MAX_BATCH_BYTES, Tails};
 use ledgerline_log::{GroupId, Lsn};
 use recipients::Recipients;
 use repeats::Repeats;
+use slow_links::LinkState;
 
 use crate::archiving::Archiving;
 use crate::assignment::Assignments;
@@ -57,6 +59,11 @@ const RIVAL_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug)]
 pub enum Action {
     Send {
+        to: NodeId,
+        frame: Bytes,
+    },
+    /// Send this on a second connection, so that it does not wait behind slices.
+    SendAside {
         to: NodeId,
         frame: Bytes,
     },
@@ -118,6 +125,7 @@ pub struct Leader {
     fan_out: FanOut,
     relays: Option<Relays>,
     recipients: Recipients,
+    links: BTreeMap<NodeId, LinkState>,
     /// The durable point at each of the last few reviews, oldest first.
     recent: VecDeque<Tails>,
     /// Nodes whose acknowledgments were struck out when their disks went.
@@ -155,6 +163,7 @@ struct Due {
     fence: Instant,
     ferry: Instant,
     stall_notice: Instant,
+    link_timing: Instant,
     review: Instant,
     marks: Instant,
     promotion: Instant,
@@ -199,6 +208,7 @@ impl Leader {
             assignments: Assignments::default(),
             fan_out,
             recipients: Recipients::default(),
+            links: BTreeMap::new(),
             recent: VecDeque::new(),
             forgotten: BTreeSet::new(),
             caught_up: BTreeMap::new(),
@@ -459,6 +469,9 @@ impl Leader {
                 if self.roster.answers(now, from) && self.roster.answers(now, asker) =>
             {
                 self.send_direct(asker, RequestBody::Deliver { source: from, slices });
+            }
+            ReplyBody::Echoed { sent, .. } if sent <= now => {
+                self.links.entry(from).or_default().handle_echo(now, sent);
             }
             ReplyBody::Archived { call, outcome } => {
                 if let Phase::Recovering(recovery) = &mut self.phase {

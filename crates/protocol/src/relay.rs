@@ -31,6 +31,8 @@ const REACHED_WITHIN: Duration = Duration::from_millis(300);
 /// their answers would keep it so. Nodes therefore take turns, about this many at a time.
 const BYPASSED_AT_ONCE: usize = 50;
 const BYPASS_TURN: Duration = Duration::from_millis(250);
+/// For how long a node's slices are sent directly, once its relays have failed to bring them.
+const DETOUR_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FanOut {
@@ -68,6 +70,8 @@ struct Tree {
     turn: usize,
     /// Since when nothing has come back through the relay, although something went out.
     waiting_since: Option<Instant>,
+    /// The same for the other nodes alone. The relay's own answers do not show that it reaches them.
+    unproven_since: Option<Instant>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -75,6 +79,8 @@ pub struct Relays {
     trees: Vec<Tree>,
     /// The smallest tree that holds each node, and when the node last answered through it.
     leaves: FxHashMap<NodeId, (usize, Instant)>,
+    /// The nodes whose slices are sent directly, and since when. There are at most [`BYPASSED_AT_ONCE`].
+    detours: BTreeMap<NodeId, Instant>,
 }
 
 impl Relays {
@@ -116,6 +122,7 @@ impl Relays {
             relay,
             turn: 0,
             waiting_since: None,
+            unproven_since: None,
         });
         index
     }
@@ -126,22 +133,52 @@ impl Relays {
         *reached = now;
         let mut next = Some(*leaf);
         while let Some(index) = next {
-            self.trees[index].waiting_since = None;
-            next = self.trees[index].parent;
+            let tree = &mut self.trees[index];
+            tree.waiting_since = None;
+            if tree.relay != node {
+                tree.unproven_since = None;
+            }
+            next = tree.parent;
         }
     }
 
-    /// Replaces each relay that has brought nothing back for `patience`.
+    /// Notes that slices have failed to reach `node`. Unless its route is newer than `patience`, or has
+    /// worked within that time, the next go by the other one.
+    pub fn change_route(&mut self, now: Instant, node: NodeId, patience: Duration) {
+        let is_reached = self.leaves.get(&node).is_some_and(|it| now.since(it.1) < patience);
+        match self.detours.get(&node) {
+            Some(&since) if is_reached && now.since(since) > patience => {
+                self.detours.remove(&node);
+            }
+            None if !is_reached && self.detours.len() < BYPASSED_AT_ONCE => {
+                self.detours.insert(node, now);
+            }
+            _ => {}
+        }
+    }
+
+    /// The nodes whose slices are to be sent directly.
+    pub fn detoured(&self) -> impl Iterator<Item = NodeId> {
+        self.detours.keys().copied()
+    }
+
+    /// Replaces each relay that has brought nothing back for `patience`, or nothing of others who answer.
     pub fn replace_slow(&mut self, now: Instant, patience: Duration, roster: &Roster) {
+        self.detours.retain(|_, since| now.since(*since) < DETOUR_FOR);
         for tree in &mut self.trees {
-            if tree.waiting_since.is_some_and(|since| now.since(since) > patience) {
+            let is_heard =
+                |&node: &NodeId| node != tree.relay && roster.has_just_answered(now, node);
+            let is_cut_off = tree.unproven_since.is_some_and(|since| {
+                now.since(since) > REACHED_WITHIN + patience && tree.nodes.iter().any(is_heard)
+            });
+            if is_cut_off || tree.waiting_since.is_some_and(|since| now.since(since) > patience) {
                 let others = tree
                     .nodes
                     .iter()
                     .filter(|&&node| node != tree.relay && roster.answers(now, node));
                 let candidates: Vec<NodeId> = others.take(CANDIDATES - 1).copied().collect();
                 tree.turn += 1;
-                tree.waiting_since = None;
+                (tree.waiting_since, tree.unproven_since) = (None, None);
                 // With no node of the tree heard from, any is as likely to work as another.
                 let choice = if candidates.is_empty() { &tree.nodes } else { &candidates };
                 let relay = choice[tree.turn % choice.len()];
@@ -151,12 +188,13 @@ impl Relays {
         }
     }
 
-    /// Whether to send to the node directly: its relays bring nothing from it, and it is its turn.
+    /// Whether to send to the node directly: its relays have failed it, or bring nothing from it and it is its turn.
     pub fn should_bypass(&self, now: Instant, node: NodeId) -> bool {
         let turns = self.leaves.len().div_ceil(BYPASSED_AT_ONCE).max(1) as u64;
         let turn = now.as_nanos() / BYPASS_TURN.as_nanos() as u64;
         self.leaves.get(&node).is_none_or(|&(_, reached)| now.since(reached) >= REACHED_WITHIN)
             && scramble(node, 0) % turns == turn % turns
+            || self.detours.contains_key(&node)
     }
 
     /// Packs one frame for each of many nodes into one for each first relay. `expecting` is when they
@@ -196,6 +234,9 @@ impl Relays {
         }
         let tree = &mut self.trees[index];
         tree.waiting_since = tree.waiting_since.or(expecting);
+        if parts.iter().any(|&(node, _)| node != tree.relay) {
+            tree.unproven_since = tree.unproven_since.or(expecting);
+        }
         let branch = |(node, frame): (NodeId, Bytes)| Branch {
             address: layout.nodes[&node].address.clone(),
             frame,

@@ -9,7 +9,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::GroupId;
 use ledgerline_log::port::Tails;
 
-use crate::layout::{Member, WRITE_QUORUM};
+use crate::layout::{COPIES_PER_ZONE, Member, WRITE_QUORUM};
 use crate::membership::Changes;
 use crate::metadata::Registration;
 use crate::placement::{self, Placer};
@@ -26,6 +26,8 @@ pub(crate) const URGENT_GRACE: Duration = Duration::from_secs(2);
 const ARRIVALS_SETTLE: Duration = Duration::from_secs(1);
 /// Evening out the load is never pressing, so it keeps few copies under way.
 const MAX_BALANCING_MOVES: usize = 64;
+/// So many groups, on as many nodes of each zone, can leave every node out of one.
+const UNTYING_GROUPS: usize = COPIES_PER_ZONE + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RepairPolicy {
@@ -33,6 +35,8 @@ pub struct RepairPolicy {
     pub away_grace: Duration,
     /// How long a node's disk may stay slow before it is drained.
     pub slow_grace: Duration,
+    /// How long a node may be in every group before empty groups are added to end that.
+    pub tie_grace: Duration,
     pub standbys: StandbyPolicy,
 }
 
@@ -41,6 +45,7 @@ impl Default for RepairPolicy {
         Self {
             away_grace: Duration::from_secs(30),
             slow_grace: Duration::from_secs(120),
+            tie_grace: Duration::from_secs(2),
             standbys: StandbyPolicy::default(),
         }
     }
@@ -50,11 +55,13 @@ impl Default for RepairPolicy {
 pub struct Repair {
     policy: RepairPolicy,
     last_arrival: Instant,
+    /// Since when some node has been in every group, although its zone has others enough.
+    tied_since: Option<Instant>,
 }
 
 impl Repair {
     pub fn new(now: Instant, policy: RepairPolicy) -> Self {
-        Self { policy, last_arrival: now }
+        Self { policy, last_arrival: now, tied_since: None }
     }
 
     pub fn policy(&self) -> RepairPolicy {
@@ -110,7 +117,30 @@ impl Repair {
     }
 
     pub fn is_usable(&self, now: Instant, roster: &Roster, node: NodeId) -> bool {
-        roster.condition(now, node) == Condition::Up && !self.is_leaving(now, roster, node)
+        roster.condition(now, node) == Condition::Up
+            && !self.is_leaving(now, roster, node)
+            && !roster.was_stuck_lately(now, node)
+    }
+
+    /// Whether the volume should grow so that no node is in every group. An empty group witnesses a repair
+    /// as well as any other (R13), and its seats move without a copy.
+    pub fn needs_empty_groups(
+        &mut self,
+        now: Instant,
+        layout: &Layout,
+        roster: &Roster,
+        tails: &Tails,
+    ) -> bool {
+        let has_spare = |tied: &NodeId| {
+            let usable = layout.nodes.iter().filter(|&(&id, node)| {
+                node.zone == layout.nodes[tied].zone && self.is_usable(now, roster, id)
+            });
+            BTreeSet::from_iter(usable.map(|(_, node)| &node.name)).len() >= UNTYING_GROUPS
+        };
+        let is_tied = layout.in_every_group().iter().any(has_spare);
+        self.tied_since = is_tied.then(|| self.tied_since.unwrap_or(now));
+        self.tied_since.is_some_and(|since| now.since(since) > self.policy.tie_grace)
+            && layout.groups.len() - layout.groups_in_use(tails) < UNTYING_GROUPS
     }
 
     /// Adds learners to `next` where they are needed, and withdraws those that no longer are.
@@ -154,19 +184,31 @@ impl Repair {
         let mut moves =
             next.groups.iter().flatten().filter(|member| member.learner.is_some()).count();
 
+        // An empty group's seat moves at once, so one that ends a tie waits for no other move.
+        let mut tied = if groups.start > 0 { next.in_every_group() } else { Vec::new() };
+        let moving =
+            || next.groups[groups.clone()].iter().flatten().filter(|it| it.learner.is_some());
+        tied.retain(|&node| moving().all(|member| member.voter.node != node));
+
         // A stripe's groups are busy at the same time, so a new node gets one of each stripe before two of any.
         let width = next.geometry.stripe_groups as usize;
         let across_stripes = (0..width).flat_map(|at| groups.clone().skip(at).step_by(width));
         // Go through the members of each group that is not in the middle of a change.
         for group in across_stripes.filter(|&group| !changes.contains(GroupId(group as u32))) {
             let conditions =
-                next.groups[group].map(|member| roster.condition(now, member.voter.node));
+                next.groups[group].map(|member| roster.condition_of_copy(now, member.voter));
             let up = conditions.iter().filter(|&&condition| condition == Condition::Up).count();
             let stalled = up < WRITE_QUORUM;
             for (index, condition) in conditions.into_iter().enumerate() {
                 let Member { voter, learner, .. } = next.groups[group][index];
                 if let Some(new) = learner {
                     let lost = match roster.condition(now, new.node) {
+                        // The fault may be its sources', so it stays unless another node can try.
+                        Condition::Up if roster.stuck_for(now, new).is_some() => {
+                            usable(voter.node)
+                                || usurpers.contains(&new.node)
+                                || placer.successor(next, &next.groups[group], index).is_some()
+                        }
                         Condition::Up => usurpers.contains(&new.node),
                         Condition::Away(time) => time > URGENT_GRACE,
                         Condition::Gone => true,
@@ -191,7 +233,8 @@ impl Repair {
                 let may_go = (up == conditions.len() || !stalled && is_in_every_group)
                     && moves < MAX_BALANCING_MOVES
                     && overloaded.contains(&voter.node);
-                if !must_go && !may_go {
+                let ends_tie = settled && !stalled && tied.contains(&voter.node);
+                if !must_go && !may_go && !ends_tie {
                     continue;
                 }
                 let members = &next.groups[group];
@@ -217,6 +260,7 @@ impl Repair {
                     let learner = ready.unwrap_or_else(|| next.new_segment(node));
                     next.groups[group][index].learner = Some(learner);
                     moves += 1;
+                    tied.retain(|&it| it != voter.node);
                 }
             }
         }

@@ -8,9 +8,12 @@ use ledgerline_host::Instant;
 use rustc_hash::FxHashMap;
 
 use crate::doubt::{Continuity, Trust};
+use crate::layout::Segment;
 use crate::message::{Ack, AssignmentId, Boot, Health};
 use crate::metadata::{Mark, Registration};
-use crate::{BootNumber, JournalPosition, Layout, NodeId};
+use crate::progress::CatchUpProgress;
+use crate::quorum::Quorum;
+use crate::{BootNumber, JournalPosition, Layout, NodeId, SegmentId};
 
 /// A node counts as up for this long after it answered, which is twenty heartbeats. Until then a
 /// node is sent every slice.
@@ -18,7 +21,7 @@ pub const UP_WITHIN: Duration = Duration::from_secs(1);
 /// For this long after it answered, a node is told that we hear it, which is what keeps replicas
 /// from taking over. So a leader that can send but not receive is replaced this much later than a
 /// silent one.
-const JUST_NOW: Duration = Duration::from_millis(300);
+pub const JUST_NOW: Duration = Duration::from_millis(300);
 /// A disk is slow if its fsync takes this long, and `SLOW_FACTOR` times the median of the fleet and of its busy nodes.
 pub const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 10;
@@ -43,6 +46,7 @@ pub struct Contact {
     pub health: Health,
     pub slow_since: Option<Instant>,
     pub full_since: Option<Instant>,
+    progress: CatchUpProgress,
     pub draining: bool,
     /// As in the layout.
     pub address: String,
@@ -243,6 +247,40 @@ impl Roster {
 
     pub fn resume_after_pause(&mut self, now: Instant) {
         self.attentive_since = now;
+        self.excuse_lack_of_progress(now);
+    }
+
+    pub fn excuse_lack_of_progress(&mut self, now: Instant) {
+        self.contacts.values_mut().for_each(|contact| contact.progress.excuse(now));
+    }
+
+    /// Takes the node's segments that are told to catch up. True if it has just been found stuck.
+    pub fn judge_progress(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        behind: &[SegmentId],
+        quorum: &Quorum,
+    ) -> bool {
+        let contact = self.contacts.get_mut(&node);
+        contact.is_some_and(|it| it.progress.review(now, behind, quorum, it.health.copied_bytes))
+    }
+
+    /// For how long the segment has been behind and gained nothing, if that is too long.
+    pub fn stuck_for(&self, now: Instant, segment: Segment) -> Option<Duration> {
+        self.get(segment.node)?.progress.stuck_for(now, segment.id)
+    }
+
+    pub fn was_stuck_lately(&self, now: Instant, node: NodeId) -> bool {
+        self.get(node).is_some_and(|contact| contact.progress.was_stuck_lately(now))
+    }
+
+    /// That of its node, except that a copy which cannot catch up is as good as away.
+    pub fn condition_of_copy(&self, now: Instant, segment: Segment) -> Condition {
+        match self.condition(now, segment.node) {
+            Condition::Up => self.stuck_for(now, segment).map_or(Condition::Up, Condition::Away),
+            other => other,
+        }
     }
 
     /// Whether we have listened for long enough that a node's silence means something.

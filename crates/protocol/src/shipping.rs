@@ -3,7 +3,7 @@
 //! A slice is kept, and resent, until it is durable. After that a copy that lacks it is on its
 //! own: it fills the hole from its peers, and no commit waits for it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -23,6 +23,10 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(30);
 const MOST_PATIENCE: Duration = Duration::from_millis(400);
 /// A large batch is given this long for each byte before it counts as late: 20 MB a second.
 const NANOS_PER_BYTE: u64 = 50;
+/// With more than this in flight, a late slice may be queued on a narrow link, where a repeat would only
+/// lengthen the queue. So it is repeated once its link has drained, or failing that at 50 kB a second.
+const BULKY_BYTES: u64 = 64 << 10;
+const MOST_MICROS_PER_BYTE: u64 = 20;
 
 /// A slice stays in a journal until it is durable, so a journal that filled up with later batches
 /// could never take the one that they all wait for. Only this share of the smallest is sent ahead.
@@ -37,11 +41,24 @@ const OVERSIZE_PATIENCE: Duration = Duration::from_secs(10);
 /// What each node is to be sent.
 pub type Parcels = FxHashMap<NodeId, Vec<Shipment>>;
 
+/// What late batches are waiting for.
+#[derive(Default)]
+pub struct Late {
+    pub parcels: Parcels,
+    /// Some batch has been resent before.
+    pub again: bool,
+    /// The nodes whose slices may still be on their way.
+    pub queued: BTreeSet<NodeId>,
+}
+
 #[derive(Clone, Debug)]
 struct InFlight {
     batch: Batch,
     appended: Instant,
     sent: Instant,
+    /// When it was last sent, or found late.
+    reviewed: Instant,
+    resent: BTreeMap<NodeId, Instant>,
     resends: u32,
     /// The most that it takes of any one journal.
     weight: u64,
@@ -56,6 +73,8 @@ pub struct Shipping {
     /// The weight of the batches that have been sent. It is within `window`, unless there is only
     /// one.
     sent_weight: u64,
+    /// Their size on the wire.
+    sent_bytes: u64,
     window: u64,
     /// When the batch that is out alone, for being larger than the window, was sent.
     oversize_since: Option<Instant>,
@@ -75,6 +94,7 @@ impl Shipping {
             in_flight: VecDeque::new(),
             unsent: 0,
             sent_weight: 0,
+            sent_bytes: 0,
             window: journal_bytes / WINDOWS_PER_JOURNAL,
             oversize_since: None,
             point: DurablePoint::of(&cut),
@@ -108,7 +128,15 @@ impl Shipping {
         let weight = batch.encoded_len() as u64
             + u64::from(batch.header.groups) * JOURNAL_BYTES_PER_SLICE
             + JOURNAL_BYTES_PER_BATCH;
-        self.in_flight.push_back(InFlight { batch, appended: now, sent: now, resends: 0, weight });
+        self.in_flight.push_back(InFlight {
+            batch,
+            appended: now,
+            sent: now,
+            reviewed: now,
+            resent: BTreeMap::new(),
+            resends: 0,
+            weight,
+        });
         self.unsent += 1;
     }
 
@@ -119,6 +147,7 @@ impl Shipping {
         assert_eq!(batch.header.lsn, lsn);
         self.unsent = self.unsent.min(self.in_flight.len());
         self.sent_weight = self.sent_weight.saturating_sub(weight);
+        self.sent_bytes = self.sent_bytes.saturating_sub(batch.encoded_len() as u64);
         self.oversize_since = None;
         (self.durable.lsn, self.point.lsn) = (lsn, lsn);
         for group in groups {
@@ -147,7 +176,8 @@ impl Shipping {
             if parcel_is_full || window_is_full {
                 break;
             }
-            flight.sent = now;
+            (flight.sent, flight.reviewed) = (now, now);
+            self.sent_bytes += flight.batch.encoded_len() as u64;
             self.sent_weight += flight.weight;
             self.oversize_since = (flight.weight > self.window).then_some(now);
             bytes += flight.batch.encoded_len();
@@ -158,42 +188,61 @@ impl Shipping {
         (bytes > 0).then_some(parcels)
     }
 
-    /// The slices that late batches are waiting for, and whether any has been resent before.
+    pub fn is_bulky(&self) -> bool {
+        self.sent_bytes > BULKY_BYTES
+    }
+
+    /// Nothing that was sent to a node before it is `drained_until` is still on its way.
     pub fn poll_late(
         &mut self,
         now: Instant,
         layout: &Layout,
         quorum: &Quorum,
         takes: impl Fn(NodeId) -> bool,
-    ) -> (Parcels, bool) {
-        let patience = self.patience();
+        drained_until: impl Fn(NodeId) -> Option<Instant>,
+    ) -> Late {
+        let (patience, is_bulky) = (self.patience(), self.is_bulky());
+        let longest_queue = Duration::from_micros(self.sent_bytes * MOST_MICROS_PER_BYTE);
         let sent = self.in_flight.len() - self.unsent;
-        let mut parcels = Parcels::default();
+        let mut late = Late::default();
         let mut bytes = 0;
         let mut ahead = 0;
-        let mut again = false;
         for flight in self.in_flight.range_mut(..sent) {
             let lsn = flight.batch.header.lsn;
             let length = flight.batch.encoded_len();
             ahead += length as u64;
             let allowed = MOST_PATIENCE.min(patience * (1 << flight.resends.min(4)));
-            if now.since(flight.sent) < allowed + Duration::from_nanos(ahead * NANOS_PER_BYTE) {
+            if now.since(flight.reviewed) < allowed + Duration::from_nanos(ahead * NANOS_PER_BYTE) {
                 continue;
             }
             if bytes > 0 && bytes + length > PARCEL_BYTES {
                 break;
             }
             bytes += length;
-            again |= flight.resends > 0;
-            flight.sent = now;
-            flight.resends += 1;
-            pack(&flight.batch, layout, &mut parcels, |group, segment| {
-                quorum.complete(segment.id) < lsn
-                    && !quorum.holds(group, lsn)
-                    && takes(segment.node)
+            let (mut is_queued, mut is_resent) = (false, false);
+            pack(&flight.batch, layout, &mut late.parcels, |group, Segment { id, node }| {
+                if quorum.complete(id) >= lsn || quorum.holds(group, lsn) || !takes(node) {
+                    return false;
+                }
+                let last = flight.resent.get(&node).copied().unwrap_or(flight.sent);
+                let may_be_queued = is_bulky
+                    && last < now
+                    && drained_until(node) <= Some(last)
+                    && now.since(last) < longest_queue;
+                if may_be_queued {
+                    is_queued = true;
+                    late.queued.insert(node);
+                } else {
+                    is_resent = true;
+                    flight.resent.insert(node, now);
+                }
+                !may_be_queued
             });
+            late.again |= flight.resends > 0;
+            flight.reviewed = now;
+            flight.resends += u32::from(is_resent || !is_queued);
         }
-        (parcels, again)
+        late
     }
 
     /// How long recent batches took to become durable.
@@ -235,7 +284,7 @@ fn pack(
     batch: &Batch,
     layout: &Layout,
     parcels: &mut Parcels,
-    wanted: impl Fn(GroupId, Segment) -> bool,
+    mut wanted: impl FnMut(GroupId, Segment) -> bool,
 ) {
     let share = 2 * crate::layout::COPIES * batch.encoded_len()
         / layout.nodes.len().max(2 * crate::layout::COPIES);

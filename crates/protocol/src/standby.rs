@@ -71,7 +71,7 @@ impl Standbys {
         let usurpers = roster.usurpers(now, next);
         let may_hold = |node| !repair.is_leaving(now, roster, node) && !usurpers.contains(&node);
         let mut placer = Placer::for_standbys(next, |node| {
-            may_hold(node) && is_up(node) && !roster.is_suspect(now, node)
+            may_hold(node) && repair.is_usable(now, roster, node) && !roster.is_suspect(now, node)
         });
         let mut room = SpareRoom::new(now, next, facts, recent, &mut self.evictions);
 
@@ -97,8 +97,11 @@ impl Standbys {
                     continue;
                 };
                 let is_lost = judge.has_been_away(standby.node, repair.policy().away_grace);
+                let is_outdone = roster.stuck_for(now, standby).is_some()
+                    && placer.standby(next, &members, at, |it| room.fits(it, group)).is_some();
                 if need == Need::None
                     || is_lost
+                    || is_outdone
                     || !may_hold(standby.node)
                     || room.evicts(standby.node, group)
                 {

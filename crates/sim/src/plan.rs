@@ -168,6 +168,7 @@ impl Plan {
             groups: *rng.pick(&[1, 2, 2, 3, 3, 5, 8, 16]),
             fan_out: *rng.pick(&[FanOut::Direct, FanOut::Direct, FanOut::Relays]),
             repair: RepairPolicy {
+                tie_grace: RepairPolicy::default().tie_grace,
                 away_grace: seconds(rng, &[1, 3, 30]),
                 slow_grace: seconds(rng, &[1, 120]),
                 ..RepairPolicy::default()

@@ -40,7 +40,8 @@ const HURRY_FOR: Duration = Duration::from_secs(3);
 const CLAIM_RETRY: Duration = Duration::from_millis(50);
 /// The pause after a claim doubles with each further failure, up to this many in a row.
 const MOST_FAILED_CLAIMS: u32 = 4;
-const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
+/// No connection could be made over a link on which answers take longer.
+const INQUIRY_TIMEOUT: Duration = ledgerline_host::HANDSHAKE_LIMIT;
 /// A writer whose commits have waited longer is not making progress.
 const STALL: Duration = Duration::from_millis(500);
 /// The writer may have given up an offer that answers an older probe.
@@ -224,9 +225,14 @@ impl Follower<'_> {
             Input::Hearing { about, node, asked, silent_for, seen, stall, has_hung_up } => {
                 self.seen_by_fleet = self.seen_by_fleet.join(seen);
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.claim == about) {
+                    let (asked, silent_for) =
+                        leader.suspicion.allow_for_delay(now, node, asked, silent_for);
                     leader.suspicion.handle_hearing(node, asked, silent_for);
                     if seen.epoch == about.epoch {
                         leader.suspicion.handle_stall_notice(asked, stall);
+                        if stall.is_link_late {
+                            leader.suspicion.handle_late_link(node, asked);
+                        }
                         if has_hung_up {
                             leader.suspicion.handle_hang_up(node, asked);
                         }

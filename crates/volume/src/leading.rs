@@ -105,6 +105,8 @@ struct LeaderDriver<'a> {
     recording_since: Option<Instant>,
     claim_took: Duration,
     links: Links,
+    /// For [`Action::SendAside`].
+    side_links: Links,
     inputs: mpsc::Sender<Input>,
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
@@ -148,6 +150,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     }
     *node.role.lock() = RoleState::Leading(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
+    let inbox = Arc::new(inbox);
     let mut driver = LeaderDriver {
         node,
         replica,
@@ -162,7 +165,8 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         version,
         recording_since: None,
         claim_took: took.min(SLOWEST_CLAIM),
-        links: Links::new(host.clone(), Arc::new(inbox)),
+        links: Links::new(host.clone(), inbox.clone()),
+        side_links: Links::new(host.clone(), inbox),
         inputs,
         batches,
         pace: Arc::default(),
@@ -359,6 +363,10 @@ impl LeaderDriver<'_> {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.leader.state().layout, to, frame);
                 }
+                Some(Action::SendAside { to, frame }) => {
+                    self.gauges.count_message(frame.len());
+                    self.side_links.send(&self.leader.state().layout, to, frame);
+                }
                 Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
@@ -375,6 +383,7 @@ impl LeaderDriver<'_> {
                 Some(Action::Adopted) => {
                     let state = self.leader.state();
                     self.links.prune(&state.layout);
+                    self.side_links.prune(&state.layout);
                     *self.pace.lock() = self.leader.pace();
                     self.node.reader.set_map(Map {
                         epoch: state.epoch,
@@ -448,7 +457,7 @@ impl LeaderDriver<'_> {
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             publisher.confirmer.handle_lease(until);
-            let stalled_for = self.leader.waited(self.node.host.now());
+            let stalled_for = self.leader.hindered_for(self.node.host.now());
             publisher.send(publisher::Input::Confirmed { round, stalled_for });
         }
     }

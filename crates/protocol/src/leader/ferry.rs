@@ -1,4 +1,4 @@
-//! Carrying a cut's last slices between nodes that reach the leader and not each other.
+//! Carrying the slices that a cut or a commit waits for between nodes that reach the leader and not each other.
 //!
 //! A kept batch may be on one node, and may not be cut for being hard to copy. The leader then makes the
 //! pull in the place of each voter that is behind, and passes the answer on unread. It does so only
@@ -19,8 +19,12 @@ const FETCH_EVERY: Duration = Duration::from_millis(250);
 
 impl Leader {
     pub(super) fn ferry(&mut self, now: Instant, wants: &BTreeMap<NodeId, Vec<Want>>) {
-        let is_needed = matches!(&self.phase, Phase::Recovering(it) if it.needs_ferry());
-        if !is_needed || !is_due(&mut self.due.ferry, now, FETCH_EVERY) {
+        let needs_it = |node| match &self.phase {
+            Phase::Recovering(recovery) => recovery.needs_ferry(),
+            Phase::Open(_) => self.roster.was_stuck_lately(now, node),
+        };
+        let wants = Vec::from_iter(wants.iter().filter(|&(&node, _)| needs_it(node)));
+        if wants.is_empty() || !is_due(&mut self.due.ferry, now, FETCH_EVERY) {
             return;
         }
         let mut fetches = BTreeMap::<(NodeId, NodeId), Vec<(GroupId, Lsn)>>::new();

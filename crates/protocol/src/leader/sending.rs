@@ -12,7 +12,8 @@ use crate::failover::{self, STALL_NOTICE_EVERY, StallNotice};
 use crate::message::{Append, Fence, Request, RequestBody};
 use crate::recovery::Facts;
 use crate::relay::Frames;
-use crate::shipping::Parcels;
+use crate::roster::JUST_NOW;
+use crate::shipping::{Late, Parcels};
 use crate::{DurablePoint, NodeId, PointSet, codec};
 
 /// The interval between heartbeats. It renews the lease ten times over, and bounds how long a
@@ -103,20 +104,25 @@ impl Leader {
         if is_due(&mut self.due.heartbeat, now, HEARTBEAT) {
             self.heartbeat(now);
         }
+        self.time_links(now);
         self.announce_stall(now);
     }
 
     fn announce_stall(&mut self, now: Instant) {
-        let stalled_for = self.stalled_for(now);
+        let stalled_for = self.stalled_for(now).max(self.hindered_for(now));
         if stalled_for > ANNOUNCED_STALL
             && is_due(&mut self.due.stall_notice, now, STALL_NOTICE_EVERY)
         {
-            let notice = StallNotice { stalled_for, lacks_store: self.lacks_store };
+            let notice = |node| StallNotice {
+                stalled_for,
+                lacks_store: self.lacks_store,
+                is_link_late: self.links.get(&node).is_some_and(|link| link.is_late),
+            };
             let nodes = self.state.layout.nodes.keys();
             let hearers = nodes.filter(|&&node| self.roster.answers(now, node));
             self.send_each(
                 now,
-                hearers.map(|&node| (node, RequestBody::Stalled(notice))).collect(),
+                hearers.map(|&node| (node, RequestBody::Stalled(notice(node)))).collect(),
             );
         }
     }
@@ -140,16 +146,37 @@ impl Leader {
     fn ship_late(&mut self, now: Instant) {
         let Phase::Open(shipping) = &mut self.phase else { return };
         let takes = |node| self.roster.takes_slices(now, node);
-        let (parcels, again) = shipping.poll_late(now, &self.state.layout, &self.quorum, takes);
+        let patience = shipping.patience();
+        self.links.values_mut().for_each(|link| link.advance(now, patience / 2));
+        let drained_until = |node| self.links.get(&node).map(|link| link.drained_until);
+        let Late { parcels, again, queued } =
+            shipping.poll_late(now, &self.state.layout, &self.quorum, takes, drained_until);
+        let is_overdue = self.waited(now) > DIRECT_PATIENCE;
+        let failed = parcels.keys().filter(|_| again).chain(queued.iter().filter(|_| is_overdue));
+        self.change_routes(now, failed.copied().collect(), patience);
+        if !queued.is_empty() {
+            self.send_slices(now, self.echoes(now, queued));
+        }
         if parcels.is_empty() {
             return;
-        }
-        if again && self.waited(now) > DIRECT_PATIENCE && !self.relays_batches() {
-            self.due.direct_batches = now + DIRECT_AGAIN;
         }
         tracing::debug!(nodes = parcels.len(), again, "resending slices");
         let frames = self.appends(now, parcels, false);
         if again { self.send_or_bypass(now, frames) } else { self.send_slices(now, frames) }
+    }
+
+    /// Tries the other route to nodes that slices have failed to reach.
+    fn change_routes(&mut self, now: Instant, failed: Vec<NodeId>, patience: Duration) {
+        if !self.relays_batches() {
+            if !failed.is_empty() && self.waited(now) > DIRECT_PATIENCE {
+                self.due.direct_batches = now + DIRECT_AGAIN;
+            }
+        } else if let Some(relays) = &mut self.relays {
+            let patience = patience.max(2 * self.rounds.round_trip());
+            for node in failed.into_iter().filter(|&node| self.roster.answers(now, node)) {
+                relays.change_route(now, node, patience);
+            }
+        }
     }
 
     pub(super) fn heartbeat(&mut self, now: Instant) {
@@ -160,6 +187,7 @@ impl Leader {
         };
         let parcels = nodes.into_iter().map(|node| (node, Vec::new())).collect();
         let mut frames = self.appends(now, parcels, full);
+        self.send_around_slices(now, &frames);
         // A node answers by the route of its last message, and a relay would hold its acknowledgments up.
         if self.relays.is_some() && !self.relays_batches() {
             let direct = frames.extract_if(|&node, _| {
@@ -258,7 +286,9 @@ impl Leader {
         // Gaps matter only once they are seconds wide, so they do not lengthen every batch's message.
         let needed = if ack_all { self.needed.and_all_from(durable) } else { PointSet::default() };
         let append = |(node, batches)| {
-            let hears_you = self.roster.has_just_answered(now, node);
+            // Heartbeats are a round trip apart, and so are their answers.
+            let hears_you =
+                self.roster.has_answered_within(now, node, JUST_NOW + self.rounds.round_trip());
             let gaps = needed.gaps_above_floor().to_vec();
             let append =
                 Append { round, durable, digest, floor, gaps, hears_you, ack_all, batches };
@@ -290,7 +320,11 @@ impl Leader {
         self.send_frames([(to, self.frame(to, ask))]);
     }
 
-    fn send_slices(&mut self, now: Instant, frames: Frames) {
+    fn send_slices(&mut self, now: Instant, mut frames: Frames) {
+        if let Some(relays) = &self.relays {
+            let direct = relays.detoured().filter_map(|node| frames.remove_entry(&node));
+            self.actions.extend(direct.map(|(to, frame)| Action::Send { to, frame }));
+        }
         match self.relays_batches() {
             true => self.send_by_relays(frames, Some(now)),
             false => self.send_frames(frames),
@@ -307,11 +341,11 @@ impl Leader {
         }
     }
 
-    fn send_frames(&mut self, frames: impl IntoIterator<Item = (NodeId, Bytes)>) {
+    pub(super) fn send_frames(&mut self, frames: impl IntoIterator<Item = (NodeId, Bytes)>) {
         self.actions.extend(frames.into_iter().map(|(to, frame)| Action::Send { to, frame }));
     }
 
-    fn frame(&self, to: NodeId, body: RequestBody) -> Bytes {
+    pub(super) fn frame(&self, to: NodeId, body: RequestBody) -> Bytes {
         codec::encode(&Request { to, view: self.view(), body })
     }
 }

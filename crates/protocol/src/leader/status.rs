@@ -56,7 +56,9 @@ impl Leader {
                 }
             }
             let is_reachable = |node| self.roster.answers(now, node) || self.awaits(now, node);
-            copies.push(members.iter().filter(|member| is_reachable(member.voter.node)).count() as u8);
+            let counts =
+                |it: Segment| is_reachable(it.node) && self.roster.stuck_for(now, it).is_none();
+            copies.push(members.iter().filter(|member| counts(member.voter)).count() as u8);
         }
         let mut storage: Vec<StorageStatus> = nodes.into_values().collect();
         storage.iter_mut().for_each(|it| it.catching_up &= it.segments_behind > 0);

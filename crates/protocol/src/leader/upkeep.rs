@@ -1,7 +1,7 @@
 //! What the leader writes to the metadata store: the cut, membership and marks; and the review of
 //! the fleet that leads to it. Commits wait for none of this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -9,14 +9,14 @@ use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Leader, Phase, is_due};
 use crate::history::Cut;
-use crate::layout::WRITE_QUORUM;
-use crate::message::{CatchUp, RequestBody};
+use crate::layout::{Member, WRITE_QUORUM};
+use crate::message::{CatchUp, RequestBody, Want};
 use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
 use crate::relay::Relays;
 use crate::roster::Condition;
 use crate::trust::generation::Witnesses;
-use crate::{DurablePoint, Geometry, History, Layout, catch_up, placement};
+use crate::{DurablePoint, Geometry, History, Layout, NodeId, catch_up, placement};
 
 const REVIEW: Duration = Duration::from_millis(100);
 /// A segment counts as behind when it lacks what was durable this many reviews ago.
@@ -123,6 +123,7 @@ impl Leader {
         // A segment that lacks only the last moment's slices is about to have them.
         let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
         let wants = catch_up::wants(now, self.facts(), newer, older);
+        self.judge_progress(now, &wants);
         self.ferry(now, &wants);
         let longest_wait = match &mut self.phase {
             Phase::Open(shipping) => shipping.take_longest_wait(now),
@@ -131,6 +132,27 @@ impl Leader {
         let bytes_per_second = self.budget.adjust(longest_wait, !wants.is_empty());
         let ask = |(node, wants)| (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants }));
         self.send_each(now, wants.into_iter().map(ask).collect());
+    }
+
+    fn judge_progress(&mut self, now: Instant, wants: &BTreeMap<NodeId, Vec<Want>>) {
+        // Recovery has its own remedies to try first, since the cut may be what cannot be copied.
+        let is_early = matches!(&self.phase, Phase::Recovering(it) if !it.needs_ferry());
+        if is_early || !self.is_entitled() {
+            return self.roster.excuse_lack_of_progress(now);
+        }
+        let layout = &self.state.layout;
+        for (&id, node) in &layout.nodes {
+            let groups = wants.get(&id).into_iter().flatten();
+            let members = groups.flat_map(|want| &layout.groups[want.group.index()]);
+            let own = members.flat_map(Member::segments).filter(|segment| segment.node == id);
+            let behind = Vec::from_iter(own.map(|segment| segment.id));
+            if self.roster.judge_progress(now, id, &behind, &self.quorum) {
+                tracing::warn!(
+                    node = node.name,
+                    "the node does not catch up; check that it can dial the other storage nodes"
+                );
+            }
+        }
     }
 
     fn next_layout(&mut self, now: Instant) -> Layout {
@@ -160,7 +182,12 @@ impl Leader {
                         members.iter().filter(|member| self.roster.answers(now, member.voter.node));
                     !is_empty(group) && answering.count() < WRITE_QUORUM
                 });
-                let is_held_back = |group| are_pages_away && is_empty(group);
+                let held_back = BTreeSet::from_iter(next.iter().filter_map(|(group, members)| {
+                    let is_held_back = members.iter().any(|member| member.learner.is_some())
+                        && (are_pages_away && is_empty(group) || !self.may_reseat(now, members));
+                    is_held_back.then_some(group)
+                }));
+                let is_held_back = |group| held_back.contains(&group);
                 self.changes.advance(
                     now,
                     &mut next,
@@ -179,9 +206,13 @@ impl Leader {
             self.standbys.plan(now, &mut next, facts, &self.repair, &self.changes, recent);
         }
         let usurpers = self.roster.usurpers(now, &next);
+        let lacks_room =
+            self.headroom() < wanted_headroom(next.geometry).max(capacity(&next) / SPARE_SHARE);
+        let lacks_witnesses = (self.phase.target())
+            .is_some_and(|tails| self.repair.needs_empty_groups(now, &next, &self.roster, tails));
         if self.is_open()
             && may_change_voters
-            && self.headroom() < wanted_headroom(next.geometry).max(capacity(&next) / SPARE_SHARE)
+            && (lacks_room || lacks_witnesses)
             && placement::add_stripes(&mut next, 1, |node| {
                 self.repair.is_usable(now, &self.roster, node) && !usurpers.contains(&node)
             })

@@ -12,7 +12,9 @@ use crate::metadata::VolumeState;
 use crate::roster::{Condition, Contact};
 use crate::status::{Blockage, Doubt, Reason};
 use crate::trust::fence::Need;
-use crate::trust::generation::{Testimony, missing_witnesses, voters};
+use crate::trust::generation::{
+    Testimony, missing_witnesses, suffice_for_writer, voters, would_know_a_rival,
+};
 use crate::trust::votes::{self, Shortfall, Tally};
 use crate::{BootNumber, NodeId};
 
@@ -86,7 +88,10 @@ impl Leader {
             }
         }
         if !self.witnesses.is_settled()
-            && self.witnesses.missing(|node, boot| self.testimony(now, node, boot)).is_none()
+            && self
+                .witnesses
+                .missing(self.is_open(), |node, boot| self.testimony(now, node, boot))
+                .is_none()
         {
             self.witnesses.settle();
             self.quorum.set_layout(&self.state.layout);
@@ -95,23 +100,40 @@ impl Leader {
 
     /// A change that is recorded cannot be taken back, and a successor would wait for its witnesses.
     pub(super) fn may_change_voters(&self, now: Instant) -> bool {
-        self.is_entitled() && self.fence_check.has_passed() && self.absent_witnesses(now).is_none()
+        let one_group_suffices = || {
+            let expected = |node| self.expected_testimony(now, node);
+            self.is_open() && suffice_for_writer(&voters(&self.state.layout), expected)
+        };
+        self.is_entitled()
+            && self.fence_check.has_passed()
+            && (self.absent_witnesses(now).is_none() || one_group_suffices())
+    }
+
+    /// A group with too few voters to recover from keeps its seats, whatever other groups do.
+    pub(super) fn may_reseat(&self, now: Instant, members: &Members) -> bool {
+        let voters = members.map(|member| member.voter.node);
+        would_know_a_rival(&voters, |node| self.expected_testimony(now, node))
     }
 
     /// The voters that the recorded change waits for, or else that the next one would.
     fn absent_witnesses(&self, now: Instant) -> Option<BTreeSet<NodeId>> {
         if !self.witnesses.is_settled() {
-            let missing = self.witnesses.missing(|node, boot| self.testimony(now, node, boot));
+            let missing = self
+                .witnesses
+                .missing(self.is_open(), |node, boot| self.testimony(now, node, boot));
             return Some(missing.unwrap_or_default());
         }
-        missing_witnesses(&voters(&self.state.layout), |node| {
-            // Most full disks can still overwrite their hard state, and show it with their assignment.
-            let can_store =
-                |it: &&Contact| !it.health.disk_full || self.assignments.is_stored(node, it);
-            let contact =
-                self.roster.get(node).filter(|_| self.roster.answers(now, node)).filter(can_store);
-            self.testimony(now, node, contact.map(|it| it.mark.boot))
-        })
+        missing_witnesses(&voters(&self.state.layout), |node| self.expected_testimony(now, node))
+    }
+
+    /// What the node would count for in a change that was recorded now.
+    fn expected_testimony(&self, now: Instant, node: NodeId) -> Testimony {
+        // Most full disks can still overwrite their hard state, and show it with their assignment.
+        let can_store =
+            |it: &&Contact| !it.health.disk_full || self.assignments.is_stored(node, it);
+        let contact =
+            self.roster.get(node).filter(|_| self.roster.answers(now, node)).filter(can_store);
+        self.testimony(now, node, contact.map(|it| it.mark.boot))
     }
 
     /// `boot` is the one that has stored the generation, if any has.
@@ -185,7 +207,8 @@ impl Leader {
             Testimony::Doubtful => Testimony::Proven,
             other => other,
         };
-        if self.witnesses.is_settled() || self.witnesses.missing(believed).is_some() {
+        if self.witnesses.is_settled() || self.witnesses.missing(self.is_open(), believed).is_some()
+        {
             return None;
         }
         let doubtful = self.state.layout.nodes.iter().filter(|&(&id, _)| {

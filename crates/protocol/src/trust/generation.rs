@@ -6,6 +6,9 @@
 //! Whoever goes on from the older voters must fence three of every group, so the four stop it. Whoever
 //! has already done so, or has made another change, is known to four of some group, so the three stop
 //! this change. Neither argument needs a clock, or anything of the metadata store.
+//!
+//! A writer needs only the four, if all have stored its change. Its own recovery has ruled out earlier rivals,
+//! and a later one has fenced three of every group, and so one of those four.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,23 +70,39 @@ pub enum Testimony {
     Silent,
 }
 
-/// The former voters that a change waits for, or `None` if it is witnessed.
+fn count(
+    group: &[NodeId; COPIES],
+    testimony: impl Fn(NodeId) -> Testimony,
+    kind: Testimony,
+) -> usize {
+    group.iter().filter(|&&node| testimony(node) == kind).count()
+}
+
+/// Whether the group has its three witnesses.
+pub fn would_know_a_rival(
+    group: &[NodeId; COPIES],
+    testimony: impl Fn(NodeId) -> Testimony,
+) -> bool {
+    let proven = count(group, &testimony, Testimony::Proven);
+    proven >= READ_QUORUM
+        || proven + count(group, &testimony, Testimony::Doubtful) >= READ_QUORUM + OLD_DISKS
+        || count(group, &testimony, Testimony::Silent) == 0
+}
+
+/// Whether one group's witnesses are enough for a leader that has opened the volume.
+pub fn suffice_for_writer(former: &Voters, testimony: impl Fn(NodeId) -> Testimony) -> bool {
+    former.iter().any(|group| count(group, &testimony, Testimony::Proven) >= WRITE_QUORUM)
+}
+
+/// The former voters that any leader's change waits for, or `None` if it is witnessed.
 pub fn missing_witnesses(
     former: &Voters,
     testimony: impl Fn(NodeId) -> Testimony,
 ) -> Option<BTreeSet<NodeId>> {
-    let count = |group: &[NodeId; COPIES], kind| {
-        group.iter().filter(|&&node| testimony(node) == kind).count()
-    };
-    let stops_older_metadata = |group| COPIES - count(group, Testimony::Silent) >= WRITE_QUORUM;
-    let would_know_a_rival = |group| {
-        let proven = count(group, Testimony::Proven);
-        proven >= READ_QUORUM
-            || proven + count(group, Testimony::Doubtful) >= READ_QUORUM + OLD_DISKS
-            || count(group, Testimony::Silent) == 0
-    };
+    let stops_older_metadata =
+        |group| COPIES - count(group, &testimony, Testimony::Silent) >= WRITE_QUORUM;
     let has_four = former.iter().any(stops_older_metadata);
-    let short = former.iter().filter(|&group| !has_four || !would_know_a_rival(group));
+    let short = former.iter().filter(|&group| !has_four || !would_know_a_rival(group, &testimony));
     let silent = short.flatten().copied().filter(|&node| testimony(node) == Testimony::Silent);
     Some(BTreeSet::from_iter(silent)).filter(|nodes| !nodes.is_empty())
 }
@@ -129,9 +148,12 @@ impl Witnesses {
     /// `judge` is given each former voter, and its boot that has shown the generation, if any has.
     pub fn missing(
         &self,
+        is_writer: bool,
         judge: impl Fn(NodeId, Option<BootNumber>) -> Testimony,
     ) -> Option<BTreeSet<NodeId>> {
-        missing_witnesses(&self.former, |node| judge(node, self.stored_by(node)))
+        let testimony = |node| judge(node, self.stored_by(node));
+        missing_witnesses(&self.former, testimony)
+            .filter(|_| !(is_writer && suffice_for_writer(&self.former, testimony)))
     }
 
     /// The caller has found no witness [missing](Self::missing).

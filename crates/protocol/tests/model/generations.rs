@@ -205,17 +205,19 @@ impl World {
 
     fn witness(&mut self, scope: &Scope, leader: usize, side: Nodes) -> Option<()> {
         self.reach(scope, leader, side)?;
-        let (nodes, Leader { value, witnesses, .. }) = (&self.nodes, &mut self.leaders[leader]);
+        let (nodes, Leader { value, witnesses, phase, .. }) =
+            (&self.nodes, &mut self.leaders[leader]);
         bits(side).for_each(|it| {
             witnesses.handle_reply(NodeId(it as u64), BootNumber(0), value.generation)
         });
         let is_inherited = value.generation.claim != leader as u32 + 1;
-        let missing = witnesses.missing(|id, boot| match nodes[id.0 as usize] {
-            Node { is_gone: true, .. } => Testimony::Gone,
-            _ if boot.is_none() => Testimony::Silent,
-            Node { is_old: true, .. } if is_inherited => Testimony::Doubtful,
-            _ => Testimony::Proven,
-        });
+        let missing =
+            witnesses.missing(*phase == Phase::Open, |id, boot| match nodes[id.0 as usize] {
+                Node { is_gone: true, .. } => Testimony::Gone,
+                _ if boot.is_none() => Testimony::Silent,
+                Node { is_old: true, .. } if is_inherited => Testimony::Doubtful,
+                _ => Testimony::Proven,
+            });
         if missing.is_none() {
             witnesses.settle();
         }
@@ -457,6 +459,12 @@ fn of_two_changes_that_copies_of_the_metadata_number_alike_only_one_counts() {
 fn the_metadata_from_before_the_volume_grew_is_refused() {
     let scope = Scope { groups: 1, leaders: 2, grows: true, ..Scope::default() };
     check(scope, &[Mutant::GrowthIsNotWitnessed]);
+}
+
+#[test]
+fn a_writers_change_needs_only_one_group_though_a_witness_is_put_back() {
+    let scope = Scope { groups: 2, leaders: 2, one_change_each: true, ..Scope::default() };
+    check(Scope { put_back: 0b001000, ..scope }, &[]);
 }
 
 #[test]

@@ -183,7 +183,7 @@ impl Database {
             let batches = Vec::from_iter(nodes.values().flat_map(|it| it.disk.log.clone()));
             while let Some(action) = self.leader.poll_action() {
                 match action {
-                    Action::Send { to, frame } => {
+                    Action::Send { to, frame } | Action::SendAside { to, frame } => {
                         let Some(node) = nodes.get_mut(&(to.0 as usize)) else { continue };
                         if let Some(reply) = node.handle(codec::decode(&frame).unwrap(), &batches) {
                             self.leader.handle_reply(self.now, reply);

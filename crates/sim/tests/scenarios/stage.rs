@@ -77,6 +77,8 @@ pub fn six_nodes(_: &mut Plan) {}
 /// One group, and a spare node in each zone.
 pub fn spare_nodes(plan: &mut Plan) {
     (plan.groups, plan.nodes_by_zone) = (1, [3; 3]);
+    // Otherwise the volume would gain two more.
+    plan.repair.tie_grace = Duration::MAX;
 }
 
 /// Three groups, of which each node is in two. One of them keeps four voters without a zone and a node.
