@@ -61,7 +61,7 @@ The outside checker's `long-absence` met it on nine nodes, where 0.1.0 had gone 
 
 ## Which ties must wait
 **A zone with two usable nodes.** Call them a1 and a2. The loss of a1 and zone c leaves a2 and zone b, and the loss of a2 and zone b leaves a1 and zone c. Those share no node, so a partition with a clone of the store
-gives both at once, and under any rule one must wait. Let the other go on, and only its three voters know. Put one of them back with the store, and the remaining three with that one are a zone's loss and one reboot, which must open. So both must wait.
+gives both at once, and under any rule one must wait. Let a2 and zone b go on, and only they know. Put a2 back with the store, and zones a and c then see a zone's loss and one reboot, which must open. So both must wait.
 
 **With three in every zone,** any two sets of survivors share a node, so no tie is needed. It is enough that no node be in every group, and an empty group witnesses as well as a full one.
 So a seat of an empty group that ends a tie moves ahead of all others. If a tie lasts 2 s and there are fewer than three empty groups, the volume gains a stripe.

@@ -16,7 +16,7 @@ None is possible while a clone of the store must lose nothing. The successor hea
 | A | The writer records the change. The replaced node and a zone are dead, and another node is emptied. |
 | B | Those four are only cut off, with a clone of the store from before the change. A rival recovers on them and commits. The writer records the change, and one of the four is emptied. |
 
-The successor reads the same in both. If it opens in A, it opens in B without commits that three disks still have. Asking the witnesses before the record would not help, since the successor could not tell whether they had been asked without a second record, which is the one that it lacks now.
+The successor reads the same in both. If it opens in A, it opens in B without commits that three disks still have. Asking the witnesses first would be worse: if the writer died before the record, they would refuse the current store.
 The repair simply is not over until it is witnessed, and until then this is the loss of a zone and two nodes.
 
 ## Test
