@@ -5,6 +5,7 @@ pub mod descriptors;
 mod disk;
 mod frame;
 mod greeting;
+mod lazy_runtime;
 mod link;
 mod listings;
 mod memo;

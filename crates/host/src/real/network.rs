@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::lazy_runtime::LazyRuntime;
 use super::link::{Channel, Connection, Handle, Traffic};
 use super::{
     Current, PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread, urgent,
@@ -38,8 +39,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Accepts connections, and keeps each until its peer has proved to be a member.
-static HANDSHAKES: LazyLock<tokio::runtime::Runtime> =
-    LazyLock::new(|| strangers_thread("handshakes").expect("a thread can be started"));
+static HANDSHAKES: LazyRuntime = LazyRuntime::new(|| strangers_thread("handshakes"));
 
 /// A socket whose handshake is done, and its TLS session if it has one.
 type Greeted<Socket> = (Socket, Option<rustls::Connection>);
@@ -50,7 +50,7 @@ pub struct TcpNetwork(Arc<Endpoint>, Readers);
 #[derive(Clone, Copy)]
 enum Readers {
     Shared,
-    Urgent,
+    Urgent(&'static tokio::runtime::Runtime),
 }
 
 struct Endpoint {
@@ -84,8 +84,9 @@ impl TcpNetwork {
 
 impl Network for TcpNetwork {
     fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
-        let _runtime = HANDSHAKES.enter();
-        let accepting = HANDSHAKES.spawn(self.0.clone().accept_all(bind(address)?, self.1, inbox));
+        let handshakes = HANDSHAKES.get()?;
+        let _runtime = handshakes.enter();
+        let accepting = handshakes.spawn(self.0.clone().accept_all(bind(address)?, self.1, inbox));
         // So the port is closed when the host's own runtime ends.
         let accepting = StopsTask(accepting);
         self.0.runtime.spawn(async move {
@@ -103,7 +104,7 @@ impl Network for TcpNetwork {
         let handle = Arc::downgrade(&link);
         let inbox = match self.1 {
             Readers::Shared => inbox,
-            Readers::Urgent => urgent::expecting_more(inbox),
+            Readers::Urgent(_) => urgent::expecting_more(inbox),
         };
         self.0.spawn(self.1, async move {
             tokio::select! {
@@ -116,7 +117,7 @@ impl Network for TcpNetwork {
     }
 
     fn urgent(&self) -> Option<Arc<dyn Network>> {
-        Some(Arc::new(Self(self.0.clone(), Readers::Urgent)))
+        Some(Arc::new(Self(self.0.clone(), Readers::Urgent(urgent::THREAD.get().ok()?))))
     }
 }
 
@@ -154,7 +155,7 @@ impl Endpoint {
     fn spawn(&self, readers: Readers, task: impl Future<Output = ()> + Send + 'static) {
         match readers {
             Readers::Shared => self.runtime.spawn(task),
-            Readers::Urgent => self.runtime.spawn(StopsTask(urgent::spawn(task)).join()),
+            Readers::Urgent(thread) => self.runtime.spawn(StopsTask(thread.spawn(task)).join()),
         };
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
 use std::path::PathBuf;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,16 +16,18 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::spawn_blocking;
 
+use super::lazy_runtime::LazyRuntime;
 use super::listings::{CheckedListings, failure, list_files};
 use crate::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 
 /// Signing and encrypting a large upload takes milliseconds, which must not be spent on a thread
 /// that carries commits. So all requests run on threads of their own.
-static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+static THREADS: LazyRuntime = LazyRuntime::new(|| {
     let mut threads = Builder::new_multi_thread();
     threads.worker_threads(WORKERS).max_blocking_threads(MAX_FILE_THREADS).thread_name("objects");
-    threads.enable_all().build().expect("cannot start the object store's threads")
+    threads.enable_all().build()
 });
 const WORKERS: usize = 2;
 /// Bounds the threads that a folder on a hung mount can swallow.
@@ -38,6 +40,7 @@ const NANOS_PER_DELETED_BYTE: u64 = 5;
 const MAX_DELETE_PAUSE: Duration = Duration::from_millis(25);
 
 struct Store {
+    threads: &'static Runtime,
     objects: Arc<dyn object_store::ObjectStore>,
     /// Where the objects are, if they are files.
     folder: Option<PathBuf>,
@@ -92,6 +95,10 @@ pub fn check_object_store_url(url: &str) -> Result<(), String> {
 pub fn object_store(url: &str) -> ObjectResult<Arc<dyn ObjectStore>> {
     let refused = |why: String| ObjectError::Refused(format!("{url}: {why}"));
     let Url { bucket, path, prefix, settings } = Url::parse(url).map_err(refused)?;
+    let threads = THREADS
+        .get()
+        .map_err(|it| ObjectError::Unavailable(format!("cannot start threads: {it}")))?;
+    let _threads = threads.enter();
     let bucket = bucket.map(|name| s3(name, &settings)).transpose();
     let bucket = bucket.map_err(|it| refused(it.to_string()))?.map(|it| (it, prefix.clone()));
     let objects: Arc<dyn object_store::ObjectStore> = match &bucket {
@@ -100,6 +107,7 @@ pub fn object_store(url: &str) -> ObjectResult<Arc<dyn ObjectStore>> {
     };
     let folder = bucket.is_none().then(|| path.into());
     Ok(Arc::new(Store {
+        threads,
         objects: Arc::new(PrefixStore::new(objects, prefix)),
         folder,
         bucket,
@@ -117,7 +125,6 @@ fn s3(bucket: &str, settings: &[(&str, &str)]) -> Result<AmazonS3, Error> {
     for (key, value) in settings {
         builder = builder.with_config(key.parse()?, *value);
     }
-    let _threads = THREADS.enter();
     let builder = builder.with_http_connector(CheckedListings);
     builder.with_bucket_name(bucket).with_disable_bulk_delete(true).build()
 }
@@ -129,8 +136,9 @@ impl Store {
         request: impl FnOnce(Arc<dyn object_store::ObjectStore>) -> F,
     ) -> BoxFuture<'static, ObjectResult<T>> {
         let (request, outcome) = request(self.objects.clone()).remote_handle();
+        let threads = self.threads;
         Box::pin(async move {
-            THREADS.spawn(request);
+            threads.spawn(request);
             outcome.await
         })
     }
@@ -146,7 +154,7 @@ impl ObjectStore for Store {
                     make_root(&root).map_err(|it| failure(&root, &it))?;
                     make_folder_of(&file).map_err(|it| failure(&file, &it))
                 };
-                let made = THREADS.spawn_blocking(make).await;
+                let made = spawn_blocking(make).await;
                 made.map_err(|it| ObjectError::Unavailable(it.to_string()))??;
             }
             match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
@@ -194,7 +202,7 @@ impl ObjectStore for Store {
         if let Some(root) = self.folder.clone() {
             let folder = folder.to_owned();
             return self.run(|_| async move {
-                let listed = THREADS.spawn_blocking(move || list_files(&root, &folder)).await;
+                let listed = spawn_blocking(move || list_files(&root, &folder)).await;
                 let objects = listed.map_err(|it| ObjectError::Unavailable(it.to_string()))??;
                 Ok(Listing { objects, next: None })
             });
@@ -260,7 +268,7 @@ fn make_folder_of(file: &std::path::Path) -> std::io::Result<()> {
 async fn taken_file(file: PathBuf) -> ObjectError {
     // Whoever made the file may have died before it synced the name.
     let sync = move || std::fs::File::open(file.parent().unwrap_or(&file))?.sync_all();
-    match THREADS.spawn_blocking(sync).await.map_err(std::io::Error::other).flatten() {
+    match spawn_blocking(sync).await.map_err(std::io::Error::other).flatten() {
         Ok(()) => ObjectError::Exists,
         Err(error) => ObjectError::Unavailable(error.to_string()),
     }

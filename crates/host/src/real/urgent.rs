@@ -4,14 +4,13 @@
 //! wake each other when several sockets are ready. A round of echoes is six answers within a fraction of a
 //! millisecond, so they all go to one thread, which stays awake between them.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use tokio::runtime::Runtime;
 use tokio::sync::Notify;
-use tokio::task::JoinHandle;
 
+use super::lazy_runtime::LazyRuntime;
 use crate::Inbox;
 
 /// About what a sleep and a wake-up cost, so that staying awake in vain at most doubles that.
@@ -21,19 +20,14 @@ const MIN_CORES_TO_STAY_AWAKE: usize = 8;
 
 static REPLIED: Notify = Notify::const_new();
 
-static THREAD: LazyLock<Runtime> = LazyLock::new(|| {
+pub(super) static THREAD: LazyRuntime = LazyRuntime::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(1).thread_name("urgent").enable_all().build();
-    let runtime = runtime.expect("a thread can be started");
+    let runtime = builder.worker_threads(1).thread_name("urgent").enable_all().build()?;
     if std::thread::available_parallelism().is_ok_and(|it| it.get() >= MIN_CORES_TO_STAY_AWAKE) {
         runtime.spawn(stay_awake_after_replies());
     }
-    runtime
+    Ok(runtime)
 });
-
-pub(super) fn spawn(task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
-    THREAD.spawn(task)
-}
 
 /// Wraps the inbox of a dialled link, since one peer's reply is soon followed by the others'.
 pub(super) fn expecting_more(inbox: Inbox) -> Inbox {
