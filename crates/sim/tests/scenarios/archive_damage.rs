@@ -23,10 +23,20 @@ fn damage(stage: &Stage, is_meant: impl Fn(&str) -> bool) {
 }
 
 /// Waits until the archive's end can be restored again, and says whether a gap showed meanwhile.
-/// One must, unless upkeep happens to see the scrubber's note before the next round.
-async fn until_mended(stage: &Stage) -> bool {
+async fn until_restorable(stage: &Stage) -> bool {
     assert!(stage.restore(Target::Latest).await.is_err(), "the damage does not matter");
     let (deadline, mut has_shown) = (stage.sim.now() + 300 * SECOND, false);
+    while stage.restore(Target::Latest).await.is_err() {
+        assert!(stage.sim.now() < deadline, "the damage stays");
+        stage.wait(500 * MILLISECOND).await;
+        has_shown |= stage.archive_status().unwrap().has_open_gap;
+    }
+    stage.until("no gap is open", || !stage.archive_status().unwrap().has_open_gap).await;
+    has_shown
+}
+
+/// The same for a damaged layer. A gap must show, unless upkeep sees the scrubber's note before the next round.
+async fn until_mended(stage: &Stage) -> bool {
     let notes = || {
         let is_note = |name: &&String| name.contains("/damaged-");
         stage
@@ -34,17 +44,25 @@ async fn until_mended(stage: &Stage) -> bool {
             .bucket
             .with_objects(|all| BTreeSet::from_iter(all.keys().filter(is_note).cloned()))
     };
-    let (earlier, mut unnoted_at) = (notes(), stage.sim.now());
-    while stage.restore(Target::Latest).await.is_err() {
-        assert!(stage.sim.now() < deadline, "the damage stays");
-        if notes().is_subset(&earlier) {
-            unnoted_at = stage.sim.now();
+    let (earlier, mut noted_at) = (notes(), None);
+    // A quick repair withdraws its note, so this looks far more often than a restore can.
+    let watch = async {
+        loop {
+            if !notes().is_subset(&earlier) {
+                noted_at.get_or_insert(stage.sim.now());
+            }
+            stage.wait(5 * MILLISECOND).await;
         }
-        stage.wait(500 * MILLISECOND).await;
-        has_shown |= stage.archive_status().unwrap().has_open_gap;
+    };
+    let has_shown = tokio::select! {
+        biased;
+        never = watch => never,
+        has_shown = until_restorable(stage) => has_shown,
+    };
+    if !has_shown {
+        let noted_at = noted_at.expect("the damage is neither shown nor noted");
+        assert!(stage.sim.now() < noted_at + 6 * SECOND, "known damage is not shown");
     }
-    assert!(has_shown || stage.sim.now() < unnoted_at + 6 * SECOND, "known damage is not shown");
-    stage.until("no gap is open", || !stage.archive_status().unwrap().has_open_gap).await;
     has_shown
 }
 
@@ -85,6 +103,6 @@ fn a_damaged_marker_is_put_back() {
         stage.until_archived(stage.commit().await).await;
         stage.wait(30 * SECOND).await;
         damage(stage, |name| name.starts_with("volumes/"));
-        until_mended(stage).await;
+        until_restorable(stage).await;
     });
 }
