@@ -2,7 +2,6 @@
 //!
 //! ```text
 //! volumes/VOLUME
-//! VOLUME/recorded
 //! VOLUME/terms/NUMBER
 //! VOLUME/terms/NUMBER-NONCE
 //! VOLUME/terms/NONCE-KEYS-METADATA
@@ -62,11 +61,6 @@ impl FromStr for VolumeId {
 impl VolumeId {
     pub(crate) fn marker(self) -> String {
         format!("{MARKERS}/{self}")
-    }
-
-    /// Returns the name of a blank object, which is put before the metadata records the timeline.
-    pub(crate) fn record_note(self) -> String {
-        format!("{self}/recorded")
     }
 
     pub(crate) fn terms(self) -> String {

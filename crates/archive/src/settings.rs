@@ -20,7 +20,7 @@ pub struct Location {
 
 impl Location {
     /// A folder that is not mounted looks like an empty one. A bucket is there, or gives an error.
-    pub(crate) fn is_folder(&self) -> bool {
+    pub fn is_folder(&self) -> bool {
         self.url.starts_with("file://")
     }
 

@@ -1,7 +1,7 @@
 //! Which timeline at a location is a live volume's own, and how it goes on with it or begins another.
 
 use ledgerline_host::Host;
-use ledgerline_protocol::archiving::Manifest;
+use ledgerline_protocol::archiving::{ArchiveProgress, Manifest, ManifestId};
 use ledgerline_protocol::{Geometry, History};
 
 use crate::objects::{BLANK, Objects};
@@ -19,6 +19,8 @@ pub struct Owner {
     pub site: SiteId,
     /// The timeline at this location that its metadata records, if any.
     pub timeline: Option<u32>,
+    /// How far the metadata says that the archive has come, if it is a folder.
+    pub progress: Option<ArchiveProgress>,
 }
 
 impl Owner {
@@ -32,19 +34,19 @@ impl Owner {
         ids.retain(|id| id.cluster == self.cluster);
         let Some(timeline) = self.timeline else { return Ok(ids) };
         let id = VolumeId { cluster: self.cluster, timeline };
-        match ids.binary_search(&id) {
-            // The recorded one may have lost only its marker.
-            Err(at) if has_a_term(objects, id).await? => ids.insert(at, id),
-            // A mount point may have what a release without terms wrote while the mount was away.
-            Ok(at) if location.is_folder() && !has_a_term(objects, id).await? => {
-                match objects.get(&id.record_note()).await {
-                    Err(Error::Missing(_)) => _ = ids.remove(at),
-                    outcome => _ = outcome?,
-                }
-            }
-            _ => {}
+        // The recorded one may have lost only its marker.
+        if let Err(at) = ids.binary_search(&id)
+            && has_a_term(objects, id).await?
+        {
+            ids.insert(at, id);
         }
         Ok(ids)
+    }
+
+    /// Returns the recorded timeline and how far it has come, if the volume has published to it.
+    fn published(self) -> Option<(VolumeId, ArchiveProgress)> {
+        let progress = self.progress.filter(|it| Some(it.timeline) == self.timeline);
+        progress.map(|it| (VolumeId { cluster: self.cluster, timeline: it.timeline }, it))
     }
 
     /// Returns the recorded timeline, unless it is among these.
@@ -88,6 +90,11 @@ impl Archive {
         if let Some(id) = owner.absent_from(&ids) {
             return Err(Error::Absent(location.url.clone(), id));
         }
+        if let Some((id, progress)) = owner.published()
+            && last_manifest(&objects, id).await? < Some(progress.reached)
+        {
+            return Err(Error::Absent(location.url.clone(), id));
+        }
         if ids.len() > 1 {
             // A copy that has no timeline yet is held against that of its original.
             let own = owner.choose(&objects, location, &ids).await?;
@@ -126,6 +133,14 @@ impl Archive {
         if let Some(id) = owner.absent_from(&ids).filter(|_| location.is_folder()) {
             return Err(Error::Absent(location.url.clone(), id));
         }
+        // A release without terms may have written to both a mount point and what is mounted on it. The
+        // archive is the one that it took further.
+        if let Some((id, progress)) = owner.published()
+            && !has_a_term(&objects, id).await?
+            && last_manifest(&objects, id).await? < progress.inherited
+        {
+            return Err(Error::Absent(location.url.clone(), id));
+        }
         let own = owner.choose(&objects, location, &ids).await?.map(|id| id.timeline);
         let last = ids.last().map(|id| id.timeline).max(owner.timeline).unwrap_or(0);
         for timeline in own.into_iter().chain(last.saturating_add(1)..=last.saturating_add(RACES)) {
@@ -141,9 +156,6 @@ impl Archive {
                     let archive = Self::new(host, location, (id, geometry), Some(term));
                     // A new timeline's marker comes after its term, so nobody finds it without an owner.
                     archive.mend_marker().await?;
-                    if location.is_folder() && owner.timeline != Some(timeline) {
-                        archive.put(&id.record_note(), BLANK).await?;
-                    }
                     return Ok((archive, newest));
                 }
             }
@@ -188,6 +200,11 @@ impl Archive {
 
 async fn has_a_term(objects: &Objects, id: VolumeId) -> Result<bool, Error> {
     Ok(objects.list(&id.terms()).await?.iter().any(|it| names::parse_term(&it.name).is_some()))
+}
+
+async fn last_manifest(objects: &Objects, id: VolumeId) -> Result<Option<ManifestId>, Error> {
+    let listed = objects.list(&id.manifests()).await?;
+    Ok(listed.iter().filter_map(|it| names::parse_manifest(&it.name)).max())
 }
 
 fn goes_on_from(history: &History, newest: Option<&Manifest>) -> Result<bool, Error> {

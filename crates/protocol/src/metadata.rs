@@ -27,6 +27,12 @@ pub const WIRE_VERSION_KEY: &str = "wire-version";
 /// The key of the timeline that the volume has in an archive is this and the archive's fingerprint, in 16
 /// hex digits. The value is a `u32`, which only rises. It is written before any log goes to that timeline.
 pub const TIMELINE_PREFIX: &str = "timeline/";
+/// The key of how far an archive in a folder has come is this and the same digits. The value is an
+/// [`ArchiveProgress`](crate::archiving::ArchiveProgress).
+pub const ARCHIVE_PROGRESS_PREFIX: &str = "archive-progress/";
+/// The key of the time since which commits have waited for the archive, an `i64` of microseconds since 1970.
+/// It is there only while the archive is behind, and serves only to report the lag.
+pub const ARCHIVE_BEHIND_KEY: &str = "archive-behind";
 /// A storage node's key is this and its name. The value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
 /// A database node's key is this and its name. The value is a [`DatabaseNode`].

@@ -93,7 +93,7 @@ pub fn run(seed: u64, key: Option<Key>, script: impl AsyncFnOnce(&mut Model)) {
 
 impl Model {
     pub fn owner(&self) -> Owner {
-        Owner { cluster: CLUSTER, site: self.settings.site.id(), timeline: None }
+        Owner { cluster: CLUSTER, site: self.settings.site.id(), timeline: None, progress: None }
     }
 
     /// Opens the archive afresh, with nothing cached.

@@ -2,7 +2,7 @@
 
 use ledgerline_archive::{Archive, Error, Owner};
 use ledgerline_protocol::History;
-use ledgerline_protocol::archiving::{Manifest, ManifestId};
+use ledgerline_protocol::archiving::{ArchiveProgress, Manifest, ManifestId};
 
 use crate::model::{GEOMETRY, run};
 
@@ -13,10 +13,14 @@ fn what_the_last_release_left_in_a_mount_point_is_not_the_archive() {
         model.rounds(1).await;
         let its_folders = ["volumes/", "/manifests/", "/packs/"];
         let is_left = |name: &String| its_folders.iter().any(|it| name.contains(it));
-        model.bucket.with_objects(|all| all.retain(|name, _| is_left(name)));
+        let mut leftovers = model.bucket.with_objects(|all| all.clone());
+        leftovers.retain(|name, _| is_left(name));
+        model.rounds(1).await;
+        let progress = Some(ArchiveProgress::with(None, 1, &model.pack(1).await));
+        model.bucket.with_objects(|all| *all = leftovers);
 
         let (host, location) = (&model.host, &model.settings.location);
-        let owner = Owner { timeline: Some(1), ..model.owner() };
+        let owner = Owner { timeline: Some(1), progress, ..model.owner() };
         assert!(matches!(Archive::find_end(host, location, owner).await, Err(Error::Absent(..))));
         let resumed = Archive::resume(host, location, (owner, GEOMETRY), &History::default()).await;
         assert!(matches!(resumed, Err(Error::Absent(..))));

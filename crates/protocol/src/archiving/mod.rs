@@ -7,6 +7,7 @@
 
 mod calls;
 mod message;
+mod progress;
 pub mod veto;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use self::calls::Calls;
 pub use self::message::{
     ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest, ManifestId, Part, Stretch, Survey,
 };
+pub use self::progress::ArchiveProgress;
 use crate::metadata::Registration;
 use crate::recovery::Facts;
 use crate::status::ArchiveStatus;
@@ -98,20 +100,15 @@ pub struct Archiving {
 
 impl Archiving {
     /// Starts, stops or keeps archiving, as the storage nodes' settings call for. If they name
-    /// different archives, that of the most nodes is used.
+    /// different archives, that of the most nodes is used, unless only another has every group.
     pub fn configure(
         archiving: &mut Option<Self>,
         now: Instant,
         layout: &Layout,
         registrations: &BTreeMap<String, Registration>,
     ) {
-        let mut users: BTreeMap<u64, BTreeSet<NodeId>> = BTreeMap::new();
-        for entry in registrations.values().filter(|it| layout.nodes.contains_key(&it.id)) {
-            if let Some(archive) = entry.archive {
-                users.entry(archive).or_default().insert(entry.id);
-            }
-        }
-        let chosen = users.into_iter().max_by_key(|(_, nodes)| nodes.len());
+        let users = nodes_by_archive(layout, registrations).into_iter();
+        let chosen = users.max_by_key(|(_, nodes)| (has_every_group(layout, nodes), nodes.len()));
         let boots = Vec::from_iter(registrations.values().map(|entry| entry.boot));
         *archiving = chosen.map(|(archive, nodes)| match archiving.take() {
             Some(same) if same.archive == archive => Self { nodes, boots, ..same },
@@ -411,6 +408,25 @@ impl Archiving {
             problem: self.problem.clone().filter(|_| self.is_held_up(now)),
         }
     }
+}
+
+/// Returns the volume's storage nodes that have an archive, by its fingerprint.
+pub fn nodes_by_archive(
+    layout: &Layout,
+    registrations: &BTreeMap<String, Registration>,
+) -> BTreeMap<u64, BTreeSet<NodeId>> {
+    let mut users: BTreeMap<u64, BTreeSet<NodeId>> = BTreeMap::new();
+    for entry in registrations.values().filter(|it| layout.nodes.contains_key(&it.id)) {
+        if let Some(archive) = entry.archive {
+            users.entry(archive).or_default().insert(entry.id);
+        }
+    }
+    users
+}
+
+/// Says whether these nodes could archive the volume by themselves.
+pub fn has_every_group(layout: &Layout, nodes: &BTreeSet<NodeId>) -> bool {
+    layout.groups.iter().all(|members| members.iter().any(|it| nodes.contains(&it.voter.node)))
 }
 
 fn stretch(archived: &Tails, manifest: &Manifest, group: GroupId) -> Stretch {

@@ -499,7 +499,7 @@ fn a_volume_that_has_accepted_a_tear_begins_a_new_timeline() {
         let (host, location) = (&stage.bystander_host, stage.site().location());
         let state = stage.recorded().unwrap();
         let cluster = volumes(host, &location).await.unwrap()[0].cluster;
-        let owner = Owner { cluster, site: Default::default(), timeline: Some(1) };
+        let owner = Owner { cluster, site: Default::default(), timeline: Some(1), progress: None };
         let volume = (owner, state.layout.geometry);
         for (is_torn, timeline) in [(false, 1), (true, 2)] {
             // The writer that accepted the tear archived nothing.

@@ -1,7 +1,7 @@
 //! A folder that is not mounted is never taken for an empty archive (R18, R22).
 
 use ledgerline_archive::volumes;
-use ledgerline_protocol::metadata::TIMELINE_PREFIX;
+use ledgerline_protocol::metadata::{ARCHIVE_PROGRESS_PREFIX, TIMELINE_PREFIX};
 use ledgerline_sim::cluster::Kind;
 use ledgerline_sim::plan::{ArchivePlan, Plan};
 use ledgerline_simhost::Bucket;
@@ -124,5 +124,66 @@ fn a_folder_that_goes_under_running_nodes_shows_as_lag_and_is_named() {
         assert!(status.problem.as_ref().is_some_and(|it| it.contains("mount")), "{status:?}");
         stage.site().mount_everywhere();
         stage.demand_whole_archive().await;
+    });
+}
+
+/// Starts the site before its mount and with no record of its archive, as after an upgrade or a rebuild.
+async fn begin_again_in_the_mount_point(stage: &Stage) -> Bucket {
+    stage.until_archived(stage.commit().await).await;
+    stage.power_off(&stage.of_kind(Kind::Storage));
+    for prefix in [TIMELINE_PREFIX, ARCHIVE_PROGRESS_PREFIX] {
+        for (key, stored) in stage.bystander.list(prefix).await.unwrap() {
+            _ = stage.bystander.delete_if(&key, stored.version).await.unwrap();
+        }
+    }
+    let bare = stage.unmount_everywhere();
+    stage.restart(&stage.all());
+    stage.until_archived(stage.commit().await).await;
+    bare
+}
+
+#[test]
+fn an_archive_without_terms_is_continued_though_the_first_start_came_before_its_mount() {
+    play_times(2, in_a_folder, async |stage| {
+        begin_again_in_the_mount_point(stage).await;
+        stage.site().bucket.with_objects(|all| all.retain(|name, _| !name.contains("/terms/")));
+        stage.site().mount_everywhere();
+        let last = stage.commit().await;
+        stage.until_archived(last).await;
+        assert!(stage.catalog().await.unwrap().newest().unwrap().lsn >= last);
+    });
+}
+
+#[test]
+fn what_was_archived_in_the_mount_point_does_not_lift_the_veto() {
+    play_times(2, in_a_folder, async |stage| {
+        let bare = begin_again_in_the_mount_point(stage).await;
+        stage.site().mount_everywhere();
+        stage.until_archived(stage.commit().await).await;
+        let (copy, last) = stage.outrun_a_copy(0).await;
+        stage.of_kind(Kind::Storage).iter().for_each(|node| stage.site().unmount(node, &bare));
+        stage.start_site_on(&copy);
+        stage.always("recovery waits", 30 * SECOND, || stage.writer().is_none()).await;
+        stage.site().mount_everywhere();
+        assert_eq!(stage.await_veto().await.lsn, last);
+    });
+}
+
+#[test]
+fn the_lag_outlasts_its_writer_and_ends_with_the_outage() {
+    play_times(2, in_a_folder, async |stage| {
+        let lag = || stage.archive_status().map(|it| it.lag).unwrap_or_default();
+        for outage in [40 * SECOND, 20 * SECOND] {
+            stage.until_archived(stage.commit().await).await;
+            stage.wait(2 * SECOND).await;
+            stage.unmount_everywhere();
+            stage.commit().await;
+            stage.wait(outage).await;
+            stage.restart(&stage.of_kind(Kind::Database));
+            stage.commit().await;
+            let is_whole = || (outage..outage + 15 * SECOND).contains(&lag());
+            assert!(stage.within(2 * SECOND, is_whole).await, "{:?}", lag());
+            stage.site().mount_everywhere();
+        }
     });
 }

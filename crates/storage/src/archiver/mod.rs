@@ -63,6 +63,8 @@ struct Duties {
     survey: Option<Survey>,
     /// The site that this node has last noted in the term.
     noted_site: Option<SiteId>,
+    /// The last of an unbroken run of rounds that this node has published, if the metadata has one of them.
+    recorded_round: Option<(Epoch, u64)>,
     /// What the last survey listed, until the scrubber has taken it.
     unscrubbed: Option<(VolumeId, Arc<Catalog>)>,
     /// The groups that are in `long_jobs`, or whose job is under way.

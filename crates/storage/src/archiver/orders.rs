@@ -177,6 +177,7 @@ impl Archiver {
             archive.note_site(site).await?;
         }
         archive.publish(manifest).await?;
+        self.record_progress(&archive, manifest).await;
         let mut duties = self.duties.lock();
         duties.noted_site = Some(site);
         let last = duties.published.replace(self.store.host.now());

@@ -1,23 +1,53 @@
 //! Finds the volume's timeline, keeps the metadata's record of it, and opens it in the leader's term.
 
+use std::time::Duration;
+
 use ledgerline_archive::{Archive, Error, Owner, VolumeId};
 use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
-use ledgerline_protocol::archiving::{ArchiveOutcome, Manifest};
-use ledgerline_protocol::metadata::TIMELINE_PREFIX;
+use ledgerline_protocol::archiving::{ArchiveOutcome, ArchiveProgress, Manifest, ManifestId};
+use ledgerline_protocol::metadata::{ARCHIVE_PROGRESS_PREFIX, TIMELINE_PREFIX};
 use ledgerline_protocol::{Geometry, History};
 
 use super::Archiver;
 
+/// A round waits only this long for the metadata store, since backups go on without it.
+const RECORD_PATIENCE: Duration = Duration::from_millis(500);
+
 impl Archiver {
-    fn timeline_key(&self) -> String {
-        format!("{TIMELINE_PREFIX}{:016x}", self.settings.location.fingerprint())
+    fn key(&self, prefix: &str) -> String {
+        format!("{prefix}{:016x}", self.settings.location.fingerprint())
     }
 
     async fn owner(&self) -> Result<Owner, Error> {
-        let recorded = meta::read::<u32>(&*self.meta, &self.timeline_key()).await;
+        let recorded = meta::read::<u32>(&*self.meta, &self.key(TIMELINE_PREFIX)).await;
         let timeline = recorded.map_err(without_record)?.map(|it| it.value);
-        Ok(Owner { cluster: self.store.identity.cluster, site: self.settings.site.id(), timeline })
+        let mut progress = None;
+        if self.settings.location.is_folder() {
+            let recorded = meta::read(&*self.meta, &self.key(ARCHIVE_PROGRESS_PREFIX)).await;
+            progress = recorded.map_err(without_record)?.map(|it| it.value);
+        }
+        let (cluster, site) = (self.store.identity.cluster, self.settings.site.id());
+        Ok(Owner { cluster, site, timeline, progress })
+    }
+
+    /// Records a manifest that has been published to a folder, unless the round before went there too. After a
+    /// failure the next round tries again.
+    pub(super) async fn record_progress(&self, archive: &Archive, manifest: &Manifest) {
+        if !self.settings.location.is_folder() {
+            return;
+        }
+        let ManifestId { epoch, round, .. } = manifest.id;
+        if self.duties.lock().recorded_round != Some((epoch, round.wrapping_sub(1))) {
+            let key = self.key(ARCHIVE_PROGRESS_PREFIX);
+            let advance =
+                |recorded| Some(ArchiveProgress::with(recorded, archive.id().timeline, manifest));
+            let update = meta::update(&*self.meta, &key, advance);
+            let Some(Ok(_)) = self.store.host.timeout(RECORD_PATIENCE, update).await else {
+                return;
+            };
+        }
+        self.duties.lock().recorded_round = Some((epoch, round));
     }
 
     pub(super) async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
@@ -40,7 +70,9 @@ impl Archiver {
         let timeline = archive.id().timeline;
         if owner.timeline != Some(timeline) {
             let raise = |recorded| (recorded < Some(timeline)).then_some(timeline);
-            meta::update(&*self.meta, &self.timeline_key(), raise).await.map_err(without_record)?;
+            meta::update(&*self.meta, &self.key(TIMELINE_PREFIX), raise)
+                .await
+                .map_err(without_record)?;
             if let Some(left) = owner.timeline {
                 tracing::error!(
                     "the backup leaves timeline {left}, and begins again in {timeline}"
@@ -75,6 +107,7 @@ impl Archiver {
         let mut duties = self.duties.lock();
         (duties.archive, duties.epoch) = (Some(archive.clone()), epoch);
         (duties.published, duties.survey, duties.noted_site) = (None, None, None);
+        duties.recorded_round = None;
         Ok(archive)
     }
 

@@ -67,6 +67,7 @@ fn every_metadata_value_is_pinned() {
     pin::<metadata::VolumeState>(&mut format, "VolumeState");
     pin::<metadata::Registration>(&mut format, "Registration");
     pin::<metadata::DatabaseNode>(&mut format, "DatabaseNode");
+    pin::<ledgerline_protocol::archiving::ArchiveProgress>(&mut format, "ArchiveProgress");
     pin::<ledgerline_protocol::origin::RestorePlan>(&mut format, "RestorePlan");
     pin::<ledgerline_protocol::origin::Fetched>(&mut format, "Fetched");
     pin::<Vec<embedded::Entry>>(&mut format, "Entries");
