@@ -158,6 +158,11 @@ pub trait Log: Send + Sync {
     fn room(&self) -> Room {
         Room::UNLIMITED
     }
+    /// Tells storage that a write needs so many bytes for growth, which it lacks. Returns whether standbys are
+    /// giving up their room, so that it is worth waiting.
+    fn ask_for_room(&self, _bytes: u64) -> bool {
+        false
+    }
     /// Whether the volume has all but filled its groups, and cannot record more for now. A batch
     /// with a page beyond them would wait, and every later batch with it.
     fn has_outgrown_groups(&self) -> bool {

@@ -10,6 +10,7 @@ mod repeats;
 mod sending;
 mod status;
 mod upkeep;
+mod wanted_room;
 mod witnessing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -113,6 +114,7 @@ pub struct Leader {
     fence_check: FenceCheck,
     repair: Repair,
     standbys: Standbys,
+    wanted_room: wanted_room::WantedRoom,
     budget: Budget,
     assignments: Assignments,
     fan_out: FanOut,
@@ -195,6 +197,7 @@ impl Leader {
             fence_check: FenceCheck::default(),
             repair: Repair::new(now, policy),
             standbys: Standbys::default(),
+            wanted_room: Default::default(),
             budget: Budget::default(),
             assignments: Assignments::default(),
             fan_out,

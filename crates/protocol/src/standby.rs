@@ -12,7 +12,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
-use self::room::{Evictions, SpareRoom};
+use self::room::{Evictions, REMOVAL, SpareRoom};
 use crate::layout::{COPIES, Member, Members, READ_QUORUM, Segment, WRITE_QUORUM};
 use crate::membership::Changes;
 use crate::placement::Placer;
@@ -46,9 +46,17 @@ enum Need {
 #[derive(Clone, Debug, Default)]
 pub struct Standbys {
     evictions: Evictions,
+    /// The bytes that standbys must leave free for a write that has lacked them.
+    pub wanted_room: u64,
 }
 
 impl Standbys {
+    /// Returns the nodes that have given up a standby so lately that its room may not show yet.
+    pub fn nodes_making_room(&self, now: Instant) -> impl Iterator<Item = NodeId> {
+        let lately = self.evictions.iter().filter(move |(_, at)| now.since(**at) < 2 * REMOVAL);
+        lately.map(|(&node, _)| node)
+    }
+
     /// Adds standbys to `next` and removes them. A copy that has reached `recent` has caught up.
     pub fn plan(
         &mut self,
@@ -73,7 +81,8 @@ impl Standbys {
         let mut placer = Placer::for_standbys(next, |node| {
             may_hold(node) && is_up(node) && !roster.is_suspect(now, node)
         });
-        let mut room = SpareRoom::new(now, next, facts, recent, &mut self.evictions);
+        let mut room =
+            SpareRoom::new(now, next, facts, recent, self.wanted_room, &mut self.evictions);
 
         for group in (0..next.groups.len() as u32).map(GroupId).filter(|&it| !changes.contains(it))
         {

@@ -4,6 +4,7 @@
 //! [`Appender`], goes out in [`Action::Send`], and comes back as [`Action::Durable`].
 
 mod appender;
+mod archive_lag;
 mod fleet_events;
 mod gauges;
 mod handover;
@@ -35,6 +36,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use self::appender::{Appender, InFlight};
+use self::archive_lag::ArchiveLag;
 use self::fleet_events::FleetEvents;
 use self::gauges::Gauges;
 use self::handover::{HandOver, HandOverReply, Retirement};
@@ -125,6 +127,7 @@ struct LeaderDriver<'a> {
     restoration: Restoration,
     gauges: Gauges,
     fleet_events: FleetEvents,
+    archive_lag: ArchiveLag,
 }
 
 /// Holds the claimed epoch until it is lost or given up.
@@ -179,6 +182,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         restoration: Restoration::NotNeeded,
         gauges: Gauges::new(&host.metrics),
         fleet_events: FleetEvents::default(),
+        archive_lag: ArchiveLag::default(),
     };
     driver.leader.kept_cuts = config.kept_cuts;
     if let Some(applied) = driver.replica.applied() {
@@ -459,6 +463,7 @@ impl LeaderDriver<'_> {
         self.replica.skip(cut.clone(), changed);
         let point = self.replica.promote();
         assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
+        self.room.exchange(now, &mut self.leader);
         let state = self.leader.state();
         tracing::info!(
             "{} is the writer of epoch {}, from {}",
@@ -483,7 +488,6 @@ impl LeaderDriver<'_> {
             room: self.room.clone(),
             cannot_grow: self.cannot_grow.clone(),
         };
-        self.room.set(self.leader.room(now));
         self.replica.compute.lead(Arc::new(appender), state.history.first_batch());
         // The engine owns the confirmer, through its log.
         let compute = Arc::downgrade(&self.replica.compute);
@@ -498,9 +502,9 @@ impl LeaderDriver<'_> {
     }
 
     fn report(&mut self, now: Instant) {
-        let fleet = self.leader.status(now);
-        let room = self.leader.room(now);
-        self.room.set(room);
+        let mut fleet = self.leader.status(now);
+        self.archive_lag.review(self.node, fleet.archive.as_mut());
+        let room = self.room.exchange(now, &mut self.leader);
         self.leader.handle_room(room.for_growth);
         // A commit is refused before it would take the last of the room, so that may never be zero.
         if fleet.short_of_room

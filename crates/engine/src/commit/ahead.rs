@@ -122,6 +122,7 @@ impl Steps {
         self.handle.shares().check_commit(pages.0.lock().len())?;
         self.bytes += records.bytes();
         let need = self.need.for_bytes(records.bytes());
+        self.handle.make_room(need, &self.client).await?;
         // Nobody knows yet how many steps there will be. So a deletion that cannot finish leaves others
         // at least as much of the reserve as it has taken.
         if !self.handle.has_room_for(Need::Growth(records.bytes() as u64))
@@ -197,6 +198,7 @@ impl Steps {
         if handle.log.has_outgrown_groups() {
             return Err(Error::CannotGrow);
         }
+        handle.make_room(need, client).await?;
         let place = match handle.needs_place(need) {
             true => Some(client.unless_cancelled(handle.place_for_step(need)).await??),
             false => None,

@@ -15,12 +15,14 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::{Commit, CommitNumber, Ordered, Writer, Writes};
 use crate::spill::Spill;
-use crate::{Error, Result, TreeId};
+use crate::{Client, Error, Result, TreeId};
 
 /// A commit whose rows take more than this grows the volume.
 const SMALL_BYTES: u64 = 64 << 10;
-/// A commit that drops a tree is never refused, unless it logs more than this.
+/// A commit that drops a tree is never refused, unless it logs more than this beside its changes to the catalog.
 const MAX_DROP_BYTES: u64 = 1 << 20;
+/// Those changes may count this much for each tree that is dropped.
+const CATALOG_BYTES_PER_DROP: u64 = 2 * PAGE_SIZE as u64;
 /// What a leaf's record takes in storage, if it removes rows.
 const REMOVAL_BYTES: u64 = 256;
 /// With more rows than this, even removals may be too many to be logged in place.
@@ -31,6 +33,9 @@ const OVERHEAD_SHARE: u64 = 8;
 const AMPLE_BYTES: u64 = 1 << 30;
 /// How long a commit waits for a [`Place`] before it is refused. A long queue is normal, as few go at once.
 const MAX_PLACE_WAIT: Duration = Duration::from_secs(60);
+/// How long a write waits for standbys to be dropped. That takes the metadata store, which may be away.
+const MAX_STANDBY_WAIT: Duration = Duration::from_secs(20);
+const STANDBY_POLL: Duration = Duration::from_millis(50);
 
 /// What some work may add to the log. Nothing is taken off for compression.
 #[derive(Clone, Copy)]
@@ -105,9 +110,19 @@ impl Need {
 
     /// This, unless the commit is little more than a drop.
     pub fn unless_dropping(self, commit: &Commit) -> Self {
-        let mut rows = commit.writes.all().iter().map(|write| commit.writes.row(write));
-        let drops = rows.any(|row| row.tree == TreeId::DOOMED && row.value.is_some());
-        if drops && self.bytes() <= MAX_DROP_BYTES { Self::Nothing } else { self }
+        let rows = || commit.writes.all().iter().map(|write| commit.writes.row(write));
+        let drops = rows().filter(|row| row.tree == TreeId::DOOMED && row.value.is_some()).count();
+        if drops == 0 {
+            return self;
+        }
+        let others = rows().filter(|row| ![TreeId::CATALOG, TreeId::DOOMED].contains(&row.tree));
+        let other_bytes: usize =
+            others.map(|row| PAGE_SIZE + row.key.len() + row.value.map_or(0, <[u8]>::len)).sum();
+        let for_catalog = match (other_bytes + commit.change_bytes()) as u64 <= MAX_DROP_BYTES {
+            true => drops as u64 * CATALOG_BYTES_PER_DROP,
+            false => 0,
+        };
+        if self.bytes() <= MAX_DROP_BYTES + for_catalog { Self::Nothing } else { self }
     }
 
     #[inline]
@@ -177,7 +192,7 @@ impl Writer {
     async fn wait_for_place(&self, bytes: u64) -> Result<Place> {
         let mut crowd = self.crowd.0.clone().lock_owned().await;
         let is_free = || {
-            // In this order, as in `within_room`.
+            // In this order, as for `promised_bytes`.
             let durable = self.progress.durable_commit();
             while crowd.pop_front_if(|(commit, _)| *commit <= durable).is_some() {}
             let Room { for_growth, for_upkeep } = self.log.room();
@@ -193,6 +208,30 @@ impl Writer {
     #[inline]
     pub fn has_room_for(&self, need: Need) -> bool {
         need.fits(self.log.room(), 0)
+    }
+
+    /// Tells storage if a growth does not fit, and waits while standbys give up their room for it.
+    pub async fn make_room(&self, need: Need, client: &Client) -> Result<()> {
+        let Need::Growth(_) = need else { return Ok(()) };
+        let deadline = self.host.now() + MAX_STANDBY_WAIT;
+        loop {
+            let promised = self.promised_bytes(&mut self.promised.0.lock());
+            if need.fits(self.log.room(), promised)
+                || !self.log.ask_for_room(promised + need.bytes())
+                || self.host.now() >= deadline
+            {
+                return Ok(());
+            }
+            let deposed = self.host.timeout(STANDBY_POLL, self.progress.until(|| false));
+            client.unless_cancelled(deposed).await?.transpose()?;
+        }
+    }
+
+    /// To be called before the room is read, since that has fallen by the time that a commit is known to be durable.
+    fn promised_bytes(&self, promised: &mut VecDeque<(CommitNumber, u64)>) -> u64 {
+        let durable = self.progress.durable_commit();
+        while promised.pop_front_if(|(commit, _)| *commit <= durable).is_some() {}
+        promised.iter().map(|(_, bytes)| bytes).sum()
     }
 
     /// Calls `order`, which returns a commit's number, if there is room beside all that was promised.
@@ -215,10 +254,8 @@ impl Writer {
             return if self.has_room_for(need) { order() } else { Err(Error::DiskFull) };
         }
         let mut promised = self.promised.0.lock();
-        // In this order, since the room has fallen by the time that a commit is known to be durable.
-        let durable = self.progress.durable_commit();
-        while promised.pop_front_if(|(commit, _)| *commit <= durable).is_some() {}
-        if !need.fits(self.log.room(), promised.iter().map(|(_, bytes)| bytes).sum()) {
+        let promised_bytes = self.promised_bytes(&mut promised);
+        if !need.fits(self.log.room(), promised_bytes) {
             return Err(Error::DiskFull);
         }
         let ordered = order()?;

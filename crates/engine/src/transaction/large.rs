@@ -45,11 +45,16 @@ impl Transaction {
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
     /// Returns the room in storage that the commit still needs, and what to hold until it is ordered.
     pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<(Need, Option<Turn>)> {
-        if !self.writer()?.has_room_for(Need::of(commit, 0, 0).unless_dropping(commit)) {
+        let least = Need::of(commit, 0, 0).unless_dropping(commit);
+        self.writer()?.make_room(least, &self.client).await?;
+        if !self.writer()?.has_room_for(least) {
             return Err(Error::DiskFull);
         }
         let shares = self.writer()?.shares();
         let (mut leaves, blind) = needed_leaves(&commit.writes, shares);
+        // A drop may log ahead what it is let off.
+        let for_steps =
+            least.and(Need::Growth((leaves.len() * PAGE_SIZE) as u64)).unless_dropping(commit);
         let Commit { writes, large: Some(large), .. } = commit else {
             leaves.extend(commit.writes.all().iter().filter_map(|write| write.hint.parent_id()));
             leaves.dedup();
@@ -59,7 +64,7 @@ impl Transaction {
         };
         let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
         shares.check_commit(pages)?;
-        let (mut steps, mut turn) = (self.steps(Need::Growth(0))?, None);
+        let (mut steps, mut turn) = (self.steps(for_steps)?, None);
         self.prebuild_leaves(writes, large, &mut steps).await?;
         if self.is_worth_staging(writes, large, leaves.len()) {
             let last_writes = large.sorted.iter().map(|&at| &writes.all()[at as usize]);

@@ -157,6 +157,7 @@ impl Transaction {
         }
         if commit.large.is_some() || !handle.has_room_for(*need) {
             *need = need.unless_dropping(commit);
+            Box::pin(handle.make_room(*need, &self.client)).await?;
         }
         Ok(place)
     }

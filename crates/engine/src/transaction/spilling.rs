@@ -202,6 +202,7 @@ impl Transaction {
         self.spill_writes(0).await?;
         let spill = self.writes.spilled().expect("it has rows on disk").clone();
         let (handle, for_rows) = (self.writer()?.clone(), Need::of_rows_on_disk(&spill));
+        handle.make_room(for_rows, &self.client).await?;
         if !handle.has_room_for(for_rows) {
             return Err(Error::DiskFull);
         }

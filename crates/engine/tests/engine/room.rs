@@ -327,6 +327,30 @@ async fn a_drop_works_when_nothing_else_does() {
     eventually(|| volume.pages_with_contents() < 10).await;
 }
 
+#[tokio::test]
+async fn a_truncation_of_many_trees_works_when_nothing_else_does_but_carries_no_load_with_it() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let kept = tree_with(&writer, &[]).await;
+    let replace = async |mut transaction: Transaction, old: &[TreeId]| {
+        let mut new = Vec::new();
+        for number in 0..3_000u32 {
+            new.push(transaction.create_tree().await?);
+            let definition = [&new[0].0.to_be_bytes()[..], &[7; 600]].concat();
+            transaction.put(TreeId::CATALOG, &number.to_be_bytes(), &definition).await?;
+        }
+        for &tree in old {
+            transaction.drop_tree(tree).await?;
+        }
+        transaction.commit().await?.wait().await.map(|()| new)
+    };
+    let trees = replace(begin(&writer), &[]).await.unwrap();
+    volume.set_room(Room { for_growth: 0, for_upkeep: 0 });
+    let loaded = filling(&writer, kept, 20, 100_000).await;
+    assert_eq!(replace(loaded, &trees).await.err(), Some(Error::DiskFull));
+    assert_eq!(replace(begin(&writer), &trees).await.err(), None);
+}
+
 /// Deletes every other row of a tree of 200,000, on disks that are nearly full.
 async fn delete_half(batch_bytes: usize) -> Result<()> {
     const ROWS: u32 = 200_000;

@@ -122,14 +122,20 @@ impl Leader {
     pub(super) fn ask_to_catch_up(&mut self, now: Instant) {
         // A segment that lacks only the last moment's slices is about to have them.
         let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
-        let wants = catch_up::wants(now, self.facts(), newer, older);
+        let mut wants = catch_up::wants(now, self.facts(), newer, older);
         self.ferry(now, &wants);
         let longest_wait = match &mut self.phase {
             Phase::Open(shipping) => shipping.take_longest_wait(now),
             Phase::Recovering(_) => Duration::ZERO,
         };
         let bytes_per_second = self.budget.adjust(longest_wait, !wants.is_empty());
-        let ask = |(node, wants)| (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants }));
+        for node in self.nodes_without_wanted_room(now) {
+            wants.entry(node).or_default();
+        }
+        let wanted_room = self.wanted_room.bytes(now);
+        let ask = |(node, wants)| {
+            (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants, wanted_room }))
+        };
         self.send_each(now, wants.into_iter().map(ask).collect());
     }
 
@@ -176,6 +182,7 @@ impl Leader {
             self.repair.plan(now, &mut next, &self.roster, &self.changes, target);
             let VolumeState { layout, history, .. } = &self.state;
             let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };
+            self.standbys.wanted_room = self.wanted_room.bytes(now);
             self.standbys.plan(now, &mut next, facts, &self.repair, &self.changes, recent);
         }
         let usurpers = self.roster.usurpers(now, &next);

@@ -21,7 +21,7 @@ const JOURNALS_KEPT_FREE: u64 = 2;
 /// They also leave this share of what the node holds, for the log that comes while they are removed.
 const SHARE_KEPT_FREE: u64 = 16;
 /// The time that a node is given to remove standbys' files and report it, before it loses any more.
-const REMOVAL: Duration = Duration::from_secs(2);
+pub const REMOVAL: Duration = Duration::from_secs(2);
 /// A segment's size is only estimated. So a node that had to give one up gets no other for this long.
 const REST: Duration = Duration::from_secs(30);
 
@@ -36,6 +36,8 @@ pub struct SpareRoom<'a> {
     /// What each node has yet to copy, and what it is about to give back.
     claimed: BTreeMap<NodeId, u64>,
     freed: BTreeMap<NodeId, u64>,
+    /// The bytes of a write that has lacked room.
+    wanted: u64,
     evictions: &'a mut Evictions,
 }
 
@@ -45,11 +47,12 @@ impl<'a> SpareRoom<'a> {
         layout: &Layout,
         Facts { roster, quorum, .. }: Facts<'a>,
         recent: &Tails,
+        wanted: u64,
         evictions: &'a mut Evictions,
     ) -> Self {
         evictions.retain(|_, at| now.since(*at) < REST);
         let (sizes, claimed, freed) = Default::default();
-        let mut room = Self { now, roster, sizes, claimed, freed, evictions };
+        let mut room = Self { now, roster, sizes, claimed, freed, wanted, evictions };
         let (mut filled, mut unfilled) = (BTreeMap::<NodeId, u64>::new(), Vec::new());
         for (group, members) in layout.iter() {
             for segment in members.iter().flat_map(|member| member.segments()) {
@@ -109,6 +112,7 @@ impl<'a> SpareRoom<'a> {
         journal_bytes
             .saturating_mul(JOURNALS_KEPT_FREE)
             .saturating_add(live_bytes / SHARE_KEPT_FREE)
+            .saturating_add(if journal_bytes == 0 { 0 } else { self.wanted })
     }
 
     fn health(&self, node: NodeId) -> Health {

@@ -432,10 +432,9 @@ fn an_idle_node_folds_scattered_deletions_only_if_room_is_tight_and_then_comes_t
     }
 }
 
-/// A known limit (W580): the small commits take too little to use up the spare room, and leave no node idle.
+/// The small commits take too little to use up the spare room, and leave no node idle.
 /// With some timings the fill ends a batch early, and the insert then fits.
 #[test]
-#[should_panic(expected = "inserts stay refused")]
 fn scattered_deletions_make_room_for_a_large_insert_while_small_commits_go_on() {
     play_times(8, groups_and_journal(1, 2 << 20), async |stage| {
         let filled = Filled::new(stage, 32 << 20, 3, 1000).await;
@@ -526,4 +525,39 @@ fn standbys_give_their_room_up_before_a_write_is_refused_and_return_when_there_i
         (rows_that_fit(StandbyPolicy::ZoneOut), rows_that_fit(StandbyPolicy::Always));
     println!("{with} rows fit with standbys, and {without} without");
     assert!(with >= without * 9 / 10);
+}
+
+#[test]
+fn standbys_give_their_room_up_to_one_write_that_is_larger_than_their_margin() {
+    let fleet = |plan: &mut Plan| {
+        smaller_journals(plan);
+        (plan.nodes_by_zone, plan.groups, plan.repair.standbys) =
+            ([3; 3], 9, StandbyPolicy::Always);
+    };
+    play_times(1, fleet, async |stage| {
+        let (tree, mut rows) = (tree_on_small_disks(stage).await, 0);
+        while begin(stage).room_for_growth() > 7 << 20 {
+            insert(stage, tree, rows..rows + 5, 100_000).await.unwrap();
+            rows += 5;
+            stage.wait(SECOND / 2).await;
+        }
+        assert!(standbys(stage).len() > 18);
+        assert_eq!(insert(stage, tree, rows..rows + 100, 100_000).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_tree_that_is_dropped_under_a_snapshot_gives_its_room_back_once_that_ends() {
+    play_times(1, groups_and_journal(4, 2 << 20), async |stage| {
+        let filled = Filled::new(stage, 32 << 20, 4, 1000).await;
+        let held = stage.gauge("storage_live_bytes");
+        let mut report = engine(&stage.replicas()[0]).connect(0).begin(Isolation::RepeatableRead);
+        let snapshot = report.statement().unwrap();
+        report.get(&snapshot, filled.kept, b"").await.unwrap();
+        drop_tree(stage, filled.doomed).await;
+        stage.wait(40 * SECOND).await;
+        drop((snapshot, report));
+        let is_back = || stage.gauge("storage_live_bytes") < held - held / 6;
+        stage.until("the room comes back", is_back).await;
+    });
 }

@@ -29,12 +29,9 @@ const OLD_SHARE_OF_EXTENSION: u64 = 8;
 
 /// A segment is rewritten once the pages that it has freed may take this fraction of it. As the disk
 /// fills that falls, as far as the second, so that freed pages take less than half of what is spare.
+/// The same goes for versions that readers have let go, which is what pages freed under a snapshot become.
 const FREED_SHARE: u64 = 4;
 const FREED_SHARE_WHEN_SHORT: u64 = 64;
-/// Layers are rewritten once the versions that readers have let go take this fraction of them, or
-/// the second if the disk is short of room.
-const BACKLOG_SHARE: u64 = 4;
-const BACKLOG_SHARE_WHEN_SHORT: u64 = 32;
 /// On the reserve, a segment is also folded once its records take this fraction of it. A few bytes
 /// remove a row of any length, so that is about a record for every third page.
 const UNFOLDED_SHARE: u64 = 2048;
@@ -68,7 +65,7 @@ pub enum Reason {
     Space,
     /// Deletions live on the disk's reserve, and their records must be folded to give it back.
     Reserve,
-    /// Room is tight, no log comes, and the records may remove many rows.
+    /// The records may remove many rows, and a write lacks room, or room is tight and no log comes.
     Rows,
 }
 
@@ -145,6 +142,19 @@ impl<'a> Planner<'a> {
     /// For a node that gets no log, and has room for its longest merge.
     pub fn at_leisure(self, is_at_leisure: bool) -> Self {
         Self { is_at_leisure, ..self }
+    }
+
+    /// Once a write has lacked room, room is tight however much is spare, and worth a merge however busy the node is.
+    pub fn for_refused_write(self, is_refused: bool) -> Self {
+        match is_refused {
+            true => Self {
+                is_tight: true,
+                is_at_leisure: true,
+                freed_share: FREED_SHARE_WHEN_SHORT,
+                ..self
+            },
+            false => self,
+        }
     }
 
     /// Returns what is worth merging in one segment now. The inputs are sound, end after
@@ -231,11 +241,9 @@ impl<'a> Planner<'a> {
         let gain_in = |it: &Arc<Layer>| it.info.released_bytes(&self.needed);
         let gain = layers.iter().map(gain_in).fold(0, u64::saturating_add);
         let bytes: u64 = layers.iter().map(|layer| layer.info.bytes).sum();
-        let enough = match self.is_short_of_room {
-            true => bytes / BACKLOG_SHARE_WHEN_SHORT,
-            false => (bytes / BACKLOG_SHARE).max(self.limits.merge_bytes / 8),
-        };
-        gain_in(&layers[0]) > 0 && gain > enough
+        let least =
+            if self.is_tight || self.is_short_of_room { 0 } else { self.limits.merge_bytes / 8 };
+        gain_in(&layers[0]) > 0 && gain > (bytes / self.freed_share).max(least)
     }
 }
 

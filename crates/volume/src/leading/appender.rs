@@ -72,6 +72,10 @@ impl Log for Appender {
         self.room.get()
     }
 
+    fn ask_for_room(&self, bytes: u64) -> bool {
+        self.room.ask_for(bytes)
+    }
+
     fn has_outgrown_groups(&self) -> bool {
         self.cannot_grow.load(Relaxed)
     }

@@ -2,13 +2,19 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use ledgerline_host::Instant;
 use ledgerline_log::port::Room;
+use ledgerline_protocol::leader::Leader;
 
-/// Only the leader's task changes it.
+/// Commits raise `wanted`, and only the leader's task changes the rest.
 #[derive(Default)]
 pub struct SharedRoom {
     for_growth: AtomicU64,
     for_upkeep: AtomicU64,
+    /// The least room for growth on a node whose standbys take some.
+    beside_standbys: AtomicU64,
+    /// The most that a write has lacked room for since the leader last looked.
+    wanted: AtomicU64,
 }
 
 impl SharedRoom {
@@ -19,9 +25,23 @@ impl SharedRoom {
         }
     }
 
-    pub fn set(&self, room: Room) {
+    fn set(&self, room: Room) {
         self.for_growth.store(room.for_growth, Relaxed);
         self.for_upkeep.store(room.for_upkeep, Relaxed);
+    }
+
+    /// Returns whether standbys are in the way.
+    pub fn ask_for(&self, bytes: u64) -> bool {
+        self.wanted.fetch_max(bytes, Relaxed);
+        bytes >= self.beside_standbys.load(Relaxed)
+    }
+
+    /// Tells the leader what is wanted, and takes its latest figures.
+    pub fn exchange(&self, now: Instant, leader: &mut Leader) -> Room {
+        leader.handle_wanted_room(now, self.wanted.swap(0, Relaxed));
+        self.set(leader.room(now));
+        self.beside_standbys.store(leader.room_beside_standbys(now), Relaxed);
+        self.get()
     }
 
     /// Counts a durable batch, until the nodes' own figures are next read.
