@@ -76,7 +76,8 @@ groups:
         annotations: { summary: "An old snapshot holds {{ $value | humanize1024 }}B of disk on every copy" }
 
       - alert: ArchiveBehind
-        expr: ledgerline_archive_lag_milliseconds / 1000 > 5
+        # Whichever node is the writer, so that a failover does not begin the minute again.
+        expr: max(ledgerline_archive_lag_milliseconds) / 1000 > 5
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The backup is {{ $value | humanizeDuration }} behind" }
@@ -105,7 +106,7 @@ groups:
         annotations: { summary: "A replication slot is lost, and its consumer needs a new copy" }
 
       - alert: SubscriptionFailing
-        expr: ledgerline_subscriptions_failing > 0
+        expr: max(ledgerline_subscriptions_failing) > 0
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "A subscription has stopped, and its source keeps its log meanwhile" }
@@ -151,10 +152,20 @@ groups:
         annotations: { summary: "{{ $value }} nodes cannot use the certificates on their disks, and may not restart" }
 
       - alert: NodeDown
-        expr: count by (zone) (up{job="ledgerline"} == 0)
+        # A node that waits to be adopted serves its metrics, and nothing else.
+        expr: count by (zone) (up{job="ledgerline"} == 0 or ledgerline_starting == 1)
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "{{ $value }} nodes of zone {{ $labels.zone }} do not answer" }
+
+      - alert: CopyMissing
+        # For a node that Prometheus reaches and the writer does not, or whose disk does not count.
+        expr: >
+          sum(ledgerline_groups{copies="5"}) > 0
+          unless on () (up{job="ledgerline"} == 0 or ledgerline_starting == 1 or ledgerline_repair_newcomers > 0)
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} groups lack a copy, and none is being made" }
 
       - alert: StatementPanicked
         expr: increase(ledgerline_statement_panics_total[15m]) > 0

@@ -51,6 +51,32 @@ tests:
       - <<: *firing
         exp_samples: [{ labels: '{alertname="ZoneLost"}', value: 1 }, { labels: '{alertname="NodeDown"}', value: 1 }]
 
+  - name: a node that serves only its metrics is down
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'up{job="ledgerline",zone="c",instance="store-c1"}', values: "1x20" }
+      - { series: 'ledgerline_starting{zone="c",instance="store-c1"}', values: "1x20" }
+      - &five_copies { series: 'ledgerline_groups{instance="db-1",copies="5"}', values: "400x20" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 18m, exp_samples: [{ labels: '{alertname="NodeDown"}', value: 1 }] }
+
+  - name: a copy that stays missing is reported though every node answers
+    interval: 1m
+    input_series: [*writable, *five_copies]
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [] }
+      - { <<: *firing, eval_time: 18m, exp_samples: [{ labels: '{alertname="CopyMissing"}', value: 1 }] }
+
+  - name: the archive stays behind through a failover
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_archive_lag_milliseconds{instance="db-1"}', values: "60000 120000 180000 0" }
+      - { series: 'ledgerline_archive_lag_milliseconds{instance="db-2"}', values: "0 0 0 240000" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 3m, exp_samples: [{ labels: '{alertname="ArchiveBehind"}', value: 1 }] }
+
   - name: a zone stays lost when no writer is left to count copies
     interval: 1m
     input_series:

@@ -377,7 +377,9 @@ async fn status(
     let deadline = Instant::now() + Duration::from_secs(wait.unwrap_or(0).into());
     let mut status = observer.observe(true).await;
     let is_warm = |status: &crate::status::Status| status.nodes.iter().all(|node| !node.warming);
-    while !(status.allows_next_restart() && is_warm(&status)) && Instant::now() < deadline {
+    while !(status.health == crate::status::Health::Healthy && is_warm(&status))
+        && Instant::now() < deadline
+    {
         tokio::time::sleep(WAIT_POLL).await;
         status = observer.observe(true).await;
     }
@@ -386,7 +388,10 @@ async fn status(
     // A reader that has seen enough, such as `head`, is no error.
     writeln!(std::io::stdout(), "{text}").ok();
     // A cache that is still cold is no failure: a large one under a light load can take an hour to fill.
-    ensure!(wait.is_none() || status.allows_next_restart(), "the cluster is not healthy");
+    ensure!(
+        wait.is_none() || status.health == crate::status::Health::Healthy,
+        "the cluster is not healthy"
+    );
     Ok(())
 }
 

@@ -191,7 +191,7 @@ impl Db {
             .route("/replica", check(DbReport::is_fresh_replica));
         match cluster.console_token() {
             Ok(token) => {
-                let observer = Arc::new(Observer::on(host, cluster.clone(), None)?);
+                let observer = Arc::new(Observer::on(host, cluster.clone(), None)?.lasting());
                 Ok(checks.merge(console::routes(console::status_api(observer), &token)))
             }
             Err(_) if cluster.secrets.is_none() => Ok(checks),

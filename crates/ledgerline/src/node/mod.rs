@@ -71,6 +71,7 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
 /// Holds what control calls can reach.
 struct Controls {
     name: String,
+    began: std::time::Instant,
     recent: Recent,
     /// These two are set on a storage node.
     damaged_groups: Option<Gauge>,
@@ -86,6 +87,7 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     let mut host = real::host(cluster.node_tls()?);
     let controls = Arc::new(Controls {
         name: node.name.clone(),
+        began: std::time::Instant::now(),
         recent,
         damaged_groups: (node.role == Role::Storage)
             .then(|| ledgerline_storage::damaged_segments(&host.metrics)),
@@ -105,7 +107,11 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     measure_process(&host.metrics, node.data.clone());
 
     let until_told = async {
+        // Metrics are served meanwhile, and a storage node may wait here for an operator.
+        let starting = host.metrics.gauge("starting", "1 until the node has begun its work");
+        starting.set(1);
         start(&cluster, &node, &host, &controls).await?;
+        starting.set(0);
         let db = controls.db.get().cloned();
         upgrade::start(&cluster, &host, move || {
             db.as_ref().is_some_and(|db| db.report(false).takes_writes())
@@ -245,6 +251,7 @@ impl Controls {
                     pid: std::process::id(),
                     release: RELEASE.into(),
                     wire_version: ledgerline_host::WIRE_VERSION,
+                    uptime: Some(self.began.elapsed()),
                     certificates: certificates::state(),
                     home: Home::of_this_process(),
                     events: if history { self.recent.events() } else { Vec::new() },

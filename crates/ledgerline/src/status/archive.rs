@@ -1,18 +1,20 @@
 //! The state of continuous backup, as `status` and the console show it.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledgerline_protocol::archiving::{has_every_group, nodes_by_archive};
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::status::ArchiveStatus;
 use serde::Serialize;
 
-use super::observation::Records;
+use super::observation::{Observation, Records};
 use super::render::{count, size, span};
 use super::{Problem, unix_ms};
 
 /// The archive is meant to stay within this much of the last commit.
 const MOST_LAG: Duration = Duration::from_secs(5);
+/// A rolling restart has been abandoned once no storage node has started for this long.
+const LONGEST_RESTART_PAUSE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Serialize)]
 pub struct Archive {
@@ -72,13 +74,23 @@ fn is_lag_known(status: &ArchiveStatus) -> bool {
 /// every group. Only more restarts can end that.
 pub(super) fn is_partly_set(records: &Records) -> bool {
     let Some(VolumeState { layout, .. }) = &records.volume else { return false };
-    let settings = records.storage.values().filter_map(|entry| Some((entry.id, entry.archive?)));
-    let settings = BTreeMap::from_iter(settings);
-    let has_every_group = |archive: &u64| {
-        let mut groups = layout.groups.iter();
-        groups.all(|members| members.iter().any(|it| settings.get(&it.voter.node) == Some(archive)))
+    let archives = nodes_by_archive(layout, &records.storage);
+    !archives.is_empty() && !archives.values().any(|nodes| has_every_group(layout, nodes))
+}
+
+/// Says whether a rolling restart is changing `archive`. Until it ends, the cluster has no one archive by which
+/// to be judged: the old one may be lost, and the new one cannot begin.
+pub(super) fn is_being_changed(records: &Records, seen: &[Observation]) -> bool {
+    let node = |it: &Observation| {
+        Some((records.storage.get(&it.known.name)?.archive, it.report.as_ref()?.uptime))
     };
-    !settings.is_empty() && !BTreeSet::from_iter(settings.values()).into_iter().any(has_every_group)
+    is_mid_change(&Vec::from_iter(seen.iter().filter_map(node)))
+}
+
+/// Takes each storage node's archive and uptime.
+fn is_mid_change(nodes: &[(Option<u64>, Option<Duration>)]) -> bool {
+    nodes.windows(2).any(|pair| pair[0].0 != pair[1].0)
+        && nodes.iter().filter_map(|it| it.1).any(|uptime| uptime < LONGEST_RESTART_PAUSE)
 }
 
 pub(super) fn partly_set() -> Problem {
@@ -88,7 +100,7 @@ pub(super) fn partly_set() -> Problem {
     )
 }
 
-pub(super) fn unsurveyed() -> Problem {
+fn unsurveyed() -> Problem {
     super::diagnose::problem(
         "It is not yet known whether the archive can be restored.",
         "Storage is listing it. If this lasts, see ArchiveUpkeepFailing in the runbook.",
@@ -138,6 +150,15 @@ pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_change_that_is_complete_or_abandoned_is_not_under_way() {
+        let (new, old) = (Some(Duration::ZERO), Some(LONGEST_RESTART_PAUSE));
+        assert!(is_mid_change(&[(Some(1), new), (None, old)]));
+        assert!(is_mid_change(&[(Some(1), new), (Some(2), old)]));
+        assert!(!is_mid_change(&[(Some(1), old), (None, old)]));
+        assert!(!is_mid_change(&[(Some(1), new), (Some(1), old)]));
+    }
 
     #[test]
     fn an_archive_is_not_called_sound_until_it_has_been_surveyed() {

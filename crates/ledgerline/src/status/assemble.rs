@@ -138,10 +138,14 @@ pub(super) fn status(
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
     status.problems.extend(strangers.iter().map(|report| diagnose::stranger(&report.name)));
-    if archive.is_some() && records.as_ref().is_ok_and(super::archive::is_partly_set) {
-        status.problems.push(super::archive::partly_set());
-    } else {
-        status.problems.extend(archive.into_iter().flat_map(super::archive::problems));
+    let mut of_archive = match archive {
+        Some(_) if records.as_ref().is_ok_and(super::archive::is_partly_set) => {
+            vec![super::archive::partly_set()]
+        }
+        _ => archive.map(super::archive::problems).unwrap_or_default(),
+    };
+    if !records.as_ref().is_ok_and(|it| super::archive::is_being_changed(it, &seen)) {
+        status.problems.append(&mut of_archive);
     }
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
@@ -150,6 +154,7 @@ pub(super) fn status(
     // counts as healthy.
     status.problems.extend(super::certificates::expiring(reports));
     status.problems.extend(databases.iter().filter_map(|db| diagnose::small_cache(db)));
+    status.problems.append(&mut of_archive);
     status.headline = match is_unlisted {
         true => "no node could be asked".to_owned(),
         false => headline(&status),
@@ -474,6 +479,7 @@ mod tests {
             pid: 1,
             release: String::new(),
             wire_version: 0,
+            uptime: None,
             home: None,
             certificates: None,
             events: vec![],

@@ -57,6 +57,8 @@ pub struct Report {
     /// The newest that it reads.
     pub wire_version: u16,
     #[serde(default)]
+    pub uptime: Option<Duration>,
+    #[serde(default)]
     pub home: Option<Home>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certificates: Option<crate::config::certificates::State>,
@@ -349,15 +351,9 @@ pub struct Groups {
 }
 
 impl Status {
-    /// Says whether the cluster is healthy, or lacks only the rest of a rolling restart to be so.
-    pub fn allows_next_restart(&self) -> bool {
-        let needs_restarts = |problem: &Problem| problem.what == archive::partly_set().what;
-        self.health == Health::Healthy
-            || self.health == Health::Degraded && self.problems.iter().all(needs_restarts)
-    }
-
-    pub fn awaits_survey(&self) -> bool {
-        self.problems.iter().any(|problem| problem.what == archive::unsurveyed().what)
+    /// Says whether the writer has yet to learn that the archive can be restored.
+    pub fn awaits_archive(&self) -> bool {
+        self.archive.as_ref().is_some_and(|archive| archive.windows.is_none() || archive.open_gap)
     }
 
     pub fn writer(&self) -> Option<&NodeView> {

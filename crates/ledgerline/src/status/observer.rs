@@ -1,5 +1,6 @@
 //! Asking every node, and the metadata store, at once and against a deadline.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -33,6 +34,8 @@ pub struct Observer {
     pub caller: ControlClient,
     /// These nodes were registered the last time that the metadata store answered.
     registered: Mutex<Vec<KnownNode>>,
+    /// The file may have changed since it was read, so the registrations overrule it.
+    outlives_file: bool,
     last: tokio::sync::Mutex<Option<(Instant, Status)>>,
 }
 
@@ -49,8 +52,14 @@ impl Observer {
             host: host.clone(),
             caller: ControlClient::new(host),
             registered: Mutex::default(),
+            outlives_file: false,
             last: tokio::sync::Mutex::default(),
         })
+    }
+
+    /// For an observer that goes on while nodes are moved and removed.
+    pub fn lasting(self) -> Self {
+        Self { outlives_file: true, ..self }
     }
 
     pub async fn report(&self, address: &Address, history: bool) -> Option<Report> {
@@ -112,18 +121,34 @@ impl Observer {
             known_nodes.retain(|known| !seen.iter().any(|it| known.is(&it.known)));
             seen.extend(self.poll(known_nodes, request).await);
         }
-        assemble::status(&self.cluster, seen, records, password.as_deref())
+        assemble::status(&self.current_file(), seen, records, password.as_deref())
     }
 
     /// Returns the nodes of the cluster. The file may have been read before a node was added, so
     /// registrations count too.
     fn known_nodes(&self) -> Vec<KnownNode> {
-        let listed = self.cluster.nodes.iter().map(|node| KnownNode::listed(node, &self.cluster));
+        let file = self.current_file();
+        let listed = file.nodes.iter().map(|node| KnownNode::listed(node, &self.cluster));
         let all = self.registered.lock().clone().into_iter().chain(listed);
         all.map(|known| (known.name.clone(), known))
             .collect::<BTreeMap<_, _>>()
             .into_values()
             .collect()
+    }
+
+    /// Returns the file, without the nodes of which it may be out of date.
+    fn current_file(&self) -> Cow<'_, Cluster> {
+        let (mut file, registered) = (Cow::Borrowed(&self.cluster), self.registered.lock());
+        if self.outlives_file && !registered.is_empty() {
+            let places = BTreeMap::from_iter(
+                registered.iter().map(|it| (&it.name, (&it.address, &it.zone))),
+            );
+            file.to_mut().nodes.retain(|node| {
+                node.role == Role::Meta
+                    || places.get(&node.name) == Some(&(node.advertised(), &node.zone))
+            });
+        }
+        file
     }
 
     async fn poll(

@@ -607,5 +607,5 @@ async fn a_rolling_restart_that_turns_backups_on_can_wait_after_its_first_node()
     cluster
         .until_status("the lack shows", |it| it.complaints().contains("Nothing is being backed up"))
         .await;
-    assert!(cluster.run("status --wait 120").await.starts_with("DEGRADED"));
+    assert!(cluster.run("status --wait 120").await.starts_with("HEALTHY"));
 }

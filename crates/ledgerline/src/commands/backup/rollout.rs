@@ -29,7 +29,7 @@ pub struct Rollout {
 
 impl Rollout {
     pub fn new(observer: Observer, origin: Origin) -> Self {
-        Self { observer, origin }
+        Self { observer: observer.lasting(), origin }
     }
 
     /// Returns the origin of the restore that has been begun on a cluster and not finished.

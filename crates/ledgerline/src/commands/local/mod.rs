@@ -182,7 +182,7 @@ impl<'a> Launch<'a> {
                 let settled = status.nodes.iter().all(|node| {
                     node.trouble.is_none() || self.lost.iter().any(|lost| lost.name == node.name)
                 });
-                if settled && !status.awaits_survey()
+                if settled && !status.awaits_archive()
                     || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
                 {
                     return Ok(());
