@@ -11,6 +11,7 @@ mod sending;
 mod slow_links;
 mod status;
 mod upkeep;
+mod wanted_room;
 mod witnessing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -120,6 +121,7 @@ pub struct Leader {
     fence_check: FenceCheck,
     repair: Repair,
     standbys: Standbys,
+    wanted_room: wanted_room::WantedRoom,
     budget: Budget,
     assignments: Assignments,
     fan_out: FanOut,
@@ -204,6 +206,7 @@ impl Leader {
             fence_check: FenceCheck::default(),
             repair: Repair::new(now, policy),
             standbys: Standbys::default(),
+            wanted_room: Default::default(),
             budget: Budget::default(),
             assignments: Assignments::default(),
             fan_out,
