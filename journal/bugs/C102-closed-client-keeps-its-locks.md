@@ -10,7 +10,7 @@ Found by a model testing clients and drivers.
 `Socket::has_ended` in `crates/server/src/socket.rs` looks for the end of the stream behind at most `MAX_READ_AHEAD`, 64 kB. `POLLRDHUP` would see further, though not behind a full socket buffer.
 
 ## Fix
-None yet.
+As A10.
 
 ## Test
-`checks/known-bugs/C102-closed-client-keeps-its-locks.py`, which is expected to fail.
+`a_closed_connection_is_noticed_behind_any_amount_of_requests`, and `a_client_that_is_probed_behind_its_requests_gets_all_its_replies`.

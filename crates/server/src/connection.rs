@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ledgerline_engine::usage::Usage;
+use ledgerline_engine::usage::{Usage, WaitEvent};
 use ledgerline_host::real::PendingSlot;
 use ledgerline_sql::session::{Backend, Block, Formats, Interrupt, Session};
 use ledgerline_value::panics::Panic;
@@ -107,6 +107,7 @@ async fn converse(
     let socket = Mutex::new(Socket::new(
         handshake.stream,
         Outbox::new(backend.clone(), assignment.clone(), shared.stages.clone()),
+        backend.client.account().charge(),
     ));
     {
         let client = Client::new(
@@ -127,18 +128,20 @@ async fn converse(
         };
         let mut requests = pin!(connection.run());
         let mut interrupts = backend.interrupt_watch();
-        let (mut usage, mut grace) = (Usage::default(), None);
+        let (mut usage, mut grace, mut is_asleep) = (Usage::default(), None, false);
         // Each poll runs requests until they have to wait, and then sends the replies that may leave.
         poll_fn(|task| {
             backend.watch(task.waker());
             // A long statement reads nothing from the socket, so it is asked now and then to look
             // whether its client is still there.
-            if backend.take_doubt() && socket.lock().has_ended(task) {
+            let is_waiting = || is_asleep || !backend.client.blocking_clients().is_empty();
+            if backend.take_doubt() && socket.lock().has_ended(task, is_waiting) {
                 backend.interrupt(Interrupt::Terminate);
             }
             backend.show_wait(None);
             let (polled, wait) =
                 usage.during(|| interrupts.during(|| requests.as_mut().poll(task)));
+            is_asleep = wait == Some(WaitEvent::Sleep);
             watch_grace(&backend, &mut grace, task);
             let mut socket = socket.lock();
             socket.send(task);
