@@ -10,7 +10,10 @@ Found by a model testing a record of clients under faults.
 `Writer::wait_for_durable` in `crates/engine/src/commit/writer.rs` heeds no cancel, and its callers in `commit/ahead.rs` and `order_spill` in `transaction/trees.rs` do not wrap it in `unless_cancelled`. `next_transaction` in `crates/sql/src/ddl/concurrently.rs` waits for its ticket without `interruptible`.
 
 ## Fix
-None yet.
+Each wait for storage or for the applier that a transaction makes before it is ordered goes through `unless_cancelled`: steps of new pages, spills, new trees, counters and admission.
+Nothing is committed at those points, so the error is true. The build was waiting in `create_tree`, and not in `next_transaction`.
+
+A commit from temporary files that is already ordered still waits for the applier, since its locks must last until then.
 
 ## Test
-`checks/known-bugs/A9-large-write-ignores-timeouts-while-storage-stalls.py`, which is expected to fail.
+`a_write_that_waits_for_stalled_storage_can_be_cancelled_and_leaves_nothing`.

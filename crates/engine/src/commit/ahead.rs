@@ -170,7 +170,7 @@ impl Steps {
         {
             self.finish(oldest).await?;
         }
-        self.handle.admit().await?;
+        self.client.unless_cancelled(self.handle.admit()).await??;
         let commit = self.order(need, |writer| writer.order_task(task, Writes::default())).await?;
         let (ordered, small_commits) = (self.handle.host.now(), self.handle.small_commits());
         self.in_flight.push_back(Step { commit, ordered, small_commits });
@@ -182,7 +182,7 @@ impl Steps {
     pub async fn merge(self, take_rows: impl FnOnce() -> Box<Commit>) -> Result<CommitNumber> {
         // The rows refer to the values that were logged, which must therefore be in earlier batches.
         self.applied().await?;
-        self.handle.room().await?;
+        self.client.unless_cancelled(self.handle.room()).await??;
         self.order(self.need, |writer| writer.order(take_rows())).await
     }
 
@@ -211,7 +211,7 @@ impl Steps {
     /// Waits until a step is durable, and then rests if the writer is busy.
     async fn finish(&mut self, step: Step) -> Result<()> {
         let handle = &self.handle;
-        handle.wait_for_durable(step.commit).await?;
+        self.client.unless_cancelled(handle.wait_for_durable(step.commit)).await??;
         self.durable += 1;
         let now = handle.host.now();
         let others = handle.small_commits() - step.small_commits;
@@ -229,7 +229,7 @@ impl Steps {
     /// Waits until all steps so far are in batches.
     pub async fn applied(&self) -> Result<()> {
         let last = self.in_flight.back().map(|step| step.commit);
-        self.handle.progress.applied(last.unwrap_or_default()).await
+        self.client.unless_cancelled(self.handle.progress.applied(last.unwrap_or_default())).await?
     }
 
     fn gives_way(&self) -> bool {

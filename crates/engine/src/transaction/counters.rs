@@ -88,7 +88,7 @@ impl Transaction {
             stored = Box::pin(self.read_stored(id)).await?;
         }
         if !handle.has_room() {
-            Box::pin(handle.admit()).await?;
+            Box::pin(self.client.unless_cancelled(handle.admit())).await??;
         }
         let mut shard = handle.sequences.shard(id).lock();
         let sequence =
@@ -116,7 +116,7 @@ impl Transaction {
     /// Sets a counter, outside the transaction. Call this too when the counter's `step` changes.
     pub async fn set_counter(&mut self, id: u64, to: Counter) -> Result<()> {
         let handle = self.writer()?.clone();
-        handle.admit().await?;
+        self.client.unless_cancelled(handle.admit()).await??;
         let mut shard = handle.sequences.shard(id).lock();
         let commit = log(&handle.writer, &[(id, to)])?;
         shard.insert(id, Sequence { current: Some(to), commit, ..Sequence::default() });

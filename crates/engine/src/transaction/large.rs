@@ -121,7 +121,7 @@ impl Transaction {
         }
         // The leaves that the last spill makes count too.
         let last_spill = self.trees.as_ref().map(|trees| trees.last_spill()).unwrap_or_default();
-        self.writer()?.progress.applied(last_spill).await?;
+        self.client.unless_cancelled(self.writer()?.progress.applied(last_spill)).await??;
         let positions = self.writes.last_in_order(positions);
         let (mut parts, mut start) = (Vec::new(), 0);
         while start < positions.len() {
@@ -205,7 +205,7 @@ impl Transaction {
         let turn = self.client.unless_cancelled(handle.staging_turn.clone().lock_owned()).await?;
         let mut worth_a_pass = many..usize::MAX;
         loop {
-            handle.progress.applied(handle.last_commit()).await?;
+            self.client.unless_cancelled(handle.progress.applied(handle.last_commit())).await??;
             let left = large.staged.as_ref().map_or(0, Staged::left_to_applier);
             if !worth_a_pass.contains(&left) {
                 return Ok(Some(turn));
@@ -293,7 +293,8 @@ impl Transaction {
         let (handle, watch) = (self.writer()?.clone(), Watch::new(leaves));
         // Every batch after the views that are taken below is then noted in the watch.
         let watching = Task::Watch(Arc::downgrade(&watch));
-        handle.progress.applied(handle.writer.order_task(watching, Writes::default())?).await?;
+        let watched = handle.writer.order_task(watching, Writes::default())?;
+        self.client.unless_cancelled(handle.progress.applied(watched)).await??;
 
         let sorted = Sorted { writes, positions: &large.sorted };
         let prebuilt = large.prebuilt_runs.iter().map(PrebuiltRun::rows_with_ends).collect();

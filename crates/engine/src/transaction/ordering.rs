@@ -147,7 +147,7 @@ impl Transaction {
     pub(super) async fn admit(&self, commit: &Commit, need: &mut Need) -> Result<Option<Place>> {
         let handle = self.writer()?;
         if !handle.has_room() {
-            Box::pin(handle.admit()).await?;
+            Box::pin(self.client.unless_cancelled(handle.admit())).await??;
             self.client.check_cancelled()?;
         }
         let mut place = None;

@@ -114,7 +114,8 @@ impl Shadower {
     pub async fn start(supply: PageSupply) -> Result<Self> {
         let (changed, handle) = (Arc::<ChangedPages>::default(), &supply.steps.handle);
         let watching = Task::WatchAll(Arc::downgrade(&changed));
-        handle.progress.applied(handle.writer.order_task(watching, Writes::default())?).await?;
+        let watched = handle.writer.order_task(watching, Writes::default())?;
+        supply.steps.client.unless_cancelled(handle.progress.applied(watched)).await??;
         Ok(Self {
             memory: supply.steps.client.account().charge(),
             supply,
@@ -134,9 +135,17 @@ impl Shadower {
         // The first wait gets those commits' pages into the set. The second gets every batch that is in
         // the set into the views, since the applier notes a batch before it publishes it.
         let handle = self.supply.steps.handle.clone();
-        handle.progress.applied(handle.last_commit()).await?;
+        self.supply
+            .steps
+            .client
+            .unless_cancelled(handle.progress.applied(handle.last_commit()))
+            .await??;
         let changed = self.changed.take();
-        handle.progress.applied(handle.last_commit()).await?;
+        self.supply
+            .steps
+            .client
+            .unless_cancelled(handle.progress.applied(handle.last_commit()))
+            .await??;
 
         let earlier = std::mem::take(&mut self.replacements).into();
         let mut search = Search {
