@@ -10,7 +10,8 @@ Found by a model testing recovery and repair.
 `crates/sql/src/ddl/concurrently.rs`, `lock_partition`, polls `writers.remain()` without ever asking for the lock again, so the wait is not in the graph. `outwait_lockers` does ask.
 
 ## Fix
-None yet.
+The detach outwaits its rivals, as in T105, and only then asks for its locks (`lock_all_when_free`). It still commits in one step. So where transactions overlap without end,
+new ones queue for moments of 5 ms, doubling to 500. Its place in a queue fails no request with `NOWAIT` or a `lock_timeout`.
 
 ## Test
-`checks/known-bugs/G2-detach-concurrently-deadlock-is-not-detected.py`, which is expected to fail.
+`a_deadlock_with_a_statement_that_outwaits_older_transactions_is_found`.

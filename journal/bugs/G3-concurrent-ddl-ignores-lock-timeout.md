@@ -10,7 +10,7 @@ Found by a model testing recovery and repair.
 `crates/sql/src/ddl/concurrently.rs`: `outwait_lockers` cuts the wait into pieces of at most `LONGEST_WAIT`, each with a new timeout, and `lock_partition` polls.
 
 ## Fix
-None yet.
+As T105. The timeout applies to each transaction that is waited for, as in PostgreSQL.
 
 ## Test
-`checks/known-bugs/G3-concurrent-ddl-ignores-lock-timeout.py`, which is expected to fail.
+`crates/sql/tests/schedules/online_changes.txt`.

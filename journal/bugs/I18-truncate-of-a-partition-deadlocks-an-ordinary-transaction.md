@@ -10,7 +10,8 @@ Found by a model testing partitions.
 `crates/sql/src/ddl/access.rs`, `lock_all`, holds the partition while it waits for the ancestors. All DDL on a partition goes through it.
 
 ## Fix
-None yet.
+DDL takes a hierarchy's locks as one (`engine/src/lock/several.rs`). While it gathers them it is the first victim of a deadlock. It then frees them, and starts again with the one that it lacked.
+Taking the ancestors first was dropped, since their writers would wait whenever one partition is busy.
 
 ## Test
-`checks/known-bugs/I18-truncate-of-a-partition-deadlocks-an-ordinary-transaction.py`, which is expected to fail.
+`crates/sql/tests/schedules/online_changes.txt`.

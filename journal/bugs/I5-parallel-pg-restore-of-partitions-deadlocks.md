@@ -10,7 +10,7 @@ Found by a model testing partitions.
 `crates/sql/src/ddl/access.rs`, `lock_object` and `lock_all`: DDL on a partition locks upwards, and DDL on the parent downwards, even with `ONLY`. One victim was `CREATE INDEX … ON ONLY bills`.
 
 ## Fix
-None yet.
+As I18, for the claims too. `ALTER INDEX … ATTACH PARTITION` claimed its tables one by one upwards, and then strengthened the claims. It now takes them all at its start.
 
 ## Test
-`checks/known-bugs/I5-parallel-pg-restore-of-partitions-deadlocks.py`, which is expected to fail.
+`crates/sql/tests/schedules/online_changes.txt`.

@@ -10,7 +10,13 @@ Found by a model testing a ledger's transactions.
 Each queues for `ACCESS EXCLUSIVE` without a limit, and everyone queues behind that. `take_over_tree` in `crates/sql/src/ddl/concurrently.rs` does so for the swap. `ddl/drop.rs` runs the concurrent drop as a plain one, and `ddl/rename.rs` locks the table too.
 
 ## Fix
-None yet.
+Neither asks for the table any more. A drop hides the index from reads, [outwaits](T105-concurrent-index-build-stops-payments-half-of-the-time.md) the table's users, and removes it. Statements may still be writing
+to its tree then, so the engine frees the pages only when they have ended (`drop_tree_in_use`). A rebuild swaps trees with its twin, and drops that in the same way. A rename takes `SHARE UPDATE EXCLUSIVE`.
+
+A step in which writers only delete entries was dropped. A `SERIALIZABLE` reader with an older snapshot could have missed an insert in it, whereas the tree's drop counts as a write of all of it.
+
+As in PostgreSQL, a statement that is cancelled halfway leaves an index that is not valid, and the drop refuses `CASCADE` and a list.
+One cost is new. In the moment of the swap, two inserts of one unique key may lock the two trees in opposite orders, and one then gets `40P01`.
 
 ## Test
-`checks/known-bugs/T101-concurrent-reindex-and-drop-index-stop-all-payments.py`, which is expected to fail.
+`crates/sql/tests/schedules/online_changes.txt`, and `crates/server/tests/server/online_indexes.rs`.

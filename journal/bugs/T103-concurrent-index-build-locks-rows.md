@@ -10,7 +10,10 @@ Found by a model testing a ledger's transactions.
 `Backfill::mend` in `crates/sql/src/exec/modify/backfill.rs` holds `Share` on up to 500 rows at a time. Unlike a retry's reservations, these do not give way to `NOWAIT` and `SKIP LOCKED`. `REINDEX CONCURRENTLY` shares it.
 
 ## Fix
-None yet.
+A build locks no row. It adds an entry by a commit that fails if another has written that entry since the row was read, and a writer deletes a row's old entry even if it is not there yet.
+`exec/modify/backfill.rs` has the argument. Having `NOWAIT` wait for the build's step was dropped, since a user's function can make a step last for any time.
+
+While a unique index is not valid, the writers of two rows with one key now take turns even if neither has its entry.
 
 ## Test
-`checks/known-bugs/T103-concurrent-index-build-locks-rows.py`, which is expected to fail.
+`crates/server/tests/server/online_indexes.rs`, whose generated writers lock rows with `NOWAIT`, and whose indexes are verified after each statement.

@@ -10,7 +10,8 @@ Found by a model testing a ledger's transactions.
 `outwait_lockers` in `crates/sql/src/ddl/concurrently.rs` asks for the table's `SHARE` lock again and again, for `LONGEST_WAIT` (500 ms) at a time, and new writers queue behind the request. `lock_partition` has the same loop.
 
 ## Fix
-None yet.
+`Client::outwait` (`engine/src/lock/rivals.rs`) is the one way to wait for older transactions. The waiter enters a lock on its rival's behalf, and queues for that and not for the table.
+So nobody waits behind it, and it is listed, timed, cancelled and searched for deadlocks like any other wait. A new replication slot waits in this way too.
 
 ## Test
-`checks/known-bugs/T105-concurrent-index-build-stops-payments-half-of-the-time.py`, which is expected to fail.
+`crates/sql/tests/schedules/online_changes.txt`.

@@ -155,7 +155,9 @@ impl Catalog {
         let Some(Sources { newest, .. }) = &self.sources else { return Ok(()) };
         let seen = self.unchanged();
         let schema = seen.relation(table).map(|table| table.schema);
-        if newest.relation(table) == seen.relation(table)
+        let versions = seen.relation(table).zip(newest.relation(table));
+        if (newest.relation(table) == seen.relation(table)
+            || versions.is_some_and(|(was, is)| has_only_renamed_indexes(was, is)))
             && schema.is_none_or(|it| newest.schema_name(it) == seen.schema_name(it))
             && newest.references_to(table) == seen.references_to(table)
             && seen.has_same_partitions(newest, table)
@@ -356,6 +358,16 @@ fn has_swapped_labels(was: &EnumType, is: &EnumType) -> bool {
 fn has_renamed_label(was: &EnumType, is: &EnumType) -> bool {
     let names: FxHashMap<_, _> = is.labels.iter().map(|label| (&label.rank, &label.name)).collect();
     was.labels.iter().any(|label| names.get(&label.rank) != Some(&&label.name))
+}
+
+/// A write can name an index only as a constraint, so the names of the others change nothing for it.
+fn has_only_renamed_indexes(was: &Relation, is: &Relation) -> bool {
+    let (mut undone, Some(old)) = (is.clone(), was.table()) else { return false };
+    let indexes = undone.table_mut().into_iter().flat_map(|table| &mut table.indexes);
+    for (index, old) in indexes.zip(&old.indexes).filter(|(it, _)| it.constraint.is_none()) {
+        index.name.clone_from(&old.name);
+    }
+    undone == *was
 }
 
 pub fn altered_concurrently() -> SqlError {

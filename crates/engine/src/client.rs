@@ -15,7 +15,7 @@ use crate::commit::{Handle, Seen};
 use crate::lock::{NAMED_LOCK_BYTES, Owner};
 use crate::transaction::Seniority;
 use crate::view::{Local, State, View};
-use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Rivals, Transaction, Wait};
+use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Transaction, Wait};
 
 const CANCEL_CHECK_EVERY: Duration = Duration::from_millis(20);
 
@@ -110,12 +110,20 @@ impl Client {
 
     /// Whether `other` waits for one of this client's locks, so that waiting for it is a deadlock.
     pub fn holds_up(&self, other: &Client) -> bool {
-        self.engine().locks.holds_up(self.owner(), &[other.owner().id])
+        self.engine().locks.holds_up(self.owner(), other.owner())
     }
 
-    /// The same, for any of `rivals`.
-    pub fn holds_up_any(&self, rivals: &Rivals) -> bool {
-        self.engine().locks.holds_up(self.owner(), &Vec::from_iter(rivals.remaining()))
+    /// Waits for the other transactions that now hold a lock in conflict with one of these, and for no
+    /// later one. It takes none of them, so nobody waits behind it.
+    pub async fn outwait(&self, locks: &[(LockName, LockMode)]) -> Result<()> {
+        let term = self.handle(&self.view()).map_or(0, |writer| writer.term);
+        let rivals = self.engine().locks.rivals(self.owner(), term, locks);
+        self.engine().locks.outwait(self.owner(), rivals).await
+    }
+
+    /// How often it has had to wait for a lock.
+    pub fn count_lock_waits(&self) -> u64 {
+        self.owner().count_waits()
     }
 
     /// The labels of the clients that are in the way of the lock that this one waits for.

@@ -36,7 +36,7 @@ pub use commit::Ticket;
 pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};
 pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
-pub use lock::{LockInfo, LockMode, LockName, LockWait, Rivals, RowLock, Wait};
+pub use lock::{LockInfo, LockMode, LockName, LockWait, RowLock, Wait};
 pub use transaction::{
     Counter, Cursor, Followed, ForkReads, Increments, Isolation, Loader, Savepoint, Transaction,
 };

@@ -33,6 +33,7 @@ use number::AtomicCommitNumber;
 pub(crate) use number::CommitNumber;
 pub(crate) use overlay::{Chunk, Commit, Large, Overlay, Written};
 pub(crate) use progress::Seen;
+pub(crate) use reclaim::TreeInUse;
 pub(crate) use room::{Need, Place};
 pub(crate) use ticket::MAX_LEASE_WAIT;
 pub use ticket::Ticket;

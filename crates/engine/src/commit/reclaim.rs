@@ -7,15 +7,17 @@
 //! Storage knows nothing of the bitmaps, so free pages that have contents are then erased, each by a
 //! record of two bytes. So are all others, however they came to be free (`tree/unerased.rs`).
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use ledgerline_host::Backoff;
 use ledgerline_log::Malformed;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::{RowKey, Task, Writer, Writes};
 use crate::cache::Base;
+use crate::lock::Rivals;
 use crate::tree::{
     Direction, Extent, Hint, KeyRange, Rank, Records, Rows, Scan, detach_root, has_marks,
     list_pages, lookup,
@@ -29,6 +31,40 @@ const ERASED_PAGES_PER_COMMIT: usize = 512;
 /// A page that is used again within this time, as most are under load, needs no erasing.
 const ERASE_AFTER: Duration = Duration::from_secs(1);
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
+/// How often the last users of a dropped tree are looked for.
+const USERS_POLL: Duration = Duration::from_millis(50);
+
+/// The trees that must not be freed even if they are doomed. Only the task that frees trees strikes one off,
+/// before it takes its view, which therefore has the last writes to it.
+#[derive(Default)]
+pub(crate) struct TreesInUse(Mutex<Vec<(TreeId, Weak<TreeId>)>>);
+
+/// Keeps a tree among the [`TreesInUse`].
+pub(crate) struct TreeInUse(Arc<TreeId>);
+
+impl TreesInUse {
+    pub fn add(&self, tree: TreeId) -> TreeInUse {
+        let in_use = Arc::new(tree);
+        self.0.lock().push((tree, Arc::downgrade(&in_use)));
+        TreeInUse(in_use)
+    }
+}
+
+impl TreeInUse {
+    pub fn free_after(self, writer: Arc<Writer>, users: Rivals) {
+        writer.host.clone().spawn(async move {
+            while users.remain() {
+                if writer.progress.is_deposed() {
+                    return;
+                }
+                writer.host.sleep(USERS_POLL).await;
+            }
+            let tree = *self.0;
+            drop(self);
+            writer.suspect(Arc::new(tree.into()));
+        });
+    }
+}
 
 pub(super) async fn run(
     writer: Arc<Writer>,
@@ -97,12 +133,16 @@ async fn list_doomed(base: &Base) -> Result<Vec<TreeId>> {
 }
 
 async fn free_if_doomed(writer: &Arc<Writer>, tree: &OnceLock<TreeId>) -> Result<()> {
+    writer.trees_in_use.0.lock().retain(|(_, users)| users.strong_count() > 0);
     writer.progress.applied(writer.last_commit()).await?;
     let base = writer.views.current().base.clone();
     let Some(&tree) = tree.get() else { return Ok(()) };
     let Some(note) = lookup(&base, TreeId::DOOMED, &tree.key(), false).await?.value else {
         return Ok(());
     };
+    if writer.trees_in_use.0.lock().iter().any(|(used, _)| *used == tree) {
+        return Ok(());
+    }
     let freed = (!note.is_empty()).then(|| Rank::decode(&note)).transpose()?;
     let extents = list_pages(&base, tree, freed).await?;
     let mut detached = detach_root(&base, tree).await?;

@@ -77,6 +77,7 @@ pub(crate) struct Writer {
     pub(super) unerased: Arc<Backlog>,
     /// Trees that may be doomed. `None` stops the task that frees them.
     suspects: mpsc::UnboundedSender<Option<Arc<OnceLock<TreeId>>>>,
+    pub trees_in_use: reclaim::TreesInUse,
 }
 
 /// The order of this term's commits. A commit is ordered, and becomes visible, under this one lock
@@ -256,6 +257,7 @@ impl Writer {
             crowd: Crowd::default(),
             unerased: Arc::default(),
             suspects,
+            trees_in_use: Default::default(),
         });
         writer.publish(&writer.order.lock());
         let applier = Applier::new(writer.clone(), &cut.base, log, first, config);

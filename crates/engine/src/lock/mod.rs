@@ -9,6 +9,7 @@ mod mode;
 mod reservation;
 mod rivals;
 mod runs;
+mod several;
 mod spilled;
 mod table;
 mod wait;
@@ -36,7 +37,7 @@ use crate::{Error, Result, TreeId};
 
 pub use listing::{LockInfo, LockWait};
 pub use mode::{LockMode, LockName, RowLock, Wait};
-pub use rivals::Rivals;
+pub(crate) use rivals::Rivals;
 pub(crate) use runs::{RUN_LOCK, Run};
 pub(crate) use spilled::{LockFiles, SpilledLocks, TreeMask};
 /// Roughly what one lock takes in the table, in its owner's list and in their spare room.
@@ -78,6 +79,8 @@ pub(crate) struct Owner {
     /// Whether the owner's transaction was granted a lock for which others were left waiting. This
     /// is only a hint: they may have given up since, and those who come later do not set it.
     pub blocks_others: AtomicBool,
+    /// Set while its waits yield to others, as `several` explains.
+    gives_way: AtomicBool,
     /// How many times in a row spinning for a lock has not got it, up to a bound.
     spins_in_vain: AtomicU8,
     /// When its reservations lapse, by the host's clock.
@@ -112,6 +115,8 @@ impl Owner {
 struct OwnerState {
     /// The transaction's named locks, oldest first.
     named: Vec<Named>,
+    /// The places in `named` that others outwait, each with the key that they queue for.
+    awaited: Vec<(usize, u64)>,
     /// How often it has freed them all, which tells one transaction from the next.
     clearings: u64,
     /// What `clearings` was when a term last ended while `named` had an advisory lock.
@@ -192,6 +197,7 @@ impl Locks {
                 cancelled,
                 revoked,
                 blocks_others: AtomicBool::new(false),
+                gives_way: AtomicBool::new(false),
                 spins_in_vain,
                 lease_end,
                 state,
@@ -233,7 +239,7 @@ impl Locks {
             return Ok(is_new);
         }
         if wait == Wait::No
-            && let Some(outcome) = self.table.pass_reservers(owner.id, row.request())
+            && let Some(outcome) = self.table.pass_yielders(owner.id, row.request(), true)
         {
             return Ok(outcome == Outcome::Granted);
         }
@@ -288,6 +294,10 @@ impl Locks {
         }
         let is_new = match self.try_acquire(owner, request, wait) {
             Some(is_new) => is_new,
+            None if wait == Wait::No => {
+                let passed = self.table.pass_yielders(owner.id, request, false);
+                passed.ok_or(Error::LockNotAvailable)? == Outcome::Granted
+            }
             None => Box::pin(self.queue(owner, request, Wanted::Name(name), wait)).await?,
         };
         if is_new {
@@ -320,6 +330,9 @@ impl Locks {
         let mut state = owner.state.lock();
         let keep = keep.min(state.named.len());
         state.named.drain(keep..).for_each(|named| self.release(owner, named));
+        if !state.awaited.is_empty() {
+            self.release_awaited(owner, &mut state, keep);
+        }
         if keep == 0 {
             state.clearings += 1;
             state.named.shrink_to(MAX_NOTED_LOCKS);
@@ -343,6 +356,8 @@ impl Locks {
     pub fn revoke_session_locks(&self) {
         for owner in self.owners.lock().values() {
             let mut state = owner.state.lock();
+            // Its transaction can commit nothing now.
+            self.release_awaited(owner, &mut state, 0);
             owner.revoked.fetch_or(!state.session.is_empty(), Relaxed);
             if state.named.iter().any(|it| matches!(it.name, LockName::Advisory { .. })) {
                 state.revoked_in = Some(state.clearings);

@@ -35,6 +35,8 @@ pub enum LockName {
     /// As `Definition`, but the same in every scope. No other name means the same to clients in
     /// different scopes.
     Shared(u64),
+    /// Another client's transaction, which is being outwaited. It appears only in listings.
+    Transaction(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,6 +142,7 @@ impl LockName {
             Self::Object(key) => (0, key, term),
             Self::Definition(key) => (u64::from(u16::MAX), key, term),
             Self::Shared(key) => (u64::from(u16::MAX - 1), key, term),
+            Self::Transaction(key) => (u64::from(u16::MAX - 2), key, term),
             Self::Advisory { space, key } => (u64::from(space) + 1, key, 0),
         };
         let scope = if matches!(self, Self::Shared(_)) { 0 } else { scope.into() };

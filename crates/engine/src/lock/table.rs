@@ -208,21 +208,23 @@ impl Table {
         }
     }
 
-    /// Grants a request for a row if all that is in its way is others' waits for reservations.
-    pub fn pass_reservers(&self, owner: u32, request: Request) -> Option<Outcome> {
+    /// Grants a request if all that is in its way is waits that give way, as those for a row's reservation do.
+    pub fn pass_yielders(&self, owner: u32, request: Request, is_row: bool) -> Option<Outcome> {
+        let yields =
+            |it: &Waiter| if is_row { it.session } else { it.owner.gives_way.load(Relaxed) };
         let mut shard = self.shard(request.key).lock();
         let Some(Lock::Shared(queue)) = shard.get(request.key) else { return None };
         let (mode, place) = (request.mode, queue.place(owner));
         let ahead = place.unwrap_or(queue.waiters.len());
         if queue.holders_in_the_way(owner, mode).next().is_some()
-            || queue.waiters_in_the_way(mode, ahead).any(|waiter| !waiter.session)
+            || queue.waiters_in_the_way(mode, ahead).any(|waiter| !yields(waiter))
         {
             return None;
         }
         if let Some(place) = place {
             queue.remove_waiter(place);
         }
-        Some(queue.grant(owner, mode.bit(false)))
+        Some(queue.grant(owner, mode.bit(request.session)))
     }
 
     /// Records a lock that its owner already has, by the fast path for weak locks or in a run.

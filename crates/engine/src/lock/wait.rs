@@ -185,7 +185,9 @@ impl Locks {
                 // A reservation, whether held or only wanted, fails nobody.
                 let is_for_row = name.is_none() && !waiting.is_for_reservation();
                 let was_reserved = is_for_row && self.revoke_all(owner, request);
-                if is_for_row && let Some(granted) = self.table.pass_reservers(owner.id, request) {
+                if !waiting.is_for_reservation()
+                    && let Some(granted) = self.table.pass_yielders(owner.id, request, is_for_row)
+                {
                     outcome = granted;
                     break;
                 }
@@ -237,7 +239,7 @@ impl Locks {
         if owner.state.lock().waiting.is_some() {
             return Ok(());
         }
-        if !waiting.is_for_reservation() {
+        if !waiting.is_for_reservation() && !owner.gives_way.load(Relaxed) {
             self.counters.deadlocks.inc();
         }
         Err(Error::Deadlock)
@@ -248,7 +250,7 @@ impl Locks {
     fn check_for_deadlock(&self, owner: &Owner) -> bool {
         let owners = self.owners.lock();
         self.check_holders(&owners, owner)
-            && self.find_path(&owners, &[owner.id], owner.id, true).is_some()
+            && self.find_path(&owners, owner.id, owner.id, true).is_some()
     }
 
     /// Breaks a cycle through holders that the owner is on, by ending a member's wait. Returns true
@@ -256,17 +258,19 @@ impl Locks {
     fn check_holders(&self, owners: &BTreeMap<u32, Arc<Owner>>, owner: &Owner) -> bool {
         // The search is not atomic. But owners that were in the same waits during two searches
         // released nothing in between, so a cycle that is found twice is real.
-        let cycle = self.find_path(owners, &[owner.id], owner.id, false);
+        let cycle = self.find_path(owners, owner.id, owner.id, false);
         if let Some(members) = &cycle
-            && cycle == self.find_path(owners, &[owner.id], owner.id, false)
+            && cycle == self.find_path(owners, owner.id, owner.id, false)
         {
-            // One that waits for a reservation gives up, as that fails no statement. Otherwise it is
-            // whoever is in the longest queue, so that the holder of a busy row gets on.
+            // One that waits for a reservation or gives way gives up, as that fails no statement. Otherwise
+            // it is whoever is in the longest queue, so that the holder of a busy row gets on.
             // The last member, which is this owner, loses a tie.
             let queue = |member: &&Arc<Owner>| {
                 let waiting = member.state.lock().waiting;
-                waiting
-                    .map(|it| (it.is_for_reservation(), self.table.count_waiters(it.request.key)))
+                let gives_way = member.gives_way.load(Relaxed);
+                waiting.map(|it| {
+                    (it.is_for_reservation(), gives_way, self.table.count_waiters(it.request.key))
+                })
             };
             let (victim, serial) = (members.iter().map(|(id, serial)| (&owners[id], *serial)))
                 .max_by_key(|(member, _)| queue(member))
@@ -278,18 +282,25 @@ impl Locks {
         cycle.is_none()
     }
 
-    /// Finds a chain of waiting owners from one of `starts`, which are sorted, to `goal`. Each comes
-    /// with the serial of its wait.
-    pub(super) fn find_path(
+    /// Whether `waiter` waits for `holder`, even through others. As with a deadlock, a chain of waits
+    /// is real if it is found twice.
+    pub fn holds_up(&self, holder: &Owner, waiter: &Owner) -> bool {
+        let owners = self.owners.lock();
+        let find = || self.find_path(&owners, waiter.id, holder.id, true);
+        find().is_some_and(|path| Some(path) == find())
+    }
+
+    /// Finds a chain of waiting owners from `start` to `goal`. Each comes with the serial of its wait.
+    fn find_path(
         &self,
         owners: &BTreeMap<u32, Arc<Owner>>,
-        starts: &[u32],
+        start: u32,
         goal: u32,
         through_queues: bool,
     ) -> Option<Vec<(u32, u64)>> {
         // For each owner reached: who led to it, and that one's wait.
         let mut reached = BTreeMap::new();
-        let mut unexplored = starts.to_vec();
+        let mut unexplored = vec![start];
         while let Some(id) = unexplored.pop() {
             let Some(waiting) = owners.get(&id).and_then(|owner| owner.state.lock().waiting) else {
                 continue;
@@ -299,7 +310,7 @@ impl Locks {
                     let back = |(id, _): &(u32, u64)| reached.get(id).copied();
                     return Some(std::iter::successors(Some((id, waiting.serial)), back).collect());
                 }
-                if starts.binary_search(&blocker).is_err() {
+                if blocker != start {
                     reached.entry(blocker).or_insert_with(|| {
                         unexplored.push(blocker);
                         (id, waiting.serial)
@@ -322,6 +333,10 @@ impl Owner {
         if cancelled {
             self.wake.notify_one();
         }
+    }
+
+    pub fn count_waits(&self) -> u64 {
+        self.state.lock().waits
     }
 
     pub fn set_timeout(&self, timeout: Option<Duration>) {

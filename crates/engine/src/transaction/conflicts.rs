@@ -318,6 +318,20 @@ impl Transaction {
         }
     }
 
+    /// Prepares for [`Transaction::require_unwritten`], by making the rest of the transaction
+    /// SERIALIZABLE as of `snapshot`, which it has taken itself.
+    pub fn watch_commits_since(&mut self, snapshot: Snapshot) {
+        self.isolation = Isolation::Serializable;
+        let now = self.client.engine().host.now();
+        self.fixed = Some(FixedSnapshot::new(snapshot, self.isolation, now));
+    }
+
+    /// Has the commit fail if another since the snapshot has written or deleted this key. It reads nothing.
+    pub fn require_unwritten(&mut self, tree: TreeId, key: &[u8]) {
+        assert!(self.fixed.is_some() && self.notes_reads_of(tree), "no commits are watched");
+        self.note_read(RowKey::new(tree, key));
+    }
+
     /// Records that the transaction's work is over. The time that its commit spends waiting from
     /// now on says nothing of how long a retry will take.
     pub(super) fn note_end_of_work(&mut self) {

@@ -306,8 +306,8 @@ impl Transaction {
         if locks.note(owner, term, name, mode) {
             return Ok(());
         }
-        let needed = (locks.count_names(owner) + 1) * NAMED_LOCK_BYTES;
-        self.named_lock_memory.cover(needed).map_err(Error::OutOfMemory)?;
+        self.charge_for_names(1)?;
+        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
         Box::pin(locks.lock_name(owner, (term, name, mode), false, wait)).await
     }
 
@@ -316,9 +316,22 @@ impl Transaction {
         self.client.owner().keeps_out(name, mode)
     }
 
-    /// The other transactions that [`Transaction::lock`] would now have to wait for.
-    pub fn rivals(&self, name: LockName, mode: LockMode) -> crate::Rivals {
-        self.client.engine().locks.rivals(self.client.owner(), name, mode)
+    /// Takes several locks. Their order makes nobody the victim of a deadlock.
+    pub async fn lock_all(&mut self, wanted: &[(LockName, LockMode)]) -> Result<()> {
+        self.charge_for_names(wanted.len())?;
+        self.client.engine().locks.lock_all(self.client.owner(), self.term(), wanted).await
+    }
+
+    /// The same, but it waits for their holders outside the queues, so others are held up only for moments.
+    pub async fn lock_all_when_free(&mut self, wanted: &[(LockName, LockMode)]) -> Result<()> {
+        self.charge_for_names(wanted.len())?;
+        let locks = &self.client.engine().locks;
+        locks.lock_all_when_free(self.client.owner(), self.term(), wanted).await
+    }
+
+    fn charge_for_names(&mut self, more: usize) -> Result<()> {
+        let count = self.client.engine().locks.count_names(self.client.owner()) + more;
+        self.named_lock_memory.cover(count * NAMED_LOCK_BYTES).map_err(Error::OutOfMemory)
     }
 
     /// Marks a point to which the transaction can roll back. A savepoint need not be released.
@@ -403,7 +416,7 @@ impl Transaction {
         self.client.engine().locks.unlock_names(self.client.owner(), 0);
         self.client.owner().blocks_others.store(false, Relaxed);
         if let (Some(trees), Some(writer)) = (self.trees.take(), &self.writer) {
-            trees.into_suspects().for_each(|tree| writer.suspect(tree));
+            trees.reclaim(&writer.writer, &self.client);
         }
         (self.writes, self.departed, self.last_read, self.fixed) = Default::default();
         self.key_prefetch = None;

@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::rows::MAX_WRITE_BYTES;
-use crate::commit::{Commit, CommitNumber, Need, RowKey, Task, Writes};
+use crate::commit::{Commit, CommitNumber, Need, RowKey, Task, TreeInUse, Writer, Writes};
 use crate::tree::{Hint, check_stretch, estimate_size, sample_leaves};
-use crate::{Error, Result, Snapshot, Stretch, TreeId, TreeSize};
+use crate::{Client, Error, LockMode, LockName, Result, Snapshot, Stretch, TreeId, TreeSize};
 
 /// A new tree's rows go to its pages once this much is buffered. It is small, so that one spill
 /// keeps the applier from other commits for under a millisecond.
@@ -28,6 +28,8 @@ pub(super) struct Trees {
     waiting_to_spill: usize,
     /// The trees that may be doomed when the transaction ends.
     suspects: Vec<Arc<OnceLock<TreeId>>>,
+    /// More of those, which the holders of some locks may still use.
+    in_use: Vec<(TreeInUse, Vec<(LockName, LockMode)>)>,
     /// The commits of the last two spills.
     spills: [CommitNumber; 2],
 }
@@ -82,8 +84,13 @@ impl Trees {
         matches!(self.own.get(&tree), Some(&Some(bytes)) if bytes >= least)
     }
 
-    pub fn into_suspects(self) -> impl Iterator<Item = Arc<OnceLock<TreeId>>> {
-        self.suspects.into_iter()
+    /// Has the trees freed that the transaction's end leaves doomed.
+    pub fn reclaim(self, writer: &Arc<Writer>, client: &Client) {
+        self.suspects.into_iter().for_each(|tree| writer.suspect(tree));
+        for (tree, locks) in self.in_use {
+            let users = client.engine().locks.rivals(client.owner(), writer.term, &locks);
+            tree.free_after(writer.clone(), users);
+        }
     }
 }
 
@@ -106,11 +113,11 @@ impl Transaction {
     /// and `drop_tree`.
     pub async fn create_tree(&mut self) -> Result<TreeId> {
         let handle = self.writer()?.clone();
-        handle.admit().await?;
+        self.client.unless_cancelled(handle.admit()).await??;
         let slot = Arc::new(OnceLock::new());
         let number = handle.writer.order_task(Task::CreateTree(slot.clone()), Writes::default())?;
         self.trees.get_or_insert_default().suspects.push(slot.clone());
-        handle.progress.applied(number).await?;
+        self.client.unless_cancelled(handle.progress.applied(number)).await??;
 
         let tree = *slot.get().expect("the applier names the tree");
         self.buffer(RowKey::new(TreeId::DOOMED, &tree.key()), None, Hint::default())?;
@@ -134,6 +141,18 @@ impl Transaction {
         self.write_unlocked(TreeId::DOOMED, &tree.key(), Some(&[])).await?;
         self.trees.get_or_insert_default().suspects.push(Arc::new(tree.into()));
         Ok(())
+    }
+
+    /// Drops a tree that others may be writing to. Its pages are freed once the transactions have ended
+    /// that are in conflict with `locks` at the commit. No later one may use it.
+    pub async fn drop_tree_in_use(
+        &mut self,
+        tree: TreeId,
+        locks: Vec<(LockName, LockMode)>,
+    ) -> Result<()> {
+        let in_use = self.writer()?.trees_in_use.add(tree);
+        self.trees.get_or_insert_default().in_use.push((in_use, locks));
+        self.drop_tree(tree).await
     }
 
     /// Frees what is buffered for trees that it has dropped. No savepoint may be open.
@@ -261,7 +280,7 @@ impl Transaction {
         let trees = self.trees.as_ref().expect("the tree is its own");
         let bytes = part.as_ref().map_or(trees.own[&tree].unwrap_or(0), Writes::memory);
         // Two spills at a time, so that a load cannot use up the room of other commits.
-        handle.wait_for_durable(trees.spills[0]).await?;
+        self.client.unless_cancelled(handle.wait_for_durable(trees.spills[0])).await??;
         let writes = part.as_ref().unwrap_or(&self.writes);
         let need = Need::of_spill(writes, tree, bytes);
         let mut steps = self.steps(need)?;

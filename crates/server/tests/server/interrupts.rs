@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::node::{Node, until};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::node::{Node, PATIENCE, until};
+use crate::parallel::succeed;
 use crate::raw::{Raw, query, run, sync};
 
 const ENDLESS: [&str; 4] = [
@@ -207,4 +210,95 @@ async fn a_timeout_ends_a_replicas_wait_for_the_writer_and_fails_only_what_needs
         read.ends_with("ERROR 57014, ready E") && end == "ROLLBACK, ready I"
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_deadlock_with_a_statement_that_outwaits_older_transactions_is_found() {
+    for ddl in [
+        "ALTER TABLE p DETACH PARTITION t CONCURRENTLY",
+        "CREATE INDEX CONCURRENTLY ON t (s)",
+        "REINDEX INDEX CONCURRENTLY i",
+        "DROP INDEX CONCURRENTLY i",
+    ] {
+        let node = Node::writer();
+        let (mut admin, mut writer) = (node.raw().await, node.raw().await);
+        let schema = "CREATE TABLE p (s int) PARTITION BY LIST (s); SELECT pg_advisory_lock(1);
+            CREATE TABLE t PARTITION OF p FOR VALUES IN (1); CREATE INDEX i ON t (s)";
+        succeed(&mut admin, schema).await;
+        succeed(&mut writer, "BEGIN; INSERT INTO p VALUES (1)").await;
+        writer.send(&[query("SELECT pg_advisory_xact_lock(1)"), query("ROLLBACK")].concat()).await;
+        admin.send(&[query(ddl), query("SELECT pg_advisory_unlock(1)")].concat()).await;
+        let replies = [admin.replies().await, writer.replies().await].concat();
+        assert_eq!(replies.matches("ERROR 40P01").count(), 1, "{ddl}: {replies}");
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_waits_for_stalled_storage_can_be_cancelled_and_leaves_nothing() {
+    for text in [
+        "INSERT INTO t SELECT 0, repeat(md5(''), 100000)",
+        "INSERT INTO t SELECT i, repeat('x', 100) FROM generate_series(1, 20000) i",
+        "CREATE TABLE copied AS SELECT i, repeat('x', 100) FROM generate_series(1, 20000) i",
+    ] {
+        let node = Node::writer();
+        let mut raw = node.raw().await;
+        succeed(&mut raw, "CREATE TABLE t (id int PRIMARY KEY, body text)").await;
+        node.volume.set_stalled(true);
+        raw.send(&query(text)).await;
+        until(async || node.volume.batches_in_flight() > 1).await;
+        raw.cancel(raw.key).await;
+        until(async || node.engine.locks().is_empty()).await;
+        node.volume.set_stalled(false);
+        let replies = raw.replies().await;
+        assert!(replies.contains(" 57014, "), "{text}: {replies}");
+        let left = "SELECT 1 FROM t UNION SELECT 1 FROM pg_class WHERE relname = 'copied'";
+        assert_eq!(node.raw().await.query(left).await, "T, SELECT 0, ready I");
+    }
+}
+
+/// Returns a client that holds the advisory lock 2 and waits for 1, and the holder of that.
+async fn waiter_and_holder(node: &Node) -> (Raw, Raw) {
+    let (mut waiter, mut holder) = (node.raw().await, node.raw().await);
+    succeed(&mut holder, "SELECT pg_advisory_lock(1)").await;
+    succeed(&mut waiter, "SELECT pg_advisory_lock(2)").await;
+    waiter.send(&query("SELECT pg_advisory_lock(1)")).await;
+    until_seen(&mut holder, waiter.pid(), "wait_event_type = 'Lock'").await;
+    (waiter, holder)
+}
+
+fn padded_query(bytes: usize) -> Vec<u8> {
+    query(&format!("SELECT 1 {}", " ".repeat(bytes)))
+}
+
+#[tokio::test]
+async fn a_closed_connection_is_noticed_behind_any_amount_of_requests() {
+    let close_behind = async |bytes| {
+        let node = Node::writer();
+        let (mut waiter, mut holder) = waiter_and_holder(&node).await;
+        let requests = padded_query(bytes);
+        let (mut reading, mut writing) = waiter.stream.split();
+        tokio::select! {
+            sent = writing.write_all(&requests) => sent.unwrap(),
+            probe = reading.read_u8() => assert_eq!(probe.unwrap(), b'N'),
+        }
+        drop(waiter);
+        until(async || holder.query("SELECT pg_try_advisory_lock(2)").await.contains("(t)")).await;
+    };
+    let both = async { tokio::join!(close_behind(100 << 10), close_behind(64 << 20)) };
+    tokio::time::timeout(PATIENCE, both).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_client_that_is_probed_behind_its_requests_gets_all_its_replies() {
+    let node = Node::writer();
+    let (mut waiter, mut holder) = waiter_and_holder(&node).await;
+    let requests = padded_query(3 << 20);
+    let (mut reading, mut writing) = waiter.stream.split();
+    let release = async {
+        tokio::time::timeout(PATIENCE, reading.peek(&mut [0])).await.unwrap().unwrap();
+        succeed(&mut holder, "SELECT pg_advisory_unlock(1)").await;
+    };
+    tokio::join!(writing.write_all(&requests), release).0.unwrap();
+    assert_eq!(waiter.replies().await, "DEBUG 00000, T, (), SELECT 1, ready I");
+    assert_eq!(waiter.replies().await, "T, (1), SELECT 1, ready I");
 }

@@ -45,6 +45,7 @@ mod newer_indexes;
 mod node;
 mod notify;
 mod oids;
+mod online_indexes;
 mod outcomes;
 mod panics;
 mod parallel;

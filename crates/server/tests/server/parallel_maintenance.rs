@@ -18,6 +18,13 @@ async fn loaded() -> (Node, Raw) {
     (node, raw)
 }
 
+async fn until_it_waits_for_writers(node: &Node) {
+    let mut watcher = node.raw().await;
+    let waits = "SELECT 1 FROM pg_stat_progress_create_index
+        WHERE relid = 't'::regclass AND phase LIKE 'waiting for writers%'";
+    until(async || watcher.query(waits).await.contains("SELECT 1")).await;
+}
+
 #[tokio::test]
 async fn keys_and_indexes_are_built_whatever_the_order_of_the_rows() {
     let (_node, mut raw) = loaded().await;
@@ -73,9 +80,7 @@ async fn a_concurrent_build_mends_what_was_written_while_it_filled_its_tree() {
         succeed(&mut writer, "DROP INDEX IF EXISTS i").await;
         succeed(&mut writer, &format!("BEGIN; {writes}")).await;
         raw.send(&query("CREATE UNIQUE INDEX CONCURRENTLY i ON t (code)")).await;
-        let waits = "SELECT 1 FROM pg_stat_progress_create_index
-            WHERE relid = 't'::regclass AND phase LIKE 'waiting for writers%'";
-        until(async || watcher.query(waits).await.contains("SELECT 1")).await;
+        until_it_waits_for_writers(&node).await;
         succeed(&mut writer, "COMMIT").await;
         assert_eq!(raw.replies().await, ending);
         assert_eq!(watcher.query("SELECT * FROM ledgerline_verify('t')").await, SOUND);
@@ -116,6 +121,106 @@ async fn writers_that_pass_unique_keys_around_never_fail_beside_concurrent_build
     };
     tokio::join!(write(1), write(2), build);
     assert_eq!(raw.query("SELECT 1 FROM pg_index WHERE NOT indisvalid").await, SOUND);
+}
+
+#[tokio::test]
+async fn indexes_of_each_kind_are_sound_after_a_build_beside_random_writes_and_other_ddl() {
+    let (node, mut raw) = loaded().await;
+    succeed(&mut raw, "DELETE FROM t WHERE id > 9000; ALTER TABLE t ADD PRIMARY KEY (id)").await;
+    let is_done = Cell::new(false);
+    // Each writer keeps to the ids of one parity, so that none fails.
+    let write = async |parity: u32| {
+        let mut writer = node.raw().await;
+        while !is_done.get() {
+            let id = 2 * rand::random_range(1..5000) + parity;
+            let rows = format!("id IN ({id}, -{id})");
+            let sql = match rand::random_range(0..6) {
+                0 => format!("DELETE FROM t WHERE {rows}"),
+                1 => format!("DELETE FROM t WHERE {rows}; INSERT INTO t VALUES ({id}, -{id}, '')"),
+                2 => format!("UPDATE t SET id = -id WHERE {rows}"),
+                3 => format!("UPDATE t SET code = nullif(-{id}, code) WHERE {rows}"),
+                4 => format!(
+                    "UPDATE t SET note = nullif(left(note || 'n', {id} % 20), '') WHERE {rows}"
+                ),
+                _ => format!("BEGIN; UPDATE t SET code = NULL, note = 'x' WHERE {rows}; ROLLBACK"),
+            };
+            succeed(&mut writer, &sql).await;
+        }
+    };
+    let alter = async {
+        let mut other = node.raw().await;
+        let sorts =
+            "SELECT 1 FROM pg_stat_progress_create_index WHERE phase LIKE '%sorting tuples'";
+        while !is_done.get() {
+            if other.query(sorts).await.contains("SELECT 1") {
+                succeed(&mut other, "ALTER TABLE t RENAME CONSTRAINT t_pkey TO k").await;
+                succeed(&mut other, "ALTER TABLE t RENAME CONSTRAINT k TO t_pkey").await;
+            }
+        }
+    };
+    let build = async {
+        for (kind, definition) in [
+            ("UNIQUE", "(code DESC)"),
+            ("UNIQUE", "(note, code) WHERE id > 0"),
+            ("", "(note DESC NULLS LAST)"),
+            ("", "((code % 7), note) WHERE length(note) < 10"),
+        ] {
+            let sql = format!("CREATE {kind} INDEX CONCURRENTLY i ON t {definition}");
+            succeed(&mut raw, &sql).await;
+            assert_eq!(raw.query("SELECT * FROM ledgerline_verify('t')").await, SOUND, "{sql}");
+            succeed(&mut raw, "DROP INDEX i").await;
+        }
+        is_done.set(true);
+    };
+    tokio::join!(write(0), write(1), alter, build);
+}
+
+#[tokio::test]
+async fn a_concurrent_build_leaves_the_rows_that_come_while_it_mends_to_their_writers() {
+    let (node, mut raw) = loaded().await;
+    let (mut writer, mut watcher) = (node.raw().await, node.raw().await);
+    let schema = "DELETE FROM t WHERE id > 3000; CREATE FUNCTION noted(i int) RETURNS int IMMUTABLE
+        LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'entered'; PERFORM pg_advisory_xact_lock(1); RETURN i; END $$";
+    succeed(&mut raw, schema).await;
+    succeed(&mut writer, "BEGIN; SELECT pg_advisory_xact_lock(1)").await;
+    raw.send(&query("CREATE INDEX CONCURRENTLY ON t (noted(id))")).await;
+    let waits = "SELECT 1 FROM pg_locks WHERE NOT granted";
+    until(async || watcher.query(waits).await.contains("SELECT 1")).await;
+    succeed(&mut writer, "INSERT INTO t SELECT generate_series(3001, 4000); COMMIT").await;
+    let replies = raw.replies().await;
+    assert!(replies.ends_with("CREATE INDEX, ready I"));
+    assert_eq!(replies.matches("NOTICE").count(), 3000);
+    assert!(
+        watcher.query("SELECT * FROM ledgerline_verify('t')").await.ends_with("SELECT 0, ready I")
+    );
+}
+
+#[tokio::test]
+async fn a_concurrent_build_beyond_the_cache_reads_no_page_for_a_row_that_has_not_changed() {
+    const ADDED_ROWS: u64 = 5000;
+    let loader = Node::writer();
+    let rows =
+        |ids| format!("INSERT INTO t SELECT i, md5(i::text)::uuid FROM generate_series({ids}) i");
+    let schema =
+        format!("CREATE TABLE t (id int PRIMARY KEY, code uuid); {}", rows("-200000, 0".into()));
+    succeed(&mut loader.raw().await, &schema).await;
+    let table_pages = loader.engine.stats().pages_taken;
+    let node = loader.successor(ledgerline_server::engine_config(2 << 20));
+    let (mut raw, mut writer) = (node.raw().await, node.raw().await);
+    succeed(&mut writer, &format!("BEGIN; {}", rows(format!("1, {ADDED_ROWS}")))).await;
+    succeed(&mut raw, "SET min_parallel_table_scan_size = '1MB'").await;
+    raw.send(&query("CREATE INDEX CONCURRENTLY ON t (code)")).await;
+    until_it_waits_for_writers(&node).await;
+    let before = node.engine.stats().cache_misses;
+    succeed(&mut writer, "COMMIT").await;
+    assert_eq!(raw.replies().await, "CREATE INDEX, ready I");
+    // The table and the index, which is about as large, are each scanned four times.
+    let reads = node.engine.stats().cache_misses - before;
+    assert!(
+        (table_pages..16 * table_pages + ADDED_ROWS).contains(&reads),
+        "{reads} of {table_pages}"
+    );
+    assert_eq!(raw.query("SELECT * FROM ledgerline_verify('t')").await, SOUND);
 }
 
 #[tokio::test]

@@ -23,6 +23,28 @@ const NOT_A_RELATION: &str = "making this object temporary";
 /// A table, the mode of the claim on its definition, and the mode of the lock on its rows.
 type TableLock = (Oid, LockMode, LockMode);
 
+#[derive(Default)]
+struct TableLocks {
+    claims: Vec<Claim>,
+    rows: Vec<(LockName, LockMode)>,
+}
+
+impl TableLocks {
+    /// Claims go from the top down, so that DDL on one hierarchy takes turns. The ancestors' rows
+    /// come last, so that their writers do not wait while one partition is busy.
+    fn new(tables: &[TableLock], ancestors: &[TableLock]) -> TableLocks {
+        let claims = ancestors.iter().rev().chain(tables).map(|it| Claim::on(it.0, it.1));
+        let rows = tables.iter().chain(ancestors).map(|it| (LockName::Object(it.0.into()), it.2));
+        TableLocks { claims: claims.collect(), rows: rows.collect() }
+    }
+}
+
+/// When a statement joins the queues for its tables, where all later statements wait behind it.
+enum Queueing {
+    AtOnce,
+    WhenFree,
+}
+
 impl Context {
     /// Returns the first of `count` consecutive oids. A rollback does not give them back.
     pub(super) fn new_oids(&mut self, count: u32) -> Result<Oid> {
@@ -101,6 +123,20 @@ impl Context {
     /// A statement locks only the table that it names. So to keep writers out, this locks the table's
     /// partitions and its ancestors too. Readers of the ancestors go on, with their snapshots.
     pub(super) async fn lock_object(&mut self, oid: Oid, mode: LockMode) -> Result<()> {
+        self.lock_all(self.locks_for(oid, mode), Queueing::AtOnce).await
+    }
+
+    /// Does the same for several relations, but keeps nobody waiting behind a transaction that is slow to end.
+    pub(super) async fn lock_when_free(&mut self, oids: &[Oid], mode: LockMode) -> Result<()> {
+        let mut all = TableLocks::default();
+        for locks in oids.iter().map(|&oid| self.locks_for(oid, mode)) {
+            all.claims.extend(locks.claims);
+            all.rows.extend(locks.rows);
+        }
+        self.lock_all(all, Queueing::WhenFree).await
+    }
+
+    fn locks_for(&self, oid: Oid, mode: LockMode) -> TableLocks {
         let claim = match mode {
             LockMode::AccessExclusive => RESHAPE,
             LockMode::AccessShare | LockMode::RowShare | LockMode::RowExclusive => REFER,
@@ -113,31 +149,37 @@ impl Context {
             let mode = mode.min(LockMode::Exclusive);
             ancestors.extend(self.catalog.ancestors(oid).map(|it| (it.oid, claim, mode)));
         }
-        self.lock_all(&tables, &ancestors).await
+        TableLocks::new(&tables, &ancestors)
     }
 
     /// Locks a partitioned table that is to gain a partition. Its other partitions stay free.
     pub(super) async fn lock_members(&mut self, oid: Oid) -> Result<()> {
         let tables = [oid].into_iter().chain(self.catalog.ancestors(oid).map(|it| it.oid));
         let tables: Vec<_> = tables.map(|oid| (oid, RESHAPE, LockMode::Exclusive)).collect();
-        self.lock_all(&[], &tables).await
+        self.lock_all(TableLocks::new(&[], &tables), Queueing::AtOnce).await
     }
 
-    /// Takes claims from the top down, so that DDL on one hierarchy takes turns. The ancestors' rows
-    /// come last, so that their writers do not wait while one partition is busy.
-    async fn lock_all(&mut self, tables: &[TableLock], ancestors: &[TableLock]) -> Result<()> {
-        let mut has_waited = false;
-        for &(oid, claim, _) in ancestors.iter().rev().chain(tables) {
-            let claim = Claim::on(oid, claim);
-            has_waited |= !self.try_lock(claim.name, claim.mode).await?;
+    /// Claims a partition and all above it, for a statement that may change each in turn. Going upwards
+    /// one by one would deadlock with other DDL.
+    pub(super) async fn claim_with_ancestors(&mut self, oid: Oid) -> Result<()> {
+        let tables = [oid].into_iter().chain(self.catalog.ancestors(oid).map(|it| it.oid));
+        let mut claims: Vec<_> = tables.map(|oid| Claim::on(oid, RESHAPE)).collect();
+        claims.reverse();
+        self.lock_all(TableLocks { claims, rows: Vec::new() }, Queueing::AtOnce).await
+    }
+
+    async fn lock_all(&mut self, locks: TableLocks, queueing: Queueing) -> Result<()> {
+        let waits = self.txn.client().count_lock_waits();
+        let claims: Vec<_> = locks.claims.iter().map(|it| (it.name, it.mode)).collect();
+        self.txn.lock_all(&claims).await.sql()?;
+        for claim in locks.claims {
             self.take_claim(claim).await?;
         }
-        for &(oid, _, mode) in tables.iter().chain(ancestors) {
-            if !self.try_lock(LockName::Object(oid.into()), mode).await? {
-                self.lock_rows(oid, mode).await?;
-                has_waited = true;
-            }
+        match queueing {
+            Queueing::AtOnce => self.txn.lock_all(&locks.rows).await.sql()?,
+            Queueing::WhenFree => self.txn.lock_all_when_free(&locks.rows).await.sql()?,
         }
+        let has_waited = self.txn.client().count_lock_waits() != waits;
         if has_waited { self.repeat_if_overtaken().await } else { Ok(()) }
     }
 

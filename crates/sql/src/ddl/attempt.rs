@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use ledgerline_catalog::{AMEND, Catalog, Claim, EngineResult, Oid, altered_concurrently};
+use ledgerline_catalog::{Catalog, Claim, EngineResult, Oid, altered_concurrently};
 use ledgerline_engine::{Isolation, LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, state};
 use rustc_hash::FxHashMap;
@@ -130,8 +130,8 @@ impl Context {
 
     /// For a statement that has begun another transaction: goes on from the newest catalog, with the
     /// right to change `table`.
-    pub(super) async fn resume_attempt(&mut self, table: Oid) -> Result<()> {
-        let claim = Claim::on(table, AMEND);
+    pub(super) async fn resume_attempt(&mut self, table: Oid, claim: LockMode) -> Result<()> {
+        let claim = Claim::on(table, claim);
         self.txn.lock(claim.name, claim.mode, Wait::Block).await.sql()?;
         self.refresh_catalog().await?;
         self.session.ddl_attempt = Some(Attempt::new(&self.catalog, false));

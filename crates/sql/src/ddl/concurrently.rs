@@ -1,6 +1,6 @@
-//! `CREATE INDEX CONCURRENTLY`, as a series of transactions that never keep writers out for long.
+//! Building, rebuilding and dropping an index `CONCURRENTLY`, by transactions that keep no writer out.
 //!
-//! The first puts the index in the catalog as not valid, so no read uses it. Writers then only delete
+//! A build's first puts the index in the catalog as not valid, so no read uses it. Writers then only delete
 //! its entries, and the next transaction has them add entries too. Then each enters a batch of rows,
 //! and the last marks the index valid. After a failure it stays, not valid, as in PostgreSQL.
 //!
@@ -12,25 +12,18 @@
 //! were under way before the last. That is why deleting comes first: a writer that does not know the
 //! index would leave behind an entry that a later one had added for its row.
 
-use std::time::Duration;
-
-use ledgerline_catalog::{EngineResult, Index, IndexState, Oid, Relation};
+use ledgerline_catalog::{AMEND, EngineResult, Index, IndexState, Oid, RESHAPE, Relation};
 use ledgerline_engine::{Isolation, LockMode, LockName, TreeId};
-use ledgerline_value::{Result, bail, state};
+use ledgerline_value::{Result, bail};
 
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::dependency::Item;
 use super::syntax::required;
-use super::{attempt, index};
+use super::{attempt, drop, index};
 use crate::Context;
 use crate::exec::modify::{Backfill, Faults, prefill_index};
 use crate::progress::{self, Task};
-
-/// New writers queue behind a request for the table, so it is given up and made again, each time for
-/// twice as long, between these bounds.
-const SHORTEST_WAIT: Duration = Duration::from_millis(5);
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// Fills an index while writes go on. The current transaction must have added the index, and the
 /// one that is left open has made it valid.
@@ -56,7 +49,7 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
     .await?;
 
     next_transaction(cx).await?;
-    cx.resume_attempt(table).await?;
+    cx.resume_attempt(table, AMEND).await?;
     let Some((table, _)) = cx.catalog.index(oid) else {
         bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built");
     };
@@ -86,13 +79,9 @@ async fn mend(
         else {
             return Ok(());
         };
-        let start = cx.savepoint();
         let step = async |cx: &mut Context| backfill.step(cx, table, index).await;
-        match cx.as_owner_of_rules(table, step).await {
-            Ok(true) => {}
-            Ok(false) => return Ok(()),
-            Err(error) if error.state == state::DEADLOCK_DETECTED => cx.return_to(&start),
-            Err(error) => return Err(error),
+        if !cx.as_owner_of_rules(table, step).await? {
+            return Ok(());
         }
     }
 }
@@ -100,7 +89,7 @@ async fn mend(
 /// Has writers add their entries from now on, and returns the tree that gets them. `None` if the
 /// index has been dropped, or made valid by another statement.
 async fn admit_entries(cx: &mut Context, table: Oid, oid: Oid) -> Result<Option<TreeId>> {
-    cx.resume_attempt(table).await?;
+    cx.resume_attempt(table, AMEND).await?;
     let Some((table, index)) = cx.catalog.index(oid).filter(|(_, index)| !index.valid) else {
         return Ok(None);
     };
@@ -125,18 +114,19 @@ pub(super) async fn rebuild(cx: &mut Context, item: Item) -> Result<()> {
         item == Item::Index(table, it.oid) || item == Item::Relation(table) && it.valid
     });
     for (at, original) in indexes.into_iter().map(|index| index.oid).enumerate() {
-        // Taking over the last twin's tree has locked everyone out.
         if at > 0 {
             next_transaction(cx).await?;
-            cx.resume_attempt(table).await?;
+            cx.resume_attempt(table, AMEND).await?;
         }
         let twin = attempt::run(cx, &original, |cx, &oid| Box::pin(add_twin(cx, oid))).await?;
         let Some(twin) = twin else { continue };
         build(cx, table, twin).await?;
         attempt::run(cx, &(table, original, twin), |cx, &(table, original, twin)| {
-            Box::pin(take_over_tree(cx, table, original, twin))
+            Box::pin(swap_trees(cx, table, original, twin))
         })
         .await?;
+        next_transaction(cx).await?;
+        retire(cx, table, twin).await?;
     }
     Ok(())
 }
@@ -146,28 +136,78 @@ async fn add_twin(cx: &mut Context, original: Oid) -> Result<Option<Oid>> {
     let catalog = cx.catalog.clone();
     let Some((table, original)) = catalog.index(original) else { return Ok(None) };
     let mut table = Relation::clone(table);
-    let name =
-        cx.choose_name(&Relation { name: original.name.clone(), ..table.clone() }, &[], "ccnew");
+    let name = spare_name(cx, &table, original, "ccnew");
     let mut twin = Index { name, constraint: None, inherits: None, ..original.clone() };
     twin.set_state(IndexState::DeletesOnly);
     index::add(cx, &mut table, twin, false, Contents::Empty).await?;
     Ok(Some(required(&table_of(&table)?.indexes.last())?.oid))
 }
 
-/// Drops the twin, and gives its tree to `original` if that still exists.
-async fn take_over_tree(cx: &mut Context, table: Oid, original: Oid, twin: Oid) -> Result<()> {
-    cx.lock_object(table, LockMode::AccessExclusive).await?;
+/// Gives the twin's tree to `original`, if that still exists. The twin gets the old one, which writers
+/// keep up for the statements that are still reading it.
+async fn swap_trees(cx: &mut Context, table: Oid, original: Oid, twin: Oid) -> Result<()> {
     let mut draft = cx.draft(table)?;
+    let new_tree = required(&cx.catalog.index(twin))?.1.tree;
+    let old =
+        cx.catalog.index(original).map(|(table, it)| (it, spare_name(cx, table, it, "ccold")));
     let indexes = &mut table_mut(&mut draft)?.indexes;
-    let mut spare = required(&indexes.extract_if(.., |it| it.oid == twin).next())?.tree;
-    if let Some(index) = indexes.iter_mut().find(|it| it.oid == original) {
-        spare = std::mem::replace(&mut index.tree, spare);
-        index.mark_valid();
+    for index in indexes.iter_mut() {
+        if index.oid == original {
+            index.tree = new_tree;
+            index.mark_valid();
+        } else if index.oid == twin {
+            if let Some((old, name)) = &old {
+                (index.tree, index.name) = (old.tree, name.clone());
+                index.set_state(old.state());
+            }
+            hide_from_reads(index);
+        }
     }
     // PostgreSQL keeps the twin, which as the newest index is the last to be tried for a duplicate.
-    indexes.sort_by_key(|index| index.oid == original);
-    cx.txn.drop_tree(spare).await.sql()?;
+    indexes.sort_by_key(|index| (index.oid == twin, index.oid == original));
     cx.save(draft).await
+}
+
+fn spare_name(cx: &Context, table: &Relation, index: &Index, label: &str) -> String {
+    cx.choose_name(&Relation { name: index.name.clone(), ..table.clone() }, &[], label)
+}
+
+fn hide_from_reads(index: &mut Index) {
+    if index.valid {
+        index.set_state(IndexState::Enforced);
+    }
+}
+
+/// Runs `DROP INDEX CONCURRENTLY`.
+pub(super) async fn drop_index(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
+    // Above READ COMMITTED, a change to the table would fail these at their next write.
+    outwait(cx, table, LockMode::Exclusive).await?;
+    retire(cx, table, oid).await
+}
+
+/// Hides an index from reads, and removes it once no statement can be relying on it. Some read its newest
+/// entries, as an upsert does, so writers keep it up until then.
+async fn retire(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
+    let mut unread = None;
+    loop {
+        cx.resume_attempt(table, RESHAPE).await?;
+        let Some((relation, index)) = cx.catalog.index(oid) else { return Ok(()) };
+        let (mut draft, tree, is_valid) = (Relation::clone(relation), index.tree, index.valid);
+        // Other DDL may have rebuilt it during the wait, or come to need it.
+        drop::check_index_is_unneeded(cx, Item::Index(table, oid))?;
+        let indexes = &mut table_mut(&mut draft)?.indexes;
+        if is_valid {
+            indexes.iter_mut().filter(|it| it.oid == oid).for_each(hide_from_reads);
+            cx.save(draft).await?;
+        } else if unread == Some(tree) {
+            indexes.retain(|it| it.oid != oid);
+            let users = locks_on(cx, table, LockMode::AccessExclusive);
+            cx.txn.drop_tree_in_use(tree, users).await.sql()?;
+            return cx.save(draft).await;
+        }
+        outwait(cx, table, LockMode::AccessExclusive).await?;
+        unread = Some(tree);
+    }
 }
 
 /// Waits for each commit to be durable, which paces the build, and ends it if the writer is deposed.
@@ -182,64 +222,20 @@ pub(super) async fn next_transaction(cx: &mut Context) -> Result<()> {
     cx.session.backend.interruptible(cx.session.owed.ticket.wait()).await?.sql()
 }
 
-/// Commits, and waits for the transactions that are then writing the table, but for no later one.
-///
-/// It also asks for the table, which may never be free. That ends the wait promptly, shows it in
-/// `pg_locks`, and finds a deadlock with this session's advisory locks.
 async fn outwait_writers(cx: &mut Context, table: Oid) -> Result<()> {
     progress::begin_phase(cx, "waiting for writers before validation", 0);
-    // A partition's writers may have named any table above it.
-    let above: Vec<_> = cx.catalog.ancestors(table).map(|it| it.oid).collect();
-    for table in [table].into_iter().chain(above) {
-        outwait_lockers(cx, table).await?;
-    }
-    Ok(())
+    outwait(cx, table, LockMode::Share).await
 }
 
-/// Locks a partition, and then keeps writers out of its `ancestors`. It does not keep them waiting for
-/// long behind a transaction that is slow to end.
-pub(super) async fn lock_partition(cx: &mut Context, table: Oid, ancestors: &[Oid]) -> Result<()> {
-    let mut patience = SHORTEST_WAIT;
-    loop {
-        cx.lock_rows(table, LockMode::AccessExclusive).await?;
-        let lock_ancestors = async {
-            for &oid in ancestors {
-                cx.lock_rows(oid, LockMode::Exclusive).await?;
-            }
-            Ok(())
-        };
-        if let Ok(locked) = tokio::time::timeout(patience, lock_ancestors).await {
-            return locked;
-        }
-        next_transaction(cx).await?;
-        for &oid in ancestors {
-            let writers = cx.txn.rivals(LockName::Object(oid.into()), LockMode::Exclusive);
-            while writers.remain() {
-                cx.session.check_interrupt()?;
-                tokio::time::sleep(SHORTEST_WAIT).await;
-            }
-        }
-        patience = LONGEST_WAIT.min(patience * 2);
-    }
+/// Commits, and waits for the transactions that `mode` would then have to wait for, but for no later one.
+async fn outwait(cx: &mut Context, table: Oid, mode: LockMode) -> Result<()> {
+    let locks = locks_on(cx, table, mode);
+    next_transaction(cx).await?;
+    cx.txn.client().outwait(&locks).await.sql()
 }
 
-async fn outwait_lockers(cx: &mut Context, table: Oid) -> Result<()> {
-    next_transaction(cx).await?;
-    // Another build may be filling its tree, for hours. No writer queues behind this wait for that.
-    cx.lock_rows(table, LockMode::ShareUpdateExclusive).await?;
-    next_transaction(cx).await?;
-    let writers = cx.txn.rivals(LockName::Object(table.into()), LockMode::Share);
-    let mut patience = SHORTEST_WAIT;
-    while writers.remain() {
-        match tokio::time::timeout(patience, cx.lock_rows(table, LockMode::Share)).await {
-            Ok(locked) => {
-                locked?;
-                return next_transaction(cx).await;
-            }
-            Err(_) => tokio::time::sleep(patience).await,
-        }
-        next_transaction(cx).await?;
-        patience = LONGEST_WAIT.min(patience * 2);
-    }
-    Ok(())
+/// A partition's users may have named any table above it.
+fn locks_on(cx: &Context, table: Oid, mode: LockMode) -> Vec<(LockName, LockMode)> {
+    let tables = [table].into_iter().chain(cx.catalog.ancestors(table).map(|it| it.oid));
+    tables.map(|oid| (LockName::Object(oid.into()), mode)).collect()
 }

@@ -13,7 +13,8 @@ use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of,
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
 use super::{
-    extension, index, partition, publication, rewrite, sequence, stored_sql, target, view_rows,
+    concurrently, extension, index, partition, publication, rewrite, sequence, stored_sql, target,
+    view_rows,
 };
 use crate::exec::modify::record_truncation;
 use crate::session::Severity;
@@ -21,6 +22,11 @@ use crate::{Context, routine};
 
 pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
     let kind = statement.remove_type();
+    let cascades = statement.behavior() == DropBehavior::DropCascade;
+    if statement.concurrent && (cascades || statement.objects.len() > 1) {
+        let what = if cascades { "CASCADE" } else { "dropping multiple objects" };
+        bail!(FEATURE_NOT_SUPPORTED, "DROP INDEX CONCURRENTLY does not support {what}");
+    }
     let mut targets = Vec::new();
     for object in &statement.objects {
         if kind == ObjectType::ObjectExtension {
@@ -47,8 +53,8 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
         let Some(item) = cx.or_skip(statement.missing_ok, found)? else { continue };
         check_droppable(cx, kind, item)?;
         partition::check_own(cx, item)?;
-        if statement.concurrent && cx.draft(*required(&item.relation())?)?.is_partitioned() {
-            bail!(FEATURE_NOT_SUPPORTED, "cannot drop a partitioned index concurrently");
+        if let (true, Item::Index(table, index)) = (statement.concurrent, item) {
+            return drop_concurrently(cx, table, index).await;
         }
         if !owns_schema_of(cx, item) {
             target::claim(cx, item, LockMode::AccessExclusive).await?;
@@ -56,7 +62,28 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
         partition::check_twins(cx, item)?;
         targets.push(item);
     }
-    items(cx, targets, statement.behavior() == DropBehavior::DropCascade).await
+    items(cx, targets, cascades).await
+}
+
+async fn drop_concurrently(cx: &mut Context, table: Oid, index: Oid) -> Result<()> {
+    let item = Item::Index(table, index);
+    if cx.draft(table)?.is_partitioned() {
+        bail!(FEATURE_NOT_SUPPORTED, "cannot drop a partitioned index concurrently");
+    }
+    if !owns_schema_of(cx, item) {
+        target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
+    }
+    check_index_is_unneeded(cx, item)?;
+    Box::pin(concurrently::drop_index(cx, table, index)).await
+}
+
+/// Fails unless the index can be dropped by itself.
+pub(super) fn check_index_is_unneeded(cx: &mut Context, item: Item) -> Result<()> {
+    check_droppable(cx, ObjectType::ObjectIndex, item)?;
+    partition::check_own(cx, item)?;
+    partition::check_twins(cx, item)?;
+    let cascaded = add_dependents(&edges(&cx.catalog), &mut vec![item]);
+    if cascaded.is_empty() { Ok(()) } else { report(cx, &[item], &cascaded, false) }
 }
 
 fn check_droppable(cx: &Context, kind: ObjectType, item: Item) -> Result<()> {

@@ -135,9 +135,8 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
         .catalog
         .user_relations()
         .filter(|it| it.table().is_some() && it.stores(|ty| ty.oid() == oid));
-    for table in tables.map(|it| it.oid).collect::<Vec<_>>() {
-        cx.lock_object(table, LockMode::Exclusive).await?;
-    }
+    let tables: Vec<_> = tables.map(|it| it.oid).collect();
+    cx.lock_when_free(&tables, LockMode::Exclusive).await?;
     cx.save(ty).await
 }
 

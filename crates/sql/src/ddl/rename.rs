@@ -67,8 +67,12 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             item
         }
     };
-    // Lock it, and save it under its new name.
-    target::claim(cx, item, LockMode::AccessExclusive).await?;
+    // Lock it, and save it under its new name. No running statement depends on an index's.
+    let mode = match (item, kind) {
+        (Item::Index(..), ObjectIndex | ObjectTable) => LockMode::ShareUpdateExclusive,
+        _ => LockMode::AccessExclusive,
+    };
+    target::claim(cx, item, mode).await?;
     let before = cx.catalog.clone();
     match item {
         Item::Schema(oid) => {

@@ -144,6 +144,11 @@ pub fn foresee_dependents(
     }
 }
 
+/// Foresees the addition of an entry to an index.
+pub fn foresee_entry(run: &mut Run<'_>, index: TreeId, entry: Entry, key: &[u8]) {
+    run.cx.txn.foresee(purpose_of(entry), index, key);
+}
+
 fn purpose_of(entry: Entry) -> Purpose {
     if entry == Entry::Unique { Purpose::Insert } else { Purpose::UncheckedWrite }
 }

@@ -177,6 +177,18 @@ impl Sorter {
         self.count(key.len() + payload.len());
     }
 
+    /// Pushes all the records of a piece, and returns how many they are.
+    pub async fn push_records(&mut self, cx: &mut Context, piece: &[u8]) -> Result<u64> {
+        let mut count = 0;
+        for (key, payload) in spill::records(piece) {
+            self.push_bytes(key, payload);
+            self.make_room().await?;
+            count += 1;
+            cx.spend(1).await?;
+        }
+        Ok(count)
+    }
+
     /// Charges for a record. Each byte counts twice, because a second buffer may be being written
     /// while this one fills.
     #[inline]

@@ -212,6 +212,9 @@ pub(in crate::ddl) async fn attach_index(
     if !parent.is_partitioned() {
         bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a partitioned index", above.name);
     }
+    cx.require_owner(&**parent)?;
+    cx.require_owner(&**table)?;
+    cx.claim_with_ancestors(table.oid).await?;
     cx.claim(parent, LockMode::ShareUpdateExclusive).await?;
     cx.claim(table, LockMode::ShareUpdateExclusive).await?;
     let problem = if index.inherits == Some(oid) {

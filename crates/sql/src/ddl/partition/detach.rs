@@ -11,27 +11,8 @@ use crate::Context;
 use crate::ddl::access::{table_mut, table_of};
 use crate::ddl::constraint::{self, Contents};
 use crate::ddl::syntax::{Name, required};
-use crate::ddl::{attempt, concurrently};
 use crate::exec::modify::confirm_unreferenced;
 use crate::pg_catalog::partitions::bound_as_condition;
-
-/// Readers of the parent keep the partition in their snapshots, so one transaction is enough even
-/// with `CONCURRENTLY`, and no detach is ever left pending. That form only waits without a queue of
-/// writers behind it.
-pub(in crate::ddl) async fn detach(
-    cx: &mut Context,
-    parent: Oid,
-    command: &PartitionCmd,
-) -> Result<()> {
-    if !command.concurrent {
-        return run(cx, parent, command).await;
-    }
-    let table = find(cx, parent, command)?;
-    let above: Vec<_> = cx.catalog.ancestors(table.oid).map(|it| it.oid).collect();
-    concurrently::lock_partition(cx, table.oid, &above).await?;
-    let request = (parent, command.clone());
-    attempt::run(cx, &request, |cx, (parent, command)| Box::pin(run(cx, *parent, command))).await
-}
 
 fn find(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<Relation> {
     let parent = partitioned_table(cx, parent)?;
@@ -49,9 +30,19 @@ fn find(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<Relatio
     Ok(Relation::clone(&table))
 }
 
-async fn run(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<()> {
+/// Readers of the parent keep the partition in their snapshots, so one transaction is enough even
+/// with `CONCURRENTLY`, and no detach is ever left pending. That form only waits without a queue of
+/// writers behind it.
+pub(in crate::ddl) async fn detach(
+    cx: &mut Context,
+    parent: Oid,
+    command: &PartitionCmd,
+) -> Result<()> {
     let mut relation = find(cx, parent, command)?;
-    cx.lock_object(relation.oid, LockMode::AccessExclusive).await?;
+    match command.concurrent {
+        true => cx.lock_when_free(&[relation.oid], LockMode::AccessExclusive).await?,
+        false => cx.lock_object(relation.oid, LockMode::AccessExclusive).await?,
+    }
     let catalog = cx.catalog.clone();
     let above = cx.draft(parent)?;
     for table in catalog.partition_tree(relation.oid) {

@@ -1,234 +1,248 @@
 //! Bringing an index into line with its table while that is being written.
 //!
-//! Writers already keep the index up. What is left is to find the rows whose entries were wrong before that,
-//! and to mend each under its lock, so that the entry is for the row as it is and no writer is changing it.
+//! Writers already keep the index up. What is left is to find the entries that were wrong before that. All are
+//! found before any is mended, since mending is the slower, and might never catch up with new rows.
+//!
+//! No row is locked. Stale entries go while no writer adds any, and one that was due after all is found missing
+//! later. A missing entry is added if its row is due it in a snapshot, by a commit that fails if another has
+//! written that entry since. A writer that takes an entry from a row deletes it even if it is not there. So either
+//! that writer commits first, and the step is made again, or its deletion comes after the entry.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use ledgerline_catalog::{EngineResult, Index, Relation};
-use ledgerline_engine::{Error, RowLock, Wait};
-use ledgerline_value::{Result, SqlError, Value};
+use ledgerline_engine::{Error, Isolation, Snapshot, Wait};
+use ledgerline_value::{Result, SqlError, Value, state};
 
 use super::build::IndexEntries;
-use super::row::{Entry, add_entry, index_entry, index_values, remove_entry, row_of_entry};
-use super::{EntrySums, violation};
+use super::faults::{Fault, Faults, Search, Searched};
+use super::row::{Entry, add_entry, index_entry, index_values, remove_entry};
+use super::{gin, violation};
+use crate::exec::foresight::{Foreseen, foresee_entry, foresee_read};
 use crate::exec::{Run, RunState};
-use crate::parallel::{Pass, Span, Visit, Visitor};
 use crate::{Context, progress};
 
-/// Bounds how long a writer can wait for one of the rows that a step has locked.
+/// Bounds how long a writer can wait for one of the unique entries that a step has locked.
 const STEP_ROWS: usize = 500;
-/// Bounds how long a step that only reads holds its snapshot, and its lock on the table.
-const STEP_ENTRIES: u64 = 16 << 20;
-/// Taking a larger row apart for each of its suspect terms would cost the square of its size. Those entries
-/// are removed untested, and come back among the missing ones.
-const MAX_RETESTED_BYTES: usize = 8 << 10;
+/// Bounds the entries that a step keeps in memory, but for those of its last row.
+const STEP_BYTES: usize = 1 << 20;
 
-/// What a [`Backfill`] mends.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Faults {
-    /// Entries that their rows are not due. Writers must not be adding entries yet.
-    Stale,
-    /// The rows that have no entry, which are few.
-    Missing,
-    /// The same, in an index that began empty.
-    AllMissing,
-}
-
-/// The key of a row, and of its entry if that is stale.
-type Fault = (Vec<u8>, Option<(Entry, Vec<u8>)>);
-
-struct Search {
-    entries: IndexEntries,
-    /// Without them, every row is taken to lack its entry.
-    sums: Option<EntrySums>,
-}
-
-impl Search {
-    async fn is_missing(
-        &self,
-        visit: &mut Visit<'_>,
-        row_key: &[u8],
-        value: &[u8],
-    ) -> Result<bool> {
-        let (IndexEntries { layout, rule }, Some(sums)) = (&self.entries, &self.sums) else {
-            return Ok(true);
-        };
-        visit.decode(layout, row_key, value)?;
-        for (key, due) in visit.entry(rule, row_key).await?.stored(&visit.key, row_key) {
-            if sums.suspects(rule.tree, &key, due) {
-                let found = visit.run.cx.txn.get(visit.snapshot, rule.tree, &key).await.sql()?;
-                if found.as_deref() != Some(due) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    async fn if_stale(
-        &self,
-        visit: &mut Visit<'_>,
-        key: &[u8],
-        value: &[u8],
-    ) -> Result<Option<Fault>> {
-        let IndexEntries { layout, rule } = &self.entries;
-        if self.sums.as_ref().is_some_and(|sums| !sums.suspects(rule.tree, key, value)) {
-            return Ok(None);
-        }
-        let malformed = || SqlError::internal("a new index has a malformed entry");
-        let (entry, row_key) = row_of_entry(rule, key, value).ok_or_else(malformed)?;
-        if let Some(row) = visit.run.cx.txn.get(visit.snapshot, layout.tree, row_key).await.sql()?
-            && !(rule.is_gin() && row.len() > MAX_RETESTED_BYTES)
-        {
-            visit.decode(layout, row_key, &row)?;
-            let mut due = visit.entry(rule, row_key).await?.stored(&visit.key, row_key);
-            if due.any(|due| (&*due.0, due.1) == (key, value)) {
-                return Ok(None);
-            }
-        }
-        Ok(Some((row_key.to_vec(), Some((entry, key.to_vec())))))
-    }
-}
-
-impl Visitor for Search {
-    /// With the bytes that they take.
-    type Output = (Vec<Fault>, usize);
-
-    async fn visit(
-        &self,
-        visit: &mut Visit<'_>,
-        key: &[u8],
-        value: &[u8],
-        out: &mut Self::Output,
-    ) -> Result<usize> {
-        let fault = match visit.tree == self.entries.layout.tree {
-            true => self.is_missing(visit, key, value).await?.then(|| (key.to_vec(), None)),
-            false => self.if_stale(visit, key, value).await?,
-        };
-        if let Some(fault) = fault {
-            out.1 += size_of::<Fault>() + fault.0.len() + key.len();
-            out.0.push(fault);
-        }
-        Ok(out.1)
-    }
-}
-
-enum Stage {
-    Unstarted,
-    Summing(EntrySums),
-    Searching(Box<Pass<Search>>),
-    Ended,
-}
+/// How a row appears in the index, with what [`index_entry`] left.
+type Due = (Entry, Vec<u8>);
 
 pub struct Backfill {
     faults: Faults,
-    stage: Stage,
-    found: VecDeque<Fault>,
+    /// `None` once the search has failed.
+    searched: Option<Searched>,
+    /// The next faults to mend, each with what its row was due when a step last looked.
+    batch: VecDeque<(Fault, Option<Due>)>,
+    /// How many of them the next step takes. A shorter step is less likely to lose to a writer.
+    step_rows: usize,
 }
 
 impl Backfill {
     pub fn new(faults: Faults) -> Backfill {
-        Backfill { faults, stage: Stage::Unstarted, found: VecDeque::new() }
+        let searched = Some(Searched::Partly(Search::new(faults)));
+        Backfill { faults, searched, batch: VecDeque::new(), step_rows: STEP_ROWS }
     }
 
-    /// Looks for more faults or mends some, and returns false at the end. Each call is meant to be a
-    /// transaction of its own. One that ends in a deadlock may be made again.
+    /// Looks for more faults or mends some, and returns false at the end. Each call needs a transaction
+    /// of its own, which has locked the table. What it writes is durable when it returns.
     pub async fn step(
         &mut self,
         cx: &mut Context,
         table: &Relation,
         index: &Index,
     ) -> Result<bool> {
-        if self.found.len() < STEP_ROWS {
-            self.search(cx, table, index).await?;
-        }
-        let mended = self.mend(cx, table, index).await?;
-        self.found.drain(..mended);
-        Ok(!self.found.is_empty() || !matches!(self.stage, Stage::Ended))
-    }
-
-    async fn search(&mut self, cx: &mut Context, table: &Relation, index: &Index) -> Result<()> {
-        let snapshot = cx.txn.latest().sql()?;
-        let sums = match &mut self.stage {
-            Stage::Unstarted if self.faults == Faults::AllMissing => None,
-            Stage::Unstarted => {
-                let rows = cx.txn.tree_size(index.tree).await.sql()?.rows;
-                progress::begin_phase(
-                    cx,
-                    "index validation: scanning index",
-                    rows.saturating_mul(2),
-                );
-                self.stage = Stage::Summing(EntrySums::new(cx, table, &[index]).await?);
-                return Ok(());
+        let Some(Searched::Wholly(found)) = &mut self.searched else {
+            let Some(Searched::Partly(search)) = self.searched.take() else {
+                return Err(SqlError::internal("an index build went on after its search failed"));
+            };
+            let searched = Box::pin(search.step(cx, table, index)).await?;
+            if let Searched::Wholly(found) = self.searched.insert(searched) {
+                progress::begin_phase(cx, "index validation: scanning table", found.count);
             }
-            Stage::Summing(sums) if !sums.is_complete() => {
-                return sums.advance(cx, snapshot, STEP_ENTRIES, true).await;
-            }
-            Stage::Summing(_) => match std::mem::replace(&mut self.stage, Stage::Ended) {
-                Stage::Summing(sums) if !sums.are_all_zero(cx).await? => Some(sums),
-                _ => return Ok(()),
-            },
-            Stage::Searching(pass) => {
-                let enough = pass.visited + STEP_ENTRIES;
-                while self.found.len() < STEP_ROWS && pass.visited < enough {
-                    let Some((faults, _)) = pass.next(cx).await? else {
-                        self.stage = Stage::Ended;
-                        break;
-                    };
-                    self.found.extend(faults);
-                }
-                return Ok(());
-            }
-            Stage::Ended => return Ok(()),
+            return Ok(true);
         };
         let entries = IndexEntries::new(cx, table, index)?;
-        let tree = if self.faults == Faults::Stale { index.tree } else { entries.layout.tree };
-        let rows = cx.txn.tree_size(tree).await.sql()?.rows;
-        progress::begin_phase(cx, "index validation: scanning table", rows);
-        let pass =
-            Pass::new(cx, vec![Span::all(tree)], snapshot, Arc::new(Search { entries, sums }))
-                .await;
-        self.stage = Stage::Searching(Box::new(pass.renewing()));
-        Ok(())
-    }
-
-    /// Mends the first of the faults that have been found, and returns how many.
-    async fn mend(&mut self, cx: &mut Context, table: &Relation, index: &Index) -> Result<usize> {
-        let IndexEntries { layout, rule } = IndexEntries::new(cx, table, index)?;
-        let mut row = vec![Value::Null; layout.width];
-        let mut entry_key = Vec::new();
+        while self.batch.len() < STEP_ROWS
+            && let Some(fault) = found.next(&entries)?
+        {
+            // All of a row's missing entries are added together.
+            match fault.is_of_last_row && self.faults != Faults::Stale {
+                true => progress::advance(cx, 1),
+                false => self.batch.push_back((fault, None)),
+            }
+            cx.spend(1).await?;
+        }
+        if self.batch.is_empty() {
+            return Ok(false);
+        }
         let mut state = RunState::default();
         let run = &mut Run::new(cx, &[], &mut state);
-        for (held, (key, stale)) in self.found.iter().take(STEP_ROWS).enumerate() {
-            // Waiting for a row while holding others could make a client the victim of a deadlock.
-            let wait = if held == 0 { Wait::Block } else { Wait::No };
-            // A stale unique entry is guarded by its own lock, which the writer of another row may hold.
-            let (tree, locked, mode) = match stale {
-                Some((Entry::Unique, entry_key)) => (rule.tree, entry_key, RowLock::Update),
-                _ => (layout.tree, key, RowLock::Share),
+        let written = match self.faults {
+            Faults::Stale => self.remove_stale(run, &entries).await,
+            Faults::Missing | Faults::AllMissing => {
+                let snapshot = run.cx.txn.latest().sql()?;
+                let rows = self.find_due(run, &entries, &snapshot).await?;
+                run.cx.txn.watch_commits_since(snapshot);
+                self.add_missing(run, &entries, rows, (table, index)).await
+            }
+        };
+        let mended = commit_unless_overtaken(cx, written).await?;
+        self.batch.drain(..mended);
+        self.step_rows = match mended {
+            0 => self.step_rows.div_ceil(4),
+            _ => STEP_ROWS.min(mended * 2),
+        };
+        progress::advance(cx, mended as u64);
+        Ok(true)
+    }
+
+    /// Removes the first of the batch's entries, and returns how many.
+    async fn remove_stale(&mut self, run: &mut Run<'_>, entries: &IndexEntries) -> Result<usize> {
+        let (rows, mut foreseen) = (self.step_rows.min(self.batch.len()), Foreseen::default());
+        for (at, (fault, _)) in self.batch.iter().take(rows).enumerate() {
+            for ahead in foreseen.advance(run, rows - at) {
+                self.foresee(run, entries, &self.batch[at + ahead].0);
+            }
+            let Some(stale) = &fault.entry else { continue };
+            if !lock_if_unique(run, entries, stale, at == 0).await? {
+                return Ok(at);
+            }
+            remove_entry(&entries.rule, run, stale.0, &stale.1, &fault.row_key).await?;
+            run.cx.maybe_yield().await?;
+        }
+        Ok(rows)
+    }
+
+    /// Notes what the first of the batch's rows are due in `snapshot`, and returns how many they are.
+    async fn find_due(
+        &mut self,
+        run: &mut Run<'_>,
+        entries: &IndexEntries,
+        snapshot: &Snapshot,
+    ) -> Result<usize> {
+        let (rows, mut foreseen) = (self.step_rows.min(self.batch.len()), Foreseen::default());
+        let mut bytes = 0;
+        for at in 0..rows {
+            if bytes > STEP_BYTES {
+                return Ok(at);
+            }
+            for ahead in foreseen.advance(run, rows - at) {
+                self.foresee(run, entries, &self.batch[at + ahead].0);
+            }
+            let (fault, noted) = &mut self.batch[at];
+            let (now, _) = read_due(run, entries, snapshot, &fault.row_key).await?;
+            // A writer has added whatever is new since the last look. So a busy row is soon left alone.
+            let due = match noted.take() {
+                Some((Entry::Terms, before)) => (now.0, gin::shared_terms(&before, &now.1)),
+                Some(before) if before != now => (Entry::Absent, Vec::new()),
+                _ => now,
             };
-            let value = match run.cx.txn.lock_row(tree, locked, mode, wait).await {
-                Err(Error::LockNotAvailable) => return Ok(held),
-                locked => locked.sql()?,
-            };
-            if let Some((entry, entry_key)) = stale {
-                // If the row has become due this entry again, it is among the missing ones later.
-                remove_entry(&rule, run, *entry, entry_key, key).await?;
-            } else if let Some(value) = value {
-                layout.decode(key, &value, &mut row)?;
-                let entry = index_entry(&rule, run, &row, key, &mut entry_key).await?;
-                if add_entry(&rule, run, entry, &entry_key, key)
-                    .await?
-                    .is_some_and(|holder| *holder != **key)
-                {
-                    let values = index_values(&rule, run, &row).await?;
-                    return Err(violation::not_unique(run.cx, table, index, &values));
+            bytes += noted.insert(due).1.len();
+            run.cx.maybe_yield().await?;
+        }
+        Ok(rows)
+    }
+
+    /// Adds what at most so many `rows` of the batch are due, and returns for how many it has.
+    async fn add_missing(
+        &mut self,
+        run: &mut Run<'_>,
+        entries: &IndexEntries,
+        rows: usize,
+        (table, index): (&Relation, &Index),
+    ) -> Result<usize> {
+        let rule = &entries.rule;
+        for (at, (Fault { row_key, .. }, due)) in self.batch.iter().take(rows).enumerate() {
+            let Some(due @ (entry, encoded)) = due else { continue };
+            if !lock_if_unique(run, entries, due, at == 0).await? {
+                return Ok(at);
+            }
+            for (key, _) in entry.stored(encoded, row_key) {
+                run.cx.txn.require_unwritten(rule.tree, &key);
+            }
+            let holder = add_entry(rule, run, *entry, encoded, row_key).await?;
+            if holder.is_some_and(|holder| *holder != **row_key) {
+                // Either row may have changed since the snapshot. An entry that is committed is right,
+                // as the first of a step finds it, and its lock keeps both rows from giving it up.
+                if at == 0 {
+                    let latest = run.cx.txn.latest().sql()?;
+                    let (now, row) = read_due(run, entries, &latest, row_key).await?;
+                    if now == *due {
+                        let values = index_values(rule, run, &row).await?;
+                        return Err(violation::not_unique(run.cx, table, index, &values));
+                    }
                 }
+                return Ok(at);
             }
             run.cx.maybe_yield().await?;
         }
-        Ok(self.found.len().min(STEP_ROWS))
+        Ok(rows)
     }
+
+    /// Sends for the pages that mending a fault will need, so that the batch's waits for storage overlap.
+    fn foresee(&self, run: &mut Run<'_>, entries: &IndexEntries, fault: &Fault) {
+        let (index, is_stale) = (entries.rule.tree, self.faults == Faults::Stale);
+        match &fault.entry {
+            Some((Entry::Unique, key)) if is_stale => foresee_read(run, index, key),
+            Some((entry, key)) => foresee_entry(run, index, *entry, key),
+            None => {}
+        }
+        if !is_stale {
+            foresee_read(run, entries.layout.tree, &fault.row_key);
+        }
+    }
+}
+
+/// Returns what a row is due in `snapshot`, and its values.
+async fn read_due(
+    run: &mut Run<'_>,
+    IndexEntries { layout, rule }: &IndexEntries,
+    snapshot: &Snapshot,
+    row_key: &[u8],
+) -> Result<(Due, Vec<Value>)> {
+    let (mut due, mut row) = ((Entry::Absent, Vec::new()), vec![Value::Null; layout.width]);
+    if let Some(value) = run.cx.txn.get(snapshot, layout.tree, row_key).await.sql()? {
+        layout.decode(row_key, &value, &mut row)?;
+        due.0 = index_entry(rule, run, &row, row_key, &mut due.1).await?;
+    }
+    Ok((due, row))
+}
+
+/// Takes a unique entry's own lock. Returns false if it is busy and not the step's first, since waiting while
+/// holding others could make a client the victim of a deadlock.
+async fn lock_if_unique(
+    run: &mut Run<'_>,
+    entries: &IndexEntries,
+    (entry, key): &Due,
+    is_first: bool,
+) -> Result<bool> {
+    if *entry != Entry::Unique {
+        return Ok(true);
+    }
+    let wait = if is_first { Wait::Block } else { Wait::No };
+    match run.cx.txn.lock_key(entries.rule.tree, key, wait).await {
+        Err(Error::LockNotAvailable) => Ok(false),
+        locked => locked.sql().map(|()| true),
+    }
+}
+
+/// Ends a step that has `written` so many faults' entries, and returns how many are mended: none, if it
+/// has lost to a writer.
+async fn commit_unless_overtaken(cx: &mut Context, written: Result<usize>) -> Result<usize> {
+    let (mended, committed) = match written {
+        Ok(mended) => (mended, cx.txn.commit_in_place().await.sql()),
+        Err(error) => (0, Err(error)),
+    };
+    let lost = [state::SERIALIZATION_FAILURE, state::DEADLOCK_DETECTED];
+    let (mended, ticket) = match committed {
+        Ok(ticket) => (mended, ticket),
+        Err(error) if lost.contains(&error.state) => (0, cx.txn.rollback_in_place()),
+        Err(error) => return Err(error),
+    };
+    cx.txn.restart(Isolation::ReadCommitted);
+    cx.session.backend.interruptible(ticket.wait()).await?.sql()?;
+    Ok(mended)
 }

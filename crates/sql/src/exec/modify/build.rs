@@ -261,12 +261,7 @@ impl Load {
     {
         let (mut sorter, mut count) = (Sorter::new(cx).on_several_threads(), 0);
         while let Some(piece) = pass.next(cx).await? {
-            for (key, value) in records(&piece) {
-                sorter.push_bytes(key, value);
-                sorter.make_room().await?;
-                count += 1;
-                cx.spend(1).await?;
-            }
+            count += sorter.push_records(cx, &piece).await?;
         }
         drop(pass);
         progress::begin_phase(cx, phase, std::mem::take(&mut count));

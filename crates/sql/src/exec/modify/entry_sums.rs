@@ -2,7 +2,7 @@
 //!
 //! Each entry that a row is due adds its hash to one of many sums, and each entry that an index has subtracts
 //! its own. If a sum comes to zero, both scans saw the same entries among those that belong to it. Only the
-//! entries of the other sums need be looked up. The scans need no common snapshot, since a row that changes
+//! entries of the other sums need be compared. The scans need no common snapshot, since a row that changes
 //! between them only makes suspects of a few more.
 
 use std::sync::Arc;

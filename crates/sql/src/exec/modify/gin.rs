@@ -41,15 +41,21 @@ pub(super) fn terms(mut list: &[u8]) -> impl Iterator<Item = &[u8]> + Send {
 
 /// Removes from two lists of terms those that both have, so that an update writes only what it changes.
 pub(super) fn drop_shared_terms(old: &mut Vec<u8>, new: &mut Vec<u8>) {
-    let without = |list: &[u8], others: &[u8]| {
-        let mut others = terms(others).peekable();
-        let kept = terms(list).filter(|term| {
-            while others.next_if(|other| other < term).is_some() {}
-            others.peek() != Some(term)
-        });
-        kept.flatten().copied().collect()
-    };
-    (*old, *new) = (without(old, new), without(new, old));
+    (*old, *new) = (sift(old, new, false), sift(new, old, false));
+}
+
+pub(super) fn shared_terms(list: &[u8], others: &[u8]) -> Vec<u8> {
+    sift(list, others, true)
+}
+
+/// Returns the terms of `list` that are `shared` with `others`, or those that are not.
+fn sift(list: &[u8], others: &[u8], shared: bool) -> Vec<u8> {
+    let mut others = terms(others).peekable();
+    let kept = terms(list).filter(|term| {
+        while others.next_if(|other| other < term).is_some() {}
+        (others.peek() == Some(term)) == shared
+    });
+    kept.flatten().copied().collect()
 }
 
 /// Adds a row's entries for a list of terms, or removes them if they are not to be `present`.

@@ -9,6 +9,7 @@ mod bulk;
 mod capture;
 mod deferred;
 mod entry_sums;
+mod faults;
 pub mod foreign_key;
 mod gin;
 mod in_use;
@@ -19,7 +20,7 @@ mod row;
 mod violation;
 
 pub use after::AfterQueue;
-pub use backfill::{Backfill, Faults};
+pub use backfill::Backfill;
 pub use build::{build_index, index_needs_session, move_rows, prefill_index};
 pub use bulk::{
     RowEncoder, TableReader, TableWriter, confirm_unreferenced, spill_load, validate_foreign_key,
@@ -27,6 +28,7 @@ pub use bulk::{
 pub use capture::record_truncation;
 pub use deferred::{Deferred, DeferredMark};
 pub use entry_sums::EntrySums;
+pub use faults::Faults;
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
 pub use old_entry::EntriesByRow;

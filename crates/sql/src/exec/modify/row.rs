@@ -683,12 +683,14 @@ pub(super) async fn remove_entry(
         Entry::Terms => Box::pin(gin::write_entries(index, run, key, row_key, false)).await,
         // A row that has failed a concurrent build, and never got an entry.
         _ if key.len() > MAX_KEY_BYTES => Ok(()),
-        // The entry may be that of a duplicate of this row, which the build has reached first.
+        // The entry may be that of a duplicate of this row, which the build has reached first. If there
+        // is none, the build may be about to add this row's, and the deletion tells it not to.
         Entry::Unique if !index.complete => {
             let txn = &mut run.cx.txn;
-            match txn.lock_row(index.tree, key, RowLock::Update, Wait::Block).await.sql()? {
-                Some(holder) if *holder == *row_key => txn.delete(index.tree, key).await.sql(),
-                _ => Ok(()),
+            txn.lock_key(index.tree, key, Wait::Block).await.sql()?;
+            match txn.newest_of_locked(index.tree, key).await.sql()? {
+                Some(holder) if *holder != *row_key => Ok(()),
+                _ => txn.delete(index.tree, key).await.sql(),
             }
         }
         Entry::Unique => run.cx.txn.delete(index.tree, key).await.sql(),

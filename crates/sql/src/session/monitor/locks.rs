@@ -91,6 +91,7 @@ pub(super) fn lock_type(name: Option<LockName>) -> &'static str {
         Some(LockName::Object(_)) => "relation",
         Some(LockName::Definition(_) | LockName::Shared(_)) => "object",
         Some(LockName::Advisory { .. }) => "advisory",
+        Some(LockName::Transaction(_)) => "virtualxid",
         None => "tuple",
     }
 }

@@ -16,7 +16,6 @@ use crate::{Context, ddl};
 /// Bounds the one row that lists them. The setting `max_replication_slots` shows it.
 pub(super) const MAX_SLOTS: usize = 64;
 const MAX_NAME_BYTES: usize = 63;
-const WRITERS_POLL: Duration = Duration::from_millis(5);
 /// The engine does not know of a new slot's waits, so they look for deadlocks themselves, this often.
 const DEADLOCK_CHECK: Duration = Duration::from_millis(500);
 
@@ -95,20 +94,9 @@ impl Context {
 
     /// Waits for the transactions that may now be writing to any table, and holds up no later one.
     async fn outwait_all_writers(&mut self) -> Result<()> {
-        let tables = self.locked_tables();
-        let all: Vec<_> =
-            tables.into_iter().map(|it| self.txn.rivals(it, LockMode::Share)).collect();
-        let own = self.txn.client().clone();
-        for writers in all {
-            let ended = async {
-                while writers.remain() {
-                    tokio::time::sleep(WRITERS_POLL).await;
-                }
-            };
-            let ended = unless_deadlocked(ended, || own.holds_up_any(&writers));
-            self.session.backend.interruptible(ended).await??;
-        }
-        Ok(())
+        let locks =
+            Vec::from_iter(self.locked_tables().into_iter().map(|it| (it, LockMode::Share)));
+        self.txn.client().outwait(&locks).await.sql()
     }
 }
 
