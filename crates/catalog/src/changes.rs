@@ -86,6 +86,12 @@ impl Catalog {
         let key = self.database.key_of(&object);
         let growth = self.growth_with(oid, plain_bytes(&value), is_exempt)?;
         let must_link = needs_linking(self.object(oid), Some(&object));
+        let place = |it: &Object| (it.schema(), self.key_of_name(it));
+        if self.object(oid).map(place) != Some(place(&object))
+            && let Some(name) = self.key_of_name(&object)
+        {
+            txn.write_unlocked(TreeId::CATALOG, &name, None).await.sql()?;
+        }
         let catalog = self.change(Some((oid, growth)));
         catalog.insert(object);
         if must_link {

@@ -170,9 +170,26 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
-    /// Keeps a SERIALIZABLE transaction from committing writes after a change to this object.
+    /// Keeps a SERIALIZABLE transaction from committing writes after a change to this object, or after another
+    /// has taken its name, as an overload or in another schema.
     pub fn note_read(&self, txn: &mut Transaction, object: Oid) {
         txn.note_catalog_read(&self.database.key(object));
+        if let Some(name) = self.object(object).and_then(|it| self.key_of_name(it)) {
+            txn.note_catalog_read(&name);
+        }
+    }
+
+    /// The key that stands for a function's or a type's name. Nothing is stored there. Whoever takes
+    /// the name deletes the key, which is a write for those who have noted it as read.
+    pub(crate) fn key_of_name(&self, object: &Object) -> Option<Vec<u8>> {
+        let name = match object {
+            _ if object.schema().is_some_and(|it| self.is_temporary(it)) => return None,
+            Object::Function(it) => &it.name,
+            Object::Enum(it) => &it.name,
+            Object::Domain(it) => &it.name,
+            _ => return None,
+        };
+        Some([b"\0name", &self.database.0.to_be_bytes()[..], name.as_bytes()].concat())
     }
 
     /// Fails with 40001 if a call would not do what it did in the transaction's snapshot.
@@ -210,17 +227,6 @@ impl Catalog {
             return Err(altered_concurrently());
         }
         Ok(())
-    }
-
-    /// Call with an error from reading a row that may be newer than the snapshot. A label that this
-    /// catalog lacks looks like damage, but a retry will know it.
-    #[cold]
-    pub fn blame_new_labels(&self, error: SqlError) -> SqlError {
-        let mut tables = self.user_relations();
-        match error.state == ledgerline_value::state::DATA_CORRUPTED {
-            true => tables.find_map(|it| self.confirm_same_labels(it).err()).unwrap_or(error),
-            false => error,
-        }
     }
 
     /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
