@@ -13,7 +13,8 @@ Each queues for `ACCESS EXCLUSIVE` without a limit, and everyone queues behind t
 Neither asks for the table any more. A drop hides the index from reads, [outwaits](T105-concurrent-index-build-stops-payments-half-of-the-time.md) the table's users, and removes it. Statements may still be writing
 to its tree then, so the engine frees the pages only when they have ended (`drop_tree_in_use`). A rebuild swaps trees with its twin, and drops that in the same way. A rename takes `SHARE UPDATE EXCLUSIVE`.
 
-A step in which writers only delete entries was dropped. A `SERIALIZABLE` reader with an older snapshot could have missed an insert in it, whereas the tree's drop counts as a write of all of it.
+Between those steps writers only delete entries. Leaving that out failed one upsert in 11,000 with `23505`, on an entry whose row was gone. A `SERIALIZABLE` reader with an older snapshot
+could miss an insert from then on, so that step counts as a write of the whole tree (`neglect_tree`).
 
 As in PostgreSQL, a statement that is cancelled halfway leaves an index that is not valid, and the drop refuses `CASCADE` and a list.
 One cost is new. In the moment of the swap, two inserts of one unique key may lock the two trees in opposite orders, and one then gets `40P01`.

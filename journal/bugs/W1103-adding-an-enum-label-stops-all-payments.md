@@ -10,7 +10,9 @@ Found by a model testing isolation and locks.
 `alter` in `crates/sql/src/ddl/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102.
 
 ## Fix
-None yet.
+`ADD VALUE` locks no table. All versions of an enum on a node share a list of the labels added to it (`AddedLabels`), so an old plan reads a new label. That also ends W1102's `40001`.
+
+`RENAME VALUE` and changes to a composite type still need their tables. They outwait older transactions first, as a concurrent detach does (G2).
 
 ## Test
-`checks/known-bugs/W1103-adding-an-enum-label-stops-all-payments.py`, which is expected to fail.
+`crates/sql/tests/schedules/newer_labels.txt` and `online_changes.txt`.

@@ -14,7 +14,7 @@ the indexes that reach any `populate_record`, `make_timestamptz`, a SQL function
 
 The cost is that each takeover checks those tables. Queries go on using these indexes, since most are sound and nothing stored says which.
 So **until the rebuild, which begins at the takeover, a query can miss a row and a duplicate can enter.** After a duplicate the rebuild fails, the writer warns, and `verify` names it.
-An index that calls one polymorphic function on two types of one value, or reaches these only by a user's aggregate or a parameter's default, is left to `verify`.
+An index that calls one polymorphic function on two types of one value is left to `verify`.
 A cluster that goes back to 0.2.0 after the rebuild needs a `REINDEX` there.
 
 ## Test

@@ -9,7 +9,9 @@ Two `SERIALIZABLE` transactions commit, though one made an overload that the oth
 The catalog's rows that a transaction used count as read. That no other object had the name does not.
 
 ## Fix
-None yet, and none was built. The catalog's keys are oids, so a name has no row to read. Looking the names up again at the commit would leave a gap before it is ordered.
+In part. A name has a key in the catalog's tree, under which nothing is stored. A function, enum or domain that takes the name deletes that key, and a transaction notes as read the names of those that it used.
+
+A call of a built-in function is not covered. Noting those would make a reader of nearly every transaction, so that a long load which reads nothing could fail with `40001`.
 
 ## Test
-`checks/known-bugs/W3301-write-skew-when-a-call-gains-an-overload.py`, which is expected to fail.
+`crates/sql/tests/schedules/replaced_functions.txt`. `checks/known-bugs/W3301-write-skew-when-a-call-gains-an-overload.py` shows the rest, and is expected to fail.

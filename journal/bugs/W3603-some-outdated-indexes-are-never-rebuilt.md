@@ -10,7 +10,8 @@ or the JSON of an `xid8` through a second function. `verify` names them. W2850's
 `changed_words` in `sql/src/ddl/outdated_indexes.rs` follows only functions' bodies and types. `may_hold_json_of_ids` in `catalog/src/store.rs` reads only the functions that the index itself calls.
 
 ## Fix
-None yet, and none was tried. `REINDEX` after the upgrade avoids it.
+The walk follows views, aggregates' steps, parameters' defaults, domains and tables' columns too. If the database has such an id anywhere, whatever makes JSON counts as changed.
+That costs more tables a check at each takeover. W2850's gap before the rebuild remains.
 
 ## Test
-`checks/known-bugs/W3603-some-outdated-indexes-are-never-rebuilt.py`, which is expected to fail.
+`indexes_on_what_is_now_computed_otherwise_are_rebuilt`.

@@ -21,7 +21,7 @@ with `--control`. The causes are from reading the code.
 ### W1103 HANG: ALTER TYPE … ADD VALUE stops all writers of the enum's tables behind one open transaction
 **Promise:** P126; sql-differences § DDL, "Waits". No page mentions this lock. **Needs:** plain use.
 **Shows:** a batch has inserted a payment and stays open. A label is added. Another insert waits until its `lock_timeout`. PostgreSQL locks no table. Deletes of the tables' parents wait too. `ADD ATTRIBUTE` also stops readers (once). **Control:** another enum.
-**Cause:** `alter` in `crates/sql/src/ddl/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102. **Script:** `W1103-adding-an-enum-label-stops-all-payments.py`
+**Cause:** `alter` in `crates/sql/src/ddl/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102.
 
 ### W1102 PROMISE: after an enum gains a label, an older snapshot gets XX001 on sound data
 **Promise:** P98. **Needs:** plain use at `REPEATABLE READ`, beside a migration.

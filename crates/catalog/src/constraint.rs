@@ -46,8 +46,8 @@ pub struct Index {
     pub method: IndexMethod,
 }
 
-/// How far an index has been built. A concurrent build passes through these in order, and one that
-/// fails stays where it was.
+/// How far an index has been built. A concurrent build passes through these in order, and a drop
+/// in reverse. One that fails stays where it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexState {
     /// Writes remove entries, and add none.

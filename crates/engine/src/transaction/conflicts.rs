@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::rows::{Newest, Source};
 use super::seniority::{Claim, MAX_CLAIMS};
+use super::trees::NEGLECTED;
 use super::{Isolation, Transaction};
 use crate::commit::{Chunk, Commit, CommitNumber, RowKey};
 use crate::spill::Spill;
@@ -234,7 +235,8 @@ impl Reads {
         writes.all().iter().any(|write| {
             let key = writes.key(write);
             if write.tree == TreeId::DOOMED {
-                let is_drop = writes.row(write).value.is_some();
+                let (key, mark) = key.split_at(size_of::<TreeId>());
+                let is_drop = writes.row(write).value.is_some() || mark == NEGLECTED;
                 return is_drop && self.visited.iter().any(|tree| tree.key() == key);
             }
             self.contains(RowKey { tree: write.tree, key, hash: write.hash })

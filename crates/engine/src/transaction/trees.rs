@@ -18,6 +18,9 @@ pub(super) const SPILL_BYTES: usize = 192 << 10;
 const SPILL_SHARE: usize = 8;
 /// What a buffered write costs beyond its key and value, roughly.
 pub(super) const WRITE_OVERHEAD: usize = 64;
+/// Follows a tree's key in the deletion by which a commit says that the tree is no longer kept up.
+/// No such row is ever stored.
+pub(super) const NEGLECTED: &[u8] = b"neglected";
 
 #[derive(Default)]
 pub(super) struct Trees {
@@ -141,6 +144,12 @@ impl Transaction {
         self.write_unlocked(TreeId::DOOMED, &tree.key(), Some(&[])).await?;
         self.trees.get_or_insert_default().suspects.push(Arc::new(tree.into()));
         Ok(())
+    }
+
+    /// Says that later commits will leave the tree out. To SERIALIZABLE that is a write of all of it, as
+    /// a drop is, since its readers could not tell what those commits add.
+    pub async fn neglect_tree(&mut self, tree: TreeId) -> Result<()> {
+        self.write_unlocked(TreeId::DOOMED, &[&tree.key(), NEGLECTED].concat(), None).await
     }
 
     /// Drops a tree that others may be writing to. Its pages are freed once the transactions have ended

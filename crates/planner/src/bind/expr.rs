@@ -366,6 +366,7 @@ impl Binder<'_> {
                 NodeEnum::AIndices(_) => self.subscript(value.into_base(), &subscripts)?,
                 NodeEnum::String(name) => {
                     self.note_named_field(&value.ty, &name.sval);
+                    self.confirm_held_field(&value, &name.sval)?;
                     field_of(self.for_fields(&value), &name.sval)
                         .ok_or_else(|| no_field(&value.ty, &name.sval))?
                 }
@@ -374,6 +375,28 @@ impl Binder<'_> {
             check_depth(value.depth())?;
         }
         Ok(value)
+    }
+
+    /// Fails if `row` lies within a row that a routine holds, and `name` has since passed to another of
+    /// its type's fields. The routine means that one, which the held value lacks.
+    fn confirm_held_field(&self, row: &Expr, name: &str) -> Result<()> {
+        let is_of_variable = |it: &Expr| {
+            matches!(it.kind, Kind::Field(_)) && matches!(it.args[0].kind, Kind::Param(_))
+        };
+        if let Type::Composite(held) = &row.ty
+            && let Some(ledgerline_catalog::Object::Relation(now)) =
+                self.env.catalog.type_definition(held.oid)
+            && let Some(was) =
+                held.fields.iter().find(|it| it.name == name).and_then(|it| it.column)
+            && now.column_id(name).is_some_and(|id| id != was)
+            && row.find(&is_of_variable).is_some()
+        {
+            return Err(match self.env.catalog.has_changed(now.oid) {
+                true => SqlError::unsupported("reading a held value's field after replacing it"),
+                false => ledgerline_catalog::altered_concurrently(),
+            });
+        }
+        Ok(())
     }
 
     pub(super) fn array_subscript(&mut self, node: &Node) -> Result<Expr> {

@@ -87,7 +87,7 @@ async fn indexes_on_what_is_now_computed_otherwise_are_rebuilt() {
         CREATE TABLE top (a int, b int) PARTITION BY LIST (a);
         CREATE TABLE turned (b int, a int); ALTER TABLE top ATTACH PARTITION turned DEFAULT;
         CREATE FUNCTION nulls() RETURNS SETOF inside LANGUAGE sql AS 'SELECT NULL::inside';
-        CREATE VIEW opening AS SELECT extract(epoch FROM make_timestamptz(2020, 1, 1, 0, 0, 0, '+0100')) AS at;
+        CREATE VIEW opening AS SELECT extract(epoch FROM make_timestamptz(2020, 1, 1, 0, 0, 0, '+0100')) AS at, 'earlier' AS note;
         CREATE FUNCTION step(numeric, int) RETURNS numeric LANGUAGE sql AS 'SELECT at + $2 FROM opening';
         CREATE AGGREGATE latest(int) (sfunc = step, stype = numeric);
         CREATE FUNCTION since(at timestamptz = make_timestamptz(2020, 1, 1, 0, 0, 0, '+0100'))

@@ -146,26 +146,70 @@ async fn a_build_adds_no_entry_for_a_row_that_changes_after_it_was_read() {
     }
 }
 
-#[tokio::test]
-async fn a_dropped_index_keeps_its_pages_until_its_last_writer_has_ended() {
-    let node = Node::writer();
-    let [mut admin, mut report, mut writer] =
-        [node.raw().await, node.raw().await, node.raw().await];
-    let rows = |ids| format!("SELECT i, repeat(md5(i::text), 9) FROM generate_series({ids}) i");
-    succeed(&mut admin, &format!("CREATE TABLE t (id, k) AS {}", rows("1, 3000"))).await;
-    succeed(&mut admin, "CREATE INDEX i ON t (k, k, k, k)").await;
-    let pages = node.volume.pages_with_contents();
-    succeed(&mut report, "SELECT pg_advisory_lock(1); BEGIN; SELECT count(*) FROM t").await;
+/// Returns sessions that have begun to drop the index `i`, and that hold that up with a read of `t`.
+async fn drop_behind_a_report(node: &Node) -> (Raw, Raw) {
+    let (mut admin, mut report) = (node.raw().await, node.raw().await);
+    succeed(&mut report, "BEGIN; SELECT count(*) FROM t").await;
     admin.send(&query("DROP INDEX CONCURRENTLY i")).await;
     until_it_waits(&mut report, &admin).await;
-    let waits = "WHERE i < 3100 OR pg_advisory_xact_lock(1) IS NOT NULL";
-    writer.send(&query(&format!("INSERT INTO t {} {waits}", rows("3001, 3200")))).await;
-    until_it_waits(&mut report, &writer).await;
-    succeed(&mut report, "COMMIT").await;
+    (admin, report)
+}
+
+async fn until_blocked_by(watcher: &mut Raw, waiter: &Raw, blocker: &Raw) {
+    let waits =
+        format!("SELECT 1 WHERE pg_blocking_pids({}) = '{{{}}}'", waiter.pid(), blocker.pid());
+    until(async || watcher.query(&waits).await.contains("SELECT 1")).await;
+}
+
+#[tokio::test]
+async fn statements_that_span_the_steps_of_a_drop_succeed_and_its_pages_are_freed_after_them() {
+    let node = Node::writer();
+    let (mut inserter, mut deleter) = (node.raw().await, node.raw().await);
+    let schema = "CREATE TABLE t (id, k) AS SELECT i, repeat(md5(i::text), 9) FROM generate_series(1, 3000) i;
+        CREATE UNIQUE INDEX i ON t (k, k, k, k)";
+    succeed(&mut inserter, schema).await;
+    let pages = node.volume.pages_with_contents();
+    let (mut admin, mut other) = drop_behind_a_report(&node).await;
+    succeed(&mut other, "SELECT pg_advisory_lock(1), pg_advisory_lock(2)").await;
+
+    // It still adds entries, and its key is given up by a writer that no longer does.
+    let insert = "INSERT INTO t SELECT 1, repeat(md5('1'), 9) FROM pg_advisory_xact_lock(1)";
+    inserter.send(&query(insert)).await;
+    until_it_waits(&mut other, &inserter).await;
+    succeed(&mut other, "COMMIT").await;
+    until_blocked_by(&mut other, &admin, &inserter).await;
+    deleter
+        .send(&query(
+            "DELETE FROM t WHERE id % 9 = 0 AND (id < 99 OR pg_advisory_xact_lock(2) IS NOT NULL)",
+        ))
+        .await;
+    until_it_waits(&mut other, &deleter).await;
+    succeed(&mut other, "DELETE FROM t WHERE id = 1").await;
+    succeed(&mut other, "SELECT pg_advisory_unlock(1)").await;
+    assert_eq!(inserter.replies().await, "INSERT 0 1, ready I");
     assert_eq!(admin.replies().await, "DROP INDEX, ready I");
 
-    succeed(&mut report, "CREATE TABLE u (id int PRIMARY KEY); SELECT pg_advisory_unlock(1)").await;
-    assert_eq!(writer.replies().await, "INSERT 0 200, ready I");
+    assert!(node.volume.pages_with_contents() > pages / 2);
+    succeed(&mut other, "CREATE TABLE u (id int PRIMARY KEY); SELECT pg_advisory_unlock(2)").await;
+    assert_eq!(deleter.replies().await, "DELETE 333, ready I");
     until(async || node.volume.pages_with_contents() < pages / 2).await;
     assert_eq!(admin.query(VERIFY).await, SOUND);
+}
+
+#[tokio::test]
+async fn a_serializable_reader_of_an_index_that_takes_no_more_entries_cannot_skew() {
+    let node = Node::writer();
+    let (mut reader, mut batch) = (node.raw().await, node.raw().await);
+    let schema = "CREATE TABLE t (k) AS SELECT generate_series(1, 3000); CREATE INDEX i ON t (k);
+        CREATE TABLE u (k int)";
+    succeed(&mut reader, schema).await;
+    succeed(&mut reader, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM u").await;
+    let (admin, mut other) = drop_behind_a_report(&node).await;
+    succeed(&mut batch, "BEGIN; INSERT INTO t VALUES (5000)").await;
+    succeed(&mut other, "COMMIT").await;
+    until_blocked_by(&mut other, &admin, &batch).await;
+    let write = "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t SELECT count(*) FROM u; COMMIT";
+    succeed(&mut other, write).await;
+    let skew = reader.query("INSERT INTO u SELECT count(*) FROM t WHERE k = 0; COMMIT").await;
+    assert!(skew.contains("ERROR 40001"), "{skew}");
 }

@@ -106,8 +106,10 @@ impl Reshaping {
             for holder in &self.holders {
                 cx.draft(holder.oid)?.row_type().check_nesting()?;
             }
-            for old in self.holders.iter().filter(|it| it.table().is_some()) {
-                cx.lock_object(old.oid, LockMode::AccessExclusive).await?;
+            let tables: Vec<_> = self.holders.iter().filter(|it| it.table().is_some()).collect();
+            let oids: Vec<_> = tables.iter().map(|it| it.oid).collect();
+            cx.lock_when_free(&oids, LockMode::AccessExclusive).await?;
+            for old in tables {
                 cx.require_idle(old, "ALTER TYPE")?;
                 let mut new = cx.draft(old.oid)?;
                 cx.as_owner_of_rules(&new, async |cx| confirm_expressions_fit(cx, &new)).await?;

@@ -50,7 +50,9 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
 
     next_transaction(cx).await?;
     cx.resume_attempt(table, AMEND).await?;
-    let Some((table, _)) = cx.catalog.index(oid) else {
+    // Only a concurrent drop stops an index from taking entries again.
+    let Some((table, _)) = cx.catalog.index(oid).filter(|(_, it)| it.state().takes_entries())
+    else {
         bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built");
     };
     let mut table = Relation::clone(table);
@@ -185,28 +187,40 @@ pub(super) async fn drop_index(cx: &mut Context, table: Oid, oid: Oid) -> Result
     retire(cx, table, oid).await
 }
 
-/// Hides an index from reads, and removes it once no statement can be relying on it. Some read its newest
-/// entries, as an upsert does, so writers keep it up until then.
+/// Takes an index back through the states of a build, and then removes it. Each step waits for the statements
+/// that need the last state. One that reads its newest entries needs all of them, and one that adds entries
+/// would take a stale one for a duplicate.
 async fn retire(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
-    let mut unread = None;
+    let mut outwaited = None;
     loop {
         cx.resume_attempt(table, RESHAPE).await?;
         let Some((relation, index)) = cx.catalog.index(oid) else { return Ok(()) };
-        let (mut draft, tree, is_valid) = (Relation::clone(relation), index.tree, index.valid);
-        // Other DDL may have rebuilt it during the wait, or come to need it.
+        let (mut draft, tree, state) = (Relation::clone(relation), index.tree, index.state());
+        // Other DDL may have built it further during the wait, or come to need it.
+        let is_known_to_all = outwaited == Some((tree, state));
         drop::check_index_is_unneeded(cx, Item::Index(table, oid))?;
         let indexes = &mut table_mut(&mut draft)?.indexes;
-        if is_valid {
-            indexes.iter_mut().filter(|it| it.oid == oid).for_each(hide_from_reads);
+        let next = match state {
+            IndexState::Valid => IndexState::Enforced,
+            _ if !is_known_to_all => state,
+            IndexState::Enforced => {
+                cx.txn.neglect_tree(tree).await.sql()?;
+                IndexState::DeletesOnly
+            }
+            IndexState::DeletesOnly => {
+                indexes.retain(|it| it.oid != oid);
+                let users = locks_on(cx, table, LockMode::AccessExclusive);
+                cx.txn.drop_tree_in_use(tree, users).await.sql()?;
+                return cx.save(draft).await;
+            }
+        };
+        if let Some(index) = indexes.iter_mut().find(|it| it.oid == oid && next != state) {
+            index.set_state(next);
             cx.save(draft).await?;
-        } else if unread == Some(tree) {
-            indexes.retain(|it| it.oid != oid);
-            let users = locks_on(cx, table, LockMode::AccessExclusive);
-            cx.txn.drop_tree_in_use(tree, users).await.sql()?;
-            return cx.save(draft).await;
         }
-        outwait(cx, table, LockMode::AccessExclusive).await?;
-        unread = Some(tree);
+        let mode = if next.takes_entries() { LockMode::AccessExclusive } else { LockMode::Share };
+        outwait(cx, table, mode).await?;
+        outwaited = Some((tree, next));
     }
 }
 
