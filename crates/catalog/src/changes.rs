@@ -86,6 +86,12 @@ impl Catalog {
         let key = self.database.key_of(&object);
         let growth = self.growth_with(oid, plain_bytes(&value), is_exempt)?;
         let old = self.object(oid).cloned();
+        let place = |it: &Object| (it.schema(), self.key_of_name(it));
+        if self.object(oid).map(place) != Some(place(&object))
+            && let Some(name) = self.key_of_name(&object)
+        {
+            txn.write_unlocked(TreeId::CATALOG, &name, None).await.sql()?;
+        }
         let catalog = self.change(Some((oid, growth)));
         catalog.insert(object);
         catalog.link_types([(oid, old.as_ref())]);

@@ -157,7 +157,9 @@ impl Catalog {
         let Some(Sources { newest, .. }) = &self.sources else { return Ok(()) };
         let seen = self.unchanged();
         let schema = seen.relation(table).map(|table| table.schema);
-        if newest.relation(table) == seen.relation(table)
+        let versions = seen.relation(table).zip(newest.relation(table));
+        if (newest.relation(table) == seen.relation(table)
+            || versions.is_some_and(|(was, is)| has_only_renamed_indexes(was, is)))
             && schema.is_none_or(|it| newest.schema_name(it) == seen.schema_name(it))
             && newest.references_to(table) == seen.references_to(table)
             && seen.has_same_partitions(newest, table)
@@ -170,9 +172,26 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
-    /// Keeps a SERIALIZABLE transaction from committing writes after a change to this object.
+    /// Keeps a SERIALIZABLE transaction from committing writes after a change to this object, or after another
+    /// has taken its name, as an overload or in another schema.
     pub fn note_read(&self, txn: &mut Transaction, object: Oid) {
         txn.note_catalog_read(&self.database.key(object));
+        if let Some(name) = self.object(object).and_then(|it| self.key_of_name(it)) {
+            txn.note_catalog_read(&name);
+        }
+    }
+
+    /// The key that stands for a function's or a type's name. Nothing is stored there. Whoever takes
+    /// the name deletes the key, which is a write for those who have noted it as read.
+    pub(crate) fn key_of_name(&self, object: &Object) -> Option<Vec<u8>> {
+        let name = match object {
+            _ if object.schema().is_some_and(|it| self.is_temporary(it)) => return None,
+            Object::Function(it) => &it.name,
+            Object::Enum(it) => &it.name,
+            Object::Domain(it) => &it.name,
+            _ => return None,
+        };
+        Some([b"\0name", &self.database.0.to_be_bytes()[..], name.as_bytes()].concat())
     }
 
     /// Fails with 40001 if a call would not do what it did in the transaction's snapshot.
@@ -210,17 +229,6 @@ impl Catalog {
             return Err(altered_concurrently());
         }
         Ok(())
-    }
-
-    /// Call with an error from reading a row that may be newer than the snapshot. A label that this
-    /// catalog lacks looks like damage, but a retry will know it.
-    #[cold]
-    pub fn blame_new_labels(&self, error: SqlError) -> SqlError {
-        let mut tables = self.user_relations();
-        match error.state == ledgerline_value::state::DATA_CORRUPTED {
-            true => tables.find_map(|it| self.confirm_same_labels(it).err()).unwrap_or(error),
-            false => error,
-        }
     }
 
     /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
@@ -358,6 +366,16 @@ fn has_swapped_labels(was: &EnumType, is: &EnumType) -> bool {
 fn has_renamed_label(was: &EnumType, is: &EnumType) -> bool {
     let names: FxHashMap<_, _> = is.labels.iter().map(|label| (&label.rank, &label.name)).collect();
     was.labels.iter().any(|label| names.get(&label.rank) != Some(&&label.name))
+}
+
+/// A write can name an index only as a constraint, so the names of the others change nothing for it.
+fn has_only_renamed_indexes(was: &Relation, is: &Relation) -> bool {
+    let (mut undone, Some(old)) = (is.clone(), was.table()) else { return false };
+    let indexes = undone.table_mut().into_iter().flat_map(|table| &mut table.indexes);
+    for (index, old) in indexes.zip(&old.indexes).filter(|(it, _)| it.constraint.is_none()) {
+        index.name.clone_from(&old.name);
+    }
+    undone == *was
 }
 
 pub fn altered_concurrently() -> SqlError {

@@ -50,6 +50,7 @@ impl EnumType {
             array_oid: self.array_oid,
             name: self.name.clone(),
             labels: labels.collect(),
+            added: self.added.clone(),
         }))
     }
 }
