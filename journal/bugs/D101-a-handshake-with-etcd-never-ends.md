@@ -12,7 +12,7 @@ It can also lie hidden. With only two members hung and reset, `status` is health
 `connect` and `Tls::options` in crates/meta/src/etcd.rs take `with_connect_timeout` to cover the whole dial. In tonic 0.14 it covers only TCP's part (`set_connect_timeout` in transport/channel/endpoint.rs). The handshake has a limit only if `ClientTlsConfig::timeout` is set. TCP keepalive is off, and HTTP/2's pings begin only after the handshake. Between 13 and 20 s into the hang the pings end the old connections, and the channels dial again. The hung machine's kernel accepts, and acknowledges the ClientHello (`ss` shows 891 bytes sent and none received). The client never sends again, so it never learns that the socket is gone. Each later call queues behind that dial, and `Member.connection` is replaced only for a new certificate. Storage nodes use the same client and have no `metadata_reachable`.
 
 ## Fix
-None yet.
+A handshake has five seconds, after which the channel dials again.
 
 ## Test
-`checks/known-bugs/D101-a-handshake-with-etcd-never-ends.py`, which is expected to fail.
+`a_handshake_that_is_never_answered_is_given_up`, in `crates/meta/tests/store/etcd.rs`.

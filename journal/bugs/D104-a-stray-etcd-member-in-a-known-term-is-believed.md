@@ -11,7 +11,7 @@ Found by a model testing what the deployment assumes.
 `check_unity` in crates/meta/src/etcd/unity.rs skips the survey for a cluster id, member id and term that it has trusted before. It takes a new election to give a new term, but a copy of term 2 elects itself into term 3 again. `trusted` also outlives the connection on which it was earned. operator.md has this as a lead.
 
 ## Fix
-None yet.
+Each read asks for the list of members too, at the same time and on the same channel, and an endpoint is trusted only with the list for which it was surveyed. A stray member lists only itself. Tying the trust to a connection was weighed, but the channel redials unseen. The cost is one more small request for each read, which etcd answers from memory.
 
 ## Test
-`checks/known-bugs/D104-a-stray-etcd-member-in-a-known-term-is-believed.py`, which is expected to fail.
+`a_stray_member_is_not_believed_in_a_term_in_which_it_was_trusted`, in `crates/meta/tests/store/etcd.rs`.

@@ -1,4 +1,4 @@
-# W577: a slow store uses a holder's watch up (partly open)
+# W577: a slow store uses a holder's watch up
 
 ## How it showed
 By script, in a review of W574 to W576. Every answer of the store to a database node was delayed, and nothing was put back. Each case ran twice for 300 s, at delays of up to 3 s.
@@ -26,10 +26,14 @@ So the watch still means that no ten seconds passed without such a look. The tas
 
 The first of these widened [W720](W720-a-maker-began-its-watch-twice.md).
 
-## What is open
+## A claim on a slow store
 At 3 s a call, each claimant gave up after 4 s, just before the answer to the write of its cut. The cut had landed, so the limit was never doubled.
-A claimant now adds the time that its claim took. That mends the embedded store. With etcd a database node still gives each call one second.
+A claimant now adds the time that its claim took. That mends the embedded store.
+
+With etcd a database node gave each call one second. A read now outlives its call, and its late answer raises the limit, up to 16 s. Silence does not, so a lost call still costs a second.
+A write has a limit of its own, which grows when one is given up, since a slow disk need not slow reads.
 
 ## Test
 `a_volume_is_made_on_a_slow_store` and `three_copies_suffice_on_a_slow_store` fail without the two fixes, and `a_failover_ends_on_a_very_slow_store` without the last.
 `old_metadata_is_refused_by_a_deposed_writer_whose_store_is_slow` tries to turn the extra looks into a loss, and passes with them and without. All are in `crates/sim/tests/scenarios/watches.rs`.
+For etcd there is `a_client_in_a_hurry_reads_and_writes_though_every_answer_is_late`, in `crates/meta/tests/store/etcd.rs`.

@@ -21,12 +21,14 @@ use etcd_client::{
     KvClient, TlsOptions, Txn, TxnOp,
 };
 use futures::StreamExt;
+use futures::future::{OptionFuture, join_all, try_join};
 use futures::stream::FuturesUnordered;
 use ledgerline_host::BoxFuture;
 use ledgerline_host::real::Current;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::patience::LONGEST_WAIT;
 use crate::{Delete, Patience, Put, Store, Unavailable, Version, Versioned};
 
 /// How long a member has to answer a read before the next is asked as well. It doubles with each
@@ -35,6 +37,8 @@ const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// Finds connections that died in silence. etcd hangs up on clients that ping more often than 5 s.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Neither the limit on connecting nor the pings cover a TLS handshake, and all calls queue behind it.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The rest of a version holds revisions for 35 years at a thousand writes a second.
 const CHECKSUM_BITS: u32 = 24;
 /// A write carries the value that it replaces only while both fit well within etcd's limit of 1.5 MB
@@ -48,7 +52,7 @@ pub struct Config {
     /// Put before every key, so that clusters can share an etcd.
     pub prefix: String,
     pub tls: Option<Current<Tls>>,
-    /// This says whether to wait longer for an etcd that is slow. See [`Patience`].
+    /// This says whether to wait longer for an etcd that is silent. See [`Patience`].
     pub patient: bool,
 }
 
@@ -62,7 +66,9 @@ pub struct Tls {
 
 impl Tls {
     fn options(&self) -> TlsOptions {
-        let options = TlsOptions::new().ca_certificate(Certificate::from_pem(&self.authority));
+        let options = TlsOptions::new()
+            .timeout(HANDSHAKE_TIMEOUT)
+            .ca_certificate(Certificate::from_pem(&self.authority));
         match &self.identity {
             Some((certificate, key)) => options.identity(Identity::from_pem(certificate, key)),
             None => options,
@@ -77,7 +83,10 @@ pub struct Client {
     /// The member that last answered first, or else the last that was tried.
     preferred: AtomicUsize,
     hedge_after: Mutex<Duration>,
-    patience: Patience,
+    patience: Arc<Patience>,
+    /// A write follows a read that was answered, so its silence points to a slow disk, which reads
+    /// need not show.
+    write_patience: Patience,
     compactor: compaction::Compactor,
 }
 
@@ -85,7 +94,7 @@ struct Member {
     endpoint: String,
     connection: tokio::sync::Mutex<Option<Connection>>,
     /// As of when it was last found to belong with the others. A proxy answers for several members.
-    trusted: Mutex<Vec<unity::Term>>,
+    trusted: Mutex<Vec<unity::Standing>>,
     /// It was last found not to, and the log says so.
     is_stray: AtomicBool,
 }
@@ -113,7 +122,8 @@ impl Client {
             prefix: config.prefix,
             preferred: AtomicUsize::new(0),
             hedge_after: Mutex::new(HEDGE_AFTER),
-            patience: Patience::new(config.patient),
+            patience: Arc::new(Patience::new(config.patient)),
+            write_patience: Patience::new(true),
             compactor: compaction::Compactor::default(),
         }
     }
@@ -147,10 +157,37 @@ impl Client {
         options: GetOptions,
     ) -> Result<(KvClient, GetResponse), String> {
         let connection = self.connect(member).await?;
-        let mut connection = connection.kv_client().max_decoding_message_size(usize::MAX);
-        let response = connection.get(key, Some(options)).await.map_err(|error| gist(&error))?;
-        self.check_unity(member, response.header().ok_or("etcd gave no header")?).await?;
-        Ok((connection, response))
+        let mut reader = connection.kv_client().max_decoding_message_size(usize::MAX);
+        let roll = (self.members.len() > 1).then(|| unity::roll(connection, self.full_key("any")));
+        let key = key.to_owned();
+        let read = async move {
+            // In this order, so that the roll is from no earlier process than the answer.
+            let roll = async { OptionFuture::from(roll).await.transpose() };
+            let read = async { reader.get(key, Some(options)).await.map_err(|error| gist(&error)) };
+            let answers = try_join(read, roll).await?;
+            Ok::<_, String>((reader, answers))
+        };
+        let (reader, (response, roll)) = self.timed(read).await?;
+        if let Some(roll) = roll {
+            self.check_unity(member, response.header().ok_or("etcd gave no header")?, roll).await?;
+        }
+        Ok((reader, response))
+    }
+
+    /// Lets a read outlive a call that is given up, since only its answer tells slow from silent.
+    async fn timed<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = Result<T, String>> + Send + 'static,
+    ) -> Result<T, String> {
+        if !self.patience.needs_late_answers() {
+            return read.await;
+        }
+        let (patience, asked) = (self.patience.clone(), Instant::now());
+        let read = async move { read.await.inspect(|_| patience.note_answer(asked.elapsed())) };
+        match tokio::spawn(timeout(LONGEST_WAIT, read)).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => Err("it does not answer".into()),
+        }
     }
 
     /// Returns the first answer to a linearizable read, and the member that gave it.
@@ -205,11 +242,22 @@ impl Client {
         value: Option<Bytes>,
     ) -> Result<Option<Version>, Unavailable> {
         let key = self.full_key(key);
-        let (mut member, found) = self.read(&key, GetOptions::new()).await?;
+        let (member, found) = self.limited(self.read(&key, GetOptions::new())).await?;
         let current = found.kvs().first();
         if current.map(version_of) != expected {
             return Ok(None);
         }
+        self.limited_by(&self.write_patience, self.replace(member, key, current, value)).await
+    }
+
+    /// Writes through `member`, if the key still has the entry that was read.
+    async fn replace(
+        &self,
+        mut member: KvClient,
+        key: String,
+        current: Option<&KeyValue>,
+        value: Option<Bytes>,
+    ) -> Result<Option<Version>, Unavailable> {
         // etcd gives an absent key the revision 0.
         let revision = current.map_or(0, KeyValue::mod_revision);
         let mut unchanged = vec![Compare::mod_revision(&*key, CompareOp::Equal, revision)];
@@ -248,10 +296,18 @@ impl Client {
         &'a self,
         call: impl Future<Output = Result<T, Unavailable>> + Send + 'a,
     ) -> BoxFuture<'a, Result<T, Unavailable>> {
+        self.limited_by(&self.patience, call)
+    }
+
+    fn limited_by<'a, T>(
+        &'a self,
+        patience: &'a Patience,
+        call: impl Future<Output = Result<T, Unavailable>> + Send + 'a,
+    ) -> BoxFuture<'a, Result<T, Unavailable>> {
         Box::pin(async move {
             let began = Instant::now();
-            let outcome = timeout(self.patience.limit(), call).await;
-            self.patience.note_wait(began.elapsed());
+            let outcome = timeout(patience.limit().max(self.patience.limit()), call).await;
+            patience.note_wait(began.elapsed());
             outcome.unwrap_or_else(|_| Err(Unavailable("etcd does not answer".into())))
         })
     }
@@ -292,6 +348,17 @@ impl Store for Client {
         self.compactor.lasting_error()
     }
 
+    fn ask_members(&self) -> BoxFuture<'_, Vec<(String, bool)>> {
+        Box::pin(join_all(self.members.iter().map(move |member| async move {
+            let key = self.full_key("any");
+            let read = self.read_from(member, &key, GetOptions::new());
+            (
+                member.endpoint.clone(),
+                matches!(timeout(self.patience.limit(), read).await, Ok(Ok(_))),
+            )
+        })))
+    }
+
     fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>> {
         self.limited(async move {
             let (member, found) = self.read(&self.full_key(key), GetOptions::new()).await?;
@@ -324,7 +391,7 @@ impl Store for Client {
         expected: Option<Version>,
         value: Bytes,
     ) -> BoxFuture<'a, Result<Put, Unavailable>> {
-        self.limited(async move {
+        Box::pin(async move {
             Ok(self.write_if(key, expected, Some(value)).await?.map_or(Put::Conflict, Put::Written))
         })
     }
@@ -334,7 +401,7 @@ impl Store for Client {
         key: &'a str,
         expected: Version,
     ) -> BoxFuture<'a, Result<Delete, Unavailable>> {
-        self.limited(async move {
+        Box::pin(async move {
             let written = self.write_if(key, Some(expected), None).await?;
             Ok(written.map_or(Delete::Conflict, |_| Delete::Deleted))
         })

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledgerline_host::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-/// No call takes much longer than this, so callers need no timeout of their own. The embedded store's
+/// No read or write takes much longer than this, so callers need no timeout of their own. The embedded store's
 /// client allows more to a server that is answering, but late; for etcd's, see [`crate::Patience`].
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -69,6 +69,11 @@ pub trait Store: Send + Sync {
         key: &'a str,
         expected: Version,
     ) -> BoxFuture<'a, Result<Delete, Unavailable>>;
+
+    /// Reads from each of the store's members, if it has any, and says of each whether it answered.
+    fn ask_members(&self) -> BoxFuture<'_, Vec<(String, bool)>> {
+        Box::pin(async { Vec::new() })
+    }
 
     /// Says why the store keeps the values that this client has replaced, if it does. It will fill.
     fn compaction_error(&self) -> Option<String> {

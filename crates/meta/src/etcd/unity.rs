@@ -2,8 +2,9 @@
 //!
 //! A member that is restored from a snapshot, or started with `--force-new-cluster`, answers by itself
 //! at its old address, and would grant the epochs that the others grant too. It may even keep the
-//! cluster's id. But it has a list of members of its own, and must have held an election. So an
-//! endpoint is held against the others whenever it answers in a new term.
+//! cluster's id. And if its data is old, it elects itself into a term that the others have had. But it
+//! has a list of members of its own. So each read asks for that too, and an endpoint is held against
+//! the others whenever it answers with a new list, or in a new term.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,15 +20,17 @@ use super::{Client, Member, gist};
 /// How long to wait for the others, unless most have agreed sooner.
 const SURVEY_LIMIT: Duration = Duration::from_millis(300);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Term {
+/// Who gave an answer, and as part of what.
+#[derive(PartialEq, Eq)]
+pub struct Standing {
     cluster: u64,
     member: u64,
-    number: u64,
+    term: u64,
+    members: Option<BTreeSet<u64>>,
 }
 
 /// What an endpoint says of its cluster.
-struct Roll {
+pub struct Roll {
     cluster: u64,
     member: u64,
     /// A proxy does not tell.
@@ -50,18 +53,22 @@ impl Client {
         &self,
         member: &Member,
         header: &ResponseHeader,
+        roll: Roll,
     ) -> Result<(), String> {
-        let (cluster, number) = (header.cluster_id(), header.raft_term());
-        let term = Term { cluster, member: header.member_id(), number };
-        if self.members.len() == 1 || member.trusted.lock().contains(&term) {
+        let (cluster, term) = (header.cluster_id(), header.raft_term());
+        let standing =
+            Standing { cluster, member: header.member_id(), term, members: roll.members.clone() };
+        if member.trusted.lock().contains(&standing) {
             return Ok(());
         }
-        let objection = self.find_objection(member, &self.roll(member).await?).await;
+        let objection = self.find_objection(member, &roll).await;
         let was_stray = member.is_stray.swap(objection.is_some(), Relaxed);
         let Some(objection) = objection else {
             let mut trusted = member.trusted.lock();
-            trusted.retain(|it| (it.cluster, it.number) == (cluster, number) && *it != term);
-            trusted.push(term);
+            trusted.retain(|it| {
+                (it.cluster, it.term) == (cluster, term) && it.member != standing.member
+            });
+            trusted.push(standing);
             return Ok(());
         };
         if !was_stray {
@@ -97,17 +104,21 @@ impl Client {
     }
 
     async fn roll(&self, member: &Member) -> Result<Roll, String> {
-        let mut connection = self.connect(member).await?;
-        let mut list = connection.member_list().await.map_err(|error| gist(&error))?;
-        let (header, members) = match list.take_header() {
-            Some(header) => (header, Some(list.members().iter().map(|it| it.id()).collect())),
-            // A proxy lists only itself, but passes on the header of a read.
-            None => {
-                let found = connection.get(self.full_key("any"), None).await;
-                let header = found.map_err(|error| gist(&error))?.take_header();
-                (header.ok_or("etcd gave no header")?, None)
-            }
-        };
-        Ok(Roll { cluster: header.cluster_id(), member: header.member_id(), members })
+        roll(self.connect(member).await?, self.full_key("any")).await
     }
+}
+
+/// `any_key` is one that this client may read.
+pub async fn roll(mut connection: etcd_client::Client, any_key: String) -> Result<Roll, String> {
+    let mut list = connection.member_list().await.map_err(|error| gist(&error))?;
+    let (header, members) = match list.take_header() {
+        Some(header) => (header, Some(list.members().iter().map(|it| it.id()).collect())),
+        // A proxy lists only itself, but passes on the header of a read.
+        None => {
+            let found = connection.get(any_key, None).await;
+            let header = found.map_err(|error| gist(&error))?.take_header();
+            (header.ok_or("etcd gave no header")?, None)
+        }
+    };
+    Ok(Roll { cluster: header.cluster_id(), member: header.member_id(), members })
 }

@@ -29,7 +29,7 @@ const GIVE_UP: Duration = Duration::from_secs(120);
 struct Etcd {
     members: Vec<Member>,
     config: Config,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 struct Member {
@@ -83,7 +83,7 @@ impl Etcd {
         };
         let endpoints = (0..MEMBERS).map(client_url).collect();
         let config = Config { endpoints, prefix: "/ledgerline/".into(), tls, patient: false };
-        let etcd = Self { members: (0..MEMBERS).map(member).collect(), config, _folder: folder };
+        let etcd = Self { members: (0..MEMBERS).map(member).collect(), config, folder };
         for endpoint in &etcd.config.endpoints {
             let member =
                 Client::new(Config { endpoints: vec![endpoint.clone()], ..etcd.config.clone() });
@@ -292,22 +292,77 @@ async fn delayed(endpoint: &str, delay: Duration) -> String {
     format!("http://{near}")
 }
 
-/// A known limit: a database node gives each call a second, so it can then claim no epoch (W577).
 #[tokio::test]
-#[should_panic(expected = "every call is given up")]
 async fn a_client_in_a_hurry_reads_and_writes_though_every_answer_is_late() {
     let etcd = Etcd::start(false).await;
     let slow = etcd.config.endpoints.iter().map(|it| delayed(it, 2 * CALL_TIMEOUT));
     let client = Client::new(Config { endpoints: join_all(slow).await, ..etcd.config.clone() });
-    for _ in 0..10 {
-        if let Ok(stored) = client.get("key").await
-            && let Ok(Put::Written(_)) =
-                client.put_if("key", stored.map(|it| it.version), "value".into()).await
-        {
-            return;
+    until(async || {
+        let Ok(stored) = client.get("key").await else { return false };
+        let written = client.put_if("key", stored.map(|it| it.version), "value".into()).await;
+        matches!(written, Ok(Put::Written(_)))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_handshake_that_is_never_answered_is_given_up() {
+    let etcd = Etcd::start(true).await;
+    let far = etcd.config.endpoints[0].replace("https://", "");
+    let listener = TcpListener::bind((far.split_once(':').unwrap().0, 0)).await.unwrap();
+    let endpoints = vec![format!("https://{}", listener.local_addr().unwrap())];
+    tokio::spawn(async move {
+        let _unanswered = listener.accept().await.unwrap();
+        loop {
+            let (mut near, _) = listener.accept().await.unwrap();
+            let mut far = TcpStream::connect(&far).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
         }
+    });
+    let client = Client::new(Config { endpoints, ..etcd.config.clone() });
+    until(async || client.get("key").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_stray_member_is_not_believed_in_a_term_in_which_it_was_trusted() {
+    let mut etcd = Etcd::start(false).await;
+    let endpoints = etcd.config.endpoints.clone();
+    let direct =
+        async |at: usize| etcd_client::Client::connect([&endpoints[at]], None).await.unwrap();
+    let header = async |at| direct(at).await.get("any", None).await.ok()?.take_header();
+    let term = async || header(0).await.map(|it| it.raft_term());
+    let (data, copy) = (etcd.folder.path().join("0.etcd"), etcd.folder.path().join("copy"));
+    let mut copied_in = None;
+    until(async || {
+        copied_in = term().await;
+        copied_in.is_some()
+    })
+    .await;
+    etcd.members[0].signal("-STOP");
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    etcd.members[0].signal("-CONT");
+    // One election, which the copy will hold too.
+    let mut turns = (0..MEMBERS).cycle();
+    until(async || {
+        let at = turns.next().unwrap();
+        if let Some(next) = header((at + 1) % MEMBERS).await {
+            _ = direct(at).await.move_leader(next.member_id()).await;
+        }
+        term().await > copied_in
+    })
+    .await;
+    let client = etcd.client();
+    until(async || update(&client, "key", |_| Some(1u8)).await.is_ok()).await;
+
+    etcd.members.iter_mut().for_each(Member::kill);
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(copy, data).unwrap();
+    let stray = &mut etcd.members[0];
+    stray.process = stray.command.arg("--force-new-cluster").spawn().unwrap();
+    until(async || term().await.is_some()).await;
+    for _ in 0..5 {
+        assert!(client.get("key").await.is_err());
     }
-    panic!("every call is given up");
 }
 
 #[tokio::test]
