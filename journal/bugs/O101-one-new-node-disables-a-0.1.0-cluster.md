@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 `register` in `crates/storage/src/startup/mod.rs` writes before the node has met a peer. Nothing asks whether the recorded writer still runs on an older wire version.
 
 ## Fix
-None yet.
+While the volume's value is one that 0.1.0 wrote, a starting storage node first greets the recorded writer and up to twelve storage nodes (`storage/src/startup/old_release.rs`). If any has an older wire version, it refuses to start, before it touches its folder or its registration.
 
 ## Test
-`checks/known-bugs/O101-one-new-node-disables-a-0.1.0-cluster.py`, which is expected to fail.
+`a_storage_node_does_not_register_while_the_first_release_still_runs`, in `crates/storage/src/startup/old_release.rs`.
