@@ -1,7 +1,7 @@
 # Certificates that expire, and how they are reloaded
 
 **Decision.** One thread in each process compares the files' contents every second, checks the authority, the certificate and the key as a set, and swaps one pointer.
-Links, SQL, HTTP and the etcd client read that pointer for each new connection. A new real cluster's certificate lasts a year. A local cluster's has no end.
+Links, SQL, HTTP and the etcd client read that pointer for each new connection. A new real cluster's certificate lasted a year, until [N120](bugs/N120-a-default-certificate-stops-the-cluster.md). Now none has an end unless one is asked for.
 
 **Problem.** Certificates were valid until the year 4096, so a leaked `node.key` was good for ever. A renewal needed a rolling restart, which nobody does every year.
 

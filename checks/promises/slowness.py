@@ -1,21 +1,16 @@
 """Slow disks, slow links, clocks that drift, and the largest fleet."""
-from functools import partial
 from pathlib import Path
 from time import monotonic as now, sleep
-from typing import TYPE_CHECKING
 
 from cluster import Failure, until
 from network import shell
 from partitions import COLD, NET, flowing, others, settle, storm
 
-if TYPE_CHECKING:
-    from scenarios import Run
-
 SLOW_SYNC = 0.1  # what bad_disk.c adds to each fsync
 LIBRARIES = {"bad_disk": "crates/testbed/src/disk/bad_disk.c", "bad_clock": "scripts/bad_clock.c"}
 
 
-def preload(run, cluster, library, settings, restart=settle):
+def preload(run, cluster, library, settings):
     """Restarts the nodes of {name: environment} with one of LIBRARIES."""
     built = cluster.root / f"{library}.so"
     shell("cc", "-O2", "-shared", "-fPIC", "-o", built, Path(__file__).resolve().parents[2] / LIBRARIES[library], "-ldl")
@@ -23,7 +18,7 @@ def preload(run, cluster, library, settings, restart=settle):
         names = [name for name in run.zone(zone) if name in settings]
         cluster.environments |= {name: {"LD_PRELOAD": built, **settings[name]} for name in names}
         cluster.kill(*names)
-        restart(run)
+        settle(run)
 
 
 def slow_down(cluster, *names):
@@ -100,30 +95,11 @@ def slow_links(run, cluster):
     settle(run)
 
 
-def restart_despite_expiry(run: "Run") -> None:
-    """A node that will not start, as its certificate has expired by its own date, is given the true date. Nothing else is excused."""
-    cluster = run.cluster
-    names = sorted(cluster.killed)
-    cluster.heal()
-
-    def have_started_or_ended() -> bool:
-        answering = {node["name"] for node in cluster.status()["nodes"] if node["up"]}
-        return all(name in answering or not cluster.running(name) for name in names)
-
-    until(have_started_or_ended, run.deadline)
-    expired = {line.split(":")[0] for line in cluster.logged("node.pem expired")}
-    for name in sorted(expired.intersection(cluster.exited(names))):
-        run.meets_open_bug("N120", f"{name} takes its certificate to have expired, and is given the true date")
-        cluster.environments[name]["CLOCK_SHIFT"] = 0
-        cluster.start(name)
-    settle(run)
-
-
-def drifting_clocks(run, cluster, restart=settle):
+def drifting_clocks(run, cluster):
     """Database nodes' clocks differ by up to a sixth. No answer rests on a storage node's, so those are far worse."""
     draw, databases = run.random, cluster.names("replica")
     rates = dict(zip(databases, draw.sample([0.92, 0.92, 1.08], 3))) | {name: draw.choice([0.5, 0.9, 1.1, 2]) for name in cluster.names("storage")}
-    preload(run, cluster, "bad_clock", {name: {"CLOCK_RATE": rate, "CLOCK_SHIFT": draw.randint(-10**8, 10**8)} for name, rate in rates.items()}, restart)
+    preload(run, cluster, "bad_clock", {name: {"CLOCK_RATE": rate, "CLOCK_SHIFT": draw.randint(-10**8, 10**8)} for name, rate in rates.items()})
     for name in databases * 2:  # each lease runs out unseen, with readers on both sides
         if cluster.writer() != name:
             cluster.call("switchover", "--to", name, wait=run.deadline)
@@ -147,7 +123,6 @@ def fifteen_replicas(run, cluster):
 
 SCENARIOS = {
     "slow-disks": (slow_disks, 6, NET, *COLD), "slow-disk-drained": (slow_disk_drained, 9, NET, *COLD, "--slow-grace-s=5", "--repair-grace-s=3"),
-    "slow-links": (slow_links, 6, NET), "drifting-clocks": (drifting_clocks, 6, NET, "--valid-for=forever"),
-    "drifting-clocks-default": (partial(drifting_clocks, restart=restart_despite_expiry), 6, NET),
+    "slow-links": (slow_links, 6, NET), "drifting-clocks": (drifting_clocks, 6, NET),
     "fifteen-replicas": (fifteen_replicas, 12, NET, "--replicas=15", "--fan-out=relays", "--cache-mb=64", "--journal-mb=32", "--threads=2"),
 }

@@ -216,7 +216,7 @@ pub enum Command {
         /// of an earlier certificate are kept
         #[arg(long, value_delimiter = ',')]
         hosts: Vec<String>,
-        /// The certificate's life, as in 90d, or forever [default: that of the last one, or 365d]
+        /// The certificate's life, as in 90d, or forever [default: that of the last one, or forever]
         #[arg(long, value_name = "TIME")]
         valid_for: Option<Life>,
     },

@@ -166,7 +166,7 @@ async fn a_renewal_keeps_the_last_life_and_a_failed_one_changes_nothing() {
         let end: jiff::Timestamp = text.split_once("expires at ")?.1[..20].parse().unwrap();
         Some((end.duration_since(jiff::Timestamp::now()).as_secs_f64() / DAY).round())
     };
-    assert_eq!(days("").await, Some(365.0));
+    assert_eq!(days("").await, None);
     assert_eq!([days("--valid-for 90d").await, days("").await], [Some(90.0); 2]);
     assert_eq!([days("--valid-for forever").await, days("").await], [None; 2]);
     // Release 0.1.0 wrote no such file, and certificates without an end.

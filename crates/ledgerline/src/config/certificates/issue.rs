@@ -21,7 +21,8 @@ const AUTHORITY_KEY: &str = "ca.key";
 const HOSTS: &str = "hosts";
 /// The life that was last asked for, which a renewal gives again.
 const VALID_FOR: &str = "valid-for";
-const DEFAULT_LIFE: Life = Life::Limited(Duration::from_secs(365 * 24 * 3600));
+/// For the renewal of a certificate that has an end, in a folder that does not say what life it had.
+const RENEWED_LIFE: Life = Life::Limited(Duration::from_secs(365 * 24 * 3600));
 /// The start of the year 4096, at which a certificate that "never" expires does.
 const NEVER: Timestamp = Timestamp::constant(67_090_118_400, 0);
 
@@ -53,13 +54,16 @@ impl std::fmt::Display for Life {
 }
 
 impl Life {
-    /// Returns the life of the folder's last certificate. One that had no end gets none unasked,
-    /// since nobody would be ready to renew it.
+    /// Returns the life of the folder's last certificate. No cluster gets an end unasked, since
+    /// nobody would be ready to renew its certificate.
     fn last(folder: &Path) -> anyhow::Result<Self> {
-        if end_of_certificate(folder) == Some(NEVER) {
+        let last_end = end_of_certificate(folder);
+        if last_end == Some(NEVER) {
             return Ok(Self::Forever);
         }
-        let Ok(text) = read(folder, VALID_FOR) else { return Ok(DEFAULT_LIFE) };
+        let Ok(text) = read(folder, VALID_FOR) else {
+            return Ok(last_end.map_or(Self::Forever, |_| RENEWED_LIFE));
+        };
         let path = folder.join(VALID_FOR);
         text.parse().map_err(|why| anyhow::anyhow!("{}: {why}", path.display()))
     }
