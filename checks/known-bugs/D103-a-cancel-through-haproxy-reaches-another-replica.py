@@ -1,7 +1,7 @@
 """deploy/haproxy.cfg: "A request to cancel, and each worker of `pg_dump -j`, opens a connection of its own, which must reach the same node as the first."
 
-The replica that `balance source` prefers is restarted. Its client connects again, and gets the other replica. Once the first is back, each new
-connection goes to it. So the client's cancels do nothing, and a second connection cannot take its snapshot, as a worker of pg_dump must.
+The only replica is restarted. Its client connects again, and gets the writer. Once the replica is back, each new connection goes to it.
+So the client's cancels do nothing, and a second connection cannot take its snapshot, as a worker of pg_dump must.
 In the control no replica is restarted. It needs $CHECKOUT and haproxy.
 """
 
@@ -12,7 +12,7 @@ import time
 from assumptions_rig import Proxied
 from rig import Rows, args, verdict
 
-with Proxied(databases=3) as fleet:
+with Proxied(databases=2) as fleet:
     fleet.start_proxy()
 
     def holds(name: str) -> Rows:

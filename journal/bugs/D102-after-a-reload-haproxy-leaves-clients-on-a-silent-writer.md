@@ -11,7 +11,7 @@ Found by a model testing what the deployment assumes.
 deploy/haproxy.cfg relies on `on-marked-down shutdown-sessions`. After a reload the old process keeps its connections, but has stopped its backends and their checks: only the new process logs the writer as down. The file has no `hard-stop-after`, so a pool's connections stay in the old process for as long as they live, and only `timeout server 24h` ends the wait. The replicas' backend relies on the same.
 
 ## Fix
-None yet.
+`hard-stop-after 3s`: the old process closes its connections, so every client is behind one that checks. A reload now costs clients a reconnection, as a restart does.
 
 ## Test
-`checks/known-bugs/D102-after-a-reload-haproxy-leaves-clients-on-a-silent-writer.py`, which is expected to fail.
+`readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_replaced`, in `crates/ledgerline/tests/cluster/haproxy.rs`.

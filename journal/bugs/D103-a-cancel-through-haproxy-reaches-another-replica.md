@@ -11,7 +11,11 @@ Found by a model testing what the deployment assumes.
 `balance source` hashes over the servers that are up now, and remembers nothing. When the preferred replica returns, new connections go to it while a pool's stay on the other. A session that fell back to the writer (`use_backend writer if { nbsrv(replicas) eq 0 }`) should fare the same once a replica returns (not tried).
 
 ## Fix
-None yet.
+The replicas' backend remembers each client's address, and moves it only when its replica is marked down, which closes its connections too.
+
+## What is open
+A session that fell back to the writer is still parted from its later connections once a replica returns. HAProxy could only end such sessions then, or keep all of that client's reads on the writer for as long as its pool lives.
+`checks/known-bugs/D103-a-cancel-through-haproxy-reaches-another-replica.py` shows it, and is expected to fail.
 
 ## Test
-`checks/known-bugs/D103-a-cancel-through-haproxy-reaches-another-replica.py`, which is expected to fail.
+`readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_replaced`, in `crates/ledgerline/tests/cluster/haproxy.rs`.

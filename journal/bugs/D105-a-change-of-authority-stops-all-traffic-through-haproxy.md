@@ -11,7 +11,7 @@ Found by a model testing what the deployment assumes.
 deploy/haproxy.cfg checks with `ca-file`, which HAProxy reads only at a start or reload. The procedure restarts etcd alone. "Recover from a leak" leaves HAProxy out too, and both leave out PgBouncer, which is also given `ca.pem` (neither tried). If the cure is a reload, see D102.
 
 ## Fix
-None yet.
+The procedure was wrong, since HAProxy cannot be made to read the file again by itself. Both procedures now restart HAProxy and PgBouncer wherever they restart etcd. Checking without `ca-file` would have needed no step, but would let anyone on the path answer the checks.
 
 ## Test
-`checks/known-bugs/D105-a-change-of-authority-stops-all-traffic-through-haproxy.py`, which is expected to fail.
+The script that showed it followed the document, and passed with the new steps. It was then removed, and no test is left. PgBouncer was not tried.

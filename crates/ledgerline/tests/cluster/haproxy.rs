@@ -12,7 +12,7 @@ const EXAMPLE_HOSTS: [&str; 3] = ["192.0.2.60", "192.0.2.110", "192.0.2.160"];
 struct Proxy {
     writes: String,
     reads: String,
-    _process: Child,
+    process: Child,
 }
 
 fn port_of(dsn: &str) -> u16 {
@@ -39,11 +39,10 @@ impl Proxy {
         std::fs::write(&path, text).unwrap();
         let mut haproxy = Command::new("/usr/sbin/haproxy");
         haproxy.args(["-q", "-db", "-f"]).arg(path).kill_on_drop(true);
-        let _process =
-            haproxy.spawn().expect("HAProxy is not installed; run scripts/setup.sh test");
+        let process = haproxy.spawn().expect("HAProxy is not installed; run scripts/setup.sh test");
         let (login, _) = cluster.dsn.split_once('@').unwrap();
         let dsn = |port| format!("{login}@127.0.0.1:{port}/ledgerline?connect_timeout=2");
-        Proxy { writes: dsn(writes), reads: dsn(reads), _process }
+        Proxy { writes: dsn(writes), reads: dsn(reads), process }
     }
 }
 
@@ -103,4 +102,36 @@ async fn one_address_leads_to_the_writer_through_switchovers_a_crash_and_a_pause
         until("the proxy lets the client go", async || client.is_closed().then_some(())).await;
     }
     cluster.signal(first, Signal::CONT);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_replaced() {
+    let cluster = Cluster::up("--replicas 2 --storage-nodes 6 --groups 8").await;
+    let status = cluster.until_healthy().await;
+    let proxy = Proxy::start(&cluster, &status);
+    let (on_replica, started) = ("SELECT pg_is_in_recovery()", "SELECT pg_postmaster_start_time()");
+    let first = query(&session_where(&proxy.reads, on_replica, "t").await, started).await.ok();
+    let mut replicas = status.with_role("replica");
+    if query(&cluster.session(replicas[0]).await, started).await.ok() != first {
+        replicas.reverse();
+    }
+    let second = query(&cluster.session(replicas[1]).await, started).await.unwrap();
+    cluster.kill(&[&replicas[0].name]).await;
+    let report = session_where(&proxy.reads, started, &second).await;
+    cluster.start(&[&replicas[0].name]).await;
+    cluster.until_healthy().await;
+    // Long enough for the proxy's next check.
+    _ = query(&report, "SELECT pg_sleep(0.5)").await;
+    let worker = session_where(&proxy.reads, on_replica, "t").await;
+    if query(&worker, started).await.is_ok_and(|it| it != second) {
+        until("a client moves only with all its connections", async || {
+            report.is_closed().then_some(())
+        })
+        .await;
+    }
+
+    // This is how a reload tells the old process, which then checks no node.
+    let pid = rustix::process::Pid::from_raw(proxy.process.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, Signal::USR1).unwrap();
+    until("the proxy lets the client go", async || worker.is_closed().then_some(())).await;
 }
