@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 `remove` in `crates/ledgerline/src/commands/admin.rs` sends `Stop` once, for 2 s, and drops the outcome.
 
 ## Fix
-None yet.
+`remove` repeats `Stop` until nothing holds the node's ports, and fails after a minute. A machine that cannot be reached at all may be gone for good, so its node is removed, and the command says that it must not run again.
 
 ## Test
-`checks/known-bugs/O103-removed-node-comes-back-as-the-writer.py`, which is expected to fail.
+`a_silent_node_is_removed_only_once_it_has_stopped`, in `crates/ledgerline/tests/cluster/slips.rs`.

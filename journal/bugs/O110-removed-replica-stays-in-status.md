@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 `remove` in `crates/ledgerline/src/commands/admin.rs` deletes the key once `Stop` is answered. The node takes up to 3 s to close, and `watch_store` in `crates/volume/src/reach.rs` registers it each second meanwhile.
 
 ## Fix
-None yet.
+`remove` deletes the registration only once the process has ended, as for O103.
 
 ## Test
-`checks/known-bugs/O110-removed-replica-stays-in-status.py`, which is expected to fail.
+`a_silent_node_is_removed_only_once_it_has_stopped`, in `crates/ledgerline/tests/cluster/slips.rs`.

@@ -15,9 +15,9 @@ use ledgerline_volume::admin;
 use tokio::time::sleep;
 
 use super::local;
-use super::running::is_running;
+use super::running::{is_listening, is_running};
 use super::switchover::switchover;
-use crate::status::control::ControlRequest;
+use crate::status::control::{ControlReply, ControlRequest};
 use crate::status::{NodeRole, NodeView, Observer, Status};
 
 const STOP_LIMIT: Duration = Duration::from_secs(2);
@@ -264,6 +264,29 @@ pub async fn acknowledge_loss(observer: &Observer, names: &[String]) -> anyhow::
     Ok(())
 }
 
+/// Returns once the node's process has ended, since until then it would register again.
+async fn stop(observer: &Observer, node: &NodeView) -> anyhow::Result<()> {
+    let (name, mut has_agreed) = (&node.name, false);
+    outlast_silence(async || {
+        let stop = ControlRequest::Stop { name: name.clone() };
+        let reply = observer.caller.call(&node.address, &stop, STOP_LIMIT).await;
+        has_agreed |= matches!(reply, Some(ControlReply::Stopping));
+        match is_listening(observer, node).await {
+            true => Err(SilentNodes(vec![name.clone()])).context(format!(
+                "{name} has not stopped, and is not removed; end its process, and try again"
+            )),
+            false => Ok(()),
+        }
+    })
+    .await?;
+    if !has_agreed && !node.up {
+        println!(
+            "{name} cannot be reached. Keep its machine from running it, or it will join again."
+        );
+    }
+    Ok(())
+}
+
 pub async fn remove(observer: &Observer, name: &str) -> anyhow::Result<()> {
     let status = observer.observe(false).await;
     let node = status.node(name)?;
@@ -279,10 +302,7 @@ pub async fn remove(observer: &Observer, name: &str) -> anyhow::Result<()> {
     }
     match &observer.dir {
         Some(dir) => local::forget(dir, name).await?,
-        None => {
-            let stop = ControlRequest::Stop { name: name.to_owned() };
-            observer.caller.call(&node.address, &stop, STOP_LIMIT).await;
-        }
+        None => stop(observer, node).await?,
     }
     outlast_silence(async || {
         if node.role == NodeRole::Storage {

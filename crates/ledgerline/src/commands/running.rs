@@ -16,6 +16,11 @@ pub async fn is_running(observer: &Observer, node: &NodeView) -> bool {
     if node.pid.is_some() || observer.dir.is_some() {
         return node.pid.is_some();
     }
+    is_listening(observer, node).await
+}
+
+/// Asks now, whatever `node` says of its process.
+pub async fn is_listening(observer: &Observer, node: &NodeView) -> bool {
     // The address may have passed to another node.
     if let Some(report) = observer.report(&node.address, false).await {
         return report.name == node.name;

@@ -234,3 +234,17 @@ async fn start_a_copy_at_a_new_address(cluster: Cluster) {
     cluster.start(&[copied, moved]).await;
     cluster.until_healthy().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_node_is_removed_only_once_it_has_stopped() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 1 --groups 8").await;
+    let name = cluster.until_healthy().await.with_role("replica")[0].name.clone();
+    cluster.signal(&name, Signal::STOP);
+    let mut remove = ledgerline(&format!("remove {name} --config"));
+    let mut removal = std::pin::pin!(succeed(remove.arg(cluster.dir.join("cluster.toml"))));
+    let early = tokio::time::timeout(std::time::Duration::from_secs(5), &mut removal).await;
+    cluster.signal(&name, Signal::CONT);
+    assert!(early.is_err(), "{early:?}");
+    removal.await;
+    cluster.until_gone(&name).await;
+}
