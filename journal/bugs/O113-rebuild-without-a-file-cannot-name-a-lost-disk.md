@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 `describe` in `rebuild_metadata`, `crates/ledgerline/src/commands/offline.rs`, looks only in the file.
 
 ## Fix
-None yet.
+A node that no file lists is described from the disks' assignments (`LostNode::recall`). They show its zone if a disk of that zone shared a group with it. Otherwise the command asks for `NAME@ZONE`.
 
 ## Test
-`checks/known-bugs/O113-rebuild-without-a-file-cannot-name-a-lost-disk.py`, which is expected to fail.
+`a_disk_is_declared_lost_to_a_rebuild_that_has_no_file`, in `crates/ledgerline/tests/cluster/health.rs`.

@@ -64,6 +64,24 @@ pub struct LostNode {
     pub address: String,
 }
 
+impl LostNode {
+    /// Describes a node by what the disks say of it. They know its zone only if one of them shared that
+    /// and a group with it, since an assignment lists the peers of its own zone first.
+    pub fn recall(name: &str, zone: Option<&str>, witnesses: &[Witness]) -> Option<Self> {
+        let names = names(&Vec::from_iter(witnesses));
+        let is_own = |id: &NodeId| names.get(id).is_some_and(|it| it == name);
+        let descriptions = witnesses.iter().map(|it| &it.description);
+        let mut accounts = descriptions.filter_map(|it| Some((&*it.zone, it.assignment.as_ref()?)));
+        let mut addresses = accounts.clone().flat_map(|(_, assign)| &assign.addresses);
+        let (_, address) = addresses.find(|(id, _)| is_own(id))?;
+        let neighbour = accounts.find(|(_, assign)| {
+            assign.segments.iter().any(|it| it.peers.first().is_some_and(is_own))
+        });
+        let zone = neighbour.map(|(zone, _)| zone).or(zone)?;
+        Some(Self { name: name.to_owned(), zone: zone.to_owned(), address: address.clone() })
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Rebuilt {
     pub cluster: u64,

@@ -47,14 +47,6 @@ pub async fn rebuild_metadata(
     stopped_together: bool,
     disks_suffice: bool,
 ) -> anyhow::Result<()> {
-    let describe = |name: &String| {
-        let node = observer.cluster.with_role(Role::Storage).find(|node| node.name == *name);
-        let node = node.with_context(|| format!("the configuration has no storage node {name}"))?;
-        let (zone, address) =
-            (node.zone.clone().unwrap_or_default(), node.advertised().to_string());
-        Ok(LostNode { name: name.clone(), zone, address })
-    };
-    let lost = lost.iter().map(describe).collect::<anyhow::Result<Vec<_>>>()?;
     // A running writer could still be adding to what the disks say.
     let nodes = observer.observe(false).await.nodes;
     let running = join_all(nodes.iter().map(|node| is_running(observer, node))).await;
@@ -73,6 +65,8 @@ pub async fn rebuild_metadata(
     for source in &sources {
         witnesses.push(witness(source).await?);
     }
+    let lost = lost.iter().map(|name| describe_lost(observer, name, &witnesses));
+    let lost = lost.collect::<anyhow::Result<Vec<_>>>()?;
     if sources.is_empty() {
         witnesses = configured_witnesses(observer, &lost).await?;
     }
@@ -106,6 +100,28 @@ pub async fn rebuild_metadata(
     }
     Ok(())
 }
+
+/// `given` is a name, or for a node that no file lists `NAME@ZONE`.
+fn describe_lost(
+    observer: &Observer,
+    given: &str,
+    witnesses: &[Witness],
+) -> anyhow::Result<LostNode> {
+    if let Some(node) = observer.cluster.with_role(Role::Storage).find(|node| node.name == given) {
+        let (zone, address) =
+            (node.zone.clone().unwrap_or_default(), node.advertised().to_string());
+        return Ok(LostNode { name: node.name.clone(), zone, address });
+    }
+    let (name, zone) =
+        given.split_once('@').map_or((given, None), |(name, zone)| (name, Some(zone)));
+    LostNode::recall(name, zone, witnesses).with_context(|| {
+        format!(
+            "the configuration has no storage node {name}, and the disks do not describe it; if the \
+             name is right, give it as {name}@ZONE, or use --config"
+        )
+    })
+}
+
 /// Reads the folders that the configuration names. Whether a missing disk matters is for the rebuild
 /// to say. A lost node's folder counts if it has anything to tell: it may be a newer disk's.
 async fn configured_witnesses(

@@ -174,6 +174,25 @@ async fn the_writer_puts_an_emptied_store_back_and_every_node_can_then_restart()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_disk_is_declared_lost_to_a_rebuild_that_has_no_file() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 8").await;
+    let meta = cluster.until_healthy().await.node("meta").address.clone();
+    cluster.kill(&cluster.names(|_| true).await).await;
+    std::fs::remove_dir_all(cluster.data("meta")).unwrap();
+    cluster.start(&["meta"]).await;
+    let rebuild = |lost: &str| {
+        let mut command = ledgerline_testbed::ledgerline(&format!(
+            "rebuild-metadata --meta {meta} --lost {lost} --secrets"
+        ));
+        command.arg(cluster.dir.join("secrets"));
+        command.args(["store-a1", "store-a2", "store-b1"].map(|name| cluster.data(name)));
+        command
+    };
+    assert!(complaint(&mut rebuild("store-b2,store-c1,store-c2")).await.contains("store-c1@ZONE"));
+    ledgerline_testbed::succeed(&mut rebuild("store-b2,store-c1@c,store-c2@c")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn lost_metadata_is_rebuilt_without_a_disk_that_is_declared_lost() {
     let cluster = Cluster::up("--groups 8").await;
     let load = cluster.pay("--riders 2000").await;
