@@ -10,7 +10,7 @@ Found by a model testing a record of clients under faults.
 `CatalogCache::committed` in `crates/catalog/src/cache.rs` does not clear `is_dropped` when it reuses a known catalog. `Session::fail` reads it.
 
 ## Fix
-None yet.
+Only the error that says that the database is dropped ends a session for that reason. The cache's flag merely tells it from one that a function raised.
 
 ## Test
-`checks/known-bugs/W1001-lost-drop-database-makes-every-error-fatal.py`, which is expected to fail.
+`a_drop_that_a_failover_took_back_makes_no_error_fatal`, in `crates/server/tests/server/databases.rs`.

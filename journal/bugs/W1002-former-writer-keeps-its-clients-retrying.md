@@ -10,7 +10,7 @@ Found by a model testing a record of clients under faults.
 `Session::fail` in `crates/sql/src/session/mod.rs` ends a session on a former writer only for `25006`. The node cannot find its successor, so the statement fails earlier, in `refresh_catalog` (`Transaction::snapshot_now`). `Db::keep_watch` in `crates/ledgerline/src/node/db.rs` sends clients away only while the node still leads.
 
 ## Fix
-None yet.
+Once a node has been unable to serve for three seconds, `57P03` and `58030` end a session that has seen it as the writer, with `57P01`. Sessions that only wait out a failover, and those that have only met a replica, stay. A statement that needs a page on a node without storage still waits for that read to fail first.
 
 ## Test
-`checks/known-bugs/W1002-former-writer-keeps-its-clients-retrying.py`, which is expected to fail.
+`a_former_writer_that_stays_unable_to_serve_sends_its_clients_to_connect_again`, in `crates/server/tests/server/roles.rs`.

@@ -10,7 +10,7 @@ Found by a model testing a record of clients under faults.
 `Transaction::refresh` in `crates/engine/src/transaction/mod.rs` binds a replica's transaction to the new term, and gives `Deposed` once that ends, though its snapshot is durable. `Session::rest` reaches it through `release_old_view` while the client is silent.
 
 ## Fix
-None yet.
+`release_old_view` gives a replica's transaction with a snapshot only a replica's view, so an idle one is never bound to a term.
 
 ## Test
-`checks/known-bugs/W1003-a-term-as-writer-ends-a-replicas-idle-snapshot.py`, which is expected to fail.
+`a_replicas_snapshot_outlives_its_term_as_the_writer`, in `crates/server/tests/server/roles.rs`.

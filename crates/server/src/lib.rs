@@ -156,6 +156,12 @@ impl Server {
         self.shared.node.backends().iter().for_each(|it| it.interrupt(Interrupt::CutOff));
     }
 
+    /// Says whether this node has been unable to serve for some time. A client that may take it for the
+    /// writer then loses its connection with the next refusal, or it would retry here without end.
+    pub fn set_stranded(&self, is_stranded: bool) {
+        self.shared.node.is_stranded.store(is_stranded, Ordering::Relaxed);
+    }
+
     /// While there is a `reason`, logins fail at once, in the way that sends libpq to its next host.
     pub fn refuse_logins(&self, reason: Option<&'static str>) {
         self.shared.gate.set(reason);

@@ -249,7 +249,7 @@ impl Transaction {
     /// so far, and no later ones. The call is cheap. Take table locks first.
     #[inline]
     pub fn statement(&mut self) -> Result<Snapshot> {
-        let latest = self.snapshot_now()?;
+        let latest = self.snapshot_to_go_on()?;
         if self.isolation == Isolation::ReadCommitted {
             return Ok(latest);
         }
@@ -268,13 +268,32 @@ impl Transaction {
         self.snapshot_now()
     }
 
+    /// Like [`Self::latest`], for the catalog that amends the one in the transaction's snapshot.
+    pub fn latest_known(&mut self) -> Result<Snapshot> {
+        self.reach.leave_snapshot();
+        self.snapshot_to_go_on()
+    }
+
+    /// A late replica refuses only the transactions that have no snapshot to go on from (R10).
+    #[inline]
+    fn snapshot_to_go_on(&mut self) -> Result<Snapshot> {
+        if self.fixed.is_some() { self.snapshot_of_view() } else { self.snapshot_now() }
+    }
+
     #[inline]
     fn snapshot_now(&mut self) -> Result<Snapshot> {
         let fresh = if self.writer.is_none() { self.client.check_fresh() } else { Ok(()) };
-        self.refresh()?;
+        let snapshot = self.snapshot_of_view()?;
         if self.writer.is_none() {
             fresh?;
         }
+        Ok(snapshot)
+    }
+
+    /// The newest that this node has, however late it is.
+    #[inline]
+    fn snapshot_of_view(&mut self) -> Result<Snapshot> {
+        self.refresh()?;
         self.seen.add_commit(self.view.catalog_commit);
         Ok(self.newest(self.writes.stamp()))
     }
@@ -292,6 +311,15 @@ impl Transaction {
     /// log (R6). Call now and then while it is idle. Snapshots that are still open keep theirs.
     pub fn release_old_view(&mut self) {
         self.cold_keys.forget_probes();
+        if self.writer.is_none() && self.fixed.is_some() {
+            // A writer's view would bind it to a term, which a replica's snapshot may outlive. The view
+            // that it keeps instead is no older than that snapshot.
+            let view = self.client.view();
+            if matches!(view.state, State::Replica) {
+                self.view = view;
+            }
+            return;
+        }
         // If this fails, so does the next statement.
         _ = self.refresh();
     }

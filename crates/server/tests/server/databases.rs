@@ -300,3 +300,34 @@ async fn a_database_with_grants_of_its_own_can_have_a_slot() {
     let create = "SELECT slot_name FROM pg_create_logical_replication_slot('s', 'test_decoding')";
     assert_eq!(ask(&client, create).await, "s");
 }
+
+#[tokio::test]
+async fn a_drop_that_a_failover_took_back_makes_no_error_fatal() {
+    let node = Node::writer();
+    let (admin, watcher, successor) = (node.client().await, node.client().await, node.replica());
+    run(&admin, "CREATE DATABASE shop").await;
+    let user = enter(&node, "shop").await;
+    run(&user, "CREATE TABLE t (id int)").await;
+    let dropping = tokio::spawn(async move { admin.batch_execute("DROP DATABASE shop").await });
+    let locks = "SELECT count(*) > 0 FROM pg_locks WHERE";
+    until(async || ask(&watcher, &format!("{locks} mode = 'AccessExclusiveLock'")).await == "t")
+        .await;
+    let dsn = format!("{} dbname=shop", node.dsn());
+    let login = tokio::spawn(async move { drop(connect(&dsn).await) });
+    // The drop waits only so long for the user to leave.
+    let is_late = || dropping.is_finished();
+    until(async || is_late() || ask(&watcher, &format!("{locks} NOT granted")).await == "t").await;
+    node.volume.set_stalled(true);
+    drop(user);
+    until(async || is_late() || node.volume.batches_in_flight() > 0).await;
+    // Gives the login its turn to find the database gone.
+    successor.client().await;
+    node.volume.promote(&successor.engine);
+    node.volume.set_stalled(false);
+    assert!(dropping.await.unwrap().is_err());
+    login.await.unwrap();
+
+    let session = enter(&node, "shop").await;
+    assert_eq!(ask(&session, "SELECT 1 / 0").await, "22012");
+    assert_eq!(ask(&session, "SELECT count(*) FROM t").await, "0");
+}

@@ -220,3 +220,39 @@ async fn a_procedure_does_not_go_on_after_its_commit_was_lost() {
     assert_eq!(caller.replies().await, "FATAL 08007, closed");
     assert_eq!(other.query("TABLE entry").await, "T, SELECT 0, ready I");
 }
+
+#[tokio::test]
+async fn a_former_writer_that_stays_unable_to_serve_sends_its_clients_to_connect_again() {
+    let (writer, replica) = writer_and_replica().await;
+    let (mut payer, mut reader) = (writer.raw().await, replica.raw().await);
+    writer.engine.depose();
+    writer.volume.leave_unanswered(&replica.engine);
+    for node in [&writer, &replica] {
+        node.server.set_stranded(true);
+    }
+    assert_eq!(payer.query("INSERT INTO t VALUES (2)").await, "FATAL 57P01, closed");
+    assert_eq!(reader.query("TABLE t").await, "ERROR 57P03, ready I");
+}
+
+#[tokio::test]
+async fn a_late_replica_goes_on_with_a_snapshot_that_it_has_and_refuses_a_new_one() {
+    let (writer, replica) = writer_and_replica().await;
+    let mut report = replica.raw().await;
+    report.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM t").await;
+    writer.raw().await.query("INSERT INTO t VALUES (2); CREATE TABLE later (id int)").await;
+    writer.volume.leave_unanswered(&replica.engine);
+    assert_eq!(report.query("TABLE t").await, "T, (1), SELECT 1, ready T");
+    assert_eq!(report.query("COMMIT").await, "COMMIT, ready I");
+    assert_eq!(report.query("TABLE t").await, "ERROR 57P03, ready I");
+}
+
+#[tokio::test]
+async fn a_replicas_snapshot_outlives_its_term_as_the_writer() {
+    let (first, second) = writer_and_replica().await;
+    let mut report = second.engine.connect(0).begin(ledgerline_engine::Isolation::RepeatableRead);
+    report.statement().unwrap();
+    first.volume.promote(&second.engine);
+    report.release_old_view();
+    first.volume.promote(&first.engine);
+    report.statement().unwrap();
+}

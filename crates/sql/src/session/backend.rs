@@ -25,6 +25,8 @@ pub const SUPERUSER_RESERVED_CONNECTIONS: usize = 3;
 
 /// What all the sessions of one database node share.
 pub struct SharedState {
+    /// The node has been unable to serve for longer than a failover takes.
+    pub is_stranded: std::sync::atomic::AtomicBool,
     pub engine: Arc<Engine>,
     /// The first database's. Like every other, it has the roles and the databases.
     pub catalogs: Arc<CatalogCache>,
@@ -140,6 +142,7 @@ impl SharedState {
             other_catalogs: Default::default(),
             max_connections,
             started: datetime::now(),
+            is_stranded: Default::default(),
             site: Default::default(),
             archive_superuser: Default::default(),
             tidying: Mutex::default(),

@@ -238,9 +238,10 @@ impl Session {
         self.cx.session.owed.is_canceled |= backend.forget_cancel().is_some();
         // A pool that wants the writer would keep this connection for good. Closing it sends the
         // client back to its list of hosts.
-        let demoted =
-            error.state == code::READ_ONLY_SQL_TRANSACTION && self.cx.is_on_former_writer();
-        let is_fatal = demoted || backend.is_terminated() || self.cx.catalogs.is_dropped();
+        let demoted = self.cx.sends_client_to_writer(&mut error);
+        // A failover may take a drop back, so the cache's last finding is not enough.
+        let is_dropped = error.state == code::DATABASE_DROPPED && self.cx.catalogs.is_dropped();
+        let is_fatal = demoted || backend.is_terminated() || is_dropped;
         let Failure { mut error, is_fatal } =
             backend.judge(Failure { error, is_fatal }, self.cx.is_on_former_writer());
         backend.activity.lock().has_failed = true;

@@ -284,6 +284,27 @@ impl Context {
         self.session.has_seen_writer && self.is_standby()
     }
 
+    /// Whether `error` ends the session because it is on a former writer. One whose code would have the
+    /// client retry on this connection is replaced.
+    pub(super) fn sends_client_to_writer(&self, error: &mut ledgerline_value::SqlError) -> bool {
+        use ledgerline_value::state::{CANNOT_CONNECT_NOW, IO_ERROR, READ_ONLY_SQL_TRANSACTION};
+        if !self.is_on_former_writer() {
+            return false;
+        }
+        // Such a node fails a statement before it knows whether that writes.
+        let is_stranded = self.session.node.is_stranded.load(std::sync::atomic::Ordering::Relaxed);
+        if is_stranded && [CANNOT_CONNECT_NOW, IO_ERROR].contains(&error.state) {
+            *error = error!(
+                ADMIN_SHUTDOWN,
+                "terminating connection because this node is no longer the writer"
+            )
+            .with_detail(error.message.clone())
+            .with_hint("Connect again.");
+            return true;
+        }
+        error.state == READ_ONLY_SQL_TRANSACTION
+    }
+
     /// A setting's value as `SHOW` gives it. Some are not stored, but computed from the session or
     /// the node.
     pub(crate) fn setting(&self, name: &str) -> Result<String> {
