@@ -122,6 +122,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} does not reach the metadata store, so it can neither take over nor repair" }
 
+      - alert: MetadataMemberMissing
+        expr: max(ledgerline_metadata_members_missing) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "A member of etcd does not answer, and the next loss may end failover" }
+
       - alert: MetadataFilling
         expr: ledgerline_metadata_uncompacted == 1
         for: 1m

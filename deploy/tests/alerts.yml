@@ -151,6 +151,15 @@ tests:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 1 }] }
       - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 2 }] }
 
+  - name: a member of etcd that stays away is reported
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_metadata_members_missing{instance="db-1"}', values: "1x3 0x6" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="MetadataMemberMissing"}', value: 1 }] }
+      - { <<: *firing, eval_time: 6m, exp_samples: [] }
+
   - name: a store that fills and a node without a free connection are reported
     interval: 1m
     input_series:

@@ -10,7 +10,7 @@ Found by a model testing recovery and repair.
 `crates/volume/src/reach.rs`: `confirm_write_quorum` and `watch_storage` ask only `groups.first()`. SIGTERM and the automatic hand-overs go by the same test.
 
 ## Fix
-None yet.
+A successor asks every voter, and claims only with four answers from each group. One that refuses an offer says for two seconds that it is unfit, so an offer to any replica passes on to the next.
 
 ## Test
-`checks/known-bugs/F2-switchover-to-a-replica-that-cannot-open.py`, which is expected to fail.
+`a_replica_that_reaches_only_some_groups_is_passed_over`, in `crates/sim/tests/scenarios/handover.rs`.

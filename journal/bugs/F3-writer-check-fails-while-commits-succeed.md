@@ -10,7 +10,7 @@ Found by a model testing recovery and repair.
 `crates/ledgerline/src/status/mod.rs`, `takes_writes`, wants four copies of every recorded group, in use or not.
 
 ## Fix
-None yet.
+`FleetStatus::can_commit_with` leaves out the groups that hold no page, for `/writer` and `status` alike. A commit that does reach such a group waits, and fails the check as any stalled commit does.
 
 ## Test
-`checks/known-bugs/F3-writer-check-fails-while-commits-succeed.py`, which is expected to fail.
+`only_groups_with_pages_need_their_copies_for_the_writer_to_count_as_writable`, in `crates/sim/tests/scenarios/stewardship.rs`.

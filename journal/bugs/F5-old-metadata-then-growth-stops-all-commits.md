@@ -10,7 +10,7 @@ Found by a model testing recovery and repair.
 `crates/volume/src/leading.rs`, `store_is_away`, leaves out `old_metadata`, so `cannot_grow` is never set, while `recorder::record` never writes. It leaves out `metadata_lost` too.
 
 ## Fix
-None yet.
+`NodeStatus::cannot_record` is the one verdict on the store, for the writer and for `status`. It counts an old copy, and a store that is emptied or has another id.
 
 ## Test
-`checks/known-bugs/F5-old-metadata-then-growth-stops-all-commits.py`, which is expected to fail.
+`a_volume_without_headroom_refuses_writes_when_the_store_is_old_or_another_clusters`, in `crates/sim/tests/scenarios/stewardship.rs`.

@@ -7,10 +7,10 @@ A stall of all storage and the metadata store for 1.5 s ends every session, even
 Recorded: `docs/sql-differences.md`, "Sessions and failovers".
 
 ## Cause
-As above. It has not been traced further.
+`watch_for_isolation` went by the silence of storage and the store alone, and never asked whether anybody could have succeeded the writer.
 
 ## Fix
-None yet.
+The writer keeps its sessions while every other database node that it knows of, from the store or from a probe, still probes it (`volume/src/leading/isolation.rs`). None of them has then taken over. After 30 s it sends them away all the same, since a node may have been added that it cannot know of.
 
 ## Test
-[The known issues](../../docs/known-issues.md) names it. It is expected to fail.
+`a_writer_without_replicas_keeps_its_sessions_through_a_stall_of_storage_and_the_store` and `a_writer_keeps_its_sessions_through_a_stall_only_while_every_replica_follows_it`, in `crates/sim/tests/scenarios/failover.rs`.

@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 ZoneLost has no step for etcd. `read_records` in `crates/ledgerline/src/status/observer.rs` and `watch_store` in `crates/volume/src/reach.rs` are content with any one endpoint, and `deploy/prometheus.yml` does not scrape etcd. So nothing reports a member that is down, for any reason.
 
 ## Fix
-None yet.
+Each database node reads from every endpoint once a second. One that misses five rounds while another answers makes `status` degraded, and raises `ledgerline_metadata_members_missing` and the alert MetadataMemberMissing. ZoneLost has the step that replaces the member, and is not over until `status` is healthy. Ledgerline does not change etcd's membership itself.
 
 ## Test
-`checks/known-bugs/O107-zonelost-forgets-the-zones-etcd-member.py`, which is expected to fail.
+`a_dead_member_of_etcd_is_reported_until_it_is_back`, in `crates/ledgerline/tests/cluster/failover.rs`, and a case in `deploy/tests/alerts.yml`.

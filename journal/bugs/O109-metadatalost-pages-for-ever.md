@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 `check_store` in `crates/volume/src/reach.rs` keeps the first id that it read for the life of the process. `could_take_over` and `is_better` read the same flag.
 
 ## Fix
-None yet.
+A node takes the id from the first volume that it finds, in place of any that it read before.
 
 ## Test
-`checks/known-bugs/O109-metadatalost-pages-for-ever.py`, which is expected to fail.
+`a_replica_that_started_on_a_store_with_another_id_takes_the_one_of_its_volume`, in `crates/sim/tests/scenarios/stewardship.rs`.

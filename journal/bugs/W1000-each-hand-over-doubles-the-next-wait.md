@@ -10,7 +10,7 @@ Found by a model testing a record of clients under faults.
 `Succession::poll` in `crates/protocol/src/succession.rs` doubles `evidence` against a successor that fails, but does not reset it after one that worked.
 
 ## Fix
-None yet.
+The wait goes back to five seconds once another writer is seen to commit five seconds after this node stepped down, or hands the epoch back.
 
 ## Test
-`checks/known-bugs/W1000-each-hand-over-doubles-the-next-wait.py`, which is expected to fail.
+`a_hand_over_that_worked_does_not_delay_the_next`, in `crates/sim/tests/scenarios/stewardship.rs`.

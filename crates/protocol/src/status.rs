@@ -63,6 +63,19 @@ pub struct NodeStatus {
     pub oldest_snapshot: Option<OldestSnapshot>,
 }
 
+impl NodeStatus {
+    /// Whether the metadata store is an old copy, or has been emptied.
+    pub fn has_unsound_store(&self) -> bool {
+        self.old_metadata.is_some() || self.metadata_lost
+    }
+
+    /// Whether this node can record nothing in the metadata store. One slow write, or an election in
+    /// the store, does not count.
+    pub fn cannot_record(&self) -> bool {
+        self.metadata_unreachable || self.metadata_write_error.is_some() || self.has_unsound_store()
+    }
+}
+
 /// The oldest open snapshot, which is the first to be ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldestSnapshot {
@@ -105,6 +118,9 @@ pub struct FleetStatus {
     pub early: bool,
     /// Each group's reachable voting segments.
     pub copies: Vec<u8>,
+    /// The places in `copies` of the groups that hold no page yet, in order.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub empty_groups: Vec<usize>,
     /// The storage nodes, sorted by name. A name appears twice while a lost disk's segments are
     /// being replaced.
     pub storage: Vec<StorageStatus>,
@@ -123,6 +139,14 @@ pub struct FleetStatus {
 }
 
 impl FleetStatus {
+    /// Whether every group that is in use has a write quorum, given each group's `copies`.
+    pub fn can_commit_with(&self, copies: &[u8]) -> bool {
+        copies.iter().enumerate().all(|(group, &copies)| {
+            usize::from(copies) >= crate::layout::WRITE_QUORUM
+                || self.empty_groups.binary_search(&group).is_ok()
+        })
+    }
+
     /// What one copy of the volume keeps for old read points, going by the nodes that are up (R6).
     pub fn held_bytes(&self) -> u64 {
         let up = || {

@@ -41,6 +41,18 @@ impl Default for Succession {
 }
 
 impl Succession {
+    /// Another node is the writer, and commits. A successor that has lasted is not one that keeps failing.
+    pub fn handle_working_writer(&mut self, now: Instant) {
+        if now.since(self.polled) >= EVIDENCE {
+            self.evidence = EVIDENCE;
+        }
+    }
+
+    /// The epoch has come back from a writer that worked until it handed over.
+    pub fn handle_hand_back(&mut self) {
+        self.evidence = EVIDENCE;
+    }
+
     /// The replica to hand over to now, and why. The writer calls this several times a second.
     pub fn poll(&mut self, now: Instant, writer: &NodeStatus) -> Option<(String, &'static str)> {
         // Time in which we were paused, or were not the writer, is no evidence.
@@ -73,7 +85,7 @@ impl Succession {
 
 fn is_better(replica: &ReplicaStatus, writer: &NodeStatus) -> bool {
     // Nobody can claim an epoch in a store that is old or empty.
-    let can_take_over = !replica.unfit && writer.old_metadata.is_none() && !writer.metadata_lost;
+    let can_take_over = !replica.unfit && !writer.has_unsound_store();
     let is_larger = writer.last_resort && !replica.last_resort && writer.serving;
     can_take_over && replica.lag < MOST_LAG && (writer.metadata_unreachable || is_larger)
 }

@@ -47,6 +47,8 @@ const STALL: Duration = Duration::from_millis(500);
 const OFFER_LIFE: Duration = Duration::from_millis(500);
 /// How long a successor that has claimed lets the writer finish its commits, before fencing it anyway.
 const RELEASE_TIMEOUT: Duration = DRAIN_TIMEOUT.saturating_add(Duration::from_millis(500));
+/// A node that has refused an offer says for this long that it is unfit, so that another gets the next.
+const UNFIT_FOR: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 enum Input {
@@ -286,6 +288,9 @@ impl Follower<'_> {
                 self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
                 (self.failed_claims, self.next_claim) = (0, now);
+                if stalled_for < STALL {
+                    self.replica.succession.handle_working_writer(now);
+                }
                 // We will write no more, and it is for the writer to say whether the store takes writes.
                 self.node.shared_status.lock().failed_writes = FailedWrites::default();
                 if let Some(leader) = leader {
@@ -373,13 +378,17 @@ impl Follower<'_> {
     async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {
         self.halt_if_contradicted(&state.history).await;
         let claim = ClaimId::of(&state);
-        let VolumeState { epoch, leader, history, layout, former_voters, .. } = state;
+        let VolumeState { epoch, leader, history, layout, former_voters, cluster, .. } = state;
         if let Some(known) = self.leader.as_mut().filter(|known| known.claim == claim) {
             known.suspicion.handle_former_voters(former_voters);
         }
         let map = Map { epoch, history, layout };
         // Only some looks follow nodes that have moved, and the others must not undo that.
         let known = self.node.reader.map();
+        // An id that was read earlier may have been drawn in a store that had been emptied.
+        if known.is_none() && cluster.is_some() {
+            self.node.shared_status.lock().cluster = cluster;
+        }
         if readdressed || known.is_none_or(|it| (it.epoch, it.version()) != (epoch, map.version()))
         {
             self.node.reader.set_map(map);
@@ -581,7 +590,10 @@ impl Follower<'_> {
                     match reach::confirm_write_quorum(&node).await {
                         Some(seen_by_copies) => seen = seen.join(seen_by_copies),
                         None if is_stuck => is_for_repair = true,
-                        None => return None,
+                        None => {
+                            node.shared_status.lock().unfit_until = node.host.now() + UNFIT_FOR;
+                            return None;
+                        }
                     }
                 }
                 let mut ground = Ground::Need;

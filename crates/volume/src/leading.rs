@@ -7,6 +7,7 @@ mod appender;
 mod fleet_events;
 mod gauges;
 mod handover;
+mod isolation;
 mod room;
 mod snapshots;
 mod stewardship;
@@ -38,6 +39,7 @@ use self::appender::{Appender, InFlight};
 use self::fleet_events::FleetEvents;
 use self::gauges::Gauges;
 use self::handover::{HandOver, HandOverReply, Retirement};
+use self::isolation::Isolation;
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
 use crate::claim::{Claim, ClaimId, Registrations};
@@ -59,9 +61,6 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// added, up to [`SLOWEST_CLAIM`], since a slow store would be as slow for the next.
 const RECORD_TIMEOUT_IN_RECOVERY: Duration = Duration::from_secs(4);
 const SLOWEST_CLAIM: Duration = Duration::from_secs(30);
-/// A writer that has heard from neither storage nor the metadata store for this long is about to
-/// have a successor, and nobody will be able to tell it so.
-const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
 /// With room for fewer batches than this, a commit that fits one may be refused, as it must find room for
 /// its rows and for their leaves too.
 const SHORTAGE_BATCHES: u64 = 3;
@@ -118,8 +117,7 @@ struct LeaderDriver<'a> {
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
     lease_end: Instant,
-    /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
-    unconfirmed_for: Duration,
+    isolation: Isolation,
     hand_over: Option<HandOver>,
     retirement: Option<Retirement>,
     restoration: Restoration,
@@ -173,13 +171,16 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         in_flight: VecDeque::new(),
         first_reply: None,
         lease_end: Instant::default(),
-        unconfirmed_for: Duration::ZERO,
+        isolation: Isolation::default(),
         hand_over: None,
         retirement: None,
         restoration: Restoration::NotNeeded,
         gauges: Gauges::new(&host.metrics),
         fleet_events: FleetEvents::default(),
     };
+    if handed_over {
+        driver.replica.succession.handle_hand_back();
+    }
     driver.leader.kept_cuts = config.kept_cuts;
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());
@@ -262,6 +263,7 @@ impl LeaderDriver<'_> {
                 link.send(codec::encode(&Notice::NotLeader));
             }
             Input::Probe(link, probe) => {
+                self.isolation.handle_probe(&probe);
                 self.advance_hand_over(&link, &probe);
                 let latest_round = self.leader.latest_round();
                 match &self.publisher {
@@ -280,7 +282,8 @@ impl LeaderDriver<'_> {
             }
             Input::StoreAnswered => {
                 self.leader.handle_store_answer(now);
-                (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
+                self.isolation.handle_confirmation();
+                self.restoration = Restoration::NotNeeded;
             }
             Input::StoreEmptied => self.handle_emptied_store(),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
@@ -307,7 +310,8 @@ impl LeaderDriver<'_> {
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
         }
-        self.cannot_grow.store(self.leader.headroom() == 0 && self.store_is_away(), Relaxed);
+        self.cannot_grow
+            .store(self.leader.headroom() == 0 && self.node.status().cannot_record(), Relaxed);
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
         let state = self.leader.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
@@ -317,20 +321,13 @@ impl LeaderDriver<'_> {
         Flow::Continue(())
     }
 
-    /// One slow write, or an election in the store, does not count. A load that outruns the volume's
-    /// growth then only waits a moment.
-    fn store_is_away(&self) -> bool {
-        let shared_status = self.node.shared_status.lock();
-        shared_status.status.metadata_unreachable
-            || shared_status.failed_writes.lasting_error().is_some()
-    }
-
-    /// Reports this writer as cut off once nobody has confirmed its epoch for [`CUT_OFF_AFTER`]. It
+    /// Reports this writer as cut off once it may have a successor that nobody can tell it of. It
     /// keeps the epoch: if the metadata store is down for everyone, there can be no successor, and
     /// commits go on as soon as storage answers again.
     fn watch_for_isolation(&mut self) {
-        self.unconfirmed_for += TICK;
-        let cut_off = self.publisher.is_some() && self.unconfirmed_for >= CUT_OFF_AFTER;
+        self.isolation.tick();
+        let cut_off = self.publisher.is_some()
+            && self.isolation.is_cut_off(&self.node.shared_status.lock().other_databases);
         let was_cut_off = std::mem::replace(&mut self.node.shared_status.lock().cut_off, cut_off);
         if cut_off && !was_cut_off {
             let name = &self.node.config.name;
@@ -443,7 +440,7 @@ impl LeaderDriver<'_> {
 
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
         self.lease_end = self.lease_end.max(until);
-        self.unconfirmed_for = Duration::ZERO;
+        self.isolation.handle_confirmation();
         self.node.shared_status.lock().lease_end = until;
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {

@@ -1,5 +1,6 @@
 //! What a database node keeps through all its roles.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -48,7 +49,11 @@ pub struct SharedStatus {
     pub recorded: Revision,
     /// How many copies of the first group have answered lately.
     pub copies_reached: usize,
-    /// The cluster's id, as first read from the metadata store.
+    /// Until then this node is unfit to take over, as it has refused an offer for lack of copies.
+    pub unfit_until: Instant,
+    /// The names of the other database nodes, as the metadata store last listed them.
+    pub other_databases: BTreeSet<String>,
+    /// The id of the cluster whose volume this node has found, and until then the first that it read.
     pub cluster: Option<u64>,
     /// No other process was found under this node's name, so it may register.
     pub owns_name: bool,
@@ -128,10 +133,11 @@ impl VolumeNode {
 
     /// Whether a claim made now would probably lead to a recovery.
     pub fn could_take_over(&self) -> bool {
-        let SharedStatus { status, copies_reached, cluster, .. } = &*self.shared_status.lock();
-        let store_is_sound = status.old_metadata.is_none() && !status.metadata_lost;
+        let SharedStatus { status, copies_reached, cluster, unfit_until, .. } =
+            &*self.shared_status.lock();
+        let reaches_storage = *copies_reached >= READ_QUORUM && self.host.now() >= *unfit_until;
         let reaches_store = cluster.is_some() && !status.metadata_unreachable;
-        reaches_store && store_is_sound && *copies_reached >= READ_QUORUM
+        reaches_store && !status.has_unsound_store() && reaches_storage
     }
 
     /// Notes whether the metadata store is an old copy, and logs each time that it becomes one.

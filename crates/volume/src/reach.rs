@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use ledgerline_host::jitter;
 use ledgerline_meta::{self as meta, CALL_TIMEOUT, Unavailable};
-use ledgerline_protocol::NodeId;
 use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
 use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::status::Role;
+use ledgerline_protocol::{NodeId, codec};
 
 use crate::Config;
 use crate::failed_writes::Write;
@@ -59,19 +59,24 @@ pub async fn watch_storage(node: Arc<VolumeNode>) {
     }
 }
 
-/// Asks the copies of the first group now. If enough answer for this node to be the writer, gives
-/// what they have seen of the metadata.
+/// Asks every voter now. If enough of each group answer for this node to be the writer, gives what
+/// they have seen of the metadata.
 pub async fn confirm_write_quorum(node: &VolumeNode) -> Option<Revision> {
     let (map, mut question) = (node.reader.map()?, node.reader.question());
-    for member in map.layout.groups.first()? {
-        node.reader.ask(&map, member.voter.node, RequestBody::Inquire { id: question.id });
+    let voters = map.layout.groups.iter().flatten().map(|member| member.voter.node);
+    for voter in BTreeSet::from_iter(voters) {
+        node.reader.ask(&map, voter, RequestBody::Inquire { id: question.id });
     }
     let collect = async {
         let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
-        while answered.len() < WRITE_QUORUM {
-            if let (from, ReplyBody::Hearing { seen, .. }) = question.answers.recv().await? {
-                answered.insert(from);
-                seen_by_all = seen_by_all.join(seen);
+        for members in &map.layout.groups {
+            while members.iter().filter(|it| answered.contains(&it.voter.node)).count()
+                < WRITE_QUORUM
+            {
+                if let (from, ReplyBody::Hearing { seen, .. }) = question.answers.recv().await? {
+                    answered.insert(from);
+                    seen_by_all = seen_by_all.join(seen);
+                }
             }
         }
         Some(seen_by_all)
@@ -143,8 +148,14 @@ async fn try_write(node: &VolumeNode) -> bool {
 pub async fn check_store(node: &VolumeNode) -> Result<(), meta::Error> {
     let (key, entry) = registration(node);
     let owns_name = node.shared_status.lock().owns_name;
-    let register = |stored| (owns_name && stored != Some(entry.clone())).then(|| entry.clone());
-    meta::update(&*node.meta, &key, register).await?;
+    let mut listed = BTreeMap::from_iter(node.meta.list(DATABASE_PREFIX).await?);
+    let own = listed.remove(&key).and_then(|it| codec::decode_metadata(&it.value).ok());
+    let others = listed.keys().filter_map(|key| key.strip_prefix(DATABASE_PREFIX));
+    node.shared_status.lock().other_databases = others.map(str::to_owned).collect();
+    if owns_name && own.as_ref() != Some(&entry) {
+        let register = |stored| (stored != Some(entry.clone())).then(|| entry.clone());
+        meta::update(&*node.meta, &key, register).await?;
+    }
 
     let stored = meta::cluster_id(&*node.meta).await?;
     let mut shared = node.shared_status.lock();

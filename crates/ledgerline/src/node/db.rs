@@ -27,6 +27,7 @@ use tokio::time::{sleep, timeout};
 use super::cache_shortage::CacheShortage;
 use super::console;
 use super::health::{self, CommitAges};
+use super::store_members::StoreMembers;
 use super::traffic::{self, History, Stages};
 use crate::config::metadata;
 use crate::config::secrets::SUPERUSER;
@@ -44,6 +45,8 @@ const RETIRE_POLL: Duration = Duration::from_millis(5);
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// The watch runs this often while logins are refused, so that they are let in again promptly.
 const WATCH_CLOSELY: Duration = Duration::from_millis(10);
+/// A replica that has not served for this long is not merely waiting out a failover.
+const STRANDED_AFTER: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// With fewer, none would be left for logins, or for roles other than the superuser.
 const LEAST_SOCKETS: usize = 16;
@@ -53,6 +56,7 @@ pub struct Db {
     engine: Arc<Engine>,
     server: Server,
     store: Arc<dyn Store>,
+    store_members: StoreMembers,
     history: Mutex<History>,
     stages: Mutex<Stages>,
     commit_ages: Mutex<CommitAges>,
@@ -85,6 +89,7 @@ impl Db {
             engine,
             server,
             store,
+            store_members: StoreMembers::default(),
             history: Mutex::default(),
             stages: Mutex::new(Stages::new(&host.metrics)),
             commit_ages: Mutex::default(),
@@ -95,6 +100,8 @@ impl Db {
         db.export(&host.metrics);
         tokio::spawn(db.clone().keep_watch());
         tokio::spawn(db.clone().keep_probing(own_port));
+        let watched = db.clone();
+        tokio::spawn(async move { watched.store_members.watch(&*watched.store).await });
         let sampled = db.clone();
         tokio::spawn(async move {
             loop {
@@ -111,6 +118,7 @@ impl Db {
 
     /// Sends clients elsewhere while they could not be served here, and notes how long commits wait.
     async fn keep_watch(self: Arc<Self>) {
+        let mut last_served = Instant::now();
         loop {
             let refusal = if self.volume.is_cut_off() {
                 self.server.send_clients_away();
@@ -119,6 +127,10 @@ impl Db {
                 self.volume.is_without_storage().then_some("this replica cannot reach storage")
             };
             self.server.refuse_logins(refusal);
+            if refusal.is_none() && self.engine.check_readable().is_ok() {
+                last_served = Instant::now();
+            }
+            self.server.set_stranded(last_served.elapsed() >= STRANDED_AFTER);
             let stats = self.engine.stats();
             let (ordered, in_flight) = (stats.commits_ordered, stats.commits_in_flight);
             self.commit_ages.lock().sample(Instant::now(), ordered, in_flight);
@@ -153,6 +165,7 @@ impl Db {
             connections: self.server.stats().connections,
             connection_limit: Some(self.server.connection_limit() as u64),
             compaction_error: self.compaction_error(),
+            missing_store_members: self.store_members.missing(),
             inner_page_misses: self.cache_shortage.lock().misses_per_second(),
             repair: history.repair(),
             traffic: history.traffic(with_traffic),
@@ -296,6 +309,11 @@ impl Db {
             let status = db.volume.status();
             (!status.metadata_unreachable && status.metadata_write_error.is_none()).into()
         });
+        gauge(
+            "metadata_members_missing",
+            "Members of etcd that do not answer, while others do",
+            |db| db.store_members.missing().len() as f64,
+        );
         gauge("metadata_lost", "1 while the metadata store is known to have been emptied", |db| {
             db.volume.status().metadata_lost.into()
         });

@@ -10,6 +10,7 @@ pub mod logging;
 mod machine;
 mod prefault;
 mod read_only;
+mod store_members;
 mod traffic;
 mod upgrade;
 

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::metadata::Registration;
 use ledgerline_protocol::origin::Origin;
 use ledgerline_protocol::outlook;
@@ -71,7 +70,7 @@ pub(super) fn status(
         epoch: epoch.0.into(),
         // The writer may not yet have missed a node that we found gone.
         writable: leader.is_some_and(DbReport::takes_writes)
-            && copies.iter().all(|&it| usize::from(it) >= WRITE_QUORUM),
+            && fleet.is_none_or(|fleet| fleet.can_commit_with(&copies)),
         writable_is_known: leader.is_some() || !(is_unlisted || seen.iter().any(may_be_writer)),
         read_only: cluster.read_only,
         oldest_commit_ms: leader.map_or(0, |db| db.oldest_commit.as_millis() as u64),
@@ -127,6 +126,7 @@ pub(super) fn status(
     status.problems.extend(diagnose::crowded_disks(reports.clone(), &status.nodes));
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
     status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
+    status.problems.extend(diagnose::missing_store_members(&databases));
     status.problems.extend(databases.iter().find_map(|db| diagnose::uncompacted_store(db)));
     status.problems.extend(databases.iter().filter_map(|db| diagnose::full_connections(db)));
     if status.other_home.is_none() && status.nodes.iter().any(|node| node.pid.is_some()) {
@@ -529,6 +529,7 @@ mod tests {
             storage: Vec::new(),
             blockage: None,
             headroom_bytes: 0,
+            empty_groups: Vec::new(),
             short_of_room: false,
         };
         assert_eq!(copies(Some(&fleet(false)), None, &[]), [0]);

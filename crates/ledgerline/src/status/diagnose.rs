@@ -71,6 +71,7 @@ pub(super) fn problems(
                       current metadata back or empties the store. See \
                       OldMetadata in the runbook.";
         problems.push(problem(sentence(&old.to_string()), remedy));
+        problems.extend(findings.leader.and_then(cannot_grow));
         return problems;
     }
     if !status.writable {
@@ -121,11 +122,10 @@ pub(super) fn problems(
 
 fn cannot_grow(leader: &DbReport) -> Option<Problem> {
     let is_full = leader.volume.fleet.as_ref()?.headroom_bytes == 0;
-    let is_refused = leader.volume.metadata_write_error.is_some();
-    (is_full && (leader.volume.metadata_unreachable || is_refused)).then(|| {
+    (is_full && leader.volume.cannot_record()).then(|| {
         problem(
             "Inserts and updates are refused, as the volume cannot grow without the metadata store.",
-            "They resume by themselves once it answers. See MetadataUnreachable in the runbook.",
+            "They resume by themselves once it is back. See MetadataUnreachable in the runbook.",
         )
     })
 }
@@ -471,6 +471,21 @@ fn name_them(status: &Status, nodes: &[&NodeView]) -> String {
     let more = singles.len().saturating_sub(NAMED_NODES);
     names.extend(singles.into_iter().take(NAMED_NODES));
     names.join(", ") + &if more > 0 { format!(" and {more} more") } else { String::new() }
+}
+
+pub(super) fn missing_store_members(databases: &[&DbReport]) -> Option<Problem> {
+    let mut askers = BTreeMap::<&str, Vec<&str>>::new();
+    for db in databases {
+        for member in &db.missing_store_members {
+            askers.entry(member).or_default().push(&db.volume.name);
+        }
+    }
+    let members =
+        askers.iter().map(|(member, names)| format!("{member}, asked by {}", names.join(", ")));
+    Some(problem(
+        format!("A member of etcd does not answer: {}.", name_some(members.collect())?),
+        "Without most of them nothing can fail over. See MetadataMemberMissing in the runbook.",
+    ))
 }
 
 pub(super) fn uncompacted_store(db: &DbReport) -> Option<Problem> {

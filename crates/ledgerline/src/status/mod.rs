@@ -16,7 +16,6 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::outlook::Outlook;
 use ledgerline_protocol::status::StandbyCount;
 use ledgerline_server::{Blocker, Overview, TableSize, TopStatement};
@@ -94,6 +93,9 @@ pub struct DbReport {
     /// This says why the metadata store keeps old values, which will fill it.
     #[serde(default)]
     pub compaction_error: Option<String>,
+    /// The endpoints of etcd that have not answered this node for some seconds, while others have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_store_members: Vec<String>,
     /// While the cache is too small for the inner pages in use: how many of them are read a second.
     #[serde(default)]
     pub inner_page_misses: Option<u64>,
@@ -119,8 +121,8 @@ pub struct StageTime {
 impl DbReport {
     pub fn takes_writes(&self) -> bool {
         // An idle writer has no stalled commit to show that a group is short.
-        let mut copies = self.volume.fleet.iter().flat_map(|fleet| &fleet.copies);
-        let has_quorums = copies.all(|&copies| usize::from(copies) >= WRITE_QUORUM);
+        let has_quorums =
+            self.volume.fleet.iter().all(|fleet| fleet.can_commit_with(&fleet.copies));
         self.volume.role == Role::Writer && self.serves() && !self.is_stalled() && has_quorums
     }
 

@@ -285,6 +285,21 @@ async fn failover_needs_two_of_three_etcd_members_and_commits_and_reads_need_non
     load.finish().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_member_of_etcd_is_reported_until_it_is_back() {
+    let site = Site::reserve().await;
+    let mut etcd = Etcd::start(&site, None);
+    let flags = format!("--storage-nodes 6 --replicas 0 --groups 8 --etcd {}", etcd.urls);
+    let cluster = Cluster::up_at(site, &flags).await;
+    etcd.kill(2).await;
+    let report = format!("{}, asked by", etcd.urls.rsplit(',').next().unwrap());
+    cluster
+        .until_status("it is named", |it| !it.is_healthy() && it.complaints().contains(&report))
+        .await;
+    etcd.revive(2);
+    cluster.until_healthy().await;
+}
+
 async fn recovery_names_what_it_waits_for_on_two_copies_and_goes_on_with_three(store: Store) {
     let cluster = Cluster::up_on(store, "--replicas 1 --groups 40").await;
     let load = cluster.pay("").await;

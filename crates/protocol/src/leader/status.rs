@@ -80,12 +80,22 @@ impl Leader {
             relays,
             early: !self.is_open() && !self.roster.has_listened(now),
             copies,
+            empty_groups: self.empty_groups(),
             storage,
             blockage,
             headroom_bytes,
             short_of_room,
             archive: self.archiving.as_ref().map(|archiving| archiving.status(now)),
         }
+    }
+
+    fn empty_groups(&self) -> Vec<usize> {
+        let Phase::Open(shipping) = &self.phase else { return Vec::new() };
+        let groups = self.state.layout.iter().map(|(group, _)| group);
+        groups
+            .filter(|&it| shipping.durable().of(it) == Lsn::ZERO)
+            .map(|it| it.0 as usize)
+            .collect()
     }
 
     pub(super) fn note_who_has_caught_up(&mut self, now: Instant) {

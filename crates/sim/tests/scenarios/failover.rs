@@ -571,9 +571,7 @@ pub fn nodes_that_each_reach_a_third_copy_of_their_own_do_not_oust_each_other_fo
     });
 }
 
-/// A known limit: the writer cannot know that there is no replica, and so ends its sessions (N117).
 #[test]
-#[should_panic(expected = "stopped being true: it keeps its sessions")]
 fn a_writer_without_replicas_keeps_its_sessions_through_a_stall_of_storage_and_the_store() {
     let alone = |plan: &mut ledgerline_sim::plan::Plan| plan.databases = 1;
     play(alone, async |stage| {
@@ -581,5 +579,19 @@ fn a_writer_without_replicas_keeps_its_sessions_through_a_stall_of_storage_and_t
         let stalled = [stage.of_kind(Kind::Storage), stage.nodes("meta")].concat();
         stalled.iter().for_each(|node| node.pause());
         stage.always("it keeps its sessions", 5 * SECOND, || !volume.is_cut_off()).await;
+    });
+}
+
+#[test]
+fn a_writer_keeps_its_sessions_through_a_stall_only_while_every_replica_follows_it() {
+    play(six_nodes, async |stage| {
+        let volume = stage.writer().unwrap().database().unwrap().volume;
+        stage.until("replicas follow", || volume.status().replicas.len() == 2).await;
+        let replica = stage.replicas().remove(0);
+        let stalled = [stage.of_kind(Kind::Storage), stage.nodes("meta")].concat();
+        stalled.iter().for_each(|node| node.pause());
+        stage.always("it keeps its sessions", 5 * SECOND, || !volume.is_cut_off()).await;
+        stage.set_partition(&[replica], true);
+        assert!(stage.within(SECOND, || volume.is_cut_off()).await);
     });
 }

@@ -229,3 +229,19 @@ pub fn a_writer_with_three_copies_stays_until_there_is_a_disk_for_the_fourth() {
         stage.commit().await;
     });
 }
+
+#[test]
+fn a_replica_that_reaches_only_some_groups_is_passed_over() {
+    for lame in 0..2 {
+        play(crate::stage::disjoint_groups, async |stage| {
+            let mut replicas = stage.replicas();
+            let lame = replicas.remove(lame);
+            for node in stage.voters(1) {
+                stage.sim.net().cut(lame.id(), node.id());
+            }
+            hand_over_in_vain(stage, Some(&lame)).await;
+            let volume = stage.writer().unwrap().database().unwrap().volume;
+            assert_eq!(volume.hand_over(None).await.unwrap(), replicas[0].name());
+        });
+    }
+}

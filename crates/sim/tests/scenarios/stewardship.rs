@@ -276,3 +276,86 @@ fn a_store_that_takes_no_writes_is_reported_by_the_writer_and_by_whoever_cannot_
         });
     }
 }
+
+#[test]
+fn a_volume_without_headroom_refuses_writes_when_the_store_is_old_or_another_clusters() {
+    let small_groups = |plan: &mut Plan| plan.group_bytes = 8 * PAGE_SIZE as u64;
+    for is_old in [true, false] {
+        play(small_groups, async |stage| {
+            let meta = stage.named("meta");
+            let old_image = meta.drive().image();
+            stage.writer().unwrap().kill();
+            stage.commit().await;
+            let writer = stage.writer().unwrap();
+            let last_page = 8 * stage.recorded().unwrap().layout.groups.len() as u64 - 1;
+            writer.pause();
+            if is_old {
+                meta.power_off();
+                meta.drive().restore(&old_image);
+                stage.referee().metadata_is_old = true;
+                stage.boot(&meta);
+            } else {
+                empty_the_store(stage);
+                meta::update(&*stage.bystander, CLUSTER_KEY, |_| Some(7u64)).await.unwrap();
+            }
+            writer.resume();
+            let Above::Pages(client) = writer.database().unwrap().above else {
+                panic!("not a scripted plan")
+            };
+            stage.append_on(&writer, [last_page]);
+            assert!(stage.within(5 * SECOND, || client.has_outgrown_groups()).await);
+        });
+    }
+}
+
+#[test]
+fn a_hand_over_that_worked_does_not_delay_the_next() {
+    play_times(2, six_nodes, async |stage| {
+        let (writer, meta) = (stage.writer().unwrap(), stage.named("meta"));
+        for _ in 0..4 {
+            stage.sim.net().cut(writer.id(), meta.id());
+            let replaced = || stage.writer().is_some_and(|it| it != writer);
+            assert!(stage.within(15 * SECOND, replaced).await);
+            stage.sim.net().mend(writer.id(), meta.id());
+            stage.wait(3 * SECOND).await;
+            let successor = stage.writer().unwrap().database().unwrap().volume;
+            successor.hand_over(Some(writer.name().into())).await.unwrap();
+            assert_eq!(stage.await_writer().await, writer);
+        }
+    });
+}
+
+#[test]
+fn a_replica_that_started_on_a_store_with_another_id_takes_the_one_of_its_volume() {
+    play(six_nodes, async |stage| {
+        let (writer, replica) = (stage.writer().unwrap(), stage.replicas().remove(0));
+        replica.kill();
+        writer.pause();
+        empty_the_store(stage);
+        meta::update(&*stage.bystander, CLUSTER_KEY, |_| Some(7u64)).await.unwrap();
+        writer.resume();
+        stage.boot(&replica);
+        let id_of = |node: &Node| node.database()?.volume.cluster();
+        stage.until("it has read the id", || id_of(&replica) == Some(7)).await;
+        empty_the_store(stage);
+        stage.until("it has the volume's", || id_of(&replica) == id_of(&writer)).await;
+        stage.until("it misses nothing", || !replica.status().unwrap().metadata_lost).await;
+    });
+}
+
+#[test]
+fn only_groups_with_pages_need_their_copies_for_the_writer_to_count_as_writable() {
+    play(crate::stage::disjoint_groups, async |stage| {
+        let lsn = stage.append([0]);
+        stage.until("it is committed", || stage.is_kept(lsn)).await;
+        let writer = stage.writer().unwrap();
+        let fleet = || writer.status().unwrap().fleet.unwrap();
+        let (used, unused) = (stage.voters(0), stage.voters(1));
+        stage.named("meta").power_off();
+        stage.power_off(&unused);
+        stage.until("they are missed", || fleet().copies[1] == 0).await;
+        assert!(fleet().can_commit_with(&fleet().copies));
+        stage.power_off(&used[..3]);
+        stage.until("it counts as short", || !fleet().can_commit_with(&fleet().copies)).await;
+    });
+}

@@ -80,8 +80,7 @@ impl LeaderDriver<'_> {
         if self.hand_over.is_some() {
             return Err(HandOverError::UnderWay);
         }
-        let status = self.node.status();
-        if status.old_metadata.is_some() || status.metadata_lost {
+        if self.node.status().has_unsound_store() {
             return Err(HandOverError::StoreUnsound);
         }
         let replicas = publisher.subscribers.lock().replicas.clone();
