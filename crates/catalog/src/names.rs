@@ -141,6 +141,12 @@ impl Namer {
 }
 
 impl ObjectNames for Namer {
+    fn for_stored_sql(&self) -> Arc<dyn ObjectNames> {
+        let role = crate::BOOTSTRAP_SUPERUSER;
+        let path = SearchPath { role, is_stored: true, ..self.path.clone() };
+        Arc::new(Namer { catalog: self.catalog.clone(), path })
+    }
+
     fn name_of(&self, kind: &Type, oid: Oid) -> Option<String> {
         let catalog = &self.catalog;
         match kind {
@@ -225,7 +231,7 @@ fn split_name(text: &str) -> Option<Vec<String>> {
         if part.is_empty() || parts.len() == MAX_PARTS {
             return None;
         }
-        parts.push(part);
+        parts.push(ledgerline_value::wire::cut_name(&part).to_owned());
         match rest.trim_start() {
             "" => return Some(parts),
             more => rest = more.strip_prefix('.')?.trim_start(),
