@@ -10,7 +10,9 @@ Both need a default at the same column number, such as a serial `id`. The defaul
 `default_oid` in `sql/src/pg_catalog/classes.rs` is `1 << 31 | table << 11 | column`, which keeps only 20 bits of the table's OID.
 
 ## Fix
-None yet. Restore each dump on trial, and create one of the two tables again.
+`default_oids` numbers all of a catalog's defaults at once, for `pg_attrdef` and `pg_depend`. A default whose first choice is
+taken draws others by a hash, so only such a one has a number that depends on other tables. A stored OID would have changed
+the format of every table with a default.
 
 ## Test
-`checks/known-bugs/W4000-defaults-share-an-oid-and-a-dump-loses-a-table.py`.
+`crates/server/tests/server/dumps.rs`: `defaults_have_distinct_oids_however_far_apart_their_tables_are`.

@@ -1,10 +1,13 @@
 //! `pg_class`, and the catalogs that describe one relation or index each.
 
+use std::hash::BuildHasher;
+
 use ledgerline_catalog::{
-    Collation, Column, ColumnId, FIRST_USER_OID, Identity, Index, KeySource, Oid, Relation,
-    RelationKind, StoredSql,
+    Catalog, Collation, Column, ColumnId, FIRST_USER_OID, Identity, Index, KeySource, Oid,
+    Relation, RelationKind, StoredSql,
 };
 use ledgerline_value::{Type, Value};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::rights::{acl, acl_items};
 use super::types::{self, Physical};
@@ -181,9 +184,21 @@ pub(super) fn visible_default(column: &Column) -> Option<&StoredSql> {
     column.default.as_ref().filter(|_| column.identity.is_none())
 }
 
-/// Defaults have no oids of their own, and `pg_depend` needs some. A table has under 2^11 columns.
-pub(super) fn default_oid(table: Oid, column: ColumnId) -> Oid {
-    1 << 31 | table << 11 | column as Oid
+pub(super) type DefaultOids = FxHashMap<(Oid, ColumnId), Oid>;
+
+/// Defaults have no oids of their own, and `pg_dump` tells them apart by some. A table's oid and a column's
+/// number do not fit in one, so a default whose first choice is taken draws others until one is free.
+pub(super) fn default_oids(catalog: &Catalog) -> DefaultOids {
+    let (mut oids, mut taken) = (DefaultOids::default(), FxHashSet::default());
+    for table in catalog.user_relations() {
+        for (id, _) in table.live_columns().filter(|(_, column)| column.default.is_some()) {
+            let drawn = (0u64..).map(|draw| FxBuildHasher.hash_one((table.oid, id, draw)) as Oid);
+            let choices = std::iter::once(table.oid << 11 | id as Oid).chain(drawn);
+            let free = choices.map(|oid| 1 << 31 | oid).find(|oid| taken.insert(*oid));
+            oids.insert((table.oid, id), free.expect("the choices have no end"));
+        }
+    }
+    oids
 }
 
 fn attributes(cx: &Context) -> Vec<Row> {
@@ -269,12 +284,13 @@ fn attribute(
 }
 
 fn defaults(cx: &Context) -> Vec<Row> {
+    let oids = default_oids(&cx.catalog);
     let namer = cx.namer();
     let mut rows = Vec::new();
     for table in cx.catalog.user_relations() {
         rows.extend(table.live_columns().filter_map(|(id, column)| {
             let text = cx.shown(table.oid, visible_default(column)?, &namer);
-            Some(row![default_oid(table.oid, id), table.oid, attnum(id), text])
+            Some(row![oids[&(table.oid, id)], table.oid, attnum(id), text])
         }));
     }
     rows

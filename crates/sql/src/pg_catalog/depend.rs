@@ -2,7 +2,7 @@
 
 use ledgerline_catalog::{Catalog, Oid, RelationKind};
 
-use super::classes::{PG_ATTRDEF, PG_CLASS, default_oid};
+use super::classes::{DefaultOids, PG_ATTRDEF, PG_CLASS, default_oids};
 use super::constraints::{self, Kind, PG_CONSTRAINT, PG_TRIGGER};
 use super::objects::{PG_AUTHID, PG_DATABASE, PG_NAMESPACE, PG_PROC};
 use super::policies::{self, PG_POLICY};
@@ -24,7 +24,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
 /// A catalog, a row of it, and a column number or 0.
 type Address = (Oid, Oid, i64);
 
-fn address(item: Item) -> Address {
+fn address(defaults: &DefaultOids, item: Item) -> Address {
     match item {
         Item::Database(id) => (PG_DATABASE, id.0, 0),
         Item::Role(oid) => (PG_AUTHID, oid, 0),
@@ -35,7 +35,7 @@ fn address(item: Item) -> Address {
         Item::Function(oid) => (PG_PROC, oid, 0),
         Item::Relation(oid) | Item::Index(_, oid) => (PG_CLASS, oid, 0),
         Item::Column(table, id) => (PG_CLASS, table, attnum(id)),
-        Item::Default(table, id) => (PG_ATTRDEF, default_oid(table, id), 0),
+        Item::Default(table, id) => (PG_ATTRDEF, defaults[&(table, id)], 0),
         Item::Check(_, oid) | Item::DomainCheck(_, oid) | Item::ForeignKey(_, oid) => {
             (PG_CONSTRAINT, oid, 0)
         }
@@ -46,14 +46,18 @@ fn address(item: Item) -> Address {
 }
 
 /// Returns an edge as PostgreSQL records it, if it does.
-fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'static str)> {
+fn translate(
+    catalog: &Catalog,
+    defaults: &DefaultOids,
+    edge: Edge,
+) -> Option<(Address, Address, &'static str)> {
     let is_on_own_key = edge.on.relation().map(Item::Relation) == Some(edge.dependent)
         && matches!(edge.on, Item::Column(..));
     if edge.link == Link::Inherited || is_on_own_key {
         return None;
     }
-    let mut from = address(edge.dependent);
-    let mut to = address(edge.on);
+    let mut from = address(defaults, edge.dependent);
+    let mut to = address(defaults, edge.on);
     let as_type = |it: Address| match catalog.relation(it.1) {
         Some(ty) if ty.kind == RelationKind::Composite && it == (PG_CLASS, ty.oid, 0) => {
             (PG_TYPE, ty.oid + 1, 0)
@@ -83,9 +87,11 @@ fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'stati
 
 fn dependencies(cx: &Context) -> Vec<Row> {
     let catalog = &*cx.catalog;
+    let default_oids = default_oids(catalog);
+    let address = |item| address(&default_oids, item);
     // Start with the dependencies that `DROP` follows.
     let mut all: Vec<_> =
-        edges(catalog).into_iter().filter_map(|e| translate(catalog, e)).collect();
+        edges(catalog).into_iter().filter_map(|e| translate(catalog, &default_oids, e)).collect();
     // Add those on which PostgreSQL's catalogs rely as well: of array types, row types, views'
     // rules, defaults, the indexes of keys, extensions and triggers.
     for domain in catalog.domains() {
