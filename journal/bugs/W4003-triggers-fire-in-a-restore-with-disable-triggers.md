@@ -10,7 +10,9 @@ It reports a `0A000` and goes on. No document lists that refusal. Children that 
 `sql/src/ddl/alter.rs` refuses `AtDisableTrigAll` on a table with foreign keys, so its users' triggers stay on.
 
 ## Fix
-None yet. Restore schema and data together, or first run `DISABLE TRIGGER USER`. Use `--exit-on-error`.
+`DISABLE TRIGGER ALL` works as in PostgreSQL. It needs a superuser if the table has keys, and lists them in
+`Table::disabled_keys`, which writes to that table skip. `verify` still checks their rows, and reports a key that is left
+disabled. Stopping only the users' triggers would have ignored half of the statement, and keys in a circle would not load.
 
 ## Test
-`checks/known-bugs/W4003-triggers-fire-in-a-restore-with-disable-triggers.py`.
+`crates/server/tests/server/dumps.rs`: `a_load_with_disabled_triggers_fires_none_and_takes_keys_in_a_circle`.

@@ -135,6 +135,10 @@ pub struct Table {
     pub unlogged: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub rules: Vec<crate::Rule>,
+    /// The foreign keys, from this table or to it, that `DISABLE TRIGGER ALL` found. Writes to this table
+    /// neither check them nor carry out their actions.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disabled_keys: Vec<Oid>,
 }
 
 /// A materialized view is a table that only its query may fill.
@@ -360,6 +364,11 @@ impl Relation {
         }
     }
 
+    /// Whether writes to this table, which is the key's child or its parent, must keep the key.
+    pub fn enforces(&self, key: &ForeignKey) -> bool {
+        self.table().is_some_and(|table| !table.disabled_keys.contains(&key.oid))
+    }
+
     pub fn is_unlogged(&self) -> bool {
         self.table().is_some_and(|it| it.unlogged) || self.sequence().is_some_and(|it| it.unlogged)
     }
@@ -448,6 +457,7 @@ impl Table {
             row_security: Default::default(),
             unlogged: false,
             rules: Vec::new(),
+            disabled_keys: Vec::new(),
         }
     }
 

@@ -143,6 +143,8 @@ impl Target {
                 children.extend(touches_any(&key.parent_columns).then_some(key));
             }
         }
+        parents.retain(|key| relation.enforces(key));
+        children.retain(|key| relation.enforces(key));
         // PostgreSQL takes keys in the order in which they were made.
         parents.sort_by_key(|key: &ForeignKey| key.oid);
         children.sort_by_key(|key: &ForeignKey| key.oid);

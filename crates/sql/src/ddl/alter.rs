@@ -260,9 +260,11 @@ async fn apply(
             trigger.enabled = command.subtype() == AtEnableTrig;
         }
         kind @ (AtEnableTrigUser | AtEnableTrigAll | AtDisableTrigUser | AtDisableTrigAll) => {
-            let has_foreign_keys =
-                !table_of(&table)?.foreign_keys.is_empty() || !cx.catalog.keys_into(oid).is_empty();
-            refuse(kind == AtDisableTrigAll && has_foreign_keys, "disabling foreign keys")?;
+            match kind {
+                AtDisableTrigAll => disable_keys(cx, &mut table)?,
+                AtEnableTrigAll => table_mut(&mut table)?.disabled_keys.clear(),
+                _ => {}
+            }
             let enabled = matches!(kind, AtEnableTrigUser | AtEnableTrigAll);
             table_mut(&mut table)?
                 .triggers
@@ -311,5 +313,21 @@ fn set_timing(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     }
     key.deferrable = change.deferrable;
     key.initially_deferred = change.initdeferred;
+    Ok(())
+}
+
+/// PostgreSQL enforces foreign keys with triggers, so `DISABLE TRIGGER ALL` stops those that there are now.
+fn disable_keys(cx: &Context, table: &mut Relation) -> Result<()> {
+    let keys = table_of(table)?.foreign_keys.iter().chain(cx.catalog.keys_into(table.oid));
+    let keys: Vec<_> = keys.map(|key| key.oid).collect();
+    if !keys.is_empty() && !cx.catalog.is_superuser(cx.path.role) {
+        let name = &table.name;
+        return Err(ledgerline_value::error!(
+            INSUFFICIENT_PRIVILEGE,
+            "must be superuser to disable the foreign keys of \"{name}\""
+        )
+        .with_hint("Use DISABLE TRIGGER USER."));
+    }
+    table_mut(table)?.disabled_keys = keys;
     Ok(())
 }

@@ -217,7 +217,7 @@ fn require_distinct_columns(table: &Relation, columns: &[ColumnId], primary: boo
     bail!(DUPLICATE_COLUMN, "column \"{name}\" appears twice in {kind} constraint")
 }
 
-/// Names each constraint that could not be created as it stands, with its fault and the remedy.
+/// Names each constraint that is disabled or could not be created as it stands, with its fault and the remedy.
 pub(super) fn faults(cx: &Context, relation: &Relation) -> Vec<(String, String)> {
     let repeats =
         |index: &Index| index.key_columns().is_some_and(|it| repeated_column(&it).is_some());
@@ -229,7 +229,12 @@ pub(super) fn faults(cx: &Context, relation: &Relation) -> Vec<(String, String)>
     let with_repeats =
         names.map(|name| (name, "its index has a column twice; drop both, and add it again"));
     let namesakes = repeated_names(relation).into_iter();
+    let own = relation.table().into_iter().flat_map(|table| &table.foreign_keys);
+    let incoming =
+        cx.catalog.keys_into(relation.oid).into_iter().filter(|it| it.child != relation.oid);
+    let disabled = own.chain(incoming).filter(|key| !relation.enforces(key));
     with_repeats
+        .chain(disabled.map(|key| (&*key.name, "it is not enforced there; run ENABLE TRIGGER ALL")))
         .chain(namesakes.map(|name| (name, "another constraint has its name; rename one")))
         .map(|(name, fault)| {
             (format!("constraint {name} on table {}", relation.name), fault.into())

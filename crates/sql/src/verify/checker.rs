@@ -99,6 +99,7 @@ impl Checker {
         let mut bare = Relation::clone(table);
         if let Some(table) = bare.table_mut() {
             table.triggers.clear();
+            table.disabled_keys.clear();
             table.checks.retain(|check| check.validated);
             table.foreign_keys.retain(|key| key.validated);
             table.indexes.retain(|index| index.valid);

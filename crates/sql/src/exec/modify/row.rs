@@ -462,6 +462,7 @@ fn children_added<'c>(target: &Target, catalog: &'c Catalog) -> Vec<&'c ForeignK
         return Vec::new();
     }
     let mut keys = catalog.keys_into(target.relation.oid);
+    keys.retain(|key| target.relation.enforces(key));
     keys.retain(|key| target.children.iter().all(|known| known.oid != key.oid));
     keys
 }
