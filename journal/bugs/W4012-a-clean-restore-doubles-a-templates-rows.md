@@ -10,7 +10,8 @@ Restoring `pg_dump --clean --create` over a template database doubles the rows o
 The dump begins with `UPDATE pg_catalog.pg_database SET datistemplate = false`. Every update of a system table is refused, so the `DROP DATABASE` fails.
 
 ## Fix
-None yet. First run `ALTER DATABASE … IS_TEMPLATE false`.
+`ddl/database/template_update.rs` runs that one form of `UPDATE` as DDL, for a superuser. It counts no row if there is no
+such database. Every other write to a system table is still refused.
 
 ## Test
-`checks/known-bugs/W4012-a-clean-restore-doubles-a-templates-rows.py`.
+`crates/server/tests/server/dumps.rs`: `a_clean_restore_replaces_a_template`.

@@ -67,6 +67,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::ObjectType;
 
 pub(crate) use self::attempt::Attempt;
+pub(crate) use self::database::template_update::TemplateUpdate;
 use self::syntax::required;
 use crate::Context;
 use crate::session::Tag;
@@ -118,7 +119,8 @@ pub fn execute<'a>(
                 let filled = attempt::run(cx, &request, attempt_change).await?;
                 captured::record_outdated_increments(cx).await?;
                 if let Some(rows) = filled {
-                    return Ok(Tag::Counted("SELECT", rows));
+                    let is_update = matches!(statement, NodeEnum::UpdateStmt(_));
+                    return Ok(Tag::Counted(if is_update { "UPDATE" } else { "SELECT" }, rows));
                 }
             }
         }
@@ -145,7 +147,7 @@ fn attempt_change<'a>(
     })
 }
 
-/// Returns the number of rows if the statement filled a table from a query.
+/// Returns the number of rows if the statement filled a table from a query, or is an `UPDATE`.
 async fn change(
     cx: &mut Context,
     statement: &NodeEnum,
@@ -175,6 +177,10 @@ async fn change(
                 false,
             ))
             .await;
+        }
+        UpdateStmt(update) => {
+            let update = TemplateUpdate::of(update).ok_or_else(|| SqlError::unsupported(tag))?;
+            return Box::pin(update.run(cx)).await.map(Some);
         }
         CreateStmt(it) => Box::pin(table::create(cx, it)),
         AlterTableStmt(it) => Box::pin(alter::alter(cx, it)),

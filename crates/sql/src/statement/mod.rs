@@ -84,10 +84,8 @@ impl Plan {
     pub fn accepts(node: &NodeEnum) -> bool {
         match node {
             NodeEnum::SelectStmt(select) => select.into_clause.is_none(),
-            NodeEnum::InsertStmt(_)
-            | NodeEnum::UpdateStmt(_)
-            | NodeEnum::DeleteStmt(_)
-            | NodeEnum::MergeStmt(_) => true,
+            NodeEnum::UpdateStmt(update) => crate::ddl::TemplateUpdate::of(update).is_none(),
+            NodeEnum::InsertStmt(_) | NodeEnum::DeleteStmt(_) | NodeEnum::MergeStmt(_) => true,
             NodeEnum::ExplainStmt(statement) => explain::executed(statement).is_none(),
             _ => false,
         }

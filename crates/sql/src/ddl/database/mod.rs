@@ -7,6 +7,7 @@
 
 mod options;
 mod template;
+pub(super) mod template_update;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
