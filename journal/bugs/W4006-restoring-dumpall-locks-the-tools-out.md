@@ -10,7 +10,9 @@ PostgreSQL would change the password too, but here every new cluster has another
 The dump's `ALTER ROLE ledgerline … PASSWORD` (`sql/src/ddl/role.rs`) sets the old cluster's verifier, while the tools read the new secrets folder.
 
 ## Fix
-None yet. Take that line out of the dump, or give the new cluster the old `password` file.
+The first superuser keeps the cluster's password, as it does when a backup is restored. An `ALTER ROLE` that gives it another
+verifier together with every attribute, as `pg_dumpall` writes it, gets `0A000`, and the restore goes on. `\password` still
+works. A warning in place of the error could have let someone believe that a password had changed.
 
 ## Test
-`checks/known-bugs/W4006-restoring-dumpall-locks-the-tools-out.py`.
+`crates/server/tests/server/dumps.rs`: `the_first_superuser_keeps_its_password_when_all_roles_are_restored`.

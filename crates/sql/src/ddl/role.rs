@@ -91,7 +91,42 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterRoleStmt) -> Result
     if !sets_own_password {
         require_control(cx, oid)?;
     }
-    configure(cx, draft(cx, oid)?, &options, statement.action >= 0).await
+    let role = draft(cx, oid)?;
+    refuse_dumped_password(&role, &options)?;
+    configure(cx, role, &options, statement.action >= 0).await
+}
+
+/// The first superuser keeps this cluster's password, as it does when a backup is restored. Another
+/// cluster's would lock out the tools, and the rest of the dump. `pg_dumpall` is known by its stating
+/// every attribute beside a verifier.
+fn refuse_dumped_password(role: &Role, options: &[&DefElem]) -> Result<()> {
+    const ATTRIBUTES: [&str; 7] = [
+        "superuser",
+        "inherit",
+        "createrole",
+        "createdb",
+        "canlogin",
+        "isreplication",
+        "bypassrls",
+    ];
+    let given = |name: &str| options.iter().copied().find(|it| it.defname == name);
+    let verifier = given("password").and_then(text_option).and_then(|it| ScramVerifier::parse(&it));
+    if role.oid == BOOTSTRAP_SUPERUSER
+        && verifier.is_some()
+        && verifier != role.verifier
+        && ATTRIBUTES.iter().all(|name| given(name).is_some())
+    {
+        let name = &role.name;
+        return Err(error!(
+            FEATURE_NOT_SUPPORTED,
+            "role \"{name}\" does not take its password from a dump"
+        )
+        .with_detail("Ledgerline's own commands log in with the one in the cluster's secrets.")
+        .with_hint(
+            "Go on with the restore. To change the password, give ALTER ROLE no other option.",
+        ));
+    }
+    Ok(())
 }
 
 /// Applies options to a role and saves it. Listed members are added if `adding`, or else removed.
