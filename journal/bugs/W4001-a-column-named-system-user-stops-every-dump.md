@@ -10,7 +10,9 @@ One column named "system_user" makes `pg_dump` 15 fail for the whole database.
 `catalog/src/parse/mod.rs` refuses the bare word, which version 15 does not quote, and `quote_all_identifiers` cannot be turned on.
 
 ## Fix
-None yet. Rename the column.
+`parse/newer_keywords.rs` masks the underscore of each later key word while the parser runs, so it reads a plain name, and no
+position shifts. That also mends `json_value` and its kin as functions' names, which `pg_dump` 15 does not quote either. A
+function or parameter named `json` still needs its quotes.
 
 ## Test
-`checks/known-bugs/W4001-a-column-named-system-user-stops-every-dump.py`.
+`crates/server/tests/server/dumps.rs`: `later_versions_key_words_are_plain_names`.

@@ -2,6 +2,7 @@
 
 mod cost;
 mod multiple_assignment;
+mod newer_keywords;
 mod visit;
 
 use std::ffi::{CStr, CString, c_char, c_int};
@@ -163,7 +164,8 @@ unsafe extern "C" {
 
 #[allow(unsafe_code)]
 fn raw_parse(sql: &str, mode: Mode) -> Result<ParseResult> {
-    let input = CString::new(sql).map_err(|_| {
+    let masked = newer_keywords::mask(sql);
+    let input = CString::new(masked.as_deref().unwrap_or(sql.as_bytes())).map_err(|_| {
         SqlError::new(
             state::CHARACTER_NOT_IN_REPERTOIRE,
             "invalid byte sequence for encoding \"UTF8\": 0x00",
@@ -176,10 +178,14 @@ fn raw_parse(sql: &str, mode: Mode) -> Result<ParseResult> {
         let raw = pg_query_parse_protobuf_opts(input.as_ptr(), mode as c_int);
         let tree = match raw.error.as_ref() {
             Some(error) => {
-                let message = CStr::from_ptr(error.message).to_string_lossy();
-                Err(syntax_error(sql, &message, error.position))
+                let message = CStr::from_ptr(error.message).to_bytes();
+                let message = newer_keywords::unmask(message, masked.is_some());
+                Err(syntax_error(sql, &String::from_utf8_lossy(&message), error.position))
             }
-            None => decode(std::slice::from_raw_parts(raw.data, raw.length)),
+            None => {
+                let encoded = std::slice::from_raw_parts(raw.data, raw.length);
+                decode(&newer_keywords::unmask(encoded, masked.is_some()))
+            }
         };
         pg_query_free_protobuf_parse_result(raw);
         tree
@@ -189,9 +195,6 @@ fn raw_parse(sql: &str, mode: Mode) -> Result<ParseResult> {
 fn syntax_error(sql: &str, message: &str, position: c_int) -> SqlError {
     if message.starts_with("stack depth limit") || message.contains("nested too deeply") {
         return too_deep();
-    }
-    if message.to_lowercase().ends_with("near \"system_user\"") {
-        return SqlError::unsupported("system_user as a name without quotes");
     }
     if message.starts_with("invalid byte sequence for encoding") {
         return SqlError::new(state::CHARACTER_NOT_IN_REPERTOIRE, message);
@@ -203,28 +206,10 @@ fn syntax_error(sql: &str, message: &str, position: c_int) -> SqlError {
     match usize::try_from(position - 1) {
         Ok(characters) => {
             let offset = sql.char_indices().nth(characters).map_or(sql.len(), |(at, _)| at);
-            match newer_keyword_called(&sql[..offset]) {
-                Some(name) => SqlError::unsupported(format_args!(
-                    "{name} as a function's name without quotes"
-                )),
-                None => error,
-            }
-            .at(offset as i32)
+            error.at(offset as i32)
         }
         Err(_) => error,
     }
-}
-
-/// The parser is a later version's, whose grammar has taken some names for forms of its own. This
-/// finds one that is used as a function's name in the text before a syntax error.
-fn newer_keyword_called(before_error: &str) -> Option<&'static str> {
-    const KEYWORDS: &str = "json_array json_arrayagg json_exists json_objectagg json_query \
-        json_scalar json_serialize json_table json_value merge_action";
-    before_error.split('(').find_map(|before_parenthesis| {
-        let is_in_name = |c: char| c.is_alphanumeric() || matches!(c, '_' | '.');
-        let name = before_parenthesis.trim_end().rsplit(|c| !is_in_name(c)).next()?;
-        KEYWORDS.split(' ').find(|keyword| keyword.eq_ignore_ascii_case(name))
-    })
 }
 
 pub fn too_deep() -> SqlError {
