@@ -10,7 +10,7 @@ The dump sets the identity before it attaches the partitions' indexes.
 `identity_index` in `sql/src/ddl/publication.rs` demands a valid index, which PostgreSQL does not.
 
 ## Fix
-None yet. Restore without `-1`, and set the identity afterwards.
+A partitioned table's index need not be valid to be its replica identity.
 
 ## Test
-`checks/known-bugs/W4002-a-partitioned-tables-replica-identity-is-not-restored.py`.
+`crates/server/tests/server/dumps.rs`: `what_relies_on_a_partitioned_key_is_restored_before_the_key_is_valid`.

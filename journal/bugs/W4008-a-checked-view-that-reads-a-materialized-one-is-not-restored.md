@@ -10,7 +10,8 @@ A dump fills materialized views last.
 `is_simple_view` in `planner/src/bind/write_view.rs` takes any error of binding for "not updatable", here that of `require_populated`.
 
 ## Fix
-None yet. Create the view after the restore.
+`is_simple_view` and `updatable_columns` bind a view as a definition that will not run, so no materialized view need have
+rows.
 
 ## Test
-`checks/known-bugs/W4008-a-checked-view-that-reads-a-materialized-one-is-not-restored.py`.
+`crates/server/tests/server/dumps.rs`: `writes_through_views_are_restored_before_triggers_and_refreshes`.

@@ -10,7 +10,8 @@ Grouping by the key is refused, and an upsert gets "lacks an index". The dump cr
 `table` in `planner/src/bind/from.rs` hides the key while it is invalid, and `leaf_index` in `planner/src/plan/partitions.rs` fails as the body is planned.
 
 ## Fix
-None yet. Create them after the restore.
+`GROUP BY` takes the primary key from the table's definition, and not from the indexes that can be read. A body that is only
+being stored leaves an invalid arbiter to its run.
 
 ## Test
-`checks/known-bugs/W4009-what-relies-on-a-partitioned-key-is-not-restored.py`.
+`crates/server/tests/server/dumps.rs`: `what_relies_on_a_partitioned_key_is_restored_before_the_key_is_valid`.

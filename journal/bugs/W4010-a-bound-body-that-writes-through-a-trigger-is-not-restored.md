@@ -10,7 +10,8 @@ A dump creates triggers after routines.
 `bind` in `sql/src/ddl/bound_body.rs` plans the write, and so demands a writable view at once. PostgreSQL does so only at the call.
 
 ## Fix
-None yet. Quote the body, or create the routine after the restore.
+A body that is only being stored or examined binds a write to the view that it names, and goes no deeper. Each run finds the
+trigger or the table.
 
 ## Test
-`checks/known-bugs/W4010-a-bound-body-that-writes-through-a-trigger-is-not-restored.py`.
+`crates/server/tests/server/dumps.rs`: `writes_through_views_are_restored_before_triggers_and_refreshes`.

@@ -449,13 +449,14 @@ impl Binder<'_> {
     /// among the keys.
     fn require_dependent(&mut self, id: ColId, keys: &[ColId]) -> Result<()> {
         let table = self.found.tables.iter().find(|table| table.columns.contains(&id));
-        let primary = table.and_then(|table| table.indexes.first()).filter(|index| index.primary);
-        let grouped = |(key, _): &(Expr, _)| key.as_column().is_some_and(|key| keys.contains(&key));
-        if primary.is_some_and(|index| index.keys.iter().all(grouped)) {
-            let key = table.and_then(|table| table.relation.table()?.primary_key.as_ref());
-            if let Some(oid) = key.map(|key| key.oid) {
-                self.note_use(oid);
-            }
+        // As in PostgreSQL, a partitioned table's key counts before it is valid, which a dump relies on.
+        if let Some(table) = table
+            && let Some(primary) = table.relation.table().and_then(|it| it.primary_key.as_ref())
+            && let Some(columns) = primary.key_columns()
+            && columns.iter().all(|at| keys.contains(&table.columns[*at]))
+        {
+            let oid = primary.oid;
+            self.note_use(oid);
             return Ok(());
         }
         for item in &self.level().items {

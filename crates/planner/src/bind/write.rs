@@ -18,7 +18,7 @@ use super::row_security::Origin;
 use super::select::has_effects;
 use super::shared_keys::varies;
 use super::write_rules::{affected_generated, is_ruled_out};
-use super::write_view::Base;
+use super::write_view::{Base, Depth};
 use super::{Binder, ExprContext, each, inner, naming, required, subquery};
 use crate::Command;
 use crate::expr::{ColumnSet, Expr, implies};
@@ -204,7 +204,9 @@ impl Binder<'_> {
             }
         }
         self.found.modifies = Some(word);
-        let base = self.open_written(&relation, name, command)?;
+        // How a view takes a stored body's write is settled when that runs. A dump makes triggers later.
+        let depth = if self.found.references.is_some() { Depth::Named } else { Depth::Base };
+        let base = self.open_written(&relation, name, command, depth)?;
         self.require_on_written(&base.table.relation, privilege, [])?;
         Ok(base)
     }
@@ -714,6 +716,10 @@ impl Binder<'_> {
                 Privileges::SELECT,
                 keys.filter_map(|key| key.column()),
             )?;
+            // A dump makes a routine before it attaches the partitions' parts of the key.
+            if index.is_some_and(|index| !index.valid) && self.found.references.is_some() {
+                return Ok(Vec::new());
+            }
             return index.map(|index| vec![index.tree]).ok_or_else(|| {
                 error!(
                     UNDEFINED_OBJECT,

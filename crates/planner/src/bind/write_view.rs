@@ -29,8 +29,17 @@ pub(super) struct WritePath {
     readers: Vec<Option<Oid>>,
     /// The outermost first.
     layers: Vec<Layer>,
-    /// Whether the named view's source counts as the base, whatever it is.
-    is_shallow: bool,
+    depth: Depth,
+}
+
+/// How far down a [`WritePath`] goes. Where it stops counts as the base, whatever that is.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Depth {
+    Named,
+    /// To the named view's source.
+    Source,
+    #[default]
+    Base,
 }
 
 /// One `SELECT` between the named view and the base.
@@ -140,8 +149,9 @@ impl Binder<'_> {
         relation: &Arc<Relation>,
         name: &RangeVar,
         command: Command,
+        depth: Depth,
     ) -> Result<Base> {
-        let mut path = WritePath::default();
+        let mut path = WritePath { depth, ..WritePath::default() };
         let base = self.find_base(relation, name, command, &mut path)?;
         let Table { relation: bottom, columns, .. } = &*base.table;
         let table = bottom.table().map(|_| base.table.clone());
@@ -173,9 +183,10 @@ impl Binder<'_> {
         };
         self.note_lock(relation.oid, LockMode::RowExclusive);
         self.found.reads_views = true;
-        let is_base = match path.is_shallow {
-            true => !path.layers.is_empty(),
-            false => has_instead_trigger(relation, command),
+        let is_base = match path.depth {
+            Depth::Named => true,
+            Depth::Source => !path.layers.is_empty(),
+            Depth::Base => has_instead_trigger(relation, command),
         };
         if is_base {
             let (rows, columns) = match command {
@@ -478,11 +489,16 @@ impl WrittenViews {
 
 /// Tells for each column of a view whether it can be written with no trigger's help. `None` if none can.
 pub fn updatable_columns(env: PlanEnv<'_>, view: &Relation) -> Option<Vec<bool>> {
-    let mut binder = Binder::new(env, &[], None).trusted().calling_anything();
+    let mut binder = Binder::new(env, &[], None).describing().trusted().calling_anything();
     let mut bare = Relation::clone(view);
     bare.triggers_mut()?.clear();
     let written = binder.in_level(|binder| {
-        let base = binder.open_written(&Arc::new(bare), &RangeVar::default(), Command::Update)?;
+        let base = binder.open_written(
+            &Arc::new(bare),
+            &RangeVar::default(),
+            Command::Update,
+            Depth::Base,
+        )?;
         Ok(binder.level().written.take().filter(|_| base.table.relation.table().is_some()))
     });
     Some(written.ok()??.outermost().origins.iter().map(Option::is_some).collect())
@@ -490,9 +506,9 @@ pub fn updatable_columns(env: PlanEnv<'_>, view: &Relation) -> Option<Vec<bool>>
 
 /// Whether a view's own query lets writes through, whatever the views beneath it do.
 pub fn is_simple_view(env: PlanEnv<'_>, view: &Relation) -> bool {
-    let mut binder = Binder::new(env, &[], None).trusted().calling_anything();
+    let mut binder = Binder::new(env, &[], None).describing().trusted().calling_anything();
     let (view, command) = (Arc::new(view.clone()), Command::Insert);
-    let mut path = WritePath { is_shallow: true, ..WritePath::default() };
+    let mut path = WritePath { depth: Depth::Source, ..WritePath::default() };
     let bound = binder.in_level(|binder| {
         let base = binder.find_base(&view, &RangeVar::default(), command, &mut path)?.table;
         let row = binder.relation_item(&base.relation, &base.columns);

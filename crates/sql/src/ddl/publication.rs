@@ -209,7 +209,9 @@ fn identity_index(table: &Relation, name: &str) -> Result<Oid> {
     let Some(index) = table.indexes().find(|index| index.name == name) else {
         bail!(UNDEFINED_OBJECT, "index \"{name}\" for table \"{}\" does not exist", table.name);
     };
-    let Some(columns) = index.candidate_key().filter(|_| index.valid) else {
+    // A dump names a partitioned table's index before it attaches the partitions' to make it valid.
+    let is_usable = index.valid || table.is_partitioned();
+    let Some(columns) = index.candidate_key().filter(|_| is_usable) else {
         return Err(error!(WRONG_OBJECT_TYPE, "cannot use index \"{name}\" as replica identity")
             .with_detail("It must be unique and valid, and have no predicate or expression."));
     };
