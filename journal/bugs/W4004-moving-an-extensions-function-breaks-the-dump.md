@@ -9,7 +9,8 @@ Moving an extension's first function to another schema moves the whole extension
 `Extension::installed` in `sql/src/ddl/extension.rs` takes the extension's schema from that function.
 
 ## Fix
-None yet. Move the function back before the dump.
+An extension's function may move only to a schema that has another of its functions, and otherwise gets `0A000`. PostgreSQL
+allows the move, but its dump forgets it. An extension that is split already must be brought together before it is dumped.
 
 ## Test
-`checks/known-bugs/W4004-moving-an-extensions-function-breaks-the-dump.py`.
+`crates/server/tests/server/dumps.rs`: `an_extensions_functions_stay_in_one_schema`.

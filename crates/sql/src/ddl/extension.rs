@@ -2,7 +2,7 @@
 //! long as they do.
 
 use ledgerline_catalog::parse::parse;
-use ledgerline_catalog::{Catalog, Oid, PG_CATALOG, Privileges};
+use ledgerline_catalog::{Catalog, Function, Oid, PG_CATALOG, Privileges};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::CreateExtensionStmt;
 use pg_query::{Node, NodeEnum};
@@ -109,6 +109,20 @@ pub(super) fn members(cx: &Context, name: &str) -> Result<Vec<Item>> {
     refuse(find(cx, name)?.script.is_empty(), "dropping PL/pgSQL")?;
     let functions = cx.catalog.functions().filter(|it| it.extension.as_deref() == Some(name));
     functions.map(|it| cx.require_owner(&**it).map(|()| Item::Function(it.oid))).collect()
+}
+
+/// A dump creates all of an extension's functions in one schema, so one may move only to join another.
+pub(super) fn confirm_move(catalog: &Catalog, function: &Function, schema: Oid) -> Result<()> {
+    let Some(name) = function.extension.as_ref().filter(|_| schema != function.schema) else {
+        return Ok(());
+    };
+    let members = catalog.functions().filter(|it| it.extension == function.extension);
+    let schemas: Vec<_> = members.filter(|it| it.oid != function.oid).map(|it| it.schema).collect();
+    if schemas.is_empty() || schemas.contains(&schema) {
+        return Ok(());
+    }
+    Err(SqlError::unsupported(format_args!("moving a function away from extension \"{name}\""))
+        .with_hint("Drop the extension, and create it again with SCHEMA."))
 }
 
 /// Dumps give each the comment that it already has.

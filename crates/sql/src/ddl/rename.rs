@@ -244,6 +244,7 @@ async fn relocate(
         Item::Function(oid) => {
             let old = Function::clone(required(&catalog.function(oid))?);
             let Some((schema, name)) = place(old.schema, &old.name)? else { return Ok(()) };
+            extension::confirm_move(&catalog, &old, schema)?;
             let new = Function { schema, name, ..old };
             if function::namesake(cx, &new).is_some() {
                 return Err(function::duplicate(&new));
