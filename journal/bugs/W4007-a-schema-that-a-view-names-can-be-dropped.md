@@ -10,7 +10,8 @@ PostgreSQL gives `2BP01`.
 `Graph::object` in `sql/src/ddl/dependency.rs` makes no edge from stored SQL to a schema.
 
 ## Fix
-None yet. Use `to_regnamespace`.
+Stored SQL keeps the schemas of its `regnamespace` literals among its `uses`, and the graph has an edge for each. A
+definition that was stored before has no such edge until it is replaced.
 
 ## Test
-`checks/known-bugs/W4007-a-schema-that-a-view-names-can-be-dropped.py`.
+`crates/server/tests/server/dumps.rs`: `a_schema_that_a_literal_names_is_dropped_only_with_its_dependents`.

@@ -195,6 +195,7 @@ impl Graph<'_> {
             Some(Object::Function(_)) => Item::Function(oid),
             Some(Object::Enum(_)) => Item::Enum(oid),
             Some(Object::Domain(_)) => Item::Domain(oid),
+            Some(Object::Schema(_)) => Item::Schema(oid),
             Some(_) => Item::Relation(oid),
             None => match self.catalog.index(oid) {
                 Some((table, _)) => Item::Index(table.oid, oid),

@@ -50,12 +50,12 @@ pub(super) fn freeze(
         uses.extend(found.as_ref().map(|(oid, _)| *oid));
         Ok(found.map(|(_, name)| name))
     })?;
-    // No name tells which overload was meant, which primary key a `GROUP BY` relies on, or which enum
-    // a label is of.
+    // No name tells which overload was meant, which primary key a `GROUP BY` relies on, which enum
+    // a label is of, or which schema a `regnamespace` means.
     let unnamed = |oid: Oid| {
         matches!(
             cx.catalog.object(oid),
-            Some(Object::Function(_) | Object::Enum(_) | Object::Domain(_))
+            Some(Object::Function(_) | Object::Enum(_) | Object::Domain(_) | Object::Schema(_))
         ) || cx.catalog.index(oid).is_some()
     };
     uses.extend(bound.iter().filter(|oid| unnamed(**oid)));
