@@ -58,6 +58,7 @@ pub use deparse::{deparse, deparse_stored};
 pub use domain::{bind_domain_tests, input_domain_tests};
 pub use naming::output_name;
 pub use parameterize::{Candidate, Parameterization};
+pub use partition_rows::partition_row_cast;
 pub use partitions::bind_partition_check;
 pub use scope::ExprContext;
 pub use select::Query;

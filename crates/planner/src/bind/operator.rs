@@ -41,7 +41,11 @@ impl Binder<'_> {
         args: Vec<Expr>,
     ) -> Result<(&'static Builtin, Vec<Expr>, Type)> {
         let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
-        let chosen = builtin::operator(name, &types)?;
+        let chosen = builtin::operator(name, &types).or_else(|error| {
+            let raised: Vec<_> =
+                types.iter().map(|ty| self.as_item_of(ty, &types).clone()).collect();
+            builtin::operator(name, &raised).map_err(|_| error)
+        })?;
         if chosen.target.comparison.is_some()
             && let Some(ty) = chosen.args.iter().find(|ty| !ty.is_ordered())
         {

@@ -8,30 +8,48 @@ use ledgerline_value::{Cast, Resolved, Result, Signature, Type, resolve_function
 use super::Binder;
 use crate::expr::{Expr, Kind};
 
+/// Whether both are the row types of relations, and that of `to` is `above` the other.
+fn are_tables(
+    catalog: &Catalog,
+    from: &Type,
+    to: &Type,
+    above: fn(&Catalog, Oid, Oid) -> bool,
+) -> bool {
+    let table = |ty: &Type| match ty {
+        Type::Composite(row) => catalog.type_definition(row.oid).map(|it| it.oid()),
+        _ => None,
+    };
+    table(to).zip(table(from.base())).is_some_and(|(to, from)| above(catalog, to, from))
+}
+
+/// Returns `None` unless `from` is the row type of a partition, and `to` that of one of its ancestors.
+pub fn partition_row_cast(catalog: &Catalog, from: &Type, to: &Type) -> Option<Cast> {
+    are_tables(catalog, from, to, Catalog::is_above)
+        .then(|| Cast::by_field_names(from.base(), to))?
+}
+
 impl Binder<'_> {
-    /// Returns `None` unless `from` is the row type of a partition, and `to` that of one of its ancestors.
+    /// As [`partition_row_cast`], but stored SQL keeps its casts once the partition is detached.
     pub(super) fn cast_to_ancestor(&self, from: &Type, to: &Type) -> Option<Cast> {
-        // Stored SQL keeps its casts once the partition is detached.
-        let converts = self.are_tables(from, to, Catalog::is_above)
-            || self.stored_uses.is_some()
-                && self.are_tables(from, to, Catalog::may_have_been_above);
-        converts.then(|| Cast::by_field_names(from.base(), to))?
+        let catalog = self.env.catalog;
+        match self.stored_uses.is_some()
+            && are_tables(catalog, from, to, Catalog::may_have_been_above)
+        {
+            true => Cast::by_field_names(from.base(), to),
+            false => partition_row_cast(catalog, from, to),
+        }
     }
 
-    /// Whether both are the row types of relations, and that of `to` is `above` the other.
-    fn are_tables(&self, from: &Type, to: &Type, above: fn(&Catalog, Oid, Oid) -> bool) -> bool {
-        let catalog = self.env.catalog;
-        let table = |ty: &Type| match ty {
-            Type::Composite(row) => catalog.type_definition(row.oid).map(|it| it.oid()),
-            _ => None,
-        };
-        table(to).zip(table(from.base())).is_some_and(|(to, from)| above(catalog, to, from))
+    /// Returns the type of an ancestor's rows, if `row` is a partition's and an array of those is `beside` it.
+    pub(super) fn as_item_of<'t>(&self, row: &'t Type, beside: &'t [Type]) -> &'t Type {
+        let mut items = beside.iter().filter_map(Type::element);
+        items.find(|item| self.cast_to_ancestor(row, item).is_some()).unwrap_or(row)
     }
 
     /// Call when a row is converted to another row type.
     pub(super) fn note_row_cast(&mut self, from: &Type, to: &Type) {
         let is_allowed_anew = [Type::Record.oid(), to.oid()].contains(&from.oid())
-            || self.are_tables(from, to, Catalog::is_above);
+            || are_tables(self.env.catalog, from, to, Catalog::is_above);
         if let Some(choices) = self.choices() {
             choices.casts_unrelated_row |= !is_allowed_anew;
         }
@@ -50,7 +68,10 @@ impl Binder<'_> {
                 let wanted =
                     candidates.clone().filter_map(|(_, it)| it.params.get(at).or(it.params.last()));
                 let above = wanted.filter(|it| self.cast_to_ancestor(ty, it).is_some());
-                above.max_by_key(|it| self.partition_depth(it)).unwrap_or(ty).clone()
+                above
+                    .max_by_key(|it| self.partition_depth(it))
+                    .unwrap_or_else(|| self.as_item_of(ty, types))
+                    .clone()
             };
             let raised: Vec<_> = types.iter().enumerate().map(raise).collect();
             resolve_function(name, candidates, &raised).map_err(|_| error)

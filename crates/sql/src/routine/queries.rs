@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::Language;
 use ledgerline_catalog::parse::parse;
+use ledgerline_planner::bind::partition_row_cast;
 use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{
     Cast, Coercion, Field, NO_TYPMOD, Result, SqlError, Type, Value, bail, error,
@@ -363,7 +364,7 @@ impl Frame<'_> {
             let name = String::new();
             let ty = scalar.ty.clone();
             let columns = [ResultColumn { name, ty, typmod: -1, origin: (0, 0) }];
-            self.check_shape(&columns)?;
+            self.check_shape(cx, &columns)?;
             let value = scalar.eval(cx, &self.values).await?;
             return self.item(cx, &columns, vec![value]);
         }
@@ -371,7 +372,7 @@ impl Frame<'_> {
         let (plan, row) = self.first_row(cx).await?;
         self.stream.abandon();
         let columns = plan.columns.as_deref().unwrap_or_default();
-        self.check_shape(columns)?;
+        self.check_shape(cx, columns)?;
         row.map_or(Ok(Value::Null), |row| self.item(cx, columns, row))
     }
 
@@ -403,7 +404,7 @@ impl Frame<'_> {
                 self.stream.fails_late = self.has_handlers();
                 let opened =
                     self.open_static(cx, fragment, if may_pause { 1 } else { ahead }).await;
-                let stream = self.take_returned(opened)?;
+                let stream = self.take_returned(cx, opened)?;
                 if may_pause
                     && stream.plan().is_some_and(|plan| plan.has_effects_on_demand())
                     && let Some(set) = &mut self.set
@@ -427,7 +428,7 @@ impl Frame<'_> {
                     }
                     self.stream.fails_late = self.has_handlers();
                     let opened = self.start_dynamic(cx, &dynamic, ahead).await;
-                    let stream = self.take_returned(opened)?;
+                    let stream = self.take_returned(cx, opened)?;
                     count += self.return_rows(cx, stream, ahead).await?;
                 }
             }
@@ -438,10 +439,10 @@ impl Frame<'_> {
     }
 
     /// Takes the statement that a `RETURN QUERY` has opened, if its columns fit the result.
-    fn take_returned(&mut self, opened: Result<()>) -> Result<Stream> {
+    fn take_returned(&mut self, cx: &Context, opened: Result<()>) -> Result<Stream> {
         let stream = std::mem::take(&mut self.stream);
         opened?;
-        self.check_shape(stream.columns().ok_or_else(|| self.mismatch())?)?;
+        self.check_shape(cx, stream.columns().ok_or_else(|| self.mismatch())?)?;
         Ok(stream)
     }
 
@@ -498,10 +499,12 @@ impl Frame<'_> {
 
     /// Checks that a query's columns fit the routine's result. A SQL function's may need an
     /// assignment cast, while PL/pgSQL's `RETURN QUERY` wants the exact types.
-    fn check_shape(&self, columns: &[ResultColumn]) -> Result<()> {
+    fn check_shape(&self, cx: &Context, columns: &[ResultColumn]) -> Result<()> {
         let fits = |column: &ResultColumn, ty: &Type| match self.routine.language {
             _ if column.ty == *ty => true,
-            Language::Sql => Cast::find(&column.ty, ty, Coercion::Assignment).is_some(),
+            Language::Sql => Cast::find(&column.ty, ty, Coercion::Assignment)
+                .or_else(|| partition_row_cast(&cx.catalog, &column.ty, ty))
+                .is_some(),
             Language::PlPgSql => false,
         };
         let has_modifier = |column: &ResultColumn, field: &Field| {
@@ -553,10 +556,14 @@ impl Frame<'_> {
         let has_domain = self.routine.result.holds_domain();
         match (&self.routine.result, columns) {
             (result, [only]) if self.is_whole(only) => {
+                raise_partition_row(cx, &mut row[0], &only.ty, result)?;
                 let value = convert(cx, row.swap_remove(0), &only.ty, result)?;
                 Ok(self.note_result(value, has_domain.then(|| only.ty.clone())))
             }
             (Type::Composite(shape), _) => {
+                for ((value, column), field) in row.iter_mut().zip(columns).zip(&*shape.fields) {
+                    raise_partition_row(cx, value, &column.ty, &field.ty)?;
+                }
                 let typed = row.into_iter().zip(columns.iter().map(|column| &column.ty));
                 let value = Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?);
                 let fields = columns.iter().map(|column| Field::new("", column.ty.clone()));
@@ -579,6 +586,17 @@ impl Frame<'_> {
             }
         }
     }
+}
+
+/// Puts the fields of a partition's row in its ancestor's order. Any other row converts by position.
+fn raise_partition_row(cx: &Context, value: &mut Value, from: &Type, to: &Type) -> Result<()> {
+    if matches!(value, Value::Record(_))
+        && from.oid() != to.oid()
+        && let Some(cast) = partition_row_cast(&cx.catalog, from, to)
+    {
+        *value = cast.apply(&cx.env, std::mem::take(value))?;
+    }
+    Ok(())
 }
 
 async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) -> Result<Stream> {
