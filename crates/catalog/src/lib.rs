@@ -15,6 +15,7 @@ mod description;
 mod domain;
 pub mod encoding;
 mod engine_error;
+mod extension_views;
 mod function;
 mod grant_option;
 mod load;

@@ -322,6 +322,7 @@ impl Catalog {
     pub fn find_class(&self, path: &SearchPath, schema: &str, name: &str) -> Result<Option<Oid>> {
         let candidates = self.candidates(path, schema)?;
         let found = candidates.iter().find_map(|names| names.relations.get(name).copied());
+        let found = found.or_else(|| self.extension_view(schema, name));
         // An index that is rebuilt leaves its name to its twin, and no statement can tell.
         let relation = found.filter(|oid| !self.index_tables.contains_key(oid));
         self.confirm_same_meaning(path, relation, |catalog, path| {

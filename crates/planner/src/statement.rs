@@ -6,7 +6,7 @@ use ledgerline_catalog::Oid;
 use ledgerline_value::{Result, Type, Value};
 use pg_query::NodeEnum;
 
-use crate::bind::{Binder, Found};
+use crate::bind::{Binder, Found, collations};
 use crate::expr::Expr;
 use crate::logical::{Branch, Table, Write};
 use crate::plan::{Company, PlanNode, Planner, Subject, WritePlan};
@@ -133,6 +133,13 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
         NodeEnum::SelectStmt(select) => {
             let query = binder.select(select)?;
             let (branch, outputs) = binder.branch(query)?;
+            let derive =
+                |_| collations::of_outputs(binder.env.catalog, &binder.found, &branch, &outputs);
+            if let Some(derived) = binder.found.references.as_ref().map(derive)
+                && let Some(choices) = &mut binder.found.choices
+            {
+                choices.output_collations = derived;
+            }
             (BoundBody::Query(Arc::new(branch)), Some(outputs))
         }
         statement => {

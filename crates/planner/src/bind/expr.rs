@@ -71,6 +71,7 @@ impl Binder<'_> {
         }
         let expr = bound.map_err(|error| error.at(location))?;
         self.rely_on(|it| it.add_type(&expr.ty));
+        self.keep_collate(&expr, location);
         Ok(expr.at(location))
     }
 
@@ -493,10 +494,12 @@ impl Binder<'_> {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", arg.ty);
         }
         self.dropped_collate = true;
-        match strings(&clause.collname).last().copied().unwrap_or_default() {
-            "C" | "POSIX" | "default" | "ucs_basic" => Ok(arg),
-            other => Err(SqlError::unsupported(format!("collation \"{other}\""))),
+        let collation =
+            ledgerline_catalog::Collation::named(&strings(&clause.collname), &Type::Text)?;
+        if let Some(choices) = self.choices().filter(|_| arg.location >= 0) {
+            choices.collates.extend(collation.map(|it| (arg.location, it)));
         }
+        Ok(arg)
     }
 }
 

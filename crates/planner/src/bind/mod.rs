@@ -7,6 +7,7 @@ mod before_sort;
 mod call;
 mod choices;
 mod coerce;
+pub(crate) mod collations;
 mod column_privileges;
 mod const_errors;
 mod deparse;

@@ -614,9 +614,12 @@ impl Binder<'_> {
         let mut computed = Vec::new();
         let mut columns = Vec::new();
         for (name, expr) in &mut outputs {
+            // A view's column that has its own collation must be told from its source.
+            let is_collated =
+                self.choices().is_some_and(|it| it.collates.contains_key(&expr.location));
             let id = expr
                 .as_column()
-                .filter(|id| made.contains(*id))
+                .filter(|id| made.contains(*id) && !is_collated)
                 .unwrap_or_else(|| self.new_column(name));
             let value = std::mem::replace(expr, expr.stored_in(id));
             computed.extend((value.as_column() != Some(id)).then_some((id, value)));

@@ -118,6 +118,7 @@ scripts!(volatile_exists);
 scripts!(null_guards written_guards);
 scripts!(hidden_rows described_objects);
 scripts!(partitions partition_rows copy_snapshots);
+scripts!(partition_results view_collations);
 scripts!(domains);
 scripts!(unlogged);
 scripts!(composite_columns);

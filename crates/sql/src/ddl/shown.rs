@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 
 use ledgerline_catalog::parse::{Mode, parse, parse_expression};
-use ledgerline_catalog::{Function, Namer, Oid, Relation, StoredSql};
+use ledgerline_catalog::{Function, Namer, Oid, PG_CATALOG, Relation, StoredSql, mentions};
 use ledgerline_value::Result;
 use pg_query::protobuf::Node;
 
@@ -48,7 +48,34 @@ fn show(cx: &Context, holder: Oid, stored: &StoredSql, mode: Mode, namer: &Namer
     let cast = cast.and_then(Result::ok);
     let stored = cast.as_ref().unwrap_or(stored);
     let shown = stored.translated(mode, &Namer::qualifying(&namer.catalog), namer);
+    let shown = shown.and_then(|sql| with_extension_schemas(sql, stored, mode, namer));
     shown.unwrap_or_else(|_| stored.sql.clone())
+}
+
+/// Names an extension's views as PostgreSQL does, if `namer`'s path lacks the extension's schema.
+fn with_extension_schemas(
+    sql: String,
+    stored: &StoredSql,
+    mode: Mode,
+    namer: &Namer,
+) -> Result<String> {
+    let catalog = &namer.catalog;
+    let qualified = |oid: Oid| {
+        let view = catalog.relation(oid).filter(|it| it.schema == PG_CATALOG)?;
+        let schema = catalog.extension_schema_of(&view.name)?;
+        let is_free = catalog.class_in(schema, &view.name).is_none();
+        (is_free && namer.path.searched().all(|it| it != schema))
+            .then(|| namer.qualified(schema, &view.name))
+    };
+    if stored.uses.iter().all(|oid| qualified(*oid).is_none()) {
+        return Ok(sql);
+    }
+    mentions::rewrite(&sql, mode, |mention| {
+        let mentions::Kind::Relation { .. } = mention.kind else { return Ok(None) };
+        Ok(catalog
+            .find_class(&namer.path, mention.qualifier(), mention.name())?
+            .and_then(qualified))
+    })
 }
 
 /// Whether a text calls an overloaded function, with a parameter whose cast is not stored.
