@@ -12,6 +12,7 @@ mod concurrent_ddl;
 mod databases;
 mod descriptions;
 mod driver_habits;
+mod dumps;
 mod earlier_builds;
 mod earlier_rows;
 mod early_key_checks;
