@@ -29,6 +29,10 @@ fn is_collatable(ty: &Type) -> bool {
 }
 
 impl Binder<'_> {
+    pub(super) fn is_collated(&mut self, expr: &Expr) -> bool {
+        self.choices().is_some_and(|it| it.collates.contains_key(&expr.location))
+    }
+
     /// Call before an expression takes another location, since its `COLLATE` is found by that.
     pub(super) fn keep_collate(&mut self, expr: &Expr, location: Location) {
         if let Some(choices) = self.choices()

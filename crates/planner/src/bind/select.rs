@@ -375,7 +375,9 @@ impl Binder<'_> {
             _ => "?column?".to_owned(),
         };
         let id = self.new_column(&name);
-        computed.push((id, expr.clone()));
+        // Readers that differ only in `COLLATE` share the column, so that stays with their references.
+        let location = if self.is_collated(expr) { -1 } else { expr.location };
+        computed.push((id, expr.clone().at(location)));
         id
     }
 
@@ -615,8 +617,7 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for (name, expr) in &mut outputs {
             // A view's column that has its own collation must be told from its source.
-            let is_collated =
-                self.choices().is_some_and(|it| it.collates.contains_key(&expr.location));
+            let is_collated = self.is_collated(expr);
             let id = expr
                 .as_column()
                 .filter(|id| made.contains(*id) && !is_collated)
