@@ -193,3 +193,11 @@ async fn an_extensions_view_is_dumped_in_the_extensions_schema() {
     assert!(dump("pg_dump", &[], &node.dsn()).await.contains("FROM public.pg_stat_statements"));
     assert_eq!(ask(&restored(&node).await.client().await, "TABLE v LIMIT 0").await, "");
 }
+
+#[tokio::test]
+async fn a_role_that_a_literal_names_is_dropped_only_after_its_dependents() {
+    let node = node_with("CREATE ROLE r; CREATE VIEW v AS SELECT 'r'::regrole::text").await;
+    let client = node.client().await;
+    assert_eq!(code(client.batch_execute("DROP ROLE r").await), "2BP01");
+    assert_eq!(ask(&client, "TABLE v; DROP VIEW v; DROP ROLE r").await, "r");
+}

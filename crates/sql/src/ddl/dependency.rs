@@ -196,6 +196,8 @@ impl Graph<'_> {
             Some(Object::Enum(_)) => Item::Enum(oid),
             Some(Object::Domain(_)) => Item::Domain(oid),
             Some(Object::Schema(_)) => Item::Schema(oid),
+            // No `CASCADE` follows a role, and `DROP ROLE` looks in every database.
+            Some(Object::Role(_)) => return,
             Some(_) => Item::Relation(oid),
             None => match self.catalog.index(oid) {
                 Some((table, _)) => Item::Index(table.oid, oid),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use ledgerline_catalog::predefined::is_predefined;
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, Catalog, Claim, DATABASE_OWNER, Database, Membership, Oid, RESHAPE, Role,
-    ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, Claim, DATABASE_OWNER, Database, Membership, Object, Oid,
+    RESHAPE, Role, ScramVerifier,
 };
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error, wire};
 use pg_query::NodeEnum;
@@ -313,6 +313,8 @@ fn check_unused(cx: &Context, others: &[Arc<Catalog>], role: Oid) -> Result<()> 
             uses.push(format!("owner of {}", item_of(object).describe(&namer)));
         } else if object.roles_in_grants().any(|grantee| grantee == role) {
             uses.push(format!("privileges for {}", item_of(object).describe(&namer)));
+        } else if has_literal_of(object, role) {
+            uses.push(format!("named by {}", item_of(object).describe(&namer)));
         }
     }
     for table in cx.catalog.relations() {
@@ -339,6 +341,13 @@ fn check_unused(cx: &Context, others: &[Arc<Catalog>], role: Oid) -> Result<()> 
     let message = "cannot be dropped because some objects depend on it";
     Err(error!(DEPENDENT_OBJECTS_STILL_EXIST, "role \"{name}\" {message}")
         .with_detail(uses.join("\n")))
+}
+
+/// Whether any of the object's stored SQL names the role as a `regrole`.
+fn has_literal_of(object: &Object, role: Oid) -> bool {
+    let body = if let Object::Function(it) = object { it.bound.as_ref() } else { None };
+    body.is_some_and(|body| body.uses.contains(&role))
+        || super::meaning::texts(object).iter().any(|text| text.stored.uses.contains(&role))
 }
 
 pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result<()> {

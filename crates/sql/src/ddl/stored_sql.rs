@@ -51,11 +51,17 @@ pub(super) fn freeze(
         Ok(found.map(|(_, name)| name))
     })?;
     // No name tells which overload was meant, which primary key a `GROUP BY` relies on, which enum
-    // a label is of, or which schema a `regnamespace` means.
+    // a label is of, or what a `regnamespace` or a `regrole` means.
     let unnamed = |oid: Oid| {
         matches!(
             cx.catalog.object(oid),
-            Some(Object::Function(_) | Object::Enum(_) | Object::Domain(_) | Object::Schema(_))
+            Some(
+                Object::Function(_)
+                    | Object::Enum(_)
+                    | Object::Domain(_)
+                    | Object::Schema(_)
+                    | Object::Role(_)
+            )
         ) || cx.catalog.index(oid).is_some()
     };
     uses.extend(bound.iter().filter(|oid| unnamed(**oid)));
