@@ -10,7 +10,7 @@ It came with the mend that names such a subquery as PostgreSQL does.
 `bound_name`, called in `planner/src/bind/select.rs`, also renames the outputs of stored SQL, which 0.2.0 called `?column?`.
 
 ## Fix
-None yet.
+In stored SQL a star gives no name. New views are stored with that star written out.
 
 ## Test
-`checks/known-bugs/W4800-an-upgrade-changes-what-a-view-with-a-starred-subquery-gives.py`, which is expected to fail.
+`a_stored_subquerys_star_gives_it_no_name` in `crates/server/tests/server/earlier_builds.rs`.

@@ -34,7 +34,12 @@ impl Binder<'_> {
                 (SubqueryTest::Exists, Type::Bool)
             }
             (SubLinkType::ExprSublink, [(name, only)]) => {
-                self.subquery_names.insert(link.location, name.clone());
+                // In stored SQL a star gives no name, as when it was stored. New views have none there.
+                if self.stored_uses.is_none() {
+                    self.subquery_names.insert(link.location, name.clone());
+                } else {
+                    self.subquery_names.remove(&link.location);
+                }
                 typmod = only.typmod;
                 (SubqueryTest::Scalar, only.ty.clone())
             }

@@ -358,3 +358,12 @@ async fn an_index_on_the_json_of_a_transaction_id_is_not_read_and_is_rebuilt() {
     let duplicate = raw.query("INSERT INTO t VALUES (2, '5')").await;
     assert!(duplicate.contains("ERROR 23505"), "{duplicate}");
 }
+
+#[tokio::test]
+async fn a_stored_subquerys_star_gives_it_no_name() {
+    let schema = "CREATE TABLE pay (id int, cents int); INSERT INTO pay VALUES (1, 10), (2, 30);
+        CREATE TABLE fee AS SELECT 7 AS cents;
+        CREATE VIEW v AS SELECT id, (SELECT * FROM fee) AS other FROM pay ORDER BY cents DESC, id LIMIT 1";
+    let node = rewritten((" AS other", ""), schema).await;
+    assert_eq!(node.raw().await.query("SELECT id FROM v").await, "T, (2), SELECT 1, ready I");
+}
