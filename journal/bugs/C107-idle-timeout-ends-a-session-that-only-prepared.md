@@ -10,7 +10,7 @@ Found by a model testing clients and drivers.
 `Connection::next_frame` in `crates/server/src/connection.rs` starts the timer between any two messages. PostgreSQL starts it only after ReadyForQuery.
 
 ## Fix
-Within a request and outside a block, the idle timeouts end a session only while another waits for one of its locks. PostgreSQL never ends it there, but a frozen client would then keep a payment's rows for ever.
+Within a request and outside a block, the idle timeouts end a session only if it has written or locked, or while another waits for one of its locks. PostgreSQL never ends it there, but a frozen client would then keep a payment's rows for ever.
 
 ## Test
-`a_pause_within_a_request_is_idleness_only_once_it_holds_others_up` in `crates/server/tests/server/driver_habits.rs`.
+`a_pause_within_a_request_is_idleness_only_if_it_can_hold_others_up` in `crates/server/tests/server/driver_habits.rs`.

@@ -10,7 +10,7 @@ It came with the fix of C107, which meant to end such a client. PostgreSQL never
 `next_frame` in `server/src/connection.rs` asks `is_awaited` only as its timer fires, and then waits a whole period again. Why it misses the index build was not traced.
 
 ## Fix
-None yet.
+A pause is excused only for a session that has done no more than prepare or read.
 
 ## Test
-`checks/known-bugs/W4804-a-frozen-client-outlasts-those-who-wait-briefly.py`, which is expected to fail.
+`a_pause_within_a_request_is_idleness_only_if_it_can_hold_others_up` in `crates/server/tests/server/driver_habits.rs`.

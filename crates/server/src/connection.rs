@@ -264,7 +264,7 @@ impl Connection<'_> {
             if let (Poll::Pending, Some(limit)) = (&polled, idle_limit) {
                 let timer = idle.get_or_insert_with(|| Box::pin(tokio::time::sleep(limit)));
                 while timer.as_mut().poll(task).is_ready() {
-                    let is_excused = may_pause && !self.session.is_awaited();
+                    let is_excused = may_pause && self.session.is_in_nobodys_way();
                     if !self.client.awaits_reply() && !is_excused {
                         return Poll::Ready(Err(Session::idle_error(in_transaction)));
                     }

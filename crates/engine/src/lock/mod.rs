@@ -96,6 +96,11 @@ impl Owner {
         self.state.lock().named.iter().any(|held| held.name == name && conflicts(held))
     }
 
+    /// Whether its transaction has no named lock but those of a plain query.
+    pub fn has_only_read_locks(&self) -> bool {
+        self.state.lock().named.iter().all(|held| held.request.mode == LockMode::AccessShare)
+    }
+
     /// Whether its open transaction held an advisory lock when this node stopped being the writer.
     pub fn has_lost_transaction_lock(&self) -> bool {
         let state = self.state.lock();

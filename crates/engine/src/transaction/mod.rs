@@ -341,6 +341,11 @@ impl Transaction {
         Box::pin(locks.lock_name(owner, (term, name, mode), false, wait)).await
     }
 
+    /// Whether it has neither written nor taken a lock that could keep a writer waiting.
+    pub fn has_only_read(&self) -> bool {
+        !self.has_writes() && self.client.owner().has_only_read_locks()
+    }
+
     /// Whether it holds a lock under which no other transaction can have this one.
     pub fn keeps_out(&self, name: LockName, mode: LockMode) -> bool {
         self.client.owner().keeps_out(name, mode)

@@ -76,7 +76,7 @@ async fn a_bound_portal_of_any_query_is_a_cursor() {
 }
 
 #[tokio::test]
-async fn a_pause_within_a_request_is_idleness_only_once_it_holds_others_up() {
+async fn a_pause_within_a_request_is_idleness_only_if_it_can_hold_others_up() {
     let node = Node::writer();
     let (mut paused, mut other) = (node.raw().await, node.raw().await);
     paused.query("CREATE TABLE t (id int PRIMARY KEY)").await;
@@ -90,12 +90,20 @@ async fn a_pause_within_a_request_is_idleness_only_once_it_holds_others_up() {
     let rest = [bind("", "", &[]), execute("", 0), sync()];
     assert_eq!(paused.exchange(&rest).await, "2, (7), SELECT 1, ready I");
 
-    paused.send(&[run("INSERT INTO t VALUES (1)"), message(b'H', &[])].concat()).await;
-    for expected in ["1", "2", "INSERT 0 1"] {
-        assert_eq!(paused.reply().await, expected);
+    other.query("INSERT INTO t VALUES (1)").await;
+    for (text, waiter) in [
+        ("INSERT INTO t VALUES (2)", ""),
+        ("SELECT FROM t WHERE id = 1 FOR UPDATE", ""),
+        ("SELECT pg_advisory_xact_lock_shared(1)", ""),
+        ("TABLE t", "DROP TABLE t"),
+    ] {
+        let mut frozen = node.raw().await;
+        frozen.query("SET idle_in_transaction_session_timeout = 1").await;
+        frozen.send(&[run(text), message(b'H', &[])].concat()).await;
+        assert_eq!(frozen.reply().await, "1");
+        other.query(waiter).await;
+        assert!(frozen.replies().await.ends_with("FATAL 25P03, closed"), "{text}");
     }
-    assert_eq!(other.query("INSERT INTO t VALUES (1)").await, "INSERT 0 1, ready I");
-    assert_eq!(paused.replies().await, "FATAL 25P03, closed");
 }
 
 #[tokio::test]

@@ -127,10 +127,11 @@ impl Session {
         self.cx.session.settings.statement_timeout
     }
 
-    /// Whether another session waits for one of this one's locks. It looks at every wait.
-    pub fn is_awaited(&self) -> bool {
+    /// Whether it has at most read or prepared, and no other session waits for it. It looks at every wait.
+    pub fn is_in_nobodys_way(&self) -> bool {
         let Backend { client, pid, .. } = &*self.cx.session.backend;
-        client.engine().lock_waits().iter().any(|wait| wait.blocker == *pid)
+        (self.statements_run == 0 || self.cx.txn.has_only_read())
+            && !client.engine().lock_waits().iter().any(|wait| wait.blocker == *pid)
     }
 
     /// How long the client may now be silent.
