@@ -9,7 +9,7 @@ A table of three partitions was seeded with the keys 1 to 12, emptied on Ledgerl
 `set_sequences` in `import/sequences.sql` asks each partition alone for half of the values.
 
 ## Fix
-None yet.
+The values of all the columns that draw from a sequence are counted together.
 
 ## Test
-`checks/known-bugs/W4802-the-way-back-ignores-a-refilled-partitioned-table.py`, which is expected to fail.
+`the_way_back_takes_nulls_and_keys_that_are_drawn_again`, whose table is partitioned.

@@ -15,6 +15,7 @@ DECLARE
     c record;
     is_same bool;
     drawn bigint;
+    renewed numeric[];
 BEGIN
     FOR s IN SELECT * FROM ledgerline_way_back.left_at JOIN pg_sequence USING (seqrelid) JOIN (
         SELECT seqrelid, array_agg(leaf) AS leaves, array_agg(attname) AS names, array_agg(atttypid) AS types
@@ -23,6 +24,7 @@ BEGIN
         CONTINUE WHEN pg_sequence_last_value(s.seqrelid) IS DISTINCT FROM s.latest
             AND pg_sequence_last_value('ledgerline_way_back.written') IS NULL;
         s.latest := pg_sequence_last_value(s.seqrelid);
+        renewed := '{}';
         FOR c IN SELECT *, leaf::regclass::text AS name
             FROM unnest(s.leaves, s.names, s.types) AS u (leaf, attname, atttypid)
         LOOP
@@ -50,17 +52,20 @@ BEGIN
                 s.latest := nextval(s.seqrelid);
             END LOOP;
             s.latest := coalesce(setval(s.seqrelid, drawn), s.latest);
-            -- Strays' values were drawn again as far as newer rows have half of the sequence's next values.
             EXECUTE format(
-                'SELECT value FROM (SELECT value, rank() OVER (ORDER BY value / $2) AS rows
-                     FROM (SELECT DISTINCT value FROM ledgerline_way_back.strays WHERE seqrelid = $3) AS strays
-                     WHERE (value - $1) / $2 BETWEEN 1 AND 2000 AND (value - $1) %% $2 = 0 AND value BETWEEN $5 AND $6
-                         AND EXISTS (SELECT FROM %2$s AS t
-                             WHERE t.%1$I = least(greatest(strays.value, $5), $6)::bigint AND age(t.xmin) <= age($4))
-                 ) AS newer WHERE (value - $1) / $2 <= 2 * rows ORDER BY rows DESC LIMIT 1', c.attname, c.name)
-            INTO drawn USING coalesce(s.latest, s.seqstart), s.seqincrement, s.seqrelid, moved, s.seqmin, s.seqmax;
-            s.latest := coalesce(setval(s.seqrelid, drawn), s.latest);
+                'SELECT $1 || ARRAY(SELECT value FROM ledgerline_way_back.strays WHERE seqrelid = $2 AND EXISTS (
+                     SELECT FROM %2$s AS t WHERE age(t.xmin) <= age($3)
+                         AND t.%1$I = CASE WHEN strays.value BETWEEN $4 AND $5 THEN strays.value::bigint END))',
+                c.attname, c.name)
+            INTO renewed USING renewed, s.seqrelid, moved, s.seqmin, s.seqmax;
         END LOOP;
+        -- Strays' values were drawn again as far as newer rows have half of the sequence's next values.
+        SELECT value INTO drawn FROM (
+            SELECT value, steps, dense_rank() OVER (ORDER BY steps) AS taken FROM unnest(renewed) AS value,
+                LATERAL (SELECT (value - coalesce(s.latest, s.seqstart)) / s.seqincrement) AS ahead (steps)
+            WHERE steps >= 1 AND steps = trunc(steps)
+        ) AS newer WHERE steps <= 2 * taken ORDER BY steps DESC LIMIT 1;
+        PERFORM setval(s.seqrelid, drawn);
     END LOOP;
 END $$;
 

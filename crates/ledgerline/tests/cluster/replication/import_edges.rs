@@ -29,7 +29,9 @@ async fn an_update_on_the_way_back_neither_rewinds_a_sequence_nor_uses_it_up() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_way_back_takes_nulls_and_keys_that_are_drawn_again() {
     let (cluster, postgres, [ours, _]) = servers().await;
-    let schema = "CREATE TABLE seeded (id serial PRIMARY KEY); INSERT INTO seeded SELECT generate_series(1, 5);
+    let schema = "CREATE TABLE seeded (id serial PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE low PARTITION OF seeded FOR VALUES IN (1, 2); CREATE TABLE high PARTITION OF seeded DEFAULT;
+        INSERT INTO seeded SELECT generate_series(1, 5);
         CREATE TABLE reserved (id serial PRIMARY KEY, n int); INSERT INTO reserved VALUES (DEFAULT), (101), (102);
         CREATE SEQUENCE s; CREATE TABLE optional (id int PRIMARY KEY, n int DEFAULT nextval('s'));
         INSERT INTO optional VALUES (1, NULL);
