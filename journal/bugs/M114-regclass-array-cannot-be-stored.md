@@ -10,7 +10,7 @@ Found by a model testing the paths of writes and of DDL.
 crates/catalog/src/mentions.rs, `Walk::visit`, ignores the cast's array bounds.
 
 ## Fix
-The walk leaves an array alone. The binder stores it with qualified names, and notes each item as a dependency, for every kind of `reg` type.
+The walk leaves an array alone. The binder stores it with qualified names, for every kind of `reg` type. Renaming what it names is refused. Dropping it is not, as in PostgreSQL, and the definition then fails.
 
 ## Test
 `crates/sql/tests/scripts/accepted_definitions.sql`.

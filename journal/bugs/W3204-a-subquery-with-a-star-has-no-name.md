@@ -9,8 +9,7 @@ Found by a model testing the mends of DDL, views and indexes.
 `output_name` in bind/naming.rs goes by the syntax, before the star is expanded.
 
 ## Fix
-The binder notes each scalar subquery's name. A new view that takes a name from such a star is stored with the star written out.
-A view that is already stored now reads as in PostgreSQL, so one that spells `"?column?"` for such an output must be made again.
+The binder notes each scalar subquery's name. A new view that takes a name from such a star is stored with the star written out. One that is already stored keeps its meaning (W4800).
 
 ## Test
 `crates/sql/tests/scripts/accepted_definitions.sql`.

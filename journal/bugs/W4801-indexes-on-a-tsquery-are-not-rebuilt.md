@@ -9,7 +9,7 @@ After an upgrade from 0.2.0, unique indexes on `to_tsquery` and three of its kin
 `CHANGED_BUILTINS` in `sql/src/ddl/outdated_indexes.rs` has only the functions that make vectors.
 
 ## Fix
-None yet.
+The list has every function that makes lexemes.
 
 ## Test
-`checks/known-bugs/W4801-indexes-on-a-tsquery-are-not-rebuilt.py`, which is expected to fail.
+Two more cases of `indexes_on_what_is_now_computed_otherwise_are_rebuilt` in `crates/server/tests/server/earlier_rows.rs`.

@@ -9,7 +9,7 @@ With U+FE0F after its hyphen, "paid-invoice" does not match `invoice`. PostgreSQ
 The loop over hyphens in `value/src/text_search/tokens.rs` lets a part begin with a mark, and `is_letter` now takes every mark.
 
 ## Fix
-None yet.
+No part of a hyphenated word begins with a mark.
 
 ## Test
-`checks/known-bugs/W4803-a-mark-after-a-hyphen-hides-the-next-word.py`, which is expected to fail.
+The last line of `crates/sql/tests/scripts/text_search.sql`.

@@ -101,6 +101,8 @@ async fn indexes_on_what_is_now_computed_otherwise_are_rebuilt() {
         "SELECT at FROM opening",
         "SELECT latest(x) FROM (VALUES (n)) v (x)",
         "since()",
+        "to_tsvector('russian', 'счёт')",
+        "plainto_tsquery('russian', 'счёт')",
         "shown(n)",
     ] {
         // The suffix stands for the earlier release's other answer.

@@ -20,7 +20,7 @@ use crate::{Context, verify};
 
 /// Release 0.2.0 erased the nested fields that the JSON lacks, and misread an offset such as `+0100`.
 /// It also made other lexemes of some words.
-const CHANGED_BUILTINS: [&str; 8] = [
+const CHANGED_BUILTINS: [&str; 13] = [
     "json_populate_record",
     "json_populate_recordset",
     "jsonb_populate_record",
@@ -29,6 +29,11 @@ const CHANGED_BUILTINS: [&str; 8] = [
     "to_tsvector",
     "json_to_tsvector",
     "jsonb_to_tsvector",
+    "to_tsquery",
+    "plainto_tsquery",
+    "phraseto_tsquery",
+    "websearch_to_tsquery",
+    "ts_headline",
 ];
 
 impl SharedState {

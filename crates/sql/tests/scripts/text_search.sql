@@ -63,3 +63,4 @@ select to_tsvector('russian', 'счёт платёж отчёты') @@ plainto_t
 select to_tsvector('french', 'aiguë ambiguïtés maïs'), to_tsvector('finnish', 'Fidži Fidžin');
 select to_tsvector('arabic', 'فاتورة ١٢٣'), to_tsvector('simple', 'INV １２３ a-１ 1１ x१y');
 select to_tsvector('simple', U&'a\0483b c\20D7d \0E01\0E48\0E32');
+select to_tsvector('simple', U&'paid-\FE0Finvoice paid-\0301fee');

@@ -232,7 +232,10 @@ impl<'a> Tokens<'a> {
         let mut end = first_end;
         while self.byte(end) == b'-' {
             let next = self.run(end + 1, is_letter_or_digit);
-            if !self.text[end + 1..next].contains(begins_word) {
+            let part = &self.text[end + 1..next];
+            if !part.contains(begins_word)
+                || !part.starts_with(|c: char| begins_word(c) || c.is_ascii_digit())
+            {
                 break;
             }
             end = next;
