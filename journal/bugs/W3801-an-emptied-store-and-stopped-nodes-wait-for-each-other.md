@@ -11,7 +11,9 @@ But each exits at every start: "the data folder belongs to another cluster, or t
 `restore_if_confirmed` in `volume/src/leading/stewardship.rs` writes that id only once four copies of a group have confirmed the writer. The runbook offers a rebuild only "with no writer left".
 
 ## Fix
-None yet.
+An open writer that hears three copies of every group, and has found the store empty for eight seconds, puts back its state as it is, with no jump in the epoch. The store held that value, or would have after the write under way.
+So if the writer has a successor after all, the result is an old copy, which R13 refuses. A successor that can commit has had those seconds to put its own state back.
+With fewer than three copies a successor is likely enough that the store is left to it, and the runbook now sends the operator to a rebuild.
 
 ## Test
-`checks/known-bugs/W3801-an-emptied-store-and-stopped-nodes-wait-for-each-other.py`, which is expected to fail.
+`nodes_that_were_down_when_the_store_was_emptied_can_start_beside_a_writer_with_three_copies` and `a_deposed_writer_that_hears_two_copies_leaves_an_emptied_store_to_its_successor`, in `crates/sim/tests/scenarios/stewardship.rs`.

@@ -285,7 +285,7 @@ impl LeaderDriver<'_> {
                 self.isolation.handle_confirmation();
                 self.restoration = Restoration::NotNeeded;
             }
-            Input::StoreEmptied => self.handle_emptied_store(),
+            Input::StoreEmptied => self.handle_emptied_store(now),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
             Input::EpochLost if self.hand_over.is_some() => self.drain(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),

@@ -5,6 +5,8 @@
 //! none can record a cut in an empty store. One may have claimed an epoch, so numbering resumes far
 //! above, as after a rebuild from the disks. That ends the writer's own epoch too, and an ordinary
 //! recovery follows.
+//!
+//! A writer with only three copies raises no number, so that what it writes is at worst an old copy.
 
 use ledgerline_meta::{self as meta, Put};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VolumeState};

@@ -288,9 +288,11 @@ fn a_volume_without_headroom_refuses_writes_when_the_store_is_old_or_another_clu
             stage.commit().await;
             let writer = stage.writer().unwrap();
             let last_page = 8 * stage.recorded().unwrap().layout.groups.len() as u64 - 1;
+            meta.power_off();
+            let lsn = stage.append_on(&writer, [last_page]);
+            stage.until("it is committed", || stage.is_kept(lsn)).await;
             writer.pause();
             if is_old {
-                meta.power_off();
                 meta.drive().restore(&old_image);
                 stage.referee().metadata_is_old = true;
                 stage.boot(&meta);
@@ -302,8 +304,8 @@ fn a_volume_without_headroom_refuses_writes_when_the_store_is_old_or_another_clu
             let Above::Pages(client) = writer.database().unwrap().above else {
                 panic!("not a scripted plan")
             };
-            stage.append_on(&writer, [last_page]);
-            assert!(stage.within(5 * SECOND, || client.has_outgrown_groups()).await);
+            stage.wait(8 * SECOND).await;
+            assert!(client.has_outgrown_groups());
         });
     }
 }
@@ -357,5 +359,38 @@ fn only_groups_with_pages_need_their_copies_for_the_writer_to_count_as_writable(
         assert!(fleet().can_commit_with(&fleet().copies));
         stage.power_off(&used[..3]);
         stage.until("it counts as short", || !fleet().can_commit_with(&fleet().copies)).await;
+    });
+}
+
+#[test]
+fn nodes_that_were_down_when_the_store_was_emptied_can_start_beside_a_writer_with_three_copies() {
+    play(six_nodes, async |stage| {
+        let (acknowledged, away) = (stage.commit().await, stage.nodes("a1 a2 b1"));
+        away.iter().for_each(|node| node.kill());
+        empty_the_store(stage);
+        assert!(stage.within(15 * SECOND, || stage.recorded().is_some()).await);
+        stage.wait(SECOND).await;
+        stage.restart(&away);
+        stage.commit().await;
+        assert!(stage.is_kept(acknowledged));
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_deposed_writer_that_hears_two_copies_leaves_an_emptied_store_to_its_successor() {
+    play(six_nodes, async |stage| {
+        let deposed = stage.writer().unwrap();
+        let (near, others) = (stage.storage_in(0), stage.replicas());
+        let far = [stage.storage_in(1), stage.storage_in(2), others.clone()].concat();
+        for node in near.iter().chain([&deposed]) {
+            cut_between(stage, node, &far);
+        }
+        stage.until("it has a successor", || stage.writer().is_some_and(|it| it != deposed)).await;
+        others.iter().for_each(|node| node.pause());
+        empty_the_store(stage);
+        stage.always("it stays empty", 20 * SECOND, || stage.recorded().is_none()).await;
+        others.iter().for_each(|node| node.resume());
+        stage.commit().await;
     });
 }

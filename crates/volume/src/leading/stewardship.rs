@@ -4,6 +4,8 @@
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+use ledgerline_protocol::layout::READ_QUORUM;
+use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::rebuild;
 use tokio::sync::oneshot;
 
@@ -12,12 +14,17 @@ use crate::restore;
 
 /// The pause after the store could not be put back. An operator may have emptied it again by then.
 const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(5);
+/// A writer that storage does not confirm leaves an emptied store this long to one that it might.
+const UNCONFIRMED_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Restoration {
     NotNeeded,
     /// The store is empty. A confirmed round above this one shows that there is no successor.
-    AfterRound(u64),
+    AfterRound {
+        round: u64,
+        since: Instant,
+    },
     Begun,
 }
 
@@ -32,29 +39,46 @@ impl LeaderDriver<'_> {
         }
     }
 
-    pub(super) fn handle_emptied_store(&mut self) {
-        if self.restoration == Restoration::NotNeeded {
-            tracing::error!(
-                "the metadata store has been emptied; this node will put it back if storage \
-                 confirms that it is the writer"
-            );
-            self.restoration = Restoration::AfterRound(self.leader.latest_round());
+    pub(super) fn handle_emptied_store(&mut self, now: Instant) {
+        match self.restoration {
+            Restoration::NotNeeded => {
+                tracing::error!(
+                    "the metadata store has been emptied; this node will put it back if storage \
+                     confirms that it is the writer"
+                );
+                self.restoration =
+                    Restoration::AfterRound { round: self.leader.latest_round(), since: now };
+            }
+            // The nodes that could confirm this writer cannot start on an empty store. So it writes its
+            // state under its own numbers. If it has a successor after all, that is an old copy like
+            // any other, which they refuse (R13).
+            Restoration::AfterRound { since, .. } if now.since(since) >= UNCONFIRMED_WAIT => {
+                let copies = self.leader.status(now).copies;
+                if self.leader.is_open() && copies.iter().all(|&it| usize::from(it) >= READ_QUORUM)
+                {
+                    self.put_back(self.leader.latest_state().clone());
+                }
+            }
+            Restoration::AfterRound { .. } | Restoration::Begun => {}
         }
     }
 
-    pub(super) fn restore_if_confirmed(&mut self, round: u64) {
-        if matches!(self.restoration, Restoration::AfterRound(emptied) if round > emptied) {
-            self.restoration = Restoration::Begun;
-            let state = rebuild::succeed(self.leader.latest_state());
-            let registrations = self.leader.registrations().clone();
-            let node = self.node.clone();
-            let inputs = self.inputs.clone();
-            self.node.host.spawn(async move {
-                if !restore::restore(&node, state, registrations).await {
-                    node.host.sleep(RETRY_AFTER_REFUSAL).await;
-                    let _ = inputs.send(Input::RestoreRefused).await;
-                }
-            });
+    pub(super) fn restore_if_confirmed(&mut self, confirmed: u64) {
+        if matches!(self.restoration, Restoration::AfterRound { round, .. } if confirmed > round) {
+            self.put_back(rebuild::succeed(self.leader.latest_state()));
         }
+    }
+
+    fn put_back(&mut self, state: VolumeState) {
+        self.restoration = Restoration::Begun;
+        let registrations = self.leader.registrations().clone();
+        let node = self.node.clone();
+        let inputs = self.inputs.clone();
+        self.node.host.spawn(async move {
+            if !restore::restore(&node, state, registrations).await {
+                node.host.sleep(RETRY_AFTER_REFUSAL).await;
+                let _ = inputs.send(Input::RestoreRefused).await;
+            }
+        });
     }
 }
