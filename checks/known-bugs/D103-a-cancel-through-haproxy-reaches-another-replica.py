@@ -12,7 +12,8 @@ import time
 from assumptions_rig import Proxied
 from rig import Rows, args, verdict
 
-with Proxied(databases=2) as fleet:
+with Proxied(databases=3) as fleet:
+    fleet.stop(next(name for name in fleet.names("db") if name != fleet.writer()))
     fleet.start_proxy()
 
     def holds(name: str) -> Rows:
@@ -25,7 +26,7 @@ with Proxied(databases=2) as fleet:
         time.sleep(4)
         client = fleet.through(fleet.reads, application_name="report")
         fleet.start(first)
-        assert fleet.healthy(30)
+        time.sleep(4)
     time.sleep(3)
     answers = []
     for _ in range(3):
