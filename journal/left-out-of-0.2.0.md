@@ -4,7 +4,7 @@
 
 | Change | Commits | What it gained | Why it is out |
 |---|---|---|---|
-| A concurrent index build finds its faults by sorting | 21b0dc99 | Beside 60,000 payments a second on 10 million rows with a cache of 75 MB, today's build checks 11,000 rows a second, and so would never end. This one ended in 53 s, with an eighth of the page reads in its test. | Unreviewed, and not ported to GIN |
+| A concurrent index build finds its faults by sorting, [since merged](concurrent-builds.md) | 21b0dc99 | Beside 60,000 payments a second on 10 million rows with a cache of 75 MB, today's build checks 11,000 rows a second, and so would never end. This one ended in 53 s, with an eighth of the page reads in its test. | Unreviewed, and not ported to GIN |
 | Ranges, exclusion constraints and deferrable unique ones | ba771e91..36752a89 | Inserts scale linearly to 32,000 rows | Its review ended late. Inserting 201 rows after deleting 32,000 takes 14.7 s. |
 | Paced mapping of memory, rounds of echoes that gather replicas, and one wake-up for an answer | 28b35b93, dfc8ef4e, 50d5b98e; the entry is in 51a40c64 | With 15 replicas one machine is out of cores. A near variant took payments' p99 from 16.9 to 12.0 ms, and look-ups' from 20.7 to 12.0. | The exact combination was not timed, nor its cost at peak or to a lone reader |
 | A node is away at once when its port refuses | 2700a561, ef87287f | After the writer, a zone and a node, commits stop for 0.6 to 0.9 s, and not 2.4 | A firewall that rejects connections to a live writer would skip the two seconds on which R9 relies. A restarting node can lose its seats. |

@@ -16,4 +16,4 @@ Nothing is committed at those points, so the error is true. The build was waitin
 A commit from temporary files that is already ordered still waits for the applier, since its locks must last until then.
 
 ## Test
-`a_write_that_waits_for_stalled_storage_can_be_cancelled_and_leaves_nothing`.
+`a_write_that_waits_for_stalled_storage_obeys_its_timeout_and_leaves_nothing`.

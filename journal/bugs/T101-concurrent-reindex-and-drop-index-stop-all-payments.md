@@ -17,7 +17,7 @@ Between those steps writers only delete entries. Leaving that out failed one ups
 could miss an insert from then on, so that step counts as a write of the whole tree (`neglect_tree`).
 
 As in PostgreSQL, a statement that is cancelled halfway leaves an index that is not valid, and the drop refuses `CASCADE` and a list.
-One cost is new. In the moment of the swap, two inserts of one unique key may lock the two trees in opposite orders, and one then gets `40P01`.
+One cost is new. In the moment of the swap, two writers of one unique key, other than upserts, may lock the two trees in opposite orders, and one then gets `40P01`.
 
 ## Test
 `crates/sql/tests/schedules/online_changes.txt`, and `crates/server/tests/server/online_indexes.rs`.

@@ -262,14 +262,21 @@ impl Locks {
         if let Some(members) = &cycle
             && cycle == self.find_path(owners, owner.id, owner.id, false)
         {
-            // One that waits for a reservation or gives way gives up, as that fails no statement. Otherwise
-            // it is whoever is in the longest queue, so that the holder of a busy row gets on.
+            // One that waits for a reservation or gives way gives up, as that fails no statement. Next is one
+            // that outwaits another, since upkeep can better be repeated than a payment.
+            // Otherwise it is whoever is in the longest queue, so that the holder of a busy row gets on.
             // The last member, which is this owner, loses a tie.
             let queue = |member: &&Arc<Owner>| {
                 let waiting = member.state.lock().waiting;
                 let gives_way = member.gives_way.load(Relaxed);
                 waiting.map(|it| {
-                    (it.is_for_reservation(), gives_way, self.table.count_waiters(it.request.key))
+                    let outwaits = matches!(it.name, Some(LockName::Transaction(_)));
+                    (
+                        it.is_for_reservation(),
+                        gives_way,
+                        outwaits,
+                        self.table.count_waiters(it.request.key),
+                    )
                 })
             };
             let (victim, serial) = (members.iter().map(|(id, serial)| (&owners[id], *serial)))

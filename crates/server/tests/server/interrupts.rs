@@ -234,7 +234,7 @@ async fn a_deadlock_with_a_statement_that_outwaits_older_transactions_is_found()
 }
 
 #[tokio::test]
-async fn a_write_that_waits_for_stalled_storage_can_be_cancelled_and_leaves_nothing() {
+async fn a_write_that_waits_for_stalled_storage_obeys_its_timeout_and_leaves_nothing() {
     for text in [
         "INSERT INTO t SELECT 0, repeat(md5(''), 100000)",
         "INSERT INTO t SELECT i, repeat('x', 100) FROM generate_series(1, 20000) i",
@@ -244,12 +244,8 @@ async fn a_write_that_waits_for_stalled_storage_can_be_cancelled_and_leaves_noth
         let mut raw = node.raw().await;
         succeed(&mut raw, "CREATE TABLE t (id int PRIMARY KEY, body text)").await;
         node.volume.set_stalled(true);
-        raw.send(&query(text)).await;
-        until(async || node.volume.batches_in_flight() > 1).await;
-        raw.cancel(raw.key).await;
-        until(async || node.engine.locks().is_empty()).await;
+        let replies = raw.query(&format!("SET statement_timeout = '300ms'; {text}")).await;
         node.volume.set_stalled(false);
-        let replies = raw.replies().await;
         assert!(replies.contains(" 57014, "), "{text}: {replies}");
         let left = "SELECT 1 FROM t UNION SELECT 1 FROM pg_class WHERE relname = 'copied'";
         assert_eq!(node.raw().await.query(left).await, "T, SELECT 0, ready I");

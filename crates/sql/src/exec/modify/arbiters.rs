@@ -70,8 +70,10 @@ impl Upsert<'_> {
             return Ok(Some(Obstacle::Row(Conflict::by_primary_key(tree, row_key, value))));
         }
         run.note_own_writes(first);
-        // A plain insert also takes the other unique keys that come before an arbiter.
-        let earlier = self.target.indexes.iter().rev().skip_while(|it| !self.is_arbiter(it));
+        // A plain insert also takes the other unique keys that come before an arbiter. So may a statement
+        // whose plan is from before a rebuild made one of those the spare.
+        let earlier =
+            self.target.indexes.iter().rev().skip_while(|it| it.complete && !self.is_arbiter(it));
         for index in earlier.filter(|it| it.unique && it.takes_entries && !self.is_arbiter(it)) {
             if index_entry(index, run, self.row, row_key, key).await? == Entry::Unique {
                 match run.cx.txn.lock_key(index.tree, key, Wait::No).await {
