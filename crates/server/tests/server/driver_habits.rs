@@ -93,7 +93,7 @@ async fn a_pause_within_a_request_is_idleness_only_if_it_can_hold_others_up() {
     other.query("INSERT INTO t VALUES (1)").await;
     for (text, waiter) in [
         ("INSERT INTO t VALUES (2)", ""),
-        ("SELECT FROM t WHERE id = 1 FOR UPDATE", ""),
+        ("SELECT id FROM t FOR UPDATE", ""),
         ("SELECT pg_advisory_xact_lock_shared(1)", ""),
         ("TABLE t", "DROP TABLE t"),
     ] {
