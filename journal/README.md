@@ -28,7 +28,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Hot rows | [Dependence by column](dependence-by-column.md); [handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
 | Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [one way to log pages ahead](logging-ahead.md); [a leaf at a time](large-updates.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
 | Planning and running SQL | [Three crates](three-sql-crates.md); [plans without statistics](plans-without-statistics.md); [statistics from the trees](statistics.md); [the cost of functions](function-costs.md); [composite keys](composite-keys.md); [one row at a time](running-ahead.md); [where a function may write](writing-calls.md); [literals](literals.md); [decimals](numeric.md); [enum ranks](enum-ranks.md); [writable views and users' aggregates](writable-views.md); [notifications](notifications.md) |
-| The catalog and DDL | [Definitions stay text](definitions-stay-text.md); [Stored SQL](stored-sql.md); [more databases than one](databases.md); [which catalog a statement sees](stale-catalogs.md); [concurrent DDL](concurrent-ddl.md); [DDL in an old snapshot](ddl-in-old-snapshots.md); [temporary tables](temporary-tables.md) |
+| The catalog and DDL | [Definitions stay text](definitions-stay-text.md); [stored SQL](stored-sql.md); [concurrent builds](concurrent-builds.md); [more databases than one](databases.md); [which catalog a statement sees](stale-catalogs.md); [concurrent DDL](concurrent-ddl.md); [DDL in an old snapshot](ddl-in-old-snapshots.md); [temporary tables](temporary-tables.md) |
 | Keeping clients apart | [Event loops](connection-threads.md); [stuck ones](stuck-event-loops.md); [bounded statements](bounded-statements.md); [one memory budget](client-memory.md); [metering compilation](metered-compilation.md); [panics](statement-panics.md); [whether a request has committed](request-outcomes.md) |
 | Security | [Whose rights code runs with](owners-code.md); [row security](row-security.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md); [certificates that expire](certificates.md) |
 | Running it | [Health as a client sees it](health.md); [blockers, counts and logs](seeing-sessions.md); [checking tables online](verify.md); [pinning the formats](formats.md); [upgrades without a stop](rolling-upgrades.md); [rehearsing the guide](rehearsal.md) |
@@ -55,5 +55,5 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Subject | Entries |
 |---|---|
 | Speed | [A new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md) |
-| Promises | [The first list and its verdicts](promises-at-88c81b7.md); [every later check](outside-checks.md); [those of 0.2.0](promises-of-0.2.0.md), which later entries cite as P7 and up |
+| Promises | [The first list and its verdicts](promises-at-88c81b7.md); [every later check](outside-checks.md); [where the documents disagreed](contradictions.md); [those of 0.2.0](promises-of-0.2.0.md), which later entries cite as P7 and up |
 | Bugs | [**Every bug, by mechanism, open or mended**](bugs/README.md); [the earliest](bugs-found.md); [the known issues of 0.1.0](known-issues-0.1.0.md); [the changes that led to it](before-0.1.0.md); [those found in 75bfca7](unlanded-work.md); [and in its SQL](unlanded-work-sql.md) |

@@ -41,7 +41,7 @@ public class Transfer {
                     transfer(connection, id);
                     break;
                 } catch (SQLException error) {
-                    if (!String.valueOf(error.getSQLState()).matches("(08|40|53|57).*|25006")) throw error;
+                    if (!String.valueOf(error.getSQLState()).matches("(08|40|53|57).*|25006|58030")) throw error;
                     System.err.println("retrying: " + error.getMessage());
                     if (connection != null) connection.close();
                     connection = null;

@@ -33,7 +33,7 @@ async function transfer(client, id) {
 }
 
 function isRetryable(error) {
-  return !(error instanceof DatabaseError) || /^(08|40|53|57|25006)/.test(error.code)
+  return !(error instanceof DatabaseError) || /^(08|40|53|57|25006|58030)/.test(error.code)
 }
 
 async function main() {

@@ -15,7 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-var retryable = regexp.MustCompile(`^(08|40|53|57|25006)`)
+var retryable = regexp.MustCompile(`^(08|40|53|57|25006|58030)`)
 
 func transfer(pool *pgxpool.Pool, id int64) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)

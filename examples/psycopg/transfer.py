@@ -6,7 +6,7 @@ import time
 
 import psycopg
 
-RETRYABLE = ("08", "40", "53", "57", "25006")
+RETRYABLE = ("08", "40", "53", "57", "25006", "58030")
 
 
 def transfer(connection, transfer_id):
