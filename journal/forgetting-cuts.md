@@ -1,6 +1,7 @@
 # The history keeps a thousand cuts
 
 **Decision.** The leader forgets all but the last 1,000 cuts. Whatever shares no cut with the volume any more is not used.
+It [has since come to keep 4,000](bugs/N141-the-simulator-was-weakened-in-98025f1c.md) while a voter is away.
 
 **Problem.** Every fence carried every cut. A writer that crashes each second makes 50,000 in a day, and a switchover then took 2 s ([W261](bugs/W261-history-is-never-pruned.md)).
 

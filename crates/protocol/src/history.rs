@@ -8,6 +8,8 @@ use crate::{DurablePoint, Generation};
 
 /// The volume forgets all cuts but this many, so that no number of failovers makes the next one slow.
 pub const KEPT_CUTS: usize = 1000;
+/// While a voter is away it keeps up to this many times as many, since that disk would otherwise be condemned.
+pub const KEPT_FOR_ABSENT_VOTERS: usize = 4;
 
 /// The start of one epoch. `epoch` opened on the log up to `at`. What earlier epochs wrote after
 /// `at` is annulled.

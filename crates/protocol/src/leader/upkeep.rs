@@ -8,7 +8,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Leader, Phase, is_due};
-use crate::history::Cut;
+use crate::history::{Cut, KEPT_FOR_ABSENT_VOTERS};
 use crate::layout::{Member, WRITE_QUORUM};
 use crate::message::{CatchUp, RequestBody, Want};
 use crate::metadata::{Registration, VolumeState};
@@ -76,7 +76,7 @@ impl Leader {
                 let (epoch, nonce) = (self.state.epoch, self.state.leader.nonce);
                 let cut = Cut { epoch, at, nonce, digest, is_torn: recovery.is_torn(), number: 0 };
                 history.push_keeping(cut, self.kept_cuts);
-                history.forget_old(self.kept_cuts, []);
+                history.forget_old(self.cuts_to_keep(), []);
                 self.roster.start_vouching();
                 self.propose(now, history, self.state.layout.clone());
             }
@@ -88,6 +88,17 @@ impl Leader {
         let lists_former_voters = !self.state.former_voters.is_empty();
         if self.proposed.is_none() && self.is_entitled() && lists_former_voters {
             self.propose(now, self.state.history.clone(), self.state.layout.clone());
+        }
+    }
+
+    /// A voter that has answered in this epoch has all the cuts before ours. Any other may have none of them.
+    fn cuts_to_keep(&self) -> usize {
+        let is_absent = |node| {
+            !self.roster.is_lost(node) && self.roster.get(node).is_some_and(|it| it.heard.is_none())
+        };
+        match self.state.layout.groups.iter().flatten().any(|member| is_absent(member.voter.node)) {
+            true => self.kept_cuts * KEPT_FOR_ABSENT_VOTERS,
+            false => self.kept_cuts,
         }
     }
 

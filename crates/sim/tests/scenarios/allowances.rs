@@ -1,7 +1,7 @@
 //! What the random seeds are excused unless their plan is strict. Each story passes as the seeds would
 //! play it, and is expected to fail as a strict one would.
 
-use ledgerline_protocol::history::KEPT_CUTS;
+use ledgerline_protocol::history::{KEPT_CUTS, KEPT_FOR_ABSENT_VOTERS};
 use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_sim::plan::Plan;
 use ledgerline_sim::wire::Message;
@@ -11,20 +11,20 @@ use crate::stage::{SECOND, Stage, play_times, spare_nodes};
 
 const FEW_CUTS: usize = 2;
 
-async fn fail_over_past_few_cuts(stage: &Stage) {
-    for _ in 0..=FEW_CUTS {
+async fn fail_over_past(stage: &Stage, cuts: usize) {
+    for _ in 0..=cuts {
         stage.restart(&[stage.writer().unwrap()]);
         stage.commit().await;
         stage.wait(2 * SECOND).await;
     }
 }
 
-fn lose_a_zone_as_another_returns_from_failovers(kept_cuts: usize) {
+fn lose_a_zone_as_another_returns_from_failovers(kept_cuts: usize, missed: usize) {
     let adjust = |plan: &mut Plan| plan.kept_cuts = kept_cuts;
     play_times(2, adjust, async |stage| {
         stage.commit().await;
         stage.storage_in(0).iter().for_each(|node| node.kill());
-        fail_over_past_few_cuts(stage).await;
+        fail_over_past(stage, missed).await;
         stage.power_off(&stage.storage_in(1));
         stage.restart(&stage.storage_in(0));
         let lsn = stage.append(0..3);
@@ -34,14 +34,19 @@ fn lose_a_zone_as_another_returns_from_failovers(kept_cuts: usize) {
 
 #[test]
 fn a_zone_that_has_missed_some_cuts_stands_in_for_a_lost_one() {
-    lose_a_zone_as_another_returns_from_failovers(KEPT_CUTS);
+    lose_a_zone_as_another_returns_from_failovers(KEPT_CUTS, FEW_CUTS);
+}
+
+#[test]
+fn more_cuts_are_kept_for_a_zone_that_is_away() {
+    lose_a_zone_as_another_returns_from_failovers(FEW_CUTS, FEW_CUTS);
 }
 
 /// A known limit: its disks are condemned, which leaves two copies (N141).
 #[test]
 #[should_panic(expected = "never happened: commits go on without a zone")]
 fn a_zone_that_has_missed_every_kept_cut_stands_in_for_a_lost_one() {
-    lose_a_zone_as_another_returns_from_failovers(FEW_CUTS);
+    lose_a_zone_as_another_returns_from_failovers(FEW_CUTS, FEW_CUTS * KEPT_FOR_ABSENT_VOTERS);
 }
 
 fn keep_the_archive_away_through_failovers(kept_cuts: usize) {
@@ -55,7 +60,7 @@ fn keep_the_archive_away_through_failovers(kept_cuts: usize) {
         stage.until_archived(stage.commit().await).await;
         stage.wait(30 * SECOND).await;
         stage.site().bucket.set_conditions(DOWN);
-        fail_over_past_few_cuts(stage).await;
+        fail_over_past(stage, FEW_CUTS).await;
         stage.site().bucket.set_conditions(FAIR_WEATHER);
         stage.demand_whole_archive().await;
     });

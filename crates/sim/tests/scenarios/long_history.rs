@@ -1,6 +1,6 @@
 //! The volume forgets its oldest cuts, and what they annulled must not come back (R5).
 
-use ledgerline_protocol::history::KEPT_CUTS;
+use ledgerline_protocol::history::{KEPT_CUTS, KEPT_FOR_ABSENT_VOTERS};
 use ledgerline_sim::archive::FAIR_WEATHER;
 
 use crate::archive::{DOWN, archived};
@@ -26,7 +26,10 @@ fn a_batch_stays_annulled_when_its_cut_is_forgotten() {
     for is_running in [false, true] {
         play_times(
             1,
-            |plan| plan.limits.flush_age = 36_000 * SECOND,
+            |plan| {
+                plan.limits.flush_age = 36_000 * SECOND;
+                plan.kept_cuts = KEPT_CUTS / KEPT_FOR_ABSENT_VOTERS;
+            },
             async |stage| {
                 let kept = stage.commit().await;
                 let (voters, first) = (stage.voters(0), stage.writer().unwrap());

@@ -4,7 +4,7 @@ use ledgerline_archive::{Archive, Error, Owner, VolumeId};
 use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
 use ledgerline_protocol::archiving::{ArchiveOutcome, Manifest};
-use ledgerline_protocol::metadata::TIMELINE_PREFIX;
+use ledgerline_protocol::metadata::{TIMELINE_PREFIX, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::{Geometry, History};
 
 use super::Archiver;
@@ -34,7 +34,10 @@ impl Archiver {
         let (host, owner) = (&self.store.host, self.owner().await?);
         // A node may remember more cuts than its leader. All that are asked must choose one timeline.
         let mut history = history.clone();
-        history.forget_old(self.store.limits.kept_cuts, []);
+        let volume =
+            meta::read::<VolumeState>(&*self.meta, VOLUME_KEY).await.map_err(without_record)?;
+        let recorded_cuts = volume.map_or(0, |it| it.value.history.cuts().len());
+        history.forget_old(self.store.limits.kept_cuts.max(recorded_cuts), []);
         let (archive, newest) =
             Archive::resume(host, &self.settings.location, (owner, geometry), &history).await?;
         let timeline = archive.id().timeline;
