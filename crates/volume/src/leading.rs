@@ -4,6 +4,7 @@
 //! [`Appender`], goes out in [`Action::Send`], and comes back as [`Action::Durable`].
 
 mod appender;
+mod archive_lag;
 mod fleet_events;
 mod gauges;
 mod handover;
@@ -36,6 +37,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use self::appender::{Appender, InFlight};
+use self::archive_lag::ArchiveLag;
 use self::fleet_events::FleetEvents;
 use self::gauges::Gauges;
 use self::handover::{HandOver, HandOverReply, Retirement};
@@ -104,6 +106,8 @@ struct LeaderDriver<'a> {
     recording_since: Option<Instant>,
     claim_took: Duration,
     links: Links,
+    /// For [`Action::SendAside`].
+    side_links: Links,
     inputs: mpsc::Sender<Input>,
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
@@ -123,6 +127,7 @@ struct LeaderDriver<'a> {
     restoration: Restoration,
     gauges: Gauges,
     fleet_events: FleetEvents,
+    archive_lag: ArchiveLag,
 }
 
 /// Holds the claimed epoch until it is lost or given up.
@@ -146,6 +151,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     }
     *node.role.lock() = RoleState::Leading(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
+    let inbox = Arc::new(inbox);
     let mut driver = LeaderDriver {
         node,
         replica,
@@ -160,7 +166,8 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         version,
         recording_since: None,
         claim_took: took.min(SLOWEST_CLAIM),
-        links: Links::new(host.clone(), Arc::new(inbox)),
+        links: Links::new(host.clone(), inbox.clone()),
+        side_links: Links::new(host.clone(), inbox),
         inputs,
         batches,
         pace: Arc::default(),
@@ -177,6 +184,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         restoration: Restoration::NotNeeded,
         gauges: Gauges::new(&host.metrics),
         fleet_events: FleetEvents::default(),
+        archive_lag: ArchiveLag::default(),
     };
     if handed_over {
         driver.replica.succession.handle_hand_back();
@@ -356,6 +364,10 @@ impl LeaderDriver<'_> {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.leader.state().layout, to, frame);
                 }
+                Some(Action::SendAside { to, frame }) => {
+                    self.gauges.count_message(frame.len());
+                    self.side_links.send(&self.leader.state().layout, to, frame);
+                }
                 Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
@@ -372,6 +384,7 @@ impl LeaderDriver<'_> {
                 Some(Action::Adopted) => {
                     let state = self.leader.state();
                     self.links.prune(&state.layout);
+                    self.side_links.prune(&state.layout);
                     *self.pace.lock() = self.leader.pace();
                     self.node.reader.set_map(Map {
                         epoch: state.epoch,
@@ -445,7 +458,7 @@ impl LeaderDriver<'_> {
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             publisher.confirmer.handle_lease(until);
-            let stalled_for = self.leader.waited(self.node.host.now());
+            let stalled_for = self.leader.hindered_for(self.node.host.now());
             publisher.send(publisher::Input::Confirmed { round, stalled_for });
         }
     }
@@ -456,6 +469,7 @@ impl LeaderDriver<'_> {
         self.replica.skip(cut.clone(), changed);
         let point = self.replica.promote();
         assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
+        self.room.exchange(now, &mut self.leader);
         let state = self.leader.state();
         tracing::info!(
             "{} is the writer of epoch {}, from {}",
@@ -480,7 +494,6 @@ impl LeaderDriver<'_> {
             room: self.room.clone(),
             cannot_grow: self.cannot_grow.clone(),
         };
-        self.room.set(self.leader.room(now));
         self.replica.compute.lead(Arc::new(appender), state.history.first_batch());
         // The engine owns the confirmer, through its log.
         let compute = Arc::downgrade(&self.replica.compute);
@@ -495,9 +508,9 @@ impl LeaderDriver<'_> {
     }
 
     fn report(&mut self, now: Instant) {
-        let fleet = self.leader.status(now);
-        let room = self.leader.room(now);
-        self.room.set(room);
+        let mut fleet = self.leader.status(now);
+        self.archive_lag.review(self.node, fleet.archive.as_mut());
+        let room = self.room.exchange(now, &mut self.leader);
         self.leader.handle_room(room.for_growth);
         // A commit is refused before it would take the last of the room, so that may never be zero.
         if fleet.short_of_room
