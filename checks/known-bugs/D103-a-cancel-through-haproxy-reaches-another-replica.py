@@ -17,6 +17,8 @@ with Proxied(databases=3) as fleet:
     fleet.start_proxy()
 
     def holds(name: str) -> Rows:
+        if not fleet.running(name):
+            return []
         return fleet.session(name).must("SELECT 1 FROM pg_stat_activity WHERE application_name = 'report'")
 
     client = fleet.through(fleet.reads, application_name="report")
