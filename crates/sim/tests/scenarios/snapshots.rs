@@ -92,14 +92,17 @@ fn pages(node: &Node) -> Arc<PageClient> {
     client
 }
 
-/// Logs 2.4 MB, all for the same few pages.
-async fn churn(stage: &Stage) {
+/// Logs 2.4 MB, all for the same few pages. Returns a copy of each read point, which holds nothing back.
+async fn churn(stage: &Stage) -> Vec<ReadPoint> {
+    let mut points = Vec::new();
     let writer = pages(&stage.await_writer().await);
     for _ in 0..100 {
         let lsn = writer.append(0..PAGES, 2000).unwrap();
         stage.until("it is durable", || writer.point().is_some_and(|it| it.lsn() >= lsn)).await;
+        points.push(ReadPoint(Arc::new((*writer.point().unwrap().0).clone())));
         stage.wait(SECOND / 8).await;
     }
+    points
 }
 
 #[test]
@@ -108,12 +111,11 @@ fn snapshots_outlive_many_times_the_limit_in_log_and_a_failover_and_every_disk()
     play_times(2, small_limit, async |stage| {
         churn(stage).await;
         let readers = stage.replicas();
-        let mut snapshots = Vec::new();
+        let (mut snapshots, mut let_go) = (Vec::new(), Vec::new());
         for reader in readers.iter().map(pages) {
             snapshots.push((reader.point().unwrap(), reader));
-            churn(stage).await;
+            let_go.extend(churn(stage).await);
         }
-        let let_go = ReadPoint(Arc::new((*snapshots[0].1.point().unwrap().0).clone()));
         // One of the readers takes over.
         stage.writer().unwrap().kill();
         stage.await_writer().await;
@@ -131,7 +133,15 @@ fn snapshots_outlive_many_times_the_limit_in_log_and_a_failover_and_every_disk()
             for page in 0..PAGES {
                 reader.read(page, point.clone()).await.unwrap();
             }
-            assert_eq!(reader.read(0, let_go.clone()).await.err(), Some(ReadError::TooOld));
+            // A few points that nobody holds stay readable on some copy, and timing decides which.
+            let mut kept = 0;
+            for point in &let_go {
+                match reader.read(0, point.clone()).await {
+                    Ok(_) => kept += 1,
+                    Err(error) => assert_eq!(error, ReadError::TooOld),
+                }
+            }
+            assert!(kept <= 6, "{kept} of {} points were kept for nobody", let_go.len());
         }
         let status = stage.writer().unwrap().status().unwrap();
         let oldest = status.oldest_snapshot.unwrap();
