@@ -168,6 +168,10 @@ pub trait Log: Send + Sync {
     fn has_outgrown_groups(&self) -> bool {
         false
     }
+    /// Whether the recorded groups hold so many more bytes of pages. If not, the volume is asked to grow.
+    fn groups_for(&self, _bytes: u64) -> Groups {
+        Groups::Suffice
+    }
     /// The id of the cluster that stores the log. It tells a restored volume from its original.
     fn cluster(&self) -> Option<u64> {
         None
@@ -212,4 +216,12 @@ pub trait Compute: Send + Sync {
     /// The epoch is over, and its lease with it. Commits that are not durable have an unknown
     /// outcome, and no cached page can be trusted.
     fn depose(&self);
+}
+
+/// See [`Log::groups_for`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Groups {
+    Suffice,
+    AreComing,
+    CannotBeRecorded,
 }

@@ -101,6 +101,8 @@ enum Phase {
 pub struct Leader {
     /// How many cuts the history keeps.
     pub kept_cuts: usize,
+    /// The pages that the groups must hold for the commits that have waited to be ordered.
+    wanted_capacity: u64,
     /// Exactly what the metadata store has, unless `proposed` has landed.
     state: VolumeState,
     proposed: Option<VolumeState>,
@@ -189,6 +191,7 @@ impl Leader {
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut leader = Self {
             kept_cuts: KEPT_CUTS,
+            wanted_capacity: 0,
             phase: Phase::Recovering(Box::new(recovery)),
             roster: Roster::new(now, &state.marks),
             relays: Relays::plan(now, fan_out, &state.layout),

@@ -7,6 +7,7 @@ mod appender;
 mod archive_lag;
 mod fleet_events;
 mod gauges;
+mod growth;
 mod handover;
 mod isolation;
 mod room;
@@ -16,8 +17,8 @@ mod stewardship;
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +41,7 @@ use self::appender::{Appender, InFlight};
 use self::archive_lag::ArchiveLag;
 use self::fleet_events::FleetEvents;
 use self::gauges::Gauges;
+use self::growth::SharedGrowth;
 use self::handover::{HandOver, HandOverReply, Retirement};
 use self::isolation::Isolation;
 use self::room::SharedRoom;
@@ -113,7 +115,7 @@ struct LeaderDriver<'a> {
     pace: Arc<Mutex<Duration>>,
     batch_bytes: Arc<AtomicUsize>,
     room: Arc<SharedRoom>,
-    cannot_grow: Arc<AtomicBool>,
+    growth: Arc<SharedGrowth>,
     /// Present while the engine is the writer.
     publisher: Option<Publisher>,
     /// The batches that have been appended and are not yet durable, in log order.
@@ -173,7 +175,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         pace: Arc::default(),
         batch_bytes: Arc::default(),
         room: Arc::default(),
-        cannot_grow: Arc::default(),
+        growth: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
         first_reply: None,
@@ -318,8 +320,7 @@ impl LeaderDriver<'_> {
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
         }
-        self.cannot_grow
-            .store(self.leader.headroom() == 0 && self.node.status().cannot_record(), Relaxed);
+        self.growth.update(&mut self.leader, self.node.status().cannot_record());
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
         let state = self.leader.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
@@ -492,7 +493,7 @@ impl LeaderDriver<'_> {
             pace: self.pace.clone(),
             batch_bytes: self.batch_bytes.clone(),
             room: self.room.clone(),
-            cannot_grow: self.cannot_grow.clone(),
+            growth: self.growth.clone(),
         };
         self.replica.compute.lead(Arc::new(appender), state.history.first_batch());
         // The engine owns the confirmer, through its log.

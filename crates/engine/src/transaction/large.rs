@@ -2,7 +2,9 @@
 //! the commits behind it wait only briefly.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use ledgerline_log::port::Groups;
 use ledgerline_log::{PAGE_SIZE, PageId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -41,7 +43,27 @@ const VALUES_PER_RESERVATION: usize = 256;
 /// See [`crate::commit::Writer::staging_turn`].
 type Turn = tokio::sync::OwnedMutexGuard<()>;
 
+const GROWTH_POLL: Duration = Duration::from_millis(10);
+const MAX_GROWTH_WAIT: Duration = Duration::from_secs(60);
+
 impl Transaction {
+    /// Waits until the volume has groups for a commit's rows. Once a page beyond them is ordered, all
+    /// later commits would wait too.
+    async fn await_groups(&self, need: Need) -> Result<()> {
+        let Need::Growth(bytes) = need else { return Ok(()) };
+        let host = &self.client.engine().host;
+        let began = host.now();
+        loop {
+            match self.writer()?.log.groups_for(bytes) {
+                Groups::Suffice => return Ok(()),
+                Groups::AreComing if host.now().since(began) < MAX_GROWTH_WAIT => {}
+                Groups::AreComing | Groups::CannotBeRecorded => return Err(Error::CannotGrow),
+            }
+            host.sleep(GROWTH_POLL).await;
+            self.client.check_cancelled()?;
+        }
+    }
+
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
     /// Returns the room in storage that the commit still needs, and what to hold until it is ordered.
     pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<(Need, Option<Turn>)> {
@@ -50,7 +72,7 @@ impl Transaction {
         if !self.writer()?.has_room_for(least) {
             return Err(Error::DiskFull);
         }
-        let shares = self.writer()?.shares();
+        let (shares, least_need) = (self.writer()?.shares(), Need::of(commit, 0, 0));
         let (mut leaves, blind) = needed_leaves(&commit.writes, shares);
         // A drop may log ahead what it is let off.
         let for_steps =
@@ -64,6 +86,7 @@ impl Transaction {
         };
         let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
         shares.check_commit(pages)?;
+        self.await_groups(least_need).await?;
         let (mut steps, mut turn) = (self.steps(for_steps)?, None);
         self.prebuild_leaves(writes, large, &mut steps).await?;
         if self.is_worth_staging(writes, large, leaves.len()) {

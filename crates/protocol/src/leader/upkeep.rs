@@ -219,7 +219,7 @@ impl Leader {
             .is_some_and(|tails| self.repair.needs_empty_groups(now, &next, &self.roster, tails));
         if self.is_open()
             && may_change_voters
-            && (lacks_room || lacks_witnesses)
+            && (lacks_room || lacks_witnesses || capacity(&next) < self.wanted_capacity)
             && placement::add_stripes(&mut next, 1, |node| {
                 self.repair.is_usable(now, &self.roster, node) && !usurpers.contains(&node)
             })
@@ -235,8 +235,18 @@ impl Leader {
     /// The pages that the recorded groups have room for, beyond the highest written in this epoch
     /// and the reserve.
     pub fn headroom(&self) -> u64 {
-        let layout = &self.state.layout;
-        let capacity = capacity(layout).saturating_sub(reserve(layout.geometry));
+        self.unused_pages().saturating_sub(reserve(self.state.layout.geometry))
+    }
+
+    /// Has the volume grow until it holds so many pages beyond those now in use.
+    pub fn want_pages(&mut self, pages: u64) {
+        let used = capacity(&self.state.layout) - self.unused_pages();
+        self.wanted_capacity = self.wanted_capacity.max(used.saturating_add(pages));
+    }
+
+    /// The headroom with the reserve.
+    pub fn unused_pages(&self) -> u64 {
+        let capacity = capacity(&self.state.layout);
         match &self.phase {
             Phase::Open(shipping) => capacity.saturating_sub(shipping.highest_page().0),
             Phase::Recovering(_) => capacity,

@@ -143,6 +143,10 @@ impl Log for WatchedLog {
         self.inner.room()
     }
 
+    fn groups_for(&self, bytes: u64) -> ledgerline_log::port::Groups {
+        self.inner.groups_for(bytes)
+    }
+
     fn has_outgrown_groups(&self) -> bool {
         self.inner.has_outgrown_groups()
     }

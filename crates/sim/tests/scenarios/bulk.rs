@@ -162,9 +162,7 @@ fn a_commit_far_larger_than_the_journals_is_split_and_costs_no_failover() {
     });
 }
 
-/// A known limit: it gets its pages after it is ordered, and their groups are not yet recorded (U59).
 #[test]
-#[should_panic(expected = "a small commit waits for the store")]
 fn a_transaction_beyond_the_reserve_holds_no_other_commit_up_while_the_store_is_down() {
     let small_groups = |plan: &mut Plan| {
         real_limits(plan);
@@ -180,6 +178,32 @@ fn a_transaction_beyond_the_reserve_holds_no_other_commit_up_while_the_store_is_
             stage.wait(SECOND / 2).await;
             stage.sim.timeout(20 * SECOND, put(&writer, "small", "2")).await
         };
-        assert!(futures::join!(large, small).1.is_some(), "a small commit waits for the store");
+        let (large, small) = futures::join!(large, small);
+        assert!(small.is_some(), "a small commit waits for the store");
+        assert_eq!(large.unwrap().err(), Some(Error::CannotGrow));
+        stage.restart(&stage.nodes("meta"));
+        stage.until("the store is back", || !writer.status().unwrap().cannot_record()).await;
+        put(&writer, "large", &value).await.unwrap();
+    });
+}
+
+/// A known limit: small commits are admitted until the store has been away for some seconds (U59).
+#[test]
+#[should_panic(expected = "commits wait for the store")]
+fn small_commits_that_outrun_the_reserve_are_refused_while_the_store_is_down() {
+    let small_groups = |plan: &mut Plan| {
+        real_limits(plan);
+        plan.group_bytes = 1 << 18;
+    };
+    play_times(1, small_groups, async |stage| {
+        let (writer, value) = (stage.writer().unwrap(), noise(1, 32 << 10));
+        stage.named("meta").kill();
+        for key in 0.. {
+            let key = key.to_string();
+            let outcome = stage.sim.timeout(20 * SECOND, put(&writer, &key, &value)).await;
+            if outcome.expect("commits wait for the store").is_err() {
+                break;
+            }
+        }
     });
 }

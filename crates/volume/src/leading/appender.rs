@@ -2,17 +2,18 @@
 //! once, and queues them for the leader's task.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::port::{Load, Log, Room, Tails};
+use ledgerline_log::port::{Groups, Load, Log, Room, Tails};
 use ledgerline_log::{Lsn, ReadPoint, Record};
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::{Geometry, History};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use super::growth::SharedGrowth;
 use super::room::SharedRoom;
 use crate::confirmer::Confirmer;
 use crate::node::VolumeNode;
@@ -39,7 +40,7 @@ pub(super) struct Appender {
     pub pace: Arc<Mutex<Duration>>,
     pub batch_bytes: Arc<AtomicUsize>,
     pub room: Arc<SharedRoom>,
-    pub cannot_grow: Arc<AtomicBool>,
+    pub growth: Arc<SharedGrowth>,
 }
 
 impl Log for Appender {
@@ -77,7 +78,11 @@ impl Log for Appender {
     }
 
     fn has_outgrown_groups(&self) -> bool {
-        self.cannot_grow.load(Relaxed)
+        self.growth.has_outgrown_groups()
+    }
+
+    fn groups_for(&self, bytes: u64) -> Groups {
+        self.growth.groups_for(bytes)
     }
 
     fn cluster(&self) -> Option<u64> {
