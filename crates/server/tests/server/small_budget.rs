@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::node::{Node, ask, code};
-use crate::raw::{message, query};
+use crate::raw::{Raw, message, query};
 
 const BUDGET_BYTES: usize = 8 << 20;
 
@@ -54,7 +54,7 @@ async fn partitions_share_their_conditions_and_their_list_of_keys() {
 
 #[tokio::test]
 async fn the_text_of_explain_is_charged() {
-    let (_node, client) = after("CREATE TABLE t (x int)").await;
+    let (_node, client) = after("CREATE TABLE t (x text)").await;
     let query =
         format!("SELECT v{} FROM (SELECT repeat('x', 100000) v FROM t) s", ", v".repeat(300));
     client.batch_execute(&format!("EXPLAIN {query}")).await.unwrap();
@@ -62,6 +62,10 @@ async fn the_text_of_explain_is_charged() {
         let verbose = format!("EXPLAIN (VERBOSE, FORMAT {format}) {query}");
         assert_eq!(code(client.batch_execute(&verbose).await), "53200");
     }
+    let (branches, long) = (" UNION ALL TABLE t".repeat(100), "x".repeat(200_000));
+    let filtered = format!("SELECT FROM (TABLE t{branches}) s WHERE x = '{long}'");
+    client.batch_execute(&filtered).await.unwrap();
+    assert_eq!(code(client.batch_execute(&format!("EXPLAIN {filtered}")).await), "53200");
 }
 
 #[tokio::test]
@@ -84,13 +88,14 @@ async fn the_terms_of_all_of_a_gin_searchs_conditions_are_charged() {
     )
     .await;
     let search = |conditions| {
-        let test = |at| format!("a && ARRAY(SELECT generate_series({at}, 20000))");
+        let copies = String::from_iter((1..conditions).map(|at| format!("w{at} int[] := w;")));
+        let tests = String::from_iter((1..conditions).map(|at| format!(" AND a && w{at}")));
         format!(
-            "SELECT id FROM t WHERE {} FOR SHARE",
-            Vec::from_iter((0..conditions).map(test)).join(" AND ")
+            "DO 'DECLARE w int[] := ARRAY(SELECT generate_series(1, 20000)); {copies}
+             BEGIN PERFORM FROM t WHERE a && w{tests} FOR SHARE; ASSERT found; END'"
         )
     };
-    assert_eq!(ask(&client, &search(2)).await, "1");
+    client.batch_execute(&search(2)).await.unwrap();
     assert_eq!(code(client.batch_execute(&search(30)).await), "53200");
 }
 
@@ -109,7 +114,7 @@ async fn a_small_row_with_a_large_text_is_charged_when_it_is_decoded() {
             ", x".repeat(60)
         )
     };
-    let (_node, client) = after(&format!(
+    let (node, client) = after(&format!(
         "{types};
          CREATE TABLE wide (id int PRIMARY KEY{columns});
          SELECT pg_create_logical_replication_slot('feed', 'test_decoding');
@@ -119,6 +124,16 @@ async fn a_small_row_with_a_large_text_is_charged_when_it_is_decoded() {
     .await;
     let read = "SELECT count(*) FROM pg_logical_slot_peek_changes('feed', null, null)";
     assert_eq!(code(client.batch_execute(read).await), "53200");
+    let mut consumer =
+        Raw::log_in_with(node.server.local_addr(), &[("replication", "database")]).await;
+    consumer.send(&query("START_REPLICATION SLOT feed LOGICAL 0/0")).await;
+    let refusal = loop {
+        match consumer.next().await.unwrap() {
+            (b'E', body) => break body,
+            (_, body) => assert!(body.len() < BUDGET_BYTES),
+        }
+    };
+    assert!(String::from_utf8_lossy(&refusal).contains("C53200"));
     assert_eq!(code(client.batch_execute(&insert("null")).await), "23502");
 }
 
@@ -164,17 +179,20 @@ async fn an_exists_that_finds_far_more_rows_than_expected_spills() {
 
 #[tokio::test]
 async fn the_rows_of_one_key_of_a_join_spill() {
-    let (node, client) = after("SET work_mem = '64kB'").await;
+    let (node, client) = after(
+        "CREATE TABLE b AS SELECT g / 12000 + 1 AS key, g, repeat('x', 1000) pad
+         FROM generate_series(1, 12010) g;
+         SET work_mem = '64kB'",
+    )
+    .await;
     let left = "(VALUES (0, 2), (1, 2), (1, 3), (1, 11999), (1, 20000), (2, 5)) a (key, n)";
-    let right = "(SELECT g / 12000 + 1 AS key, g, repeat('x', 1000 + g % 2) pad
-        FROM generate_series(1, 12010) g OFFSET 0) b";
     let on = "a.key = b.key AND g % n = 0 AND length(pad) > -n";
     let pairs = "count(*) || ' ' || sum(n) || ' ' || sum(g)";
     for query in [
-        format!("SELECT {pairs} FROM {left} LEFT JOIN {right} ON {on}"),
-        format!("SELECT {pairs} FROM {left} FULL JOIN {right} ON {on}"),
-        format!("SELECT sum(n) FROM {left} WHERE EXISTS (SELECT FROM {right} WHERE {on})"),
-        format!("SELECT sum(n) FROM {left} WHERE NOT EXISTS (SELECT FROM {right} WHERE {on})"),
+        format!("SELECT {pairs} FROM {left} LEFT JOIN b ON {on}"),
+        format!("SELECT {pairs} FROM {left} FULL JOIN b ON {on}"),
+        format!("SELECT sum(n) FROM {left} WHERE EXISTS (SELECT FROM b WHERE {on})"),
+        format!("SELECT sum(n) FROM {left} WHERE NOT EXISTS (SELECT FROM b WHERE {on})"),
     ] {
         node.engine.memory().set_limit(BUDGET_BYTES);
         let spilled = ask(&client, &query).await;
