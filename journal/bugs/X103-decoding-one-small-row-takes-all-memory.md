@@ -18,4 +18,4 @@ The script's readers now get `53200` in 0.7 s. The first grew the writer by 723 
 A slot that meets such a row needs a larger budget, or `pg_replication_slot_advance`.
 
 ## Test
-`small_budget::a_small_row_with_a_large_text_is_charged_when_it_is_decoded`.
+`small_budget::a_change_is_charged_while_its_text_is_being_made` and `small_budget::a_small_row_with_a_large_text_is_charged_when_it_is_decoded`.

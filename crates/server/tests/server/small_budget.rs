@@ -99,14 +99,35 @@ async fn the_terms_of_all_of_a_gin_searchs_conditions_are_charged() {
     assert_eq!(code(client.batch_execute(&search(30)).await), "53200");
 }
 
-#[tokio::test]
-async fn a_small_row_with_a_large_text_is_charged_when_it_is_decoded() {
+/// The types `t0` to `t{depth}`, and a value of the last, whose text doubles with each level.
+fn nested_quote(depth: usize) -> (String, String) {
     let (mut types, mut value) =
         ("CREATE TYPE t0 AS (a text)".to_owned(), "ROW('\"')::t0".to_owned());
-    for level in 1..18 {
+    for level in 1..=depth {
         types += &format!("; CREATE TYPE t{level} AS (a t{})", level - 1);
         value = format!("ROW({value})::t{level}");
     }
+    (types, value)
+}
+
+#[tokio::test]
+async fn a_change_is_charged_while_its_text_is_being_made() {
+    // The text has 6 MB, which would fit once it was finished.
+    let (types, value) = nested_quote(20);
+    let (_node, client) = after(&format!(
+        "{types};
+         CREATE TABLE deep (c t20);
+         SELECT pg_create_logical_replication_slot('feed', 'test_decoding');
+         INSERT INTO deep VALUES ({value})"
+    ))
+    .await;
+    let read = "SELECT count(*) FROM pg_logical_slot_peek_changes('feed', null, null)";
+    assert_eq!(code(client.batch_execute(read).await), "53200");
+}
+
+#[tokio::test]
+async fn a_small_row_with_a_large_text_is_charged_when_it_is_decoded() {
+    let (types, value) = nested_quote(17);
     let columns = String::from_iter((0..60).map(|at| format!(", c{at} t17")));
     let insert = |id| {
         format!(
