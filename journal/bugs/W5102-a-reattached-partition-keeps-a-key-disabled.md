@@ -10,7 +10,7 @@ It came with the mend that lets `DISABLE TRIGGER ALL` stop foreign keys. Postgre
 `disable_keys`, in `sql/src/ddl/alter.rs`, notes the key on each partition, and only `ENABLE TRIGGER ALL` clears that. `DETACH PARTITION` does not.
 
 ## Fix
-None yet.
+A detach forgets the disabled keys that no longer concern the table. A key whose column is retyped still stays disabled, where PostgreSQL enables it; `verify` names it.
 
 ## Test
-`checks/known-bugs/W5102-a-reattached-partition-keeps-a-key-disabled.py`, which is expected to fail.
+The end of `crates/sql/tests/scripts/accepted_definitions.sql`.

@@ -143,3 +143,15 @@ drop role definitions_keeper;
 -- A name in a string is cut as one in a statement is.
 create table n23456789012345678901234567890123456789012345678901234567890123 ();
 select 'n234567890123456789012345678901234567890123456789012345678901234567890'::regclass;
+
+-- A partition that was detached while its triggers were disabled is attached with its keys enforced.
+create table accounts (id int primary key) partition by range (id);
+create table rest partition of accounts default;
+create table charges (account int references accounts);
+alter table accounts disable trigger all;
+alter table accounts detach partition rest;
+alter table accounts enable trigger all;
+alter table accounts attach partition rest default;
+insert into accounts values (1);
+insert into charges values (1);
+delete from accounts;

@@ -80,6 +80,7 @@ pub(in crate::ddl) async fn detach(
     cx.save(relation.clone()).await?;
     drop_orphaned_triggers(cx, relation.oid).await?;
     note_former_ancestors(cx, &catalog, relation.oid).await?;
+    forget_disabled_keys(cx, relation.oid).await?;
     note_new_members(cx, parent).await?;
 
     // PostgreSQL leaves the bound behind as a check, which the rows are known to pass.
@@ -116,6 +117,22 @@ async fn note_former_ancestors(cx: &mut Context, before: &Catalog, detached: Oid
             table_mut(&mut table)?.note_detached_from(ancestor);
             cx.save(table).await?;
         }
+    }
+    Ok(())
+}
+
+/// A key into a former ancestor must be enforced if the table is attached again.
+async fn forget_disabled_keys(cx: &mut Context, detached: Oid) -> Result<()> {
+    let catalog = cx.catalog.clone();
+    for relation in catalog.partition_tree(detached) {
+        let Some(table) = relation.table().filter(|it| !it.disabled_keys.is_empty()) else {
+            continue;
+        };
+        let keys = table.foreign_keys.iter().chain(catalog.keys_into(relation.oid));
+        let mut draft = cx.draft(relation.oid)?;
+        table_mut(&mut draft)?.disabled_keys =
+            keys.filter(|key| !relation.enforces(key)).map(|key| key.oid).collect();
+        cx.save(draft).await?;
     }
     Ok(())
 }
