@@ -10,8 +10,8 @@ Found by a model testing a record of clients under faults.
 `Transaction::statement` in `crates/engine/src/transaction/mod.rs` calls `snapshot_now`, and so `check_fresh`, for each statement, even if the transaction has its snapshot already.
 
 ## Fix
-Freshness is demanded only of a transaction that has no snapshot yet. The catalog is amended from the newest that the replica has. What reads beyond the snapshot, such as a sequence, is still refused.
-A snapshot that is used while its node is the writer may have seen that term's commits in the catalog, and ends with the term as any transaction on a writer does.
+A request of a transaction that has its snapshot waits ten seconds longer for the replica to be fresh, which outlasts a failover. A longer outage still ends it. The first fix let it read on from a late replica, which ignored revocations (W5100).
+A snapshot that is used while its node is the writer ends with that term, as any transaction on a writer does.
 
 ## Test
-`a_late_replica_goes_on_with_a_snapshot_that_it_has_and_refuses_a_new_one`, in `crates/server/tests/server/roles.rs`.
+`a_snapshot_on_a_late_replica_waits_for_the_writer_and_reads_nothing_meanwhile`, in `crates/server/tests/server/roles.rs`.

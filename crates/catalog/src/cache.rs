@@ -140,7 +140,7 @@ impl CatalogCache {
             base = self.committed(txn, snapshot).await?;
         }
         if base.origin != Origin::of(snapshot) {
-            let latest = txn.latest_known().sql()?;
+            let latest = txn.latest().sql()?;
             let newest = self.committed(txn, &latest).await?;
             base.confirm_no_oid_reused(&newest)?;
             let mut amended = Catalog::amended(Sources { in_snapshot: base, newest });

@@ -77,11 +77,16 @@ impl Client {
     /// still, so only a later word from the writer shows that it is fresh (R10). If none comes in
     /// time, or the future is dropped before it does, their statements fail with `Stale`.
     pub fn admit_requests(&self) -> impl Future<Output = ()> {
+        self.admit_requests_waiting(Duration::ZERO)
+    }
+
+    /// The same, but it waits so much `longer` than until the replica counts as late.
+    pub fn admit_requests_waiting(&self, longer: Duration) -> impl Future<Output = ()> {
         let now = self.engine().host.now();
         self.0.arrived.store(now.as_nanos(), Relaxed);
         async move {
             if !self.engine().is_writer() {
-                self.engine().await_freshness(now).await;
+                self.engine().await_freshness(now, longer).await;
             }
         }
     }
@@ -200,6 +205,10 @@ impl Client {
     /// The same, or its open transaction held an advisory lock then.
     pub fn has_lost_advisory_lock(&self) -> bool {
         self.has_lost_session_lock() || self.owner().has_lost_transaction_lock()
+    }
+
+    pub fn holds_advisory_lock(&self) -> bool {
+        self.owner().holds_advisory_lock()
     }
 
     /// Releases a session-level lock once. Returns false if the session did not hold it.

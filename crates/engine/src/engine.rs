@@ -320,10 +320,11 @@ impl Engine {
     }
 
     /// Returns once [`Self::check_fresh`] would pass, or the replica is too stale to be waited for.
-    pub(crate) async fn await_freshness(&self, arrived: Instant) {
+    pub(crate) async fn await_freshness(&self, arrived: Instant, longer: std::time::Duration) {
         self.pages.hasten_freshness(arrived);
         let is_settled = || (self.is_fresh_since(arrived) || self.is_writer()).then_some(());
-        while let Some(patience) = self.replica_lag().and_then(|lag| MAX_LAG.checked_sub(lag))
+        while let Some(patience) =
+            self.replica_lag().and_then(|lag| (MAX_LAG + longer).checked_sub(lag))
             && !patience.is_zero()
             && self.host.timeout(patience, wait_until(&self.refreshed, is_settled)).await.is_none()
         {

@@ -156,6 +156,11 @@ impl Server {
         self.shared.node.backends().iter().for_each(|it| it.interrupt(Interrupt::CutOff));
     }
 
+    /// Closes the connections that a writer which may have a successor misleads even while they are idle.
+    pub fn send_dependants_away(&self) {
+        self.shared.node.end_dependent_sessions();
+    }
+
     /// Says whether this node has been unable to serve for some time. A client that may take it for the
     /// writer then loses its connection with the next refusal, or it would retry here without end.
     pub fn set_stranded(&self, is_stranded: bool) {

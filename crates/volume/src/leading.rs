@@ -335,6 +335,8 @@ impl LeaderDriver<'_> {
     /// commits go on as soon as storage answers again.
     fn watch_for_isolation(&mut self) {
         self.isolation.tick();
+        self.node.shared_status.lock().unconfirmed =
+            self.publisher.is_some() && self.isolation.is_unconfirmed();
         let cut_off = self.publisher.is_some()
             && self.isolation.is_cut_off(&self.node.shared_status.lock().other_databases);
         let was_cut_off = std::mem::replace(&mut self.node.shared_status.lock().cut_off, cut_off);
@@ -574,8 +576,9 @@ impl LeaderDriver<'_> {
         }
         self.replica.retention.handle_disks(false, 0);
         self.gauges.clear();
-        let SharedStatus { status, cut_off, .. } = &mut *self.node.shared_status.lock();
-        *cut_off = false;
+        let SharedStatus { status, cut_off, unconfirmed, .. } =
+            &mut *self.node.shared_status.lock();
+        (*cut_off, *unconfirmed) = (false, false);
         status.role = Role::Replica;
         status.fleet = None;
         status.replicas = Vec::new();

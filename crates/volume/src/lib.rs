@@ -147,6 +147,11 @@ impl Volume {
         self.0.shared_status.lock().cut_off
     }
 
+    /// Whether this is such a writer, or would be if it knew of any node that could have succeeded it.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.0.shared_status.lock().unconfirmed
+    }
+
     /// Whether this is a replica that could not read a page which it lacks.
     pub fn is_without_storage(&self) -> bool {
         let shared = self.0.shared_status.lock();

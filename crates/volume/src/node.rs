@@ -45,6 +45,7 @@ pub struct SharedStatus {
     pub fresh_as_of: Option<Instant>,
     pub lease_end: Instant,
     pub cut_off: bool,
+    pub unconfirmed: bool,
     /// The revision of the last state that this node recorded as a leader.
     pub recorded: Revision,
     /// How many copies of the first group have answered lately.

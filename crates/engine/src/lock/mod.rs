@@ -101,6 +101,11 @@ impl Owner {
         self.state.lock().named.iter().all(|held| held.request.mode == LockMode::AccessShare)
     }
 
+    pub fn holds_advisory_lock(&self) -> bool {
+        let state = self.state.lock();
+        !state.session.is_empty() || state.has_advisory_transaction_lock()
+    }
+
     /// Whether its open transaction held an advisory lock when this node stopped being the writer.
     pub fn has_lost_transaction_lock(&self) -> bool {
         let state = self.state.lock();
@@ -113,6 +118,12 @@ impl Owner {
         set.add(&*self.written);
         let named = &self.state.lock().named;
         set.add_buffer(named, named.capacity());
+    }
+}
+
+impl OwnerState {
+    fn has_advisory_transaction_lock(&self) -> bool {
+        self.named.iter().any(|it| matches!(it.name, LockName::Advisory { .. }))
     }
 }
 
@@ -364,7 +375,7 @@ impl Locks {
             // Its transaction can commit nothing now.
             self.release_awaited(owner, &mut state, 0);
             owner.revoked.fetch_or(!state.session.is_empty(), Relaxed);
-            if state.named.iter().any(|it| matches!(it.name, LockName::Advisory { .. })) {
+            if state.has_advisory_transaction_lock() {
                 state.revoked_in = Some(state.clearings);
             }
         }

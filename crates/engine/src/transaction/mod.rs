@@ -251,7 +251,7 @@ impl Transaction {
     /// so far, and no later ones. The call is cheap. Take table locks first.
     #[inline]
     pub fn statement(&mut self) -> Result<Snapshot> {
-        let latest = self.snapshot_to_go_on()?;
+        let latest = self.snapshot_now()?;
         if self.isolation == Isolation::ReadCommitted {
             return Ok(latest);
         }
@@ -270,32 +270,18 @@ impl Transaction {
         self.snapshot_now()
     }
 
-    /// Like [`Self::latest`], for the catalog that amends the one in the transaction's snapshot.
-    pub fn latest_known(&mut self) -> Result<Snapshot> {
-        self.reach.leave_snapshot();
-        self.snapshot_to_go_on()
-    }
-
-    /// A late replica refuses only the transactions that have no snapshot to go on from (R10).
-    #[inline]
-    fn snapshot_to_go_on(&mut self) -> Result<Snapshot> {
-        if self.fixed.is_some() { self.snapshot_of_view() } else { self.snapshot_now() }
+    /// Whether it has one snapshot for all its statements, which a failure would lose.
+    pub fn keeps_snapshot(&self) -> bool {
+        self.fixed.is_some()
     }
 
     #[inline]
     fn snapshot_now(&mut self) -> Result<Snapshot> {
         let fresh = if self.writer.is_none() { self.client.check_fresh() } else { Ok(()) };
-        let snapshot = self.snapshot_of_view()?;
+        self.refresh()?;
         if self.writer.is_none() {
             fresh?;
         }
-        Ok(snapshot)
-    }
-
-    /// The newest that this node has, however late it is.
-    #[inline]
-    fn snapshot_of_view(&mut self) -> Result<Snapshot> {
-        self.refresh()?;
         self.seen.add_commit(self.view.catalog_commit);
         Ok(self.newest(self.writes.stamp()))
     }

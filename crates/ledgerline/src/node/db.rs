@@ -126,6 +126,9 @@ impl Db {
             } else {
                 self.volume.is_without_storage().then_some("this replica cannot reach storage")
             };
+            if self.volume.is_unconfirmed() {
+                self.server.send_dependants_away();
+            }
             self.server.refuse_logins(refusal);
             if refusal.is_none() && self.engine.check_readable().is_ok() {
                 last_served = Instant::now();

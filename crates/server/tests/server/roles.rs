@@ -235,15 +235,37 @@ async fn a_former_writer_that_stays_unable_to_serve_sends_its_clients_to_connect
 }
 
 #[tokio::test]
-async fn a_late_replica_goes_on_with_a_snapshot_that_it_has_and_refuses_a_new_one() {
+async fn a_snapshot_on_a_late_replica_waits_for_the_writer_and_reads_nothing_meanwhile() {
     let (writer, replica) = writer_and_replica().await;
-    let mut report = replica.raw().await;
-    report.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM t").await;
-    writer.raw().await.query("INSERT INTO t VALUES (2); CREATE TABLE later (id int)").await;
+    let (mut report, mut hasty) = (replica.raw().await, replica.raw().await);
+    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM t";
+    report.query(begin).await;
+    hasty.query(begin).await;
+    hasty.query("SET LOCAL statement_timeout = 1500").await;
+    writer.raw().await.query("INSERT INTO t VALUES (2)").await;
     writer.volume.leave_unanswered(&replica.engine);
-    assert_eq!(report.query("TABLE t").await, "T, (1), SELECT 1, ready T");
-    assert_eq!(report.query("COMMIT").await, "COMMIT, ready I");
-    assert_eq!(report.query("TABLE t").await, "ERROR 57P03, ready I");
+    let fail_over = async {
+        assert!(hasty.query("TABLE t").await.starts_with("ERROR 57"));
+        writer.volume.promote(&replica.engine);
+    };
+    let (answer, ()) = tokio::join!(report.query("TABLE t"), fail_over);
+    assert!(answer.starts_with("T, (1), SELECT 1"), "{answer}");
+}
+
+#[tokio::test]
+async fn a_writer_in_doubt_ends_only_the_sessions_that_rely_on_it_while_idle() {
+    let writer = Node::writer();
+    let mut bystander = writer.raw().await;
+    bystander.query("CREATE TABLE t (id int); BEGIN; LOCK t").await;
+    for sql in
+        ["SELECT pg_advisory_lock(1)", "BEGIN; SELECT pg_advisory_xact_lock(2)", "LISTEN news"]
+    {
+        let client = writer.client().await;
+        client.batch_execute(sql).await.unwrap();
+        writer.server.send_dependants_away();
+        until(async || client.is_closed()).await;
+    }
+    assert_eq!(bystander.query("COMMIT").await, "COMMIT, ready I");
 }
 
 #[tokio::test]

@@ -194,6 +194,14 @@ impl SharedState {
         }
     }
 
+    /// Ends the sessions that listen or hold an advisory lock, as the term may be over unnoticed.
+    pub fn end_dependent_sessions(&self) {
+        self.notifications.end_all_listeners();
+        for backend in self.backends().iter().filter(|it| it.client.holds_advisory_lock()) {
+            backend.interrupt(Interrupt::CutOff);
+        }
+    }
+
     /// Whether the volume has a catalog that this node can read.
     pub async fn has_catalog(&self) -> bool {
         let mut txn = self.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);

@@ -96,7 +96,12 @@ impl Session {
         if !self.is_active && self.wait_ended_by != Some(Interrupt::Cancel) {
             backend.forget_cancel();
         }
-        let wait = backend.interruptible(backend.client.admit_requests());
+        // A refusal would end the snapshot, and going on would miss revocations, so it waits out a failover.
+        const FAILOVER_WAIT: Duration = Duration::from_secs(10);
+        let has_snapshot =
+            self.cx.txn.keeps_snapshot() && !matches!(self.block, super::Block::Failed);
+        let longer = if has_snapshot { FAILOVER_WAIT } else { Duration::ZERO };
+        let wait = backend.interruptible(backend.client.admit_requests_waiting(longer));
         let outcome = match self.statement_timeout() {
             Some(limit) => timeout(limit, wait).await,
             None => Ok(wait.await),

@@ -1,7 +1,7 @@
 //! When a writer whose epoch nobody confirms should send its clients away.
 //!
-//! No answer rests on this, since such a writer can neither commit nor read. Its clients gain by
-//! leaving only if there is another writer to find.
+//! Such a writer can neither commit nor read, so most clients gain by leaving only if there is another
+//! writer to find. Those that listen or hold an advisory lock must go as soon as there may be one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,6 +42,10 @@ impl Isolation {
         }
     }
 
+    pub fn is_unconfirmed(&self) -> bool {
+        self.now - self.confirmed >= CUT_OFF_AFTER
+    }
+
     /// `registered` names the other database nodes, as the metadata store last listed them.
     pub fn is_cut_off(&self, registered: &BTreeSet<String>) -> bool {
         let follows =
@@ -50,7 +54,6 @@ impl Isolation {
         let recent = self.followed.iter().filter(|(_, at)| **at + STRANGER_AFTER > self.confirmed);
         let mut rivals = registered.iter().chain(recent.map(|(name, _)| name));
         let unconfirmed_for = self.now - self.confirmed;
-        unconfirmed_for >= STRANGER_AFTER
-            || unconfirmed_for >= CUT_OFF_AFTER && !rivals.all(follows)
+        unconfirmed_for >= STRANGER_AFTER || self.is_unconfirmed() && !rivals.all(follows)
     }
 }

@@ -157,6 +157,10 @@ impl Queue {
         }
     }
 
+    pub fn end_all_listeners(&self) {
+        self.listeners.lock().all.values().for_each(|it| it.close(Interrupt::ListenerDeposed));
+    }
+
     /// Ends the sessions that listen to a writer whose term is over. Nothing else would tell their
     /// clients that the notifications now go elsewhere.
     pub fn end_deposed_listeners(&self) {
