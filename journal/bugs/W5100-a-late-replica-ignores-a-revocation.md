@@ -10,7 +10,7 @@ It came with the mend of A8. Before that, the statement got `57P03`.
 `snapshot_to_go_on` and `latest_known`, in `engine/src/transaction/mod.rs`, skip the check of freshness once the snapshot is fixed. So `CatalogCache::reload` takes rights from a catalog of any age.
 
 ## Fix
-None yet.
+Every statement needs a fresh replica again. A transaction with a snapshot waits for that instead (A8).
 
 ## Test
-`checks/known-bugs/W5100-a-late-replica-ignores-a-revocation.py`, which is expected to fail.
+`a_snapshot_on_a_late_replica_waits_for_the_writer_and_reads_nothing_meanwhile`, in `crates/server/tests/server/roles.rs`.

@@ -10,7 +10,7 @@ It came with the mend that keeps sessions through a stall. Before that, the firs
 `Isolation::is_cut_off`, in `volume/src/leading/isolation.rs`, waits 30 s if it knows of no rival, even for sessions that hold advisory locks.
 
 ## Fix
-None yet.
+Holders of advisory locks, and listeners, are ended after 1.5 s without a confirmation, as before. Only the other sessions are spared.
 
 ## Test
-`checks/known-bugs/W5101-two-sessions-hold-one-advisory-lock.py`, which is expected to fail.
+`a_writer_in_doubt_ends_only_the_sessions_that_rely_on_it_while_idle`, in `crates/server/tests/server/roles.rs`.
