@@ -18,9 +18,10 @@ use crate::{
 
 /// The key of the catalog's header. It sorts before every object, whose key is its oid.
 pub(crate) const HEADER_KEY: &[u8] = &[0];
-/// These keep the header, which every commit of DDL writes, to a kilobyte or two.
+/// These keep the header, which every commit of DDL writes, to a kilobyte or two. After a large change it
+/// lists up to as many more objects as a node would otherwise have to read.
 const MAX_RECENT_STEPS: usize = 64;
-const MAX_RECENT_OBJECTS: usize = 256;
+const RECENT_OBJECTS: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,13 +58,14 @@ impl Header {
         }
     }
 
-    /// The header that replaces this one when a change to these objects commits.
-    pub(crate) fn followed_by(self, next: Position, objects: Vec<Oid>) -> Header {
-        let mut listed = 0;
+    /// The header that replaces this one when a change to these objects commits, in a catalog that had
+    /// `existing` objects.
+    pub(crate) fn followed_by(self, next: Position, objects: Vec<Oid>, existing: usize) -> Header {
+        let (mut listed, most) = (0, RECENT_OBJECTS + existing + objects.len());
         let steps = [Step { from: self.generation, objects }].into_iter().chain(self.recent);
         let recent = steps.take(MAX_RECENT_STEPS).take_while(|step| {
             listed += step.objects.len();
-            listed <= MAX_RECENT_OBJECTS
+            listed <= most
         });
         Header { recent: recent.collect(), ..Header::new(next) }
     }
@@ -155,7 +157,9 @@ impl Catalog {
         let Some(Sources { newest, .. }) = &self.sources else { return Ok(()) };
         let seen = self.unchanged();
         let schema = seen.relation(table).map(|table| table.schema);
-        if newest.relation(table) == seen.relation(table)
+        let versions = seen.relation(table).zip(newest.relation(table));
+        if (newest.relation(table) == seen.relation(table)
+            || versions.is_some_and(|(was, is)| has_only_renamed_indexes(was, is)))
             && schema.is_none_or(|it| newest.schema_name(it) == seen.schema_name(it))
             && newest.references_to(table) == seen.references_to(table)
             && seen.has_same_partitions(newest, table)
@@ -168,9 +172,26 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
-    /// Keeps a SERIALIZABLE transaction from committing writes after a change to this object.
+    /// Keeps a SERIALIZABLE transaction from committing writes after a change to this object, or after another
+    /// has taken its name, as an overload or in another schema.
     pub fn note_read(&self, txn: &mut Transaction, object: Oid) {
         txn.note_catalog_read(&self.database.key(object));
+        if let Some(name) = self.object(object).and_then(|it| self.key_of_name(it)) {
+            txn.note_catalog_read(&name);
+        }
+    }
+
+    /// The key that stands for a function's or a type's name. Nothing is stored there. Whoever takes
+    /// the name deletes the key, which is a write for those who have noted it as read.
+    pub(crate) fn key_of_name(&self, object: &Object) -> Option<Vec<u8>> {
+        let name = match object {
+            _ if object.schema().is_some_and(|it| self.is_temporary(it)) => return None,
+            Object::Function(it) => &it.name,
+            Object::Enum(it) => &it.name,
+            Object::Domain(it) => &it.name,
+            _ => return None,
+        };
+        Some([b"\0name", &self.database.0.to_be_bytes()[..], name.as_bytes()].concat())
     }
 
     /// Fails with 40001 if a call would not do what it did in the transaction's snapshot.
@@ -208,17 +229,6 @@ impl Catalog {
             return Err(altered_concurrently());
         }
         Ok(())
-    }
-
-    /// Call with an error from reading a row that may be newer than the snapshot. A label that this
-    /// catalog lacks looks like damage, but a retry will know it.
-    #[cold]
-    pub fn blame_new_labels(&self, error: SqlError) -> SqlError {
-        let mut tables = self.user_relations();
-        match error.state == ledgerline_value::state::DATA_CORRUPTED {
-            true => tables.find_map(|it| self.confirm_same_labels(it).err()).unwrap_or(error),
-            false => error,
-        }
     }
 
     /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
@@ -358,6 +368,16 @@ fn has_renamed_label(was: &EnumType, is: &EnumType) -> bool {
     was.labels.iter().any(|label| names.get(&label.rank) != Some(&&label.name))
 }
 
+/// A write can name an index only as a constraint, so the names of the others change nothing for it.
+fn has_only_renamed_indexes(was: &Relation, is: &Relation) -> bool {
+    let (mut undone, Some(old)) = (is.clone(), was.table()) else { return false };
+    let indexes = undone.table_mut().into_iter().flat_map(|table| &mut table.indexes);
+    for (index, old) in indexes.zip(&old.indexes).filter(|(it, _)| it.constraint.is_none()) {
+        index.name.clone_from(&old.name);
+    }
+    undone == *was
+}
+
 pub fn altered_concurrently() -> SqlError {
     error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change")
         .with_hint("The transaction might succeed if retried.")
@@ -403,7 +423,7 @@ pub async fn adopt_superuser(engine: &Arc<Engine>, user: &str, password: &str) -
     let snapshot = txn.statement().sql()?;
     let header = read_header(&mut txn, &snapshot).await?;
     let position = header.position();
-    let header = header.followed_by(position, vec![BOOTSTRAP_SUPERUSER]);
+    let header = header.followed_by(position, vec![BOOTSTRAP_SUPERUSER], 0);
     let key = BOOTSTRAP_SUPERUSER.to_be_bytes();
     let stored = txn.get(&snapshot, TreeId::CATALOG, &key).await.sql()?;
     let Some(Object::Role(role)) = stored.map(|bytes| decode(&bytes)).transpose()? else {

@@ -4,9 +4,11 @@
 //! [`Appender`], goes out in [`Action::Send`], and comes back as [`Action::Durable`].
 
 mod appender;
+mod archive_lag;
 mod fleet_events;
 mod gauges;
 mod handover;
+mod isolation;
 mod room;
 mod snapshots;
 mod stewardship;
@@ -35,9 +37,11 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use self::appender::{Appender, InFlight};
+use self::archive_lag::ArchiveLag;
 use self::fleet_events::FleetEvents;
 use self::gauges::Gauges;
 use self::handover::{HandOver, HandOverReply, Retirement};
+use self::isolation::Isolation;
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
 use crate::claim::{Claim, ClaimId, Registrations};
@@ -59,9 +63,6 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// added, up to [`SLOWEST_CLAIM`], since a slow store would be as slow for the next.
 const RECORD_TIMEOUT_IN_RECOVERY: Duration = Duration::from_secs(4);
 const SLOWEST_CLAIM: Duration = Duration::from_secs(30);
-/// A writer that has heard from neither storage nor the metadata store for this long is about to
-/// have a successor, and nobody will be able to tell it so.
-const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
 /// With room for fewer batches than this, a commit that fits one may be refused, as it must find room for
 /// its rows and for their leaves too.
 const SHORTAGE_BATCHES: u64 = 3;
@@ -120,13 +121,13 @@ struct LeaderDriver<'a> {
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
     lease_end: Instant,
-    /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
-    unconfirmed_for: Duration,
+    isolation: Isolation,
     hand_over: Option<HandOver>,
     retirement: Option<Retirement>,
     restoration: Restoration,
     gauges: Gauges,
     fleet_events: FleetEvents,
+    archive_lag: ArchiveLag,
 }
 
 /// Holds the claimed epoch until it is lost or given up.
@@ -177,13 +178,17 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         in_flight: VecDeque::new(),
         first_reply: None,
         lease_end: Instant::default(),
-        unconfirmed_for: Duration::ZERO,
+        isolation: Isolation::default(),
         hand_over: None,
         retirement: None,
         restoration: Restoration::NotNeeded,
         gauges: Gauges::new(&host.metrics),
         fleet_events: FleetEvents::default(),
+        archive_lag: ArchiveLag::default(),
     };
+    if handed_over {
+        driver.replica.succession.handle_hand_back();
+    }
     driver.leader.kept_cuts = config.kept_cuts;
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());
@@ -266,6 +271,7 @@ impl LeaderDriver<'_> {
                 link.send(codec::encode(&Notice::NotLeader));
             }
             Input::Probe(link, probe) => {
+                self.isolation.handle_probe(&probe);
                 self.advance_hand_over(&link, &probe);
                 let latest_round = self.leader.latest_round();
                 match &self.publisher {
@@ -284,9 +290,10 @@ impl LeaderDriver<'_> {
             }
             Input::StoreAnswered => {
                 self.leader.handle_store_answer(now);
-                (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
+                self.isolation.handle_confirmation();
+                self.restoration = Restoration::NotNeeded;
             }
-            Input::StoreEmptied => self.handle_emptied_store(),
+            Input::StoreEmptied => self.handle_emptied_store(now),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
             Input::EpochLost if self.hand_over.is_some() => self.drain(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),
@@ -311,7 +318,8 @@ impl LeaderDriver<'_> {
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
         }
-        self.cannot_grow.store(self.leader.headroom() == 0 && self.store_is_away(), Relaxed);
+        self.cannot_grow
+            .store(self.leader.headroom() == 0 && self.node.status().cannot_record(), Relaxed);
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
         let state = self.leader.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
@@ -321,20 +329,13 @@ impl LeaderDriver<'_> {
         Flow::Continue(())
     }
 
-    /// One slow write, or an election in the store, does not count. A load that outruns the volume's
-    /// growth then only waits a moment.
-    fn store_is_away(&self) -> bool {
-        let shared_status = self.node.shared_status.lock();
-        shared_status.status.metadata_unreachable
-            || shared_status.failed_writes.lasting_error().is_some()
-    }
-
-    /// Reports this writer as cut off once nobody has confirmed its epoch for [`CUT_OFF_AFTER`]. It
+    /// Reports this writer as cut off once it may have a successor that nobody can tell it of. It
     /// keeps the epoch: if the metadata store is down for everyone, there can be no successor, and
     /// commits go on as soon as storage answers again.
     fn watch_for_isolation(&mut self) {
-        self.unconfirmed_for += TICK;
-        let cut_off = self.publisher.is_some() && self.unconfirmed_for >= CUT_OFF_AFTER;
+        self.isolation.tick();
+        let cut_off = self.publisher.is_some()
+            && self.isolation.is_cut_off(&self.node.shared_status.lock().other_databases);
         let was_cut_off = std::mem::replace(&mut self.node.shared_status.lock().cut_off, cut_off);
         if cut_off && !was_cut_off {
             let name = &self.node.config.name;
@@ -452,7 +453,7 @@ impl LeaderDriver<'_> {
 
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
         self.lease_end = self.lease_end.max(until);
-        self.unconfirmed_for = Duration::ZERO;
+        self.isolation.handle_confirmation();
         self.node.shared_status.lock().lease_end = until;
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
@@ -468,6 +469,7 @@ impl LeaderDriver<'_> {
         self.replica.skip(cut.clone(), changed);
         let point = self.replica.promote();
         assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
+        self.room.exchange(now, &mut self.leader);
         let state = self.leader.state();
         tracing::info!(
             "{} is the writer of epoch {}, from {}",
@@ -492,7 +494,6 @@ impl LeaderDriver<'_> {
             room: self.room.clone(),
             cannot_grow: self.cannot_grow.clone(),
         };
-        self.room.set(self.leader.room(now));
         self.replica.compute.lead(Arc::new(appender), state.history.first_batch());
         // The engine owns the confirmer, through its log.
         let compute = Arc::downgrade(&self.replica.compute);
@@ -507,9 +508,9 @@ impl LeaderDriver<'_> {
     }
 
     fn report(&mut self, now: Instant) {
-        let fleet = self.leader.status(now);
-        let room = self.leader.room(now);
-        self.room.set(room);
+        let mut fleet = self.leader.status(now);
+        self.archive_lag.review(self.node, fleet.archive.as_mut());
+        let room = self.room.exchange(now, &mut self.leader);
         self.leader.handle_room(room.for_growth);
         // A commit is refused before it would take the last of the room, so that may never be zero.
         if fleet.short_of_room

@@ -122,6 +122,7 @@ impl Steps {
         self.handle.shares().check_commit(pages.0.lock().len())?;
         self.bytes += records.bytes();
         let need = self.need.for_bytes(records.bytes());
+        self.handle.make_room(need, &self.client).await?;
         // Nobody knows yet how many steps there will be. So a deletion that cannot finish leaves others
         // at least as much of the reserve as it has taken.
         if !self.handle.has_room_for(Need::Growth(records.bytes() as u64))
@@ -170,7 +171,7 @@ impl Steps {
         {
             self.finish(oldest).await?;
         }
-        self.handle.admit().await?;
+        self.client.unless_cancelled(self.handle.admit()).await??;
         let commit = self.order(need, |writer| writer.order_task(task, Writes::default())).await?;
         let (ordered, small_commits) = (self.handle.host.now(), self.handle.small_commits());
         self.in_flight.push_back(Step { commit, ordered, small_commits });
@@ -182,7 +183,7 @@ impl Steps {
     pub async fn merge(self, take_rows: impl FnOnce() -> Box<Commit>) -> Result<CommitNumber> {
         // The rows refer to the values that were logged, which must therefore be in earlier batches.
         self.applied().await?;
-        self.handle.room().await?;
+        self.client.unless_cancelled(self.handle.room()).await??;
         self.order(self.need, |writer| writer.order(take_rows())).await
     }
 
@@ -197,6 +198,7 @@ impl Steps {
         if handle.log.has_outgrown_groups() {
             return Err(Error::CannotGrow);
         }
+        handle.make_room(need, client).await?;
         let place = match handle.needs_place(need) {
             true => Some(client.unless_cancelled(handle.place_for_step(need)).await??),
             false => None,
@@ -211,7 +213,7 @@ impl Steps {
     /// Waits until a step is durable, and then rests if the writer is busy.
     async fn finish(&mut self, step: Step) -> Result<()> {
         let handle = &self.handle;
-        handle.wait_for_durable(step.commit).await?;
+        self.client.unless_cancelled(handle.wait_for_durable(step.commit)).await??;
         self.durable += 1;
         let now = handle.host.now();
         let others = handle.small_commits() - step.small_commits;
@@ -229,7 +231,7 @@ impl Steps {
     /// Waits until all steps so far are in batches.
     pub async fn applied(&self) -> Result<()> {
         let last = self.in_flight.back().map(|step| step.commit);
-        self.handle.progress.applied(last.unwrap_or_default()).await
+        self.client.unless_cancelled(self.handle.progress.applied(last.unwrap_or_default())).await?
     }
 
     fn gives_way(&self) -> bool {

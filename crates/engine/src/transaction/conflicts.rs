@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::rows::{Newest, Source};
 use super::seniority::{Claim, MAX_CLAIMS};
+use super::trees::NEGLECTED;
 use super::{Isolation, Transaction};
 use crate::commit::{Chunk, Commit, CommitNumber, RowKey};
 use crate::spill::Spill;
@@ -234,7 +235,8 @@ impl Reads {
         writes.all().iter().any(|write| {
             let key = writes.key(write);
             if write.tree == TreeId::DOOMED {
-                let is_drop = writes.row(write).value.is_some();
+                let (key, mark) = key.split_at(size_of::<TreeId>());
+                let is_drop = writes.row(write).value.is_some() || mark == NEGLECTED;
                 return is_drop && self.visited.iter().any(|tree| tree.key() == key);
             }
             self.contains(RowKey { tree: write.tree, key, hash: write.hash })
@@ -316,6 +318,20 @@ impl Transaction {
             reads.visited.insert(TreeId::CATALOG);
             reads.hashes.insert(RowKey::new(TreeId::CATALOG, key).hash);
         }
+    }
+
+    /// Prepares for [`Transaction::require_unwritten`], by making the rest of the transaction
+    /// SERIALIZABLE as of `snapshot`, which it has taken itself.
+    pub fn watch_commits_since(&mut self, snapshot: Snapshot) {
+        self.isolation = Isolation::Serializable;
+        let now = self.client.engine().host.now();
+        self.fixed = Some(FixedSnapshot::new(snapshot, self.isolation, now));
+    }
+
+    /// Has the commit fail if another since the snapshot has written or deleted this key. It reads nothing.
+    pub fn require_unwritten(&mut self, tree: TreeId, key: &[u8]) {
+        assert!(self.fixed.is_some() && self.notes_reads_of(tree), "no commits are watched");
+        self.note_read(RowKey::new(tree, key));
     }
 
     /// Records that the transaction's work is over. The time that its commit spends waiting from

@@ -45,11 +45,16 @@ impl Transaction {
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
     /// Returns the room in storage that the commit still needs, and what to hold until it is ordered.
     pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<(Need, Option<Turn>)> {
-        if !self.writer()?.has_room_for(Need::of(commit, 0, 0).unless_dropping(commit)) {
+        let least = Need::of(commit, 0, 0).unless_dropping(commit);
+        self.writer()?.make_room(least, &self.client).await?;
+        if !self.writer()?.has_room_for(least) {
             return Err(Error::DiskFull);
         }
         let shares = self.writer()?.shares();
         let (mut leaves, blind) = needed_leaves(&commit.writes, shares);
+        // A drop may log ahead what it is let off.
+        let for_steps =
+            least.and(Need::Growth((leaves.len() * PAGE_SIZE) as u64)).unless_dropping(commit);
         let Commit { writes, large: Some(large), .. } = commit else {
             leaves.extend(commit.writes.all().iter().filter_map(|write| write.hint.parent_id()));
             leaves.dedup();
@@ -59,7 +64,7 @@ impl Transaction {
         };
         let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
         shares.check_commit(pages)?;
-        let (mut steps, mut turn) = (self.steps(Need::Growth(0))?, None);
+        let (mut steps, mut turn) = (self.steps(for_steps)?, None);
         self.prebuild_leaves(writes, large, &mut steps).await?;
         if self.is_worth_staging(writes, large, leaves.len()) {
             let last_writes = large.sorted.iter().map(|&at| &writes.all()[at as usize]);
@@ -121,7 +126,7 @@ impl Transaction {
         }
         // The leaves that the last spill makes count too.
         let last_spill = self.trees.as_ref().map(|trees| trees.last_spill()).unwrap_or_default();
-        self.writer()?.progress.applied(last_spill).await?;
+        self.client.unless_cancelled(self.writer()?.progress.applied(last_spill)).await??;
         let positions = self.writes.last_in_order(positions);
         let (mut parts, mut start) = (Vec::new(), 0);
         while start < positions.len() {
@@ -205,7 +210,7 @@ impl Transaction {
         let turn = self.client.unless_cancelled(handle.staging_turn.clone().lock_owned()).await?;
         let mut worth_a_pass = many..usize::MAX;
         loop {
-            handle.progress.applied(handle.last_commit()).await?;
+            self.client.unless_cancelled(handle.progress.applied(handle.last_commit())).await??;
             let left = large.staged.as_ref().map_or(0, Staged::left_to_applier);
             if !worth_a_pass.contains(&left) {
                 return Ok(Some(turn));
@@ -293,7 +298,8 @@ impl Transaction {
         let (handle, watch) = (self.writer()?.clone(), Watch::new(leaves));
         // Every batch after the views that are taken below is then noted in the watch.
         let watching = Task::Watch(Arc::downgrade(&watch));
-        handle.progress.applied(handle.writer.order_task(watching, Writes::default())?).await?;
+        let watched = handle.writer.order_task(watching, Writes::default())?;
+        self.client.unless_cancelled(handle.progress.applied(watched)).await??;
 
         let sorted = Sorted { writes, positions: &large.sorted };
         let prebuilt = large.prebuilt_runs.iter().map(PrebuiltRun::rows_with_ends).collect();

@@ -82,6 +82,34 @@ async fn a_full_catalog_refuses_to_grow_and_can_be_made_smaller() {
     eve.batch_execute("CREATE TABLE small (a int, b int)").await.unwrap();
 }
 
+#[tokio::test]
+async fn more_databases_do_not_multiply_the_bound() {
+    let (node, admin) = node_with_role().await;
+    admin.batch_execute("ALTER ROLE eve CREATEDB").await.unwrap();
+    let eve = as_ordinary_role(&node).await;
+    let enter = async |database: &str| {
+        let client = connect(&format!("{} dbname={database}", node.dsn())).await.unwrap();
+        client.batch_execute("SET ROLE eve").await.unwrap();
+        client
+    };
+    let copy = |table: usize| format!("CREATE TABLE t{table} (LIKE t0 INCLUDING COMMENTS);");
+    eve.batch_execute("CREATE DATABASE model").await.unwrap();
+    let (first, more) = (comment("COLUMN t0.a", 30 << 20), String::from_iter((1..8).map(copy)));
+    enter("model")
+        .await
+        .batch_execute(&format!("CREATE TABLE t0 (a int); {first}; {more}"))
+        .await
+        .unwrap();
+    eve.batch_execute("CREATE DATABASE a TEMPLATE model").await.unwrap();
+    assert_eq!(code(eve.batch_execute("CREATE DATABASE b TEMPLATE model").await), "54000");
+
+    // There is room for one more such table, in any database.
+    eve.batch_execute(&format!("CREATE TABLE t0 (a int); {first}")).await.unwrap();
+    assert_eq!(code(eve.batch_execute(&copy(1)).await), "54000");
+    eve.batch_execute("DROP DATABASE a").await.unwrap();
+    eve.batch_execute(&copy(1)).await.unwrap();
+}
+
 /// A writer's client, and a replica that takes longer to read the catalog than a login may wait.
 async fn slow_replica_of_a_large_catalog(database: &str) -> (Node, Client, Node) {
     let node = Node::writer();
@@ -127,16 +155,24 @@ async fn a_small_change_to_a_large_catalog_does_not_keep_a_login_out() {
     assert!(reads() - whole < whole / 10, "{} pages were read, of {whole}", reads() - whole);
 }
 
-/// Known bug W64: the header lists no commit that changes over 256 objects.
+#[tokio::test]
+async fn a_change_to_many_small_objects_does_not_keep_a_login_out() {
+    log_in_after_many_schemas(|number| format!("CREATE SCHEMA s{number};")).await;
+}
+
+/// Known bug W64: the header lists only the last 64 commits.
 #[tokio::test]
 #[should_panic(expected = "the whole catalog was read")]
-async fn a_change_to_many_small_objects_does_not_keep_a_login_out() {
+async fn many_small_changes_do_not_keep_a_login_out_of_an_idle_node() {
+    log_in_after_many_schemas(|number| format!("BEGIN; CREATE SCHEMA s{number}; COMMIT;")).await;
+}
+
+async fn log_in_after_many_schemas(create: fn(usize) -> String) {
     let (_node, admin, replica) = slow_replica_of_a_large_catalog("ledgerline").await;
     until(async || connect(&replica.dsn()).await.is_ok()).await;
     let reads = || replica.engine.stats().cache_misses;
     let whole = reads();
-    let create: String = (0..300).map(|number| format!("CREATE SCHEMA s{number};")).collect();
-    admin.batch_execute(&create).await.unwrap();
+    admin.batch_execute(&String::from_iter((0..300).map(create))).await.unwrap();
     until(async || match connect(&replica.dsn()).await {
         Ok(client) => client.batch_execute("SELECT 's299'::regnamespace").await.is_ok(),
         Err(_) => false,
@@ -157,7 +193,7 @@ async fn a_node_that_has_missed_any_amount_of_ddl_finds_all_of_it() {
     };
     admin.batch_execute("CREATE TABLE t0 ()").await.unwrap();
     let mut last = 0;
-    // The header lists 64 commits, or 256 objects.
+    // The header lists 64 commits, or 256 objects more than the catalog has.
     for (commits, each) in [(1, 1), (3, 2), (64, 1), (65, 1), (1, 300), (3, 100), (1, 1)] {
         for _ in 0..commits {
             let mut sql = format!("BEGIN; ALTER TABLE t{last} ADD a int;");

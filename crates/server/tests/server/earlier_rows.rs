@@ -86,12 +86,24 @@ async fn indexes_on_what_is_now_computed_otherwise_are_rebuilt() {
     let declarations = "CREATE TYPE inside AS (a int, b int); CREATE TYPE outside AS (i inside);
         CREATE TABLE top (a int, b int) PARTITION BY LIST (a);
         CREATE TABLE turned (b int, a int); ALTER TABLE top ATTACH PARTITION turned DEFAULT;
-        CREATE FUNCTION nulls() RETURNS SETOF inside LANGUAGE sql AS 'SELECT NULL::inside'";
+        CREATE FUNCTION nulls() RETURNS SETOF inside LANGUAGE sql AS 'SELECT NULL::inside';
+        CREATE VIEW opening AS SELECT extract(epoch FROM make_timestamptz(2020, 1, 1, 0, 0, 0, '+0100')) AS at, 'earlier' AS note;
+        CREATE FUNCTION step(numeric, int) RETURNS numeric LANGUAGE sql AS 'SELECT at + $2 FROM opening';
+        CREATE AGGREGATE latest(int) (sfunc = step, stype = numeric);
+        CREATE FUNCTION since(at timestamptz = make_timestamptz(2020, 1, 1, 0, 0, 0, '+0100'))
+            RETURNS numeric LANGUAGE sql AS 'SELECT extract(epoch FROM at)';
+        CREATE FUNCTION shown(int) RETURNS text LANGUAGE sql AS 'SELECT to_jsonb($1::text::xid8)::text'";
     for changed in [
         r#"jsonb_populate_record(ROW(ROW(n, n))::outside, '{"i": {"a": 0}}')"#,
         "extract(epoch FROM make_timestamptz(2020, 1, n, 0, 0, 0, '+0100'))",
         "ROW(n, 0)::turned::top",
         "ARRAY(SELECT nulls())",
+        "SELECT at FROM opening",
+        "SELECT latest(x) FROM (VALUES (n)) v (x)",
+        "since()",
+        "to_tsvector('russian', 'счёт')",
+        "plainto_tsquery('russian', 'счёт')",
+        "shown(n)",
     ] {
         // The suffix stands for the earlier release's other answer.
         let schema = format!(

@@ -67,8 +67,12 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             item
         }
     };
-    // Lock it, and save it under its new name.
-    target::claim(cx, item, LockMode::AccessExclusive).await?;
+    // Lock it, and save it under its new name. No running statement depends on an index's.
+    let mode = match (item, kind) {
+        (Item::Index(..), ObjectIndex | ObjectTable) => LockMode::ShareUpdateExclusive,
+        _ => LockMode::AccessExclusive,
+    };
+    target::claim(cx, item, mode).await?;
     let before = cx.catalog.clone();
     match item {
         Item::Schema(oid) => {
@@ -244,6 +248,7 @@ async fn relocate(
         Item::Function(oid) => {
             let old = Function::clone(required(&catalog.function(oid))?);
             let Some((schema, name)) = place(old.schema, &old.name)? else { return Ok(()) };
+            extension::confirm_move(&catalog, &old, schema)?;
             let new = Function { schema, name, ..old };
             if function::namesake(cx, &new).is_some() {
                 return Err(function::duplicate(&new));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use ledgerline_catalog::predefined::is_predefined;
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, Catalog, Claim, DATABASE_OWNER, Database, Membership, Oid, RESHAPE, Role,
-    ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, Claim, DATABASE_OWNER, Database, Membership, Object, Oid,
+    RESHAPE, Role, ScramVerifier,
 };
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error, wire};
 use pg_query::NodeEnum;
@@ -91,7 +91,42 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterRoleStmt) -> Result
     if !sets_own_password {
         require_control(cx, oid)?;
     }
-    configure(cx, draft(cx, oid)?, &options, statement.action >= 0).await
+    let role = draft(cx, oid)?;
+    refuse_dumped_password(&role, &options)?;
+    configure(cx, role, &options, statement.action >= 0).await
+}
+
+/// The first superuser keeps this cluster's password, as it does when a backup is restored. Another
+/// cluster's would lock out the tools, and the rest of the dump. `pg_dumpall` is known by its stating
+/// every attribute beside a verifier.
+fn refuse_dumped_password(role: &Role, options: &[&DefElem]) -> Result<()> {
+    const ATTRIBUTES: [&str; 7] = [
+        "superuser",
+        "inherit",
+        "createrole",
+        "createdb",
+        "canlogin",
+        "isreplication",
+        "bypassrls",
+    ];
+    let given = |name: &str| options.iter().copied().find(|it| it.defname == name);
+    let verifier = given("password").and_then(text_option).and_then(|it| ScramVerifier::parse(&it));
+    if role.oid == BOOTSTRAP_SUPERUSER
+        && verifier.is_some()
+        && verifier != role.verifier
+        && ATTRIBUTES.iter().all(|name| given(name).is_some())
+    {
+        let name = &role.name;
+        return Err(error!(
+            FEATURE_NOT_SUPPORTED,
+            "role \"{name}\" does not take its password from a dump"
+        )
+        .with_detail("Ledgerline's own commands log in with the one in the cluster's secrets.")
+        .with_hint(
+            "Go on with the restore. To change the password, give ALTER ROLE no other option.",
+        ));
+    }
+    Ok(())
 }
 
 /// Applies options to a role and saves it. Listed members are added if `adding`, or else removed.
@@ -278,6 +313,8 @@ fn check_unused(cx: &Context, others: &[Arc<Catalog>], role: Oid) -> Result<()> 
             uses.push(format!("owner of {}", item_of(object).describe(&namer)));
         } else if object.roles_in_grants().any(|grantee| grantee == role) {
             uses.push(format!("privileges for {}", item_of(object).describe(&namer)));
+        } else if has_literal_of(object, role) {
+            uses.push(format!("named by {}", item_of(object).describe(&namer)));
         }
     }
     for table in cx.catalog.relations() {
@@ -304,6 +341,13 @@ fn check_unused(cx: &Context, others: &[Arc<Catalog>], role: Oid) -> Result<()> 
     let message = "cannot be dropped because some objects depend on it";
     Err(error!(DEPENDENT_OBJECTS_STILL_EXIST, "role \"{name}\" {message}")
         .with_detail(uses.join("\n")))
+}
+
+/// Whether any of the object's stored SQL names the role as a `regrole`.
+fn has_literal_of(object: &Object, role: Oid) -> bool {
+    let body = if let Object::Function(it) = object { it.bound.as_ref() } else { None };
+    body.is_some_and(|body| body.uses.contains(&role))
+        || super::meaning::texts(object).iter().any(|text| text.stored.uses.contains(&role))
 }
 
 pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result<()> {

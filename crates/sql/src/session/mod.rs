@@ -127,10 +127,11 @@ impl Session {
         self.cx.session.settings.statement_timeout
     }
 
-    /// Whether another session waits for one of this one's locks. It looks at every wait.
-    pub fn is_awaited(&self) -> bool {
+    /// Whether it has at most read or prepared, and no other session waits for it. It looks at every wait.
+    pub fn is_in_nobodys_way(&self) -> bool {
         let Backend { client, pid, .. } = &*self.cx.session.backend;
-        client.engine().lock_waits().iter().any(|wait| wait.blocker == *pid)
+        (self.statements_run == 0 || self.cx.txn.has_only_read())
+            && !client.engine().lock_waits().iter().any(|wait| wait.blocker == *pid)
     }
 
     /// How long the client may now be silent.
@@ -244,9 +245,10 @@ impl Session {
         self.cx.session.owed.is_canceled |= backend.forget_cancel().is_some();
         // A pool that wants the writer would keep this connection for good. Closing it sends the
         // client back to its list of hosts.
-        let demoted =
-            error.state == code::READ_ONLY_SQL_TRANSACTION && self.cx.is_on_former_writer();
-        let is_fatal = demoted || backend.is_terminated() || self.cx.catalogs.is_dropped();
+        let demoted = self.cx.sends_client_to_writer(&mut error);
+        // A failover may take a drop back, so the cache's last finding is not enough.
+        let is_dropped = error.state == code::DATABASE_DROPPED && self.cx.catalogs.is_dropped();
+        let is_fatal = demoted || backend.is_terminated() || is_dropped;
         let Failure { mut error, is_fatal } =
             backend.judge(Failure { error, is_fatal }, self.cx.is_on_former_writer());
         backend.activity.lock().has_failed = true;
