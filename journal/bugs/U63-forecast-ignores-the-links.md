@@ -18,3 +18,4 @@ A link is full for a moment, about once an hour.
 
 ## Test
 The outside check's `forecast-slow-links`, which slows each storage node's link. `checks/known-bugs/U63-forecast-ignores-the-links.py` slows one loopback that all nodes share, and is expected to fail.
+It does not always: in three later runs `status` foretold 24 to 62 s, and commits waited 12 s. Presumably the links were timed while the load filled them.

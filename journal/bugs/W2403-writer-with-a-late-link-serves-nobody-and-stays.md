@@ -12,6 +12,7 @@ Found by a model testing recovery and repair on slow links.
 ## Fix
 While its leases come late, the writer times its links with echoes, which touch no disk. If one has taken over 250 ms for 2 s, the writer's stall notice to that node says so.
 A replica that the node answers within 125 ms then counts it as lost to the writer. So slow disks, or a delay that all share, cause no failover.
+Nor does a delay while over 512 kB of log are in flight, which may be of the writer's own making.
 
 The notice has a new field, `is_link_late`, which nodes of 0.2.0 ignore.
 

@@ -188,6 +188,10 @@ impl Shipping {
         (bytes > 0).then_some(parcels)
     }
 
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
     pub fn is_bulky(&self) -> bool {
         self.sent_bytes > BULKY_BYTES
     }

@@ -19,6 +19,8 @@ use crate::relay::Frames;
 
 /// A link counts as late once it has been so for this long, since a busy moment is not worth a failover.
 const LATE_FOR: Duration = Duration::from_secs(2);
+/// More log in flight may itself be the delay, on a link with a deep buffer. One statement must depose nobody.
+const BLAMELESS_BYTES: u64 = 512 << 10;
 /// Heartbeats go around slices that have been on their way for this long.
 const QUEUED_FOR: Duration = Duration::from_millis(100);
 /// A node that has been silent for longer is not worth a second connection.
@@ -72,10 +74,11 @@ impl Leader {
     /// While leases come too late, finds out whether the links are to blame. If it is the disks, no
     /// successor would do better.
     pub(super) fn time_links(&mut self, now: Instant) {
-        if !self.is_open() || !is_due(&mut self.due.link_timing, now, STALL_NOTICE_EVERY) {
+        let Phase::Open(shipping) = &self.phase else { return };
+        if !is_due(&mut self.due.link_timing, now, STALL_NOTICE_EVERY) {
             return;
         }
-        if !self.is_lease_late(now) {
+        if !self.is_lease_late(now) || shipping.sent_bytes() > BLAMELESS_BYTES {
             self.links.retain(|node, link| {
                 (link.lateness, link.is_late) = Default::default();
                 self.state.layout.nodes.contains_key(node)

@@ -195,6 +195,18 @@ fn a_writer_whose_link_is_too_late_for_a_lease_is_replaced_by_a_replica_with_a_s
 }
 
 #[test]
+fn a_delay_that_a_large_commit_causes_deposes_nobody() {
+    play_times(1, real_sizes, async |stage| {
+        let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+        stage.sim.net().set_bandwidth(writer.id(), Direction::Outward, MB / 2);
+        delay_answers_to(stage, &[writer], 350 * MILLISECOND);
+        let lsn = stage.append(0..4 * PAGES);
+        stage.until("it ends", || stage.is_kept(lsn) || stage.epoch() > epoch).await;
+        assert_eq!(stage.epoch(), epoch);
+    });
+}
+
+#[test]
 fn commits_go_around_relays_that_cannot_reach_their_lanes() {
     let adjust = |plan: &mut Plan| {
         twelve_nodes(plan);
