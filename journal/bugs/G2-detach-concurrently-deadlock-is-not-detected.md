@@ -11,7 +11,7 @@ Found by a model testing recovery and repair.
 
 ## Fix
 The detach outwaits its rivals, as in T105, and only then asks for its locks (`lock_all_when_free`). It still commits in one step. So where transactions overlap without end,
-new ones queue for moments of 5 ms, doubling to 500. Its place in a queue fails no request with `NOWAIT` or a `lock_timeout`.
+new ones queue for moments that grow from 5 ms. Its place in a queue fails no request with `NOWAIT` or a `lock_timeout`.
 
 ## Test
 `a_deadlock_with_a_statement_that_outwaits_older_transactions_is_found`.

@@ -13,7 +13,5 @@ Found by a model testing isolation and locks.
 Where a lock or a foreign key reads a row that is newer than the snapshot, and cannot decode it after an enum's labels have changed, the error is `40001`. A retry has the labels, and
 reports real damage as such. PostgreSQL needs no retry. Refusing every write to the table after a new label was dropped as too wide.
 
-W1103's fix replaced this. The label is now read, and no retry is needed.
-
 ## Test
 `crates/sql/tests/schedules/newer_labels.txt`.

@@ -10,9 +10,9 @@ Found by a model testing isolation and locks.
 `alter` in `crates/sql/src/ddl/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102.
 
 ## Fix
-`ADD VALUE` locks no table. All versions of an enum on a node share a list of the labels added to it (`AddedLabels`), so an old plan reads a new label. That also ends W1102's `40001`.
+`ADD VALUE`, `RENAME VALUE` and changes to a composite type outwait older transactions before they ask for their tables, as a concurrent detach does (G2). They still hold those until they commit.
 
-`RENAME VALUE` and changes to a composite type still need their tables. They outwait older transactions first, as a concurrent detach does (G2).
+Locking nothing was tried, with a list of added labels that all versions of an enum shared. An old plan could then read a new label, but neither stream it (W5000) nor find it by name (W5001). That was undone.
 
 ## Test
-`crates/sql/tests/schedules/newer_labels.txt` and `online_changes.txt`.
+`crates/sql/tests/schedules/online_changes.txt`.

@@ -10,7 +10,7 @@ Found by a model retesting concurrent DDL.
 Since the fix of W1103, an old plan can read and write a new label. `record_row` in `crates/sql/src/exec/modify/capture.rs` logs that plan's description of the table, which lacks the label.
 
 ## Fix
-None yet.
+`ADD VALUE` waits for the writers of its tables again, now outside their queues (W1103). So no running write meets a label that its plan lacks.
 
 ## Test
-`checks/known-bugs/W5000-a-new-enum-label-breaks-every-slot-for-good.py`.
+`crates/sql/tests/schedules/online_changes.txt`.

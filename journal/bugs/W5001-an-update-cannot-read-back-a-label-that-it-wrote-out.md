@@ -10,7 +10,7 @@ Found by a model retesting concurrent DDL.
 The fix of W1103 has only `EnumType::by_rank`, in `crates/value/src/types.rs`, consult `AddedLabels`.
 
 ## Fix
-None yet.
+`ADD VALUE` waits for the writers of its tables again, now outside their queues (W1103). So no running write meets a label that its plan lacks.
 
 ## Test
-`checks/known-bugs/W5001-an-update-cannot-read-back-a-label-that-it-wrote-out.py`.
+`crates/sql/tests/schedules/online_changes.txt`.

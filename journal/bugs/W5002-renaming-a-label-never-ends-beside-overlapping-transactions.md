@@ -10,7 +10,7 @@ Found by a model retesting concurrent DDL.
 Since the fix of W1103 they use `lock_all_when_free`, in `crates/engine/src/lock/several.rs`. It stays in a queue for 500 ms at most, which never outlasts the holders.
 
 ## Fix
-None yet.
+The moments for which new transactions queue grow fourfold without a bound, so one of them outlasts the holders.
 
 ## Test
-`checks/known-bugs/W5002-renaming-a-label-never-ends-beside-overlapping-transactions.py`.
+`locks_that_are_taken_when_free_outlast_holders_that_always_overlap`.

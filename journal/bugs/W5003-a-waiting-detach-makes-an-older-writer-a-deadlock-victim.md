@@ -10,7 +10,7 @@ Found by a model retesting concurrent DDL.
 Since the fix of G2, `lock_all` in `crates/sql/src/ddl/access.rs` claims the definitions before it outwaits the older transactions.
 
 ## Fix
-None yet.
+The claims are gathered together with the locks on the tables, so none is held while older transactions are outwaited.
 
 ## Test
-`checks/known-bugs/W5003-a-waiting-detach-makes-an-older-writer-a-deadlock-victim.py`.
+`crates/sql/tests/schedules/online_changes.txt`.

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use ledgerline_engine::{Snapshot, Transaction};
-use ledgerline_value::{AddedLabels, Result, state};
-use rustc_hash::FxHashMap;
+use ledgerline_value::{Result, state};
 use tokio::sync::OnceCell;
 
 use crate::EngineResult;
@@ -14,7 +13,7 @@ use crate::load::load;
 use crate::oids::{Counter, Position};
 use crate::size::VolumeSizes;
 use crate::store::{Origin, read_header};
-use crate::{Catalog, DatabaseId, Oid};
+use crate::{Catalog, DatabaseId};
 use ledgerline_value::panics::Mutex;
 
 /// A statement may take its snapshot, and only ask for that catalog after more DDL has committed.
@@ -23,11 +22,10 @@ const KEPT_VERSIONS: usize = 4;
 pub struct CatalogCache {
     database: DatabaseId,
     /// The objects that are part of the program and not of the volume. Every catalog has them too.
-    pub(crate) system: &'static Catalog,
+    system: &'static Catalog,
     versions: Mutex<Versions>,
     /// Held by a load that reads every object, which takes too much to be done side by side.
     whole_load: tokio::sync::Mutex<()>,
-    added_labels: Mutex<FxHashMap<Oid, Weak<AddedLabels>>>,
     /// One for all databases. Locked before `versions`.
     pub(crate) oids: Arc<Mutex<Counter>>,
     /// One for all databases.
@@ -56,23 +54,9 @@ impl CatalogCache {
             system,
             versions: Mutex::default(),
             whole_load: Default::default(),
-            added_labels: Mutex::default(),
             oids: Arc::default(),
             volume_sizes: Arc::default(),
         }
-    }
-
-    /// Returns the list that all versions of an enum share, in this database on this node.
-    pub fn added_labels(&self, ty: Oid) -> Arc<AddedLabels> {
-        let mut all = self.added_labels.lock();
-        all.get(&ty).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if all.len() == all.capacity() {
-                all.retain(|_, labels| labels.strong_count() > 0);
-            }
-            let labels = Arc::default();
-            all.insert(ty, Arc::downgrade(&labels));
-            labels
-        })
     }
 
     /// Makes another database's, on the same node.
@@ -186,7 +170,8 @@ impl CatalogCache {
             Some(same) if same.header.generation == header.generation => same.clone(),
             other => {
                 let known = other.unwrap_or(self.system);
-                let loaded = load(txn, &snapshot, (self.database, header), known, self).await;
+                let loaded =
+                    load(txn, &snapshot, (self.database, header), known, self.system).await;
                 self.versions.lock().is_dropped =
                     loaded.as_ref().is_err_and(|error| error.state == state::DATABASE_DROPPED);
                 loaded?

@@ -13,20 +13,19 @@ use crate::EngineResult;
 use crate::encoding::{decode, plain_bytes};
 use crate::store::{HEADER_KEY, Header};
 use crate::system_sources::follow_system_changes;
-use crate::{Catalog, CatalogCache, DatabaseId, Object, Oid};
+use crate::{Catalog, DatabaseId, Object, Oid};
 
 /// The bytes of a committed catalog's objects, in the order of their oids.
 pub(crate) type Stored = Vec<(Oid, Arc<[u8]>)>;
 
-/// `known` is any committed catalog of `database`, or the one that has only the system's objects.
+/// `known` is any committed catalog of `database`, or `system`, which has only the system's objects.
 pub(crate) async fn load(
     txn: &mut Transaction,
     snapshot: &Snapshot,
     (database, header): (DatabaseId, Header),
     known: &Catalog,
-    cache: &CatalogCache,
+    system: &Catalog,
 ) -> Result<Catalog> {
-    let system = cache.system;
     let stored = match header.changed_since(known.header.generation) {
         Some(changed) => read_changed(txn, snapshot, database, &known.stored, changed).await?,
         None => read_stored(txn, snapshot, database, &known.stored).await?,
@@ -44,9 +43,6 @@ pub(crate) async fn load(
             Ok(at) => {
                 let mut object = decode(&stored[at].1)?;
                 follow_system_changes(&mut object, system)?;
-                if let Object::Enum(ty) = &mut object {
-                    Arc::make_mut(ty).added = cache.added_labels(oid);
-                }
                 Some(object)
             }
             Err(_) => system.object(oid).cloned(),

@@ -48,9 +48,6 @@ pub struct EnumType {
     pub comment: Option<String>,
     /// The enum's labels, in sort order.
     pub labels: Vec<EnumLabel>,
-    /// What [`crate::CatalogCache::added_labels`] gives for it.
-    #[serde(skip)]
-    pub added: Arc<ledgerline_value::AddedLabels>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -231,6 +231,17 @@ impl Catalog {
         Ok(())
     }
 
+    /// Call with an error from reading a row that may be newer than the snapshot. A label that this
+    /// catalog lacks looks like damage, but a retry will know it.
+    #[cold]
+    pub fn blame_new_labels(&self, error: SqlError) -> SqlError {
+        let mut tables = self.user_relations();
+        match error.state == ledgerline_value::state::DATA_CORRUPTED {
+            true => tables.find_map(|it| self.confirm_same_labels(it).err()).unwrap_or(error),
+            false => error,
+        }
+    }
+
     /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
     fn has_enum(&self, table: &Relation, test: fn(&EnumType, &EnumType) -> bool) -> bool {
         let Some(Sources { in_snapshot, newest }) = &self.sources else { return false };

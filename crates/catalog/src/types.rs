@@ -50,7 +50,6 @@ impl EnumType {
             array_oid: self.array_oid,
             name: self.name.clone(),
             labels: labels.collect(),
-            added: self.added.clone(),
         }))
     }
 }

@@ -51,7 +51,7 @@ pub use numeric::Numeric;
 pub use resolve::{
     Resolved, Signature, TypeBindings, common_type, resolve_function, resolve_operator,
 };
-pub use types::{AddedLabels, Category, CompositeType, EnumLabel, EnumType, Field, Oid, Type};
+pub use types::{Category, CompositeType, EnumLabel, EnumType, Field, Oid, Type};
 pub use typmod::{NO_TYPMOD, apply_typmod, numeric_precision_and_scale};
 pub use value::{MAX_VALUE_BYTES, Record, Text, Value};
 pub use xid_snapshot::XidSnapshot;

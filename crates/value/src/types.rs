@@ -1,6 +1,5 @@
 //! SQL types, numbered as PostgreSQL numbers them.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -407,27 +406,6 @@ pub struct EnumType {
     pub name: String,
     /// The enum's labels, in order of rank.
     pub labels: Vec<Arc<EnumLabel>>,
-    #[serde(skip)]
-    pub added: Arc<AddedLabels>,
-}
-
-/// The labels that this node has added to an enum, by rank. All versions of the type share them, since a
-/// statement that locks a row reads its newest version, which may have a label that is newer than the plan.
-#[derive(Debug, Default)]
-pub struct AddedLabels(parking_lot::Mutex<BTreeMap<Vec<u8>, Arc<EnumLabel>>>);
-
-impl AddedLabels {
-    /// It takes the place of any label of the same rank, which must have been rolled back.
-    pub fn add(&self, label: EnumLabel) {
-        self.0.lock().insert(label.rank.clone(), Arc::new(label));
-    }
-}
-
-/// They are no part of a definition.
-impl PartialEq for AddedLabels {
-    fn eq(&self, _: &AddedLabels) -> bool {
-        true
-    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -450,13 +428,10 @@ impl EnumType {
     }
 
     pub fn by_rank(&self, rank: &[u8]) -> Result<Value> {
-        let label = match self.labels.binary_search_by_key(&rank, |label| &label.rank) {
-            Ok(index) => Some(self.labels[index].clone()),
-            Err(_) => self.added.0.lock().get(rank).cloned(),
-        };
-        label
-            .map(Value::Enum)
-            .ok_or_else(|| error!(DATA_CORRUPTED, "enum {} has no label {rank:?}", self.name))
+        match self.labels.binary_search_by_key(&rank, |label| &label.rank) {
+            Ok(index) => Ok(Value::Enum(self.labels[index].clone())),
+            Err(_) => Err(error!(DATA_CORRUPTED, "enum {} has no label {rank:?}", self.name)),
+        }
     }
 }
 

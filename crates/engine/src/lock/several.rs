@@ -12,8 +12,8 @@ use super::{LockMode, LockName, Locks, Owner, Wait};
 use crate::{Error, Result};
 
 /// Transactions that overlap never leave a table free, so new ones must queue for a moment. Each such
-/// moment is twice as long as the last, between these bounds.
-const PATIENCE: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(500)];
+/// moment is four times as long as the last, so that one of them outlasts the holders.
+const FIRST_PATIENCE: Duration = Duration::from_millis(5);
 
 /// One attempt at all of the locks. Unless it succeeds, dropping it frees them.
 struct Gathering<'a> {
@@ -57,11 +57,12 @@ impl Locks {
         locks: &[(LockName, LockMode)],
     ) -> Result<()> {
         let deadline = owner.state.lock().timeout.map(|timeout| self.host.now() + timeout);
-        let mut patience = PATIENCE[0];
+        let mut patience = FIRST_PATIENCE;
         loop {
             self.outwait(owner, self.rivals(owner, term, locks)).await?;
             match self.host.timeout(patience, self.gather(owner, term, locks, 0)).await {
-                None | Some(Err((_, Error::Deadlock))) => patience = PATIENCE[1].min(patience * 2),
+                None => patience *= 4,
+                Some(Err((_, Error::Deadlock))) => {}
                 Some(outcome) => return outcome.map_err(|(_, error)| error),
             }
             if deadline.is_some_and(|deadline| self.host.now() >= deadline) {

@@ -230,3 +230,31 @@ async fn session_locks_are_counted_and_end_with_the_client() {
     drop(client);
     assert!(begin(&engine).lock(name, Exclusive, Wait::No).await.is_ok());
 }
+
+#[tokio::test]
+async fn locks_that_are_taken_when_free_outlast_holders_that_always_overlap() {
+    let engine = testing::writer();
+    let mut holder = begin(&engine);
+    holder.lock(TABLE, RowExclusive, Wait::Block).await.unwrap();
+    let mut changer = begin(&engine);
+    let change =
+        tokio::spawn(async move { changer.lock_all_when_free(&[(TABLE, Exclusive)]).await });
+    // A holder that is outwaited hands over to another. Only a long wait in the queue leaves none.
+    let mut handovers = 0;
+    loop {
+        tokio::task::yield_now().await;
+        match engine.lock_waits().first() {
+            Some(wait) if wait.name != Some(TABLE) => {
+                let mut next = begin(&engine);
+                next.lock(TABLE, RowExclusive, Wait::No).await.unwrap();
+                holder = next;
+                handovers += 1;
+                assert!(handovers < 15, "it never waits long enough");
+            }
+            Some(wait) if wait.waited > Duration::from_millis(700) => break,
+            _ => {}
+        }
+    }
+    drop(holder);
+    change.await.unwrap().unwrap();
+}

@@ -171,14 +171,15 @@ impl Context {
     async fn lock_all(&mut self, locks: TableLocks, queueing: Queueing) -> Result<()> {
         let waits = self.txn.client().count_lock_waits();
         let claims: Vec<_> = locks.claims.iter().map(|it| (it.name, it.mode)).collect();
+        // An older transaction may yet need one of the claims, so those wait with the rest.
+        if let Queueing::WhenFree = queueing {
+            self.txn.lock_all_when_free(&[&claims[..], &locks.rows].concat()).await.sql()?;
+        }
         self.txn.lock_all(&claims).await.sql()?;
         for claim in locks.claims {
             self.take_claim(claim).await?;
         }
-        match queueing {
-            Queueing::AtOnce => self.txn.lock_all(&locks.rows).await.sql()?,
-            Queueing::WhenFree => self.txn.lock_all_when_free(&locks.rows).await.sql()?,
-        }
+        self.txn.lock_all(&locks.rows).await.sql()?;
         let has_waited = self.txn.client().count_lock_waits() != waits;
         if has_waited { self.repeat_if_overtaken().await } else { Ok(()) }
     }

@@ -122,7 +122,6 @@ fn placeholders() -> TypeBindings {
             array_oid: oid + 1,
             name: name.into(),
             labels: Default::default(),
-            added: Default::default(),
         }))
     };
     TypeBindings {

@@ -1,10 +1,8 @@
 //! `CREATE TYPE … AS ENUM`, and adding and renaming labels.
 
-use std::sync::Arc;
-
-use ledgerline_catalog::{Claim, EnumLabel, EnumType, Oid, RESHAPE, Relation};
+use ledgerline_catalog::{EnumLabel, EnumType, Oid, Relation};
 use ledgerline_engine::LockMode;
-use ledgerline_value::{self as value, Result, bail, error};
+use ledgerline_value::{Result, bail, error};
 use pg_query::protobuf::{AlterEnumStmt, CreateEnumStmt, ObjectType, Token};
 
 use super::access::MAX_NAME_BYTES;
@@ -54,7 +52,6 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Resu
         acl: None,
         comment: None,
         labels: Vec::new(),
-        added: cx.catalogs.added_labels(oid),
     };
     for label in strings(&statement.vals) {
         cx.spend(ty.labels.len()).await?;
@@ -125,24 +122,21 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
             "renaming an enum label that a default, constraint, index, policy or view names",
         )?;
         ty.labels[at].name = label.clone();
-        // A statement stores and streams its rows by the names in its plan.
-        let stores_it =
-            |it: &&Arc<Relation>| it.table().is_some() && it.stores(|ty| ty.oid() == oid);
-        let tables: Vec<_> =
-            cx.catalog.user_relations().filter(stores_it).map(|it| it.oid).collect();
-        cx.lock_when_free(&tables, LockMode::Exclusive).await?;
     } else {
         let at = match statement.new_val_neighbor.as_str() {
             "" => ty.labels.len(),
             neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
         };
         insert(cx, &mut ty, at, label)?;
-        let rank = &ty.labels[at].rank;
-        cx.exec.new_labels.push((ty.oid, rank.clone()));
-        // Under the claim, no other transaction has or can commit a label of this rank.
-        cx.take_claim(Claim::on(oid, RESHAPE)).await?;
-        ty.added.add(value::EnumLabel { rank: rank.clone(), name: label.as_str().into() });
+        cx.exec.new_labels.push((ty.oid, ty.labels[at].rank.clone()));
     }
+    // A statement that locks a row reads its newest version, and streams it, by the labels in its plan.
+    let tables = cx
+        .catalog
+        .user_relations()
+        .filter(|it| it.table().is_some() && it.stores(|ty| ty.oid() == oid));
+    let tables: Vec<_> = tables.map(|it| it.oid).collect();
+    cx.lock_when_free(&tables, LockMode::Exclusive).await?;
     cx.save(ty).await
 }
 

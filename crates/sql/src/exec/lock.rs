@@ -196,7 +196,7 @@ async fn confirm_no_key_update(
     let value = run.cx.txn.newest_of_locked(tree, key).await.sql()?;
     let value = value.ok_or(Error::ConcurrentUpdate).sql()?;
     let mut newest = vec![Value::Null; layout.width];
-    layout.decode(key, &value, &mut newest)?;
+    layout.decode(key, &value, &mut newest).map_err(|it| run.cx.catalog.blame_new_labels(it))?;
     if compared.iter().all(|&column| identical(&seen[column], &newest[column])) {
         return Ok(());
     }

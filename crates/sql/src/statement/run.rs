@@ -108,7 +108,8 @@ pub(crate) fn execute_on_latest<'a>(
             run.state.is_key_action = true;
             run.take_role_for(&write.target);
         }
-        plan.write_all(run, after, None).await.map(Some)
+        let count = plan.write_all(run, after, None).await;
+        count.map(Some).map_err(|error| run.cx.catalog.blame_new_labels(error))
     });
     Box::pin(std::future::poll_fn(move |task| {
         ledgerline_value::stack::with_stack(|| future.as_mut().poll(task))
