@@ -349,6 +349,8 @@ impl Leader {
             let nodes = self.archiving.iter().flat_map(Archiving::nodes).copied();
             let overruled = self.registrations.values().filter_map(|it| it.overruled_archive);
             recovery.veto.configure(self.state.epoch, nodes.collect(), overruled.collect());
+            recovery.veto.listed_boots =
+                self.registrations.values().map(|it| (it.id, it.boot)).collect();
         }
     }
 

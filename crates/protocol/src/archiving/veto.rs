@@ -23,7 +23,7 @@ use crate::message::Report;
 use crate::metadata::Mark;
 use crate::recovery::Facts;
 use crate::status::Reason;
-use crate::{History, NodeId};
+use crate::{BootNumber, History, NodeId};
 
 /// The archive is given this long after restarts. Then recovery goes on, or asks for an operator.
 const PATIENCE_AFTER_RESTARTS: Duration = Duration::from_secs(10);
@@ -66,6 +66,10 @@ enum Objection {
 pub struct Veto {
     /// The nodes that can read the archive. There are none if the volume has no archive.
     nodes: BTreeSet<NodeId>,
+    /// The start as of which each node's settings are known.
+    pub listed_boots: BTreeMap<NodeId, BootNumber>,
+    /// Since when some node's report has been of a later start than that.
+    unlisted_since: Option<Instant>,
     /// When each node was last asked.
     asked: BTreeMap<NodeId, Instant>,
     calls: u64,
@@ -173,6 +177,9 @@ impl Veto {
         facts: Facts<'_>,
     ) -> Option<Objection> {
         let ahead = self.end_beyond(cut, facts.history);
+        if ahead.is_none() && self.awaits_listing(now, reports, facts) {
+            return Some(Objection::Unanswered);
+        }
         if ahead.is_some() || self.nodes.is_empty() {
             return ahead.map(Objection::Ahead);
         }
@@ -198,6 +205,20 @@ impl Veto {
             || has_quorums(reports, facts, is_proven)
             || self.overruled.contains(&ArchiveEnd::unknown(self.epoch, cut.lsn));
         (!may_go_on).then_some(Objection::Unknown(cut.lsn))
+    }
+
+    /// Says whether a node that has just started may have an archive of which the leader has yet to read. The
+    /// wait is bounded, since metadata that has been put back may never list that start.
+    fn awaits_listing(&mut self, now: Instant, reports: &Reports, facts: Facts<'_>) -> bool {
+        let is_unlisted = |(node, report): (&NodeId, &Report)| {
+            !self.nodes.contains(node)
+                && self.listed_boots.get(node).is_some_and(|&boot| boot < report.boot.number)
+        };
+        if !reports.iter().any(is_unlisted) || has_quorums(reports, facts, |mark, _| mark.checked) {
+            self.unlisted_since = None;
+            return false;
+        }
+        now.since(*self.unlisted_since.get_or_insert(now)) < PATIENCE_AFTER_RESTARTS
     }
 
     /// Returns the archive's end, if the log up to `cut` lacks some of it and no operator accepts that.

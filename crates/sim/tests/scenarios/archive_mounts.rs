@@ -187,3 +187,21 @@ fn the_lag_outlasts_its_writer_and_ends_with_the_outage() {
         }
     });
 }
+
+/// The copy's registrations name no archive, as after a rebuild of the metadata.
+#[test]
+fn a_node_that_starts_during_recovery_is_asked_for_the_archive_before_its_disk_counts() {
+    let plan = |plan: &mut Plan| plan.archive = Some(ArchivePlan { begins_late: true, ..FOLDER });
+    play_times(4, plan, async |stage| {
+        let (copy, storage) = (stage.copy_site().await, stage.of_kind(Kind::Storage));
+        stage.site().switch_on();
+        stage.heal_and_audit().await;
+        let last = stage.commit().await;
+        stage.until_archived(last).await;
+        stage.start_site_on(&copy);
+        stage.power_off(&storage);
+        stage.wait(stage.sim.rng().duration(5 * SECOND..6 * SECOND)).await;
+        stage.restart(&storage);
+        assert_eq!(stage.await_veto().await.lsn, last);
+    });
+}
