@@ -871,6 +871,22 @@ fn a_damaged_disk_is_kept_while_no_other_copy_has_its_commits() {
 }
 
 #[test]
+fn a_node_that_waits_with_a_damaged_disk_goes_on_once_its_files_are_moved_away() {
+    play_times(2, six_nodes, async |stage| {
+        let (node, dead) = (stage.named("a1"), ["b1", "c1", "c2"].map(|it| stage.named(it)));
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        stage.power_off(&dead);
+        node.power_off();
+        damage(&node, "manifest");
+        stage.restart(std::slice::from_ref(&node));
+        stage.wait(10 * SECOND).await;
+        node.drive().wipe();
+        stage.until("the node makes a new disk", || !node.drive().files().is_empty()).await;
+    });
+}
+
+#[test]
 fn a_damaged_disk_is_erased_only_if_what_is_whole_shows_that_the_others_have_it_all() {
     let cases: [(&[&str], _); _] = [
         (&["identity"], false),

@@ -391,7 +391,12 @@ impl Process {
         let last_cut = volume.and_then(|it| it.history.cuts().last().copied());
         let mut judged_by = last_cut.filter(|_| is_loss_accepted);
         let history = loop {
-            match condemn_guard::wait(host, &*self.meta, id, &durable, judged_by, &reason).await {
+            let waited = tokio::select! {
+                biased;
+                waited = condemn_guard::wait(host, &*self.meta, id, &durable, judged_by, &reason) => waited,
+                () = self.until_moved_away(id) => return Ok(Examined::Undecided),
+            };
+            match waited {
                 Ok(history) => break history,
                 Err(lost) if self.quarantine(lost, &durable.history, volume).await? => {
                     (is_loss_accepted, durable, judged_by) =
@@ -466,6 +471,19 @@ impl Process {
         match has_moved.into_inner() {
             true => Err(StartError::Moved(self.config.name.clone())),
             false => Ok(()),
+        }
+    }
+
+    /// Returns once an operator has taken the last of a disk's files out of the folder.
+    async fn until_moved_away(&self, disk: NodeId) {
+        const LOOK_EVERY: std::time::Duration = std::time::Duration::from_secs(1);
+        let prefix = format!("{:016x}", disk.0);
+        let is_its = |name: &String| name == IDENTITY || name.starts_with(&prefix);
+        loop {
+            self.host.sleep(LOOK_EVERY).await;
+            if self.disk.list().await.is_ok_and(|names| !names.iter().any(is_its)) {
+                return;
+            }
         }
     }
 
