@@ -123,6 +123,26 @@ async fn a_conflict_stops_at_its_transaction_until_that_is_mended_or_skipped() {
     until_answer(&ours, "SELECT last_error FROM pg_stat_subscription_stats", "").await;
 }
 
+#[tokio::test]
+async fn the_error_that_disabled_a_subscription_outlasts_its_writer() {
+    let ([source, node], [theirs, ours]) = pair(TABLE).await;
+    subscribe(&ours, &source.dsn(), "WITH (disable_on_error)").await;
+    ask(&ours, "INSERT INTO t VALUES (1)").await;
+    ask(&theirs, "INSERT INTO t VALUES (1)").await;
+    until_answer(&ours, "SELECT subenabled FROM pg_subscription", "f").await;
+    ask(&ours, "DELETE FROM t").await;
+
+    let successor = node.successor(engine_config(1 << 24));
+    let ours = successor.client().await;
+    let failing = successor.engine.host().metrics.gauge("subscriptions_failing", "");
+    until_error(&ours, "23505").await;
+    until(async || failing.get() == 1).await;
+    ask(&ours, "ALTER SUBSCRIPTION s ENABLE").await;
+    until_answer(&ours, IDS, "1").await;
+    ask(&ours, "ALTER SUBSCRIPTION s DISABLE").await;
+    until_answer(&ours, "SELECT last_error FROM pg_stat_subscription_stats", "").await;
+}
+
 /// Passes a source's messages on. While `kind` is not 0, it is made the type of the change that ends in `!`.
 async fn spoiling_proxy(source: &Node, kind: Arc<AtomicU8>) -> String {
     const TYPE_AT: usize = 25;

@@ -163,6 +163,9 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterSubscriptionStmt) -
             if subscription.is_enabled {
                 subscription.cluster = cx.txn.cluster();
                 site::claim(cx, &subscription).await?;
+                Progress { subscription: subscription.oid, table: None }
+                    .erase_error(&mut cx.txn)
+                    .await?;
             }
         }
         AlterSubscriptionSkip => options.position("lsn", &mut subscription.skipped)?,
@@ -249,13 +252,16 @@ pub(super) async fn forget_table(cx: &mut Context, table: Oid) -> Result<()> {
 }
 
 /// Carries out `disable_on_error` in a transaction of its own, unless `failed` has been altered since.
-pub(crate) async fn disable(cx: &mut Context, failed: &Subscription) -> Result<()> {
+pub(crate) async fn disable(cx: &mut Context, failed: &Subscription, error: &str) -> Result<()> {
     cx.begin();
-    attempt::run(cx, failed, |cx, failed| {
+    attempt::run(cx, &(failed, error), |cx, (failed, error)| {
         Box::pin(async move {
             match cx.catalog.subscription(failed.oid).filter(|it| it.revision == failed.revision) {
                 Some(it) => {
-                    save(cx, Subscription { is_enabled: false, ..Subscription::clone(it) }).await
+                    save(cx, Subscription { is_enabled: false, ..Subscription::clone(it) }).await?;
+                    Progress { subscription: failed.oid, table: None }
+                        .store_error(&mut cx.txn, error)
+                        .await
                 }
                 None => Ok(()),
             }

@@ -1,6 +1,6 @@
 //! Keeping one run of each enabled subscription going, for as long as this node is the writer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,9 @@ use ledgerline_source::is_passing;
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Reason, Result, SqlError};
 
+use super::progress::Progress;
 use super::receiver;
+use super::views::spell_out;
 use super::worker::{self, Status, Worker};
 use crate::ddl;
 use crate::session::{Interrupt, Session, SharedState};
@@ -130,7 +132,7 @@ impl Launcher {
 
     /// Makes one pass. Call it several times a second.
     pub async fn run(&self) -> Result<()> {
-        let mut defined = BTreeMap::new();
+        let (mut defined, mut failing) = (BTreeMap::new(), BTreeSet::new());
         if self.node.engine.is_writer() {
             let mut txn = self.node.engine.connect(0).begin(Isolation::ReadCommitted);
             let first = self.node.catalogs.newest(&mut txn).await?;
@@ -139,6 +141,10 @@ impl Launcher {
                 defined.extend(
                     catalog.subscriptions().map(|it| (it.oid, (it.clone(), catalog.clone()))),
                 );
+            }
+            for (&subscription, _) in defined.iter().filter(|(_, (it, _))| !it.is_enabled) {
+                let error = Progress { subscription, table: None }.read_error(&mut txn).await?;
+                failing.extend(error.map(|_| subscription));
             }
         }
         let mut histories = self.node.subscribers.0.lock();
@@ -160,7 +166,9 @@ impl Launcher {
                 history.run = self.start(catalog, subscription, failure.map(|it| it.position));
             }
         }
-        self.failing.set(histories.values().filter(|it| it.failure.is_some()).count() as i64);
+        failing
+            .extend(histories.iter().filter(|(_, it)| it.failure.is_some()).map(|(&oid, _)| oid));
+        self.failing.set(failing.len() as i64);
         Ok(())
     }
 
@@ -191,7 +199,7 @@ impl Launcher {
             if run.subscription.disables_on_error && stands_at_error {
                 let cx = &mut Session::in_background(&run.node, run.database.id).cx;
                 // If this fails, the next run meets the same error and tries again.
-                ddl::subscription::disable(cx, &run.subscription).await.ok();
+                ddl::subscription::disable(cx, &run.subscription, &spell_out(&error)).await.ok();
             }
             run.record(error);
         }));

@@ -11,6 +11,7 @@ use ledgerline_value::Result;
 const KEY_PREFIX: u8 = 1;
 /// Follows a position's key in that of its history.
 const HISTORY_SUFFIX: u8 = 0;
+const ERROR_SUFFIX: u8 = 1;
 const SITE_SUFFIX: u8 = u8::MAX;
 
 #[derive(Clone, Copy)]
@@ -54,6 +55,28 @@ impl Progress {
         txn.put(TreeId::SLOTS, &self.site_key(), &encode(&site)).await.sql()
     }
 
+    fn error_key(self) -> Vec<u8> {
+        [self.key(), vec![ERROR_SUFFIX]].concat()
+    }
+
+    /// Returns the error that disabled the subscription, unless it has been enabled since.
+    pub async fn read_error(self, txn: &mut Transaction) -> Result<Option<String>> {
+        let latest = txn.latest().sql()?;
+        let stored = txn.get(&latest, TreeId::SLOTS, &self.error_key()).await.sql()?;
+        stored.as_deref().map(decode).transpose()
+    }
+
+    pub async fn store_error(self, txn: &mut Transaction, error: &str) -> Result<()> {
+        txn.put(TreeId::SLOTS, &self.error_key(), &encode(&error)).await.sql()
+    }
+
+    pub async fn erase_error(self, txn: &mut Transaction) -> Result<()> {
+        match self.read_error(txn).await? {
+            Some(_) => txn.delete(TreeId::SLOTS, &self.error_key()).await.sql(),
+            None => Ok(()),
+        }
+    }
+
     pub async fn read(self, txn: &mut Transaction) -> Result<Option<SourcePosition>> {
         let latest = txn.latest().sql()?;
         let stored = txn.get(&latest, TreeId::SLOTS, &self.key()).await.sql()?;
@@ -79,6 +102,7 @@ impl Progress {
     }
 
     pub async fn erase(self, txn: &mut Transaction) -> Result<()> {
+        self.erase_error(txn).await?;
         if self.read_history(txn).await?.is_some() {
             txn.delete(TreeId::SLOTS, &self.history_key()).await.sql()?;
         }

@@ -137,26 +137,33 @@ async fn errors_rows(cx: &mut Context) -> Result<Vec<Row>> {
     let (catalog, mut rows) = (cx.catalog.clone(), Vec::new());
     for subscription in catalog.subscriptions().collect::<Vec<_>>() {
         let is_restored = super::site::is_restored(cx, subscription).await?;
-        rows.push(errors_row(cx, subscription, is_restored));
+        let progress = Progress { subscription: subscription.oid, table: None };
+        let stored = progress.read_error(&mut cx.txn).await?.filter(|_| !subscription.is_enabled);
+        rows.push(errors_row(cx, subscription, stored, is_restored));
     }
     Ok(rows)
 }
 
-fn errors_row(cx: &Context, subscription: &Subscription, is_restored: bool) -> Row {
+fn errors_row(
+    cx: &Context,
+    subscription: &Subscription,
+    stored_error: Option<String>,
+    is_restored: bool,
+) -> Row {
     let histories = cx.session.node.subscribers.0.lock();
     let history = histories.get(&subscription.oid);
-    let failure = history.and_then(|it| it.failure.as_ref()).filter(|_| may_see_secrets(cx));
+    let failure = history.and_then(|it| it.failure.as_ref());
     row![
         subscription.oid,
         &*subscription.name,
         history.map_or(0, |it| it.apply_errors),
         history.map_or(0, |it| it.copy_errors),
-        failure.map(|it| spell_out(&it.error)),
+        failure.map(|it| spell_out(&it.error)).or(stored_error).filter(|_| may_see_secrets(cx)),
         is_restored,
     ]
 }
 
-fn spell_out(error: &SqlError) -> String {
+pub(super) fn spell_out(error: &SqlError) -> String {
     let mut text = format!("{}: {}", error.state, error.message);
     for (label, part) in
         [("DETAIL", &error.detail), ("HINT", &error.hint), ("CONTEXT", &error.context)]
