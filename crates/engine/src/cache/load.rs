@@ -266,5 +266,9 @@ impl Cache {
 
 fn checked(page: Page) -> Result<Page> {
     page.check()?;
+    // The applier would take it for empty, and find otherwise only once a commit to it was ordered.
+    if page.lsn() == ledgerline_log::Lsn::ZERO && !page.is_empty() {
+        return Err(ledgerline_log::Malformed("page, which has cells and was never written").into());
+    }
     Ok(page)
 }

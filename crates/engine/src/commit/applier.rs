@@ -349,10 +349,13 @@ impl Applier {
                 own.push(RowKey::new(TreeId::DOOMED, &tree.key()), Some(&[]), Hint::default());
                 _ = slot.set(tree);
             }
-            Task::Free { root, extents, .. } => {
+            Task::Free { tree, root, extents } => {
                 plan.changes.append(root);
-                for extent in extents {
-                    space.free(extent);
+                if !space.free_if_sound(extents).await? {
+                    tracing::warn!(
+                        tree = tree.0,
+                        "a dropped tree is damaged, and keeps some pages"
+                    );
                 }
             }
             Task::Erase(pages) => self.to_erase += pages,

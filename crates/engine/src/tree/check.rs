@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 use ledgerline_log::{Page, PageId};
 
+use super::space::BitmapReader;
 use super::summary::{FirstColumn, Summary};
 use super::{ChildValue, TreeId, child, route};
 use crate::cache::{Ahead, Base};
@@ -64,7 +65,7 @@ pub(crate) async fn check_stretch(
     };
     let columns = base.cache.first_column;
     let mut unread = VecDeque::from([root]);
-    let mut seen = 0;
+    let (mut seen, mut bitmaps) = (0, BitmapReader::default());
     while let Some(mut expected) = unread.pop_front() {
         // Ask for the next leaves ahead of time, and judge this page.
         let leaves = unread.iter_mut().take_while(|next| {
@@ -81,6 +82,11 @@ pub(crate) async fn check_stretch(
         };
         let verdict = match verdict.and_then(|verdict| verdict) {
             Err(Error::Corrupt(_)) => Verdict::Bad("it is malformed, or is not of this tree"),
+            Ok(Verdict::Leaf { .. } | Verdict::Inner { .. })
+                if !bitmaps.is_used(base, expected.id).await? =>
+            {
+                Verdict::Bad("it is listed as free, and may be overwritten")
+            }
             verdict => verdict?,
         };
         let end = expected.high.map(|key| key.to_vec());

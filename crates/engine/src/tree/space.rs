@@ -99,6 +99,21 @@ pub(crate) async fn has_marks(base: &Base) -> Result<bool> {
     Ok(header.has_marks() || header.lacks_marks)
 }
 
+/// Reads the bitmaps as of one snapshot, and keeps the last.
+#[derive(Default)]
+pub(super) struct BitmapReader(Option<(usize, Vec<u8>)>);
+
+impl BitmapReader {
+    pub async fn is_used(&mut self, base: &Base, page: PageId) -> Result<bool> {
+        let (index, place) = locate(page);
+        if self.0.as_ref().is_none_or(|(kept, _)| *kept != index) {
+            let bitmap = PageId((index * REGION_PAGES) as u64);
+            self.0 = Some((index, base.read(bitmap, |it| Region::read(index, it)).await??.bits));
+        }
+        Ok(self.0.as_ref().is_some_and(|(_, bits)| is_set(bits, place)))
+    }
+}
+
 pub(crate) struct Space {
     cache: Arc<Cache>,
     /// The header as it is logged and as it is now, or `None` until it is first needed.
@@ -227,6 +242,25 @@ impl Space {
 
     pub fn free(&mut self, extent: Extent) {
         self.freed.push(extent);
+    }
+
+    /// Frees pages of a dropped tree, unless the tree is so damaged that it names one twice, or one that it
+    /// cannot own. To fail instead would halt every writer in turn, as each takes up the drop.
+    pub async fn free_if_sound(&mut self, extents: Vec<Extent>) -> Result<bool> {
+        let mut pages = Vec::from_iter(extents.iter().copied().flat_map(Extent::ids));
+        pages.sort_unstable();
+        let mut is_sound = pages.is_sorted_by(|left, right| left < right);
+        for of_region in pages.chunk_by(|&left, &right| share_a_region(left, right)) {
+            let index = locate(of_region[0]).0;
+            let first = if index == 0 { RESERVED_PAGES } else { 1 };
+            let logged = self.region(index).await?.logged.as_deref();
+            let mut places = of_region.iter().map(|&page| locate(page).1);
+            is_sound &= logged.is_some_and(|bits| places.all(|it| it >= first && is_set(bits, it)));
+        }
+        if is_sound {
+            self.freed.extend(extents);
+        }
+        Ok(is_sound)
     }
 
     /// Empties up to `most` free pages that may have contents. Call it once the batch has made all its
@@ -413,6 +447,10 @@ fn share_a_region(left: PageId, right: PageId) -> bool {
     locate(left).0 == locate(right).0
 }
 
+fn is_set(bitmap: &[u8], page: usize) -> bool {
+    bitmap[page / 8] & 1 << (page % 8) != 0
+}
+
 fn flip(bitmap: &mut [u8], page: usize) {
     bitmap[page / 8] ^= 1 << (page % 8);
 }
@@ -468,7 +506,7 @@ impl Region {
     }
 
     fn is_used(&self, page: usize) -> bool {
-        self.bits[page / 8] & 1 << (page % 8) != 0
+        is_set(&self.bits, page)
     }
 
     fn flip(&mut self, page: usize) {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use ledgerline_engine::{Config, Engine, Error, TreeId};
+use ledgerline_engine::{Config, Engine, Error, Transaction, TreeId};
 use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::{Cell, Change};
 use ledgerline_log::port::{Compute, Log, Pages, ReadError, Tails};
@@ -58,45 +58,116 @@ impl Log for UnwrittenWithCells {
     }
 }
 
-/// Known bug N153: the page is found to be damaged only once the commit is ordered, and a successor
-/// reads the same page.
-#[test]
-#[should_panic(expected = "2 writers halted")]
-fn a_commit_to_a_damaged_tree_halts_neither_the_writer_nor_its_successor() {
-    let (sim, volume) = (Sim::new(1), Arc::new(UnwrittenWithCells));
+/// The pages that are listed, each with its tree, its level and the values of its cells. The others are unwritten.
+struct Listed(Vec<(u64, u64, u8, Vec<Vec<u8>>)>);
+
+const TORN: TreeId = TreeId(100);
+
+impl Listed {
+    /// A tree whose two leaves the bitmap has as free, as after a torn batch.
+    fn with_free_leaves() -> Self {
+        let mut bitmap = vec![0; 4096];
+        bitmap[..16].fill(0xff);
+        let children = [200u32, 201].map(|it| it.to_le_bytes().to_vec()).to_vec();
+        let leaf = |id| (id, TORN.0, 0, Vec::new());
+        Self(vec![(0, 0, 0, vec![bitmap]), (TORN.0, TORN.0, 1, children), leaf(200), leaf(201)])
+    }
+}
+
+impl Pages for Listed {
+    fn read(&self, id: PageId, _: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        let (mut page, mut change) = (Page::zeroed(), Vec::new());
+        if let Some((_, tree, level, values)) = self.0.iter().find(|it| it.0 == id.0) {
+            Change(&mut change).format(*tree, *level);
+            for (slot, value) in values.iter().enumerate() {
+                let key = (TORN.0 + slot as u64).to_be_bytes();
+                Change(&mut change).insert(slot, [Cell::new(&key, value)].into_iter());
+            }
+            page.apply(Lsn(1), &change).unwrap();
+        }
+        Box::pin(async { Ok(page) })
+    }
+}
+
+/// Has a writer and then its successor try `work` and commit it. Returns how many of them halt.
+fn halts(pages: impl Pages + 'static, work: impl AsyncFn(&mut Transaction) -> bool) -> usize {
+    let (sim, pages, log) = (Sim::new(1), Arc::new(pages), Arc::new(UnwrittenWithCells));
     let halts = |&(name, epoch): &(&str, Epoch)| {
         let machine = sim.machine(name);
-        let engine = Engine::new(machine.start().host(), TINY_CACHE, volume.clone());
-        engine.skip(volume.append(Lsn(1), &[]), None);
-        engine.lead(volume.clone(), Lsn::first(epoch));
+        let engine = Engine::new(machine.start().host(), TINY_CACHE, pages.clone());
+        engine.skip(log.append(Lsn(1), &[]), None);
+        engine.lead(log.clone(), Lsn::first(epoch));
         sim.run(async {
-            let mut transaction = begin(&engine);
-            // Either step may rightly be refused.
-            if transaction.put(TreeId::CATALOG, b"b", b"").await.is_ok() {
-                transaction.commit().await.ok();
+            let attempt = async {
+                let mut transaction = begin(&engine);
+                // Either step may rightly be refused.
+                if work(&mut transaction).await {
+                    transaction.commit().await.ok();
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = attempt => {}
+                () = sim.sleep(Duration::from_secs(1)) => {}
             }
-            sim.sleep(Duration::from_secs(1)).await;
         });
         machine.halted().is_some()
     };
-    let halted = [("writer", Epoch(1)), ("successor", Epoch(2))].into_iter().filter(halts).count();
-    assert!(halted == 0, "{halted} writers halted");
+    [("writer", Epoch(1)), ("successor", Epoch(2))].into_iter().filter(halts).count()
 }
 
 #[test]
-fn a_writer_whose_record_does_not_fit_a_damaged_page_stops_and_names_it() {
-    let (sim, volume) = (Sim::new(1), Arc::new(UnwrittenWithCells));
-    let machine = sim.machine("writer");
-    let engine = Engine::new(machine.start().host(), TINY_CACHE, volume.clone());
-    engine.skip(volume.append(Lsn(1), &[]), None);
-    engine.lead(volume, Lsn::first(Epoch(1)));
+fn a_commit_to_a_damaged_tree_halts_neither_the_writer_nor_its_successor() {
+    let put = async |it: &mut Transaction| it.put(TreeId::CATALOG, b"b", b"").await.is_ok();
+    assert_eq!(halts(UnwrittenWithCells, put), 0);
+}
+
+#[test]
+fn a_dropped_tree_whose_pages_are_already_free_halts_no_writer() {
+    const DOOMED: u64 = 2;
+    let mut pages = Listed::with_free_leaves();
+    pages.0.push((DOOMED, DOOMED, 0, vec![Vec::new()]));
+    assert_eq!(halts(pages, async |_| false), 0);
+}
+
+/// Known bug N153: only the applier reads the bitmap, and by then the work is ordered.
+#[test]
+#[should_panic(expected = "2 writers halted")]
+fn a_damaged_map_of_free_pages_halts_no_writer() {
+    let pages = Listed(vec![(0, 0, 0, vec![vec![0; 7]])]);
+    let halted = halts(pages, async |it| it.create_tree().await.is_ok());
+    assert!(halted == 0, "{halted} writers halted");
+}
+
+#[tokio::test]
+async fn a_check_finds_a_page_that_is_listed_as_free() {
+    let pages = Arc::new(Listed::with_free_leaves());
+    let engine = Engine::new(ledgerline_host::real::host(None), TINY_CACHE, pages);
+    engine.skip(UnwrittenWithCells.append(Lsn(1), &[]), None);
+    engine.fresh(Instant::from_nanos(u64::MAX - 1));
+    let mut transaction = begin(&engine);
+    let snapshot = transaction.statement().unwrap();
+    let stretch = transaction.check_pages(&snapshot, TORN, b"", 10).await.unwrap();
+    assert!(stretch.bad_page.is_some_and(|it| it.id == PageId(200) && it.fault.contains("free")));
+}
+
+#[test]
+fn a_writer_that_cannot_apply_ordered_work_stops_and_names_the_damage() {
+    let (sim, log) = (Sim::new(1), Arc::new(UnwrittenWithCells));
+    let (machine, pages) = (sim.machine("writer"), Listed(vec![(0, 0, 0, vec![vec![0; 7]])]));
+    let engine = Engine::new(machine.start().host(), TINY_CACHE, Arc::new(pages));
+    engine.skip(log.append(Lsn(1), &[]), None);
+    engine.lead(log, Lsn::first(Epoch(1)));
     sim.run(async {
         let mut transaction = begin(&engine);
-        transaction.put(TreeId::CATALOG, b"b", b"").await.unwrap();
-        transaction.commit().await.unwrap();
-        sim.sleep(Duration::from_secs(1)).await;
+        tokio::select! {
+            biased;
+            created = transaction.create_tree() => assert!(created.is_err()),
+            () = sim.sleep(Duration::from_secs(1)) => {}
+        }
     });
-    assert!(machine.halted().is_some_and(|reason| reason.contains("page 1")));
+    assert!(machine.halted().is_some_and(|reason| reason.contains("map of free pages")));
 }
 
 /// A root with the fences `h`, `p` and `x`, over four leaves. The second is out of order, and the
@@ -104,7 +175,10 @@ fn a_writer_whose_record_does_not_fit_a_damaged_page_stops_and_names_it() {
 struct MisplacedKeys;
 
 impl Pages for MisplacedKeys {
-    fn read(&self, id: PageId, _: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+    fn read(&self, id: PageId, point: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        if id.0 == 0 {
+            return Listed::with_free_leaves().read(id, point);
+        }
         let children = [100u32, 101, 102, 103].map(u32::to_le_bytes);
         let keys: &[&[u8]] = match id.0 {
             1 => &[b"", b"h", b"p", b"x"],

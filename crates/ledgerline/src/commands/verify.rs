@@ -53,8 +53,8 @@ struct Table {
     database: String,
     oid: String,
     name: String,
-    /// Only its definition is checked.
-    is_view: bool,
+    /// Of a view or a partitioned table, only the definition is checked.
+    has_rows: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -123,7 +123,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let summary = format!(
         "{} tables, {} rows and index entries, in {:.1} s",
-        tables.iter().filter(|table| !table.is_view).count(),
+        tables.iter().filter(|table| table.has_rows).count(),
         HumanCount(progress.checked),
         started.elapsed().as_secs_f64()
     );
@@ -174,10 +174,15 @@ async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<
     let literal = |name: &String| format!("'{}'::pg_catalog.regclass", name.replace('\'', "''"));
     let wanted = match names {
         [] => "(c.relkind IN ('r', 'm') \
-               OR c.relkind = 'v' AND pg_catalog.pg_has_role(c.relowner, 'USAGE')) \
+               OR c.relkind IN ('v', 'p') AND pg_catalog.pg_has_role(c.relowner, 'USAGE')) \
                AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema')"
             .to_owned(),
-        names => format!("c.oid IN ({})", Vec::from_iter(names.iter().map(literal)).join(", ")),
+        names => {
+            let with_partitions = |table| {
+                format!("c.oid = {table} OR c.oid IN (SELECT relid::pg_catalog.oid FROM pg_catalog.pg_partition_tree({table}))")
+            };
+            Vec::from_iter(names.iter().map(literal).map(with_partitions)).join(" OR ")
+        }
     };
     let sql = format!(
         "SELECT c.oid, pg_catalog.format('%I.%I'::pg_catalog.text, n.nspname, c.relname), c.relkind \
@@ -187,9 +192,14 @@ async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<
     let database = session.target.database.clone();
     let prefix = if database == DATABASE { String::new() } else { format!("{database}.") };
     let table = |row: Vec<String>| match <[String; 3]>::try_from(row) {
-        Ok([oid, name, kind]) if matches!(&*kind, "r" | "m" | "v") => {
+        Ok([oid, name, kind]) if matches!(&*kind, "r" | "m" | "v" | "p") => {
             let name = format!("{prefix}{name}");
-            Ok(Table { database: database.clone(), oid, name, is_view: kind == "v" })
+            Ok(Table {
+                database: database.clone(),
+                oid,
+                name,
+                has_rows: matches!(&*kind, "r" | "m"),
+            })
         }
         Ok([_, name, _]) => bail!("{name} is not a table; to check an index, name its table"),
         Err(_) => Err(Error::Protocol.into()),

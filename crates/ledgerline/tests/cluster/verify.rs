@@ -115,6 +115,9 @@ async fn a_partition_with_two_owners_is_checked_and_one_that_cannot_be_hides_no_
     };
     let said = verify().await;
     assert!(said.contains("fares_1_amount_check") && said.contains("tips_id_check"), "{said}");
+    let named =
+        String::from_utf8(run(&mut cluster.command("verify --table fares")).await.stdout).unwrap();
+    assert!(named.contains("fares_1_amount_check") && !named.contains("tips"), "{named}");
 
     // The parent's owner gets no right from the partition's.
     query(&writer, "REVOKE ALL ON FUNCTION is_sound FROM ann").await.unwrap();

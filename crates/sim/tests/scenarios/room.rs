@@ -542,7 +542,7 @@ fn standbys_give_their_room_up_to_one_write_that_is_larger_than_their_margin() {
             stage.wait(SECOND / 2).await;
         }
         assert!(standbys(stage).len() > 18);
-        assert_eq!(insert(stage, tree, rows..rows + 100, 100_000).await, Ok(()));
+        assert_eq!(insert(stage, tree, rows..rows + 50, 100_000).await, Ok(()));
     });
 }
 

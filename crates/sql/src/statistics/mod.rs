@@ -4,7 +4,7 @@
 //! and again once the table has changed its size or the sample is old.
 
 mod sample;
-mod views;
+pub(crate) mod views;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

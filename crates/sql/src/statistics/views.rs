@@ -34,23 +34,33 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
     vec![SystemRelation::reading(12053, "pg_stats", columns, |cx| Box::pin(pg_stats(cx))).live()]
 }
 
+/// A damaged tree shows as having no pages. A view lists every table, and one must not hide the others from a dump.
+pub(crate) fn size_to_show(size: ledgerline_engine::Result<TreeSize>) -> Result<TreeSize> {
+    match size {
+        Err(ledgerline_engine::Error::Corrupt(_)) => Ok(TreeSize::default()),
+        size => size.sql(),
+    }
+}
+
 /// Measures a table, with all its partitions, or an index.
 async fn size(cx: &mut Context, oid: Oid) -> Result<Option<TreeSize>> {
     let catalog = cx.catalog.clone();
     let tables = catalog.partition_tree(oid).into_iter().filter(|it| !it.is_partitioned());
     let mut trees: Vec<_> = tables.filter_map(|it| Some(it.table()?.tree)).collect();
     trees.extend(catalog.index(oid).map(|(_, index)| index.tree));
-    let mut total = None::<TreeSize>;
+    let (mut total, mut is_damaged) = (None::<TreeSize>, false);
     for tree in trees {
-        let size = cx.txn.sample_leaves(tree, COUNTED_LEAVES, |_| {}).await.sql()?;
+        let size = size_to_show(cx.txn.sample_leaves(tree, COUNTED_LEAVES, |_| {}).await)?;
+        is_damaged |= size.pages == 0;
         let total = total.get_or_insert_default();
         (total.rows, total.pages) = (total.rows + size.rows, total.pages + size.pages);
         cx.maybe_yield().await?;
     }
     if let (Some(total), Some(relation)) = (&mut total, catalog.relation(oid))
         && let Some(sample) = cx.kept_sample(relation)
-        && sample.change(&Parts::of(cx, relation).await?) == 1.0
         && total.pages > COUNTED_LEAVES as u64
+        && !is_damaged
+        && sample.change(&Parts::of(cx, relation).await?) == 1.0
         && cx.now() < sample.taken + super::MAX_AGE
     {
         total.rows = sample.statistics.rows as u64;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::blockers::{Blocker, Watch};
 use super::totals::trees_of;
 use crate::session::SharedState;
+use crate::statistics::views::size_to_show;
 
 const SHOWN_STATEMENTS: usize = 10;
 const SHOWN_TABLES: usize = 10;
@@ -124,10 +125,10 @@ impl SharedState {
         for catalog in self.newest_catalogs(&mut txn).await? {
             for relation in catalog.user_relations() {
                 let Some(table) = relation.table() else { continue };
-                let own = txn.tree_size(table.tree).await.sql()?;
+                let own = size_to_show(txn.tree_size(table.tree).await)?;
                 let mut index_pages = 0;
                 for tree in trees_of(relation).skip(1).collect::<Vec<_>>() {
-                    index_pages += txn.tree_size(tree).await.sql()?.pages;
+                    index_pages += size_to_show(txn.tree_size(tree).await)?.pages;
                 }
                 tables.push(TableSize {
                     database: catalog.database().name.clone(),

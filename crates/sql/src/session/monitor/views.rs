@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::predefined::{MONITOR, READ_ALL_STATS};
-use ledgerline_catalog::{Database, EngineResult, Relation};
+use ledgerline_catalog::{Database, Relation};
 use ledgerline_engine::TreeId;
 use ledgerline_log::page::PAGE_SIZE;
 use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, datetime};
@@ -15,6 +15,7 @@ use super::tally::TreeCounts;
 use super::tally::TreeEvent::{Delete, IndexRow, IndexScan, Insert, SeqRow, SeqScan, Update};
 use super::totals::{DatabaseCounts, Gathered, StatementKey, trees_of};
 use crate::Context;
+use crate::statistics::views::size_to_show;
 use crate::system_object::function::{oid, text};
 use crate::system_object::relation::Row;
 use crate::system_object::{Function, SystemRelation, builtins, row};
@@ -277,7 +278,7 @@ async fn tables(cx: &mut Context) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     for relation in catalog.user_relations() {
         let Some(table) = relation.table() else { continue };
-        let live = cx.txn.tree_size(table.tree).await.sql()?.rows;
+        let live = size_to_show(cx.txn.tree_size(table.tree).await)?.rows;
         let counts =
             sum(trees_of(relation).filter_map(|tree| trees.get(&(cx.catalog.database_id(), tree))));
         let events = [SeqScan, SeqRow, IndexScan, IndexRow, Insert, Update, Delete];
