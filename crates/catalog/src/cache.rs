@@ -4,15 +4,17 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use ledgerline_engine::{Snapshot, Transaction};
-use ledgerline_value::{Result, state};
+use ledgerline_value::{AddedLabels, Result, state};
+use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
 use crate::EngineResult;
 use crate::amend::Sources;
 use crate::load::load;
 use crate::oids::{Counter, Position};
+use crate::size::VolumeSizes;
 use crate::store::{Origin, read_header};
-use crate::{Catalog, DatabaseId};
+use crate::{Catalog, DatabaseId, Oid};
 use ledgerline_value::panics::Mutex;
 
 /// A statement may take its snapshot, and only ask for that catalog after more DDL has committed.
@@ -21,12 +23,15 @@ const KEPT_VERSIONS: usize = 4;
 pub struct CatalogCache {
     database: DatabaseId,
     /// The objects that are part of the program and not of the volume. Every catalog has them too.
-    system: &'static Catalog,
+    pub(crate) system: &'static Catalog,
     versions: Mutex<Versions>,
     /// Held by a load that reads every object, which takes too much to be done side by side.
     whole_load: tokio::sync::Mutex<()>,
+    added_labels: Mutex<FxHashMap<Oid, Weak<AddedLabels>>>,
     /// One for all databases. Locked before `versions`.
     pub(crate) oids: Arc<Mutex<Counter>>,
+    /// One for all databases.
+    pub(crate) volume_sizes: Arc<Mutex<VolumeSizes>>,
 }
 
 #[derive(Default)]
@@ -51,13 +56,33 @@ impl CatalogCache {
             system,
             versions: Mutex::default(),
             whole_load: Default::default(),
+            added_labels: Mutex::default(),
             oids: Arc::default(),
+            volume_sizes: Arc::default(),
         }
+    }
+
+    /// Returns the list that all versions of an enum share, in this database on this node.
+    pub fn added_labels(&self, ty: Oid) -> Arc<AddedLabels> {
+        let mut all = self.added_labels.lock();
+        all.get(&ty).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if all.len() == all.capacity() {
+                all.retain(|_, labels| labels.strong_count() > 0);
+            }
+            let labels = Arc::default();
+            all.insert(ty, Arc::downgrade(&labels));
+            labels
+        })
     }
 
     /// Makes another database's, on the same node.
     pub fn sibling(&self, database: DatabaseId) -> CatalogCache {
-        CatalogCache { database, oids: self.oids.clone(), ..CatalogCache::new(self.system) }
+        CatalogCache {
+            database,
+            oids: self.oids.clone(),
+            volume_sizes: self.volume_sizes.clone(),
+            ..CatalogCache::new(self.system)
+        }
     }
 
     pub fn database(&self) -> DatabaseId {
@@ -115,7 +140,7 @@ impl CatalogCache {
             base = self.committed(txn, snapshot).await?;
         }
         if base.origin != Origin::of(snapshot) {
-            let latest = txn.latest().sql()?;
+            let latest = txn.latest_known().sql()?;
             let newest = self.committed(txn, &latest).await?;
             base.confirm_no_oid_reused(&newest)?;
             let mut amended = Catalog::amended(Sources { in_snapshot: base, newest });
@@ -161,8 +186,7 @@ impl CatalogCache {
             Some(same) if same.header.generation == header.generation => same.clone(),
             other => {
                 let known = other.unwrap_or(self.system);
-                let loaded =
-                    load(txn, &snapshot, (self.database, header), known, self.system).await;
+                let loaded = load(txn, &snapshot, (self.database, header), known, self).await;
                 self.versions.lock().is_dropped =
                     loaded.as_ref().is_err_and(|error| error.state == state::DATABASE_DROPPED);
                 loaded?

@@ -8,6 +8,7 @@ mod archive_lag;
 mod fleet_events;
 mod gauges;
 mod handover;
+mod isolation;
 mod room;
 mod snapshots;
 mod stewardship;
@@ -40,6 +41,7 @@ use self::archive_lag::ArchiveLag;
 use self::fleet_events::FleetEvents;
 use self::gauges::Gauges;
 use self::handover::{HandOver, HandOverReply, Retirement};
+use self::isolation::Isolation;
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
 use crate::claim::{Claim, ClaimId, Registrations};
@@ -61,9 +63,6 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// added, up to [`SLOWEST_CLAIM`], since a slow store would be as slow for the next.
 const RECORD_TIMEOUT_IN_RECOVERY: Duration = Duration::from_secs(4);
 const SLOWEST_CLAIM: Duration = Duration::from_secs(30);
-/// A writer that has heard from neither storage nor the metadata store for this long is about to
-/// have a successor, and nobody will be able to tell it so.
-const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
 /// With room for fewer batches than this, a commit that fits one may be refused, as it must find room for
 /// its rows and for their leaves too.
 const SHORTAGE_BATCHES: u64 = 3;
@@ -107,6 +106,8 @@ struct LeaderDriver<'a> {
     recording_since: Option<Instant>,
     claim_took: Duration,
     links: Links,
+    /// For [`Action::SendAside`].
+    side_links: Links,
     inputs: mpsc::Sender<Input>,
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
@@ -120,8 +121,7 @@ struct LeaderDriver<'a> {
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
     lease_end: Instant,
-    /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
-    unconfirmed_for: Duration,
+    isolation: Isolation,
     hand_over: Option<HandOver>,
     retirement: Option<Retirement>,
     restoration: Restoration,
@@ -151,6 +151,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     }
     *node.role.lock() = RoleState::Leading(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
+    let inbox = Arc::new(inbox);
     let mut driver = LeaderDriver {
         node,
         replica,
@@ -165,7 +166,8 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         version,
         recording_since: None,
         claim_took: took.min(SLOWEST_CLAIM),
-        links: Links::new(host.clone(), Arc::new(inbox)),
+        links: Links::new(host.clone(), inbox.clone()),
+        side_links: Links::new(host.clone(), inbox),
         inputs,
         batches,
         pace: Arc::default(),
@@ -176,7 +178,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         in_flight: VecDeque::new(),
         first_reply: None,
         lease_end: Instant::default(),
-        unconfirmed_for: Duration::ZERO,
+        isolation: Isolation::default(),
         hand_over: None,
         retirement: None,
         restoration: Restoration::NotNeeded,
@@ -184,6 +186,9 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         fleet_events: FleetEvents::default(),
         archive_lag: ArchiveLag::default(),
     };
+    if handed_over {
+        driver.replica.succession.handle_hand_back();
+    }
     driver.leader.kept_cuts = config.kept_cuts;
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());
@@ -266,6 +271,7 @@ impl LeaderDriver<'_> {
                 link.send(codec::encode(&Notice::NotLeader));
             }
             Input::Probe(link, probe) => {
+                self.isolation.handle_probe(&probe);
                 self.advance_hand_over(&link, &probe);
                 let latest_round = self.leader.latest_round();
                 match &self.publisher {
@@ -284,9 +290,10 @@ impl LeaderDriver<'_> {
             }
             Input::StoreAnswered => {
                 self.leader.handle_store_answer(now);
-                (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
+                self.isolation.handle_confirmation();
+                self.restoration = Restoration::NotNeeded;
             }
-            Input::StoreEmptied => self.handle_emptied_store(),
+            Input::StoreEmptied => self.handle_emptied_store(now),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
             Input::EpochLost if self.hand_over.is_some() => self.drain(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),
@@ -311,7 +318,8 @@ impl LeaderDriver<'_> {
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
         }
-        self.cannot_grow.store(self.leader.headroom() == 0 && self.store_is_away(), Relaxed);
+        self.cannot_grow
+            .store(self.leader.headroom() == 0 && self.node.status().cannot_record(), Relaxed);
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
         let state = self.leader.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
@@ -321,20 +329,13 @@ impl LeaderDriver<'_> {
         Flow::Continue(())
     }
 
-    /// One slow write, or an election in the store, does not count. A load that outruns the volume's
-    /// growth then only waits a moment.
-    fn store_is_away(&self) -> bool {
-        let shared_status = self.node.shared_status.lock();
-        shared_status.status.metadata_unreachable
-            || shared_status.failed_writes.lasting_error().is_some()
-    }
-
-    /// Reports this writer as cut off once nobody has confirmed its epoch for [`CUT_OFF_AFTER`]. It
+    /// Reports this writer as cut off once it may have a successor that nobody can tell it of. It
     /// keeps the epoch: if the metadata store is down for everyone, there can be no successor, and
     /// commits go on as soon as storage answers again.
     fn watch_for_isolation(&mut self) {
-        self.unconfirmed_for += TICK;
-        let cut_off = self.publisher.is_some() && self.unconfirmed_for >= CUT_OFF_AFTER;
+        self.isolation.tick();
+        let cut_off = self.publisher.is_some()
+            && self.isolation.is_cut_off(&self.node.shared_status.lock().other_databases);
         let was_cut_off = std::mem::replace(&mut self.node.shared_status.lock().cut_off, cut_off);
         if cut_off && !was_cut_off {
             let name = &self.node.config.name;
@@ -363,6 +364,10 @@ impl LeaderDriver<'_> {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.leader.state().layout, to, frame);
                 }
+                Some(Action::SendAside { to, frame }) => {
+                    self.gauges.count_message(frame.len());
+                    self.side_links.send(&self.leader.state().layout, to, frame);
+                }
                 Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
@@ -379,6 +384,7 @@ impl LeaderDriver<'_> {
                 Some(Action::Adopted) => {
                     let state = self.leader.state();
                     self.links.prune(&state.layout);
+                    self.side_links.prune(&state.layout);
                     *self.pace.lock() = self.leader.pace();
                     self.node.reader.set_map(Map {
                         epoch: state.epoch,
@@ -447,12 +453,12 @@ impl LeaderDriver<'_> {
 
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
         self.lease_end = self.lease_end.max(until);
-        self.unconfirmed_for = Duration::ZERO;
+        self.isolation.handle_confirmation();
         self.node.shared_status.lock().lease_end = until;
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             publisher.confirmer.handle_lease(until);
-            let stalled_for = self.leader.waited(self.node.host.now());
+            let stalled_for = self.leader.hindered_for(self.node.host.now());
             publisher.send(publisher::Input::Confirmed { round, stalled_for });
         }
     }

@@ -251,7 +251,7 @@ impl Transaction {
     /// so far, and no later ones. The call is cheap. Take table locks first.
     #[inline]
     pub fn statement(&mut self) -> Result<Snapshot> {
-        let latest = self.snapshot_now()?;
+        let latest = self.snapshot_to_go_on()?;
         if self.isolation == Isolation::ReadCommitted {
             return Ok(latest);
         }
@@ -270,13 +270,32 @@ impl Transaction {
         self.snapshot_now()
     }
 
+    /// Like [`Self::latest`], for the catalog that amends the one in the transaction's snapshot.
+    pub fn latest_known(&mut self) -> Result<Snapshot> {
+        self.reach.leave_snapshot();
+        self.snapshot_to_go_on()
+    }
+
+    /// A late replica refuses only the transactions that have no snapshot to go on from (R10).
+    #[inline]
+    fn snapshot_to_go_on(&mut self) -> Result<Snapshot> {
+        if self.fixed.is_some() { self.snapshot_of_view() } else { self.snapshot_now() }
+    }
+
     #[inline]
     fn snapshot_now(&mut self) -> Result<Snapshot> {
         let fresh = if self.writer.is_none() { self.client.check_fresh() } else { Ok(()) };
-        self.refresh()?;
+        let snapshot = self.snapshot_of_view()?;
         if self.writer.is_none() {
             fresh?;
         }
+        Ok(snapshot)
+    }
+
+    /// The newest that this node has, however late it is.
+    #[inline]
+    fn snapshot_of_view(&mut self) -> Result<Snapshot> {
+        self.refresh()?;
         self.seen.add_commit(self.view.catalog_commit);
         Ok(self.newest(self.writes.stamp()))
     }
@@ -294,6 +313,15 @@ impl Transaction {
     /// log (R6). Call now and then while it is idle. Snapshots that are still open keep theirs.
     pub fn release_old_view(&mut self) {
         self.cold_keys.forget_probes();
+        if self.writer.is_none() && self.fixed.is_some() {
+            // A writer's view would bind it to a term, which a replica's snapshot may outlive. The view
+            // that it keeps instead is no older than that snapshot.
+            let view = self.client.view();
+            if matches!(view.state, State::Replica) {
+                self.view = view;
+            }
+            return;
+        }
         // If this fails, so does the next statement.
         _ = self.refresh();
     }
@@ -308,9 +336,14 @@ impl Transaction {
         if locks.note(owner, term, name, mode) {
             return Ok(());
         }
-        let needed = (locks.count_names(owner) + 1) * NAMED_LOCK_BYTES;
-        self.named_lock_memory.cover(needed).map_err(Error::OutOfMemory)?;
+        self.charge_for_names(1)?;
+        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
         Box::pin(locks.lock_name(owner, (term, name, mode), false, wait)).await
+    }
+
+    /// Whether it has neither written nor taken a lock that could keep a writer waiting.
+    pub fn has_only_read(&self) -> bool {
+        !self.has_writes() && self.client.owner().has_only_read_locks()
     }
 
     /// Whether it holds a lock under which no other transaction can have this one.
@@ -318,9 +351,22 @@ impl Transaction {
         self.client.owner().keeps_out(name, mode)
     }
 
-    /// The other transactions that [`Transaction::lock`] would now have to wait for.
-    pub fn rivals(&self, name: LockName, mode: LockMode) -> crate::Rivals {
-        self.client.engine().locks.rivals(self.client.owner(), name, mode)
+    /// Takes several locks. Their order makes nobody the victim of a deadlock.
+    pub async fn lock_all(&mut self, wanted: &[(LockName, LockMode)]) -> Result<()> {
+        self.charge_for_names(wanted.len())?;
+        self.client.engine().locks.lock_all(self.client.owner(), self.term(), wanted).await
+    }
+
+    /// The same, but it waits for their holders outside the queues, so others are held up only for moments.
+    pub async fn lock_all_when_free(&mut self, wanted: &[(LockName, LockMode)]) -> Result<()> {
+        self.charge_for_names(wanted.len())?;
+        let locks = &self.client.engine().locks;
+        locks.lock_all_when_free(self.client.owner(), self.term(), wanted).await
+    }
+
+    fn charge_for_names(&mut self, more: usize) -> Result<()> {
+        let count = self.client.engine().locks.count_names(self.client.owner()) + more;
+        self.named_lock_memory.cover(count * NAMED_LOCK_BYTES).map_err(Error::OutOfMemory)
     }
 
     /// Marks a point to which the transaction can roll back. A savepoint need not be released.
@@ -405,7 +451,7 @@ impl Transaction {
         self.client.engine().locks.unlock_names(self.client.owner(), 0);
         self.client.owner().blocks_others.store(false, Relaxed);
         if let (Some(trees), Some(writer)) = (self.trees.take(), &self.writer) {
-            trees.into_suspects().for_each(|tree| writer.suspect(tree));
+            trees.reclaim(&writer.writer, &self.client);
         }
         (self.writes, self.departed, self.last_read, self.fixed) = Default::default();
         self.key_prefetch = None;

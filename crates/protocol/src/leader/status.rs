@@ -56,7 +56,9 @@ impl Leader {
                 }
             }
             let is_reachable = |node| self.roster.answers(now, node) || self.awaits(now, node);
-            copies.push(members.iter().filter(|member| is_reachable(member.voter.node)).count() as u8);
+            let counts =
+                |it: Segment| is_reachable(it.node) && self.roster.stuck_for(now, it).is_none();
+            copies.push(members.iter().filter(|member| counts(member.voter)).count() as u8);
         }
         let mut storage: Vec<StorageStatus> = nodes.into_values().collect();
         storage.iter_mut().for_each(|it| it.catching_up &= it.segments_behind > 0);
@@ -80,12 +82,22 @@ impl Leader {
             relays,
             early: !self.is_open() && !self.roster.has_listened(now),
             copies,
+            empty_groups: self.empty_groups(),
             storage,
             blockage,
             headroom_bytes,
             short_of_room,
             archive: self.archiving.as_ref().map(|archiving| archiving.status(now)),
         }
+    }
+
+    fn empty_groups(&self) -> Vec<usize> {
+        let Phase::Open(shipping) = &self.phase else { return Vec::new() };
+        let groups = self.state.layout.iter().map(|(group, _)| group);
+        groups
+            .filter(|&it| shipping.durable().of(it) == Lsn::ZERO)
+            .map(|it| it.0 as usize)
+            .collect()
     }
 
     pub(super) fn note_who_has_caught_up(&mut self, now: Instant) {

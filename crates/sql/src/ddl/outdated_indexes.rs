@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_catalog::{
-    Catalog, DatabaseId, EngineResult, FIRST_USER_OID, Language, Oid, StoredSql,
+    Catalog, DatabaseId, EngineResult, FIRST_USER_OID, Language, Object, Oid, StoredSql,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type};
@@ -20,7 +20,7 @@ use crate::{Context, verify};
 
 /// Release 0.2.0 erased the nested fields that the JSON lacks, and misread an offset such as `+0100`.
 /// It also made other lexemes of some words.
-const CHANGED_BUILTINS: [&str; 8] = [
+const CHANGED_BUILTINS: [&str; 13] = [
     "json_populate_record",
     "json_populate_recordset",
     "jsonb_populate_record",
@@ -29,6 +29,11 @@ const CHANGED_BUILTINS: [&str; 8] = [
     "to_tsvector",
     "json_to_tsvector",
     "jsonb_to_tsvector",
+    "to_tsquery",
+    "plainto_tsquery",
+    "phraseto_tsquery",
+    "websearch_to_tsquery",
+    "ts_headline",
 ];
 
 impl SharedState {
@@ -91,18 +96,27 @@ fn changed_words(catalog: &Catalog) -> BTreeSet<String> {
     pending.extend(reordered.map(|it| word_of(&it.name)));
 
     let mut users = BTreeMap::<String, BTreeSet<&str>>::new();
-    for function in catalog.functions().filter(|it| it.oid >= FIRST_USER_OID) {
-        let types: String = function.types().map(|ty| format!("{ty} ")).collect();
-        for word in words(&function.body).chain(words(&types)) {
-            users.entry(word).or_default().insert(&function.name);
+    let mut has_ids = false;
+    for object in catalog.objects().filter(|it| it.oid() >= FIRST_USER_OID) {
+        let Some((name, texts)) = name_and_texts(catalog, object) else { continue };
+        let types: String = object.types().iter().map(|ty| format!("{ty} ")).collect();
+        for word in texts.into_iter().flat_map(words).chain(words(&types)) {
+            users.entry(word).or_default().insert(name);
         }
+        has_ids |= object.types().iter().any(|it| it.any_part(&mut Type::is_json_string_of_digits));
         // It gave a row of nulls for a null.
-        if function.returns_set
+        if let Object::Function(function) = object
+            && function.returns_set
             && function.language == Language::Sql
             && matches!(function.returns, Type::Composite(_))
         {
-            pending.push(word_of(&function.name));
+            pending.push(word_of(name));
         }
+    }
+    // It wrote these as numbers in JSON. One may be made in one place and converted in any other.
+    if has_ids || ["xid", "xid8", "oid"].iter().any(|it| users.contains_key(*it)) {
+        let converters = users.iter().filter(|(word, _)| makes_json(word));
+        pending.extend(converters.flat_map(|(_, names)| names.iter().map(|it| word_of(it))));
     }
     let mut changed = BTreeSet::new();
     while let Some(word) = pending.pop() {
@@ -110,6 +124,27 @@ fn changed_words(catalog: &Catalog) -> BTreeSet<String> {
         changed.insert(word);
     }
     changed
+}
+
+fn makes_json(word: &str) -> bool {
+    word.contains("json") && ["to_json", "_build_", "_agg"].iter().any(|it| word.contains(it))
+}
+
+/// An object's name, with the SQL and the names that using it may run.
+fn name_and_texts<'c>(catalog: &'c Catalog, object: &'c Object) -> Option<(&'c str, Vec<&'c str>)> {
+    match object {
+        Object::Function(function) => {
+            let defaults = function.parameters.iter().flat_map(|it| &it.default).map(|it| &*it.sql);
+            let steps = function.aggregate.iter().flat_map(|it| it.routines());
+            let steps = steps.filter_map(|oid| catalog.function(oid)).map(|it| &*it.name);
+            Some((&function.name, defaults.chain(steps).chain([&*function.body]).collect()))
+        }
+        Object::Relation(it) => {
+            Some((&it.name, Vec::from_iter(it.definition().map(|view| &*view.query.sql))))
+        }
+        Object::Domain(domain) => Some((&domain.name, Vec::new())),
+        _ => None,
+    }
 }
 
 fn words(text: &str) -> impl Iterator<Item = String> {

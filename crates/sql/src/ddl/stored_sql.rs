@@ -50,12 +50,18 @@ pub(super) fn freeze(
         uses.extend(found.as_ref().map(|(oid, _)| *oid));
         Ok(found.map(|(_, name)| name))
     })?;
-    // No name tells which overload was meant, which primary key a `GROUP BY` relies on, or which enum
-    // a label is of.
+    // No name tells which overload was meant, which primary key a `GROUP BY` relies on, which enum
+    // a label is of, or what a `regnamespace` or a `regrole` means.
     let unnamed = |oid: Oid| {
         matches!(
             cx.catalog.object(oid),
-            Some(Object::Function(_) | Object::Enum(_) | Object::Domain(_))
+            Some(
+                Object::Function(_)
+                    | Object::Enum(_)
+                    | Object::Domain(_)
+                    | Object::Schema(_)
+                    | Object::Role(_)
+            )
         ) || cx.catalog.index(oid).is_some()
     };
     uses.extend(bound.iter().filter(|oid| unnamed(**oid)));
