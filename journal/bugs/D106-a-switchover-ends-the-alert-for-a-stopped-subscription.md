@@ -11,7 +11,7 @@ Found by a model testing what the deployment assumes.
 `Launcher::run` in crates/sql/src/session/subscriber/launcher.rs counts failures that this process remembers. The disabling is stored, but not its reason, and a new writer never runs a disabled subscription.
 
 ## Fix
-None yet.
+The commit that disables a subscription stores the error beside its position, under a key that 0.2.0 does not read. Enabling or dropping it erases that. The alert no longer goes by instance.
 
 ## Test
-`checks/known-bugs/D106-a-switchover-ends-the-alert-for-a-stopped-subscription.py`, which is expected to fail.
+`the_error_that_disabled_a_subscription_outlasts_its_writer` in `crates/server/tests/server/subscriptions.rs`.

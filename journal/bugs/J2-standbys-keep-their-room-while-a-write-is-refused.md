@@ -10,7 +10,10 @@ Found by a model testing storage nodes.
 `SpareRoom::evicts` (`crates/protocol/src/standby/room.rs`) acts only at a fixed margin of two journals and a sixteenth. `Leader::room` (`leader/status.rs`) does not count the standbys' bytes as room, and a refusal in `commit/room.rs` is never told to the leader. So any commit larger than the margin is refused first. By reading, the default `zone-out` does the same while a zone is out.
 
 ## Fix
-None yet.
+A write that lacks room tells the leader how much it needs, and standbys must leave that free for 30 s. The write waits while a node that lacks the room has a standby, or is removing one.
+
+## Cost
+A write that fits in no case can cost the standbys too, and its refusal comes some seconds later: 20 at most, if the metadata store is away.
 
 ## Test
-`checks/known-bugs/J2-standbys-keep-their-room-while-a-write-is-refused.py`, which is expected to fail.
+`standbys_give_their_room_up_to_one_write_that_is_larger_than_their_margin` in `crates/sim/tests/scenarios/room.rs`.

@@ -10,7 +10,7 @@ Found by a model testing storage nodes.
 `Need::unless_dropping` (`crates/engine/src/commit/room.rs`) lets a drop through only up to `MAX_DROP_BYTES`, 1 MB, and the drop's own writes to the catalog count against that. By reading, so do those of `DROP SCHEMA … CASCADE` over many tables.
 
 ## Fix
-None yet.
+A drop may log two more pages for each tree that it drops, if what it writes outside the catalog is within the old limit. What it logs ahead is let off too.
 
 ## Test
-`checks/known-bugs/J5-nearly-full-storage-refuses-drop-and-truncate.py`, which is expected to fail.
+`a_truncation_of_many_trees_works_when_nothing_else_does_but_carries_no_load_with_it` in `crates/engine/tests/engine/room.rs`.

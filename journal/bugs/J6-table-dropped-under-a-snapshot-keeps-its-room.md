@@ -10,7 +10,10 @@ Found by a model testing storage nodes.
 new with pinned versions (df5707cf). The merge under the pin turns the layers' `freed_pages` into `pinned` bytes. `frees_enough` (`crates/storage/src/background/plan.rs`) lowers its threshold from 1/4 to 1/64 as the disk fills, but pinned bytes go by `is_worth_folding`. That wants 1/4 unless the spare room is exactly zero, so it stops as soon as any is spare.
 
 ## Fix
-None yet.
+Versions that readers have let go count by the same sliding share as freed pages.
+
+## Cost
+A disk with less spare than half of what it holds rewrites segments sooner after long snapshots.
 
 ## Test
-`checks/known-bugs/J6-table-dropped-under-a-snapshot-keeps-its-room.py`, which is expected to fail.
+`a_tree_that_is_dropped_under_a_snapshot_gives_its_room_back_once_that_ends` in `crates/sim/tests/scenarios/room.rs`.

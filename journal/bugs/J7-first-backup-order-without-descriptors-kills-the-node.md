@@ -10,7 +10,7 @@ Found by a model testing storage nodes.
 `THREADS` in `crates/host/src/real/objects.rs` is a runtime that is built on first use, with `expect`. `urgent.rs` and `network.rs` build theirs in the same way. A replica that took over while out of descriptors did not crash (one try).
 
 ## Fix
-None yet.
+The store's threads start when it is opened, as the node starts. All three runtimes start through `LazyRuntime`, which returns the error and can be tried again. Without the urgent thread, links use the shared ones.
 
 ## Test
-`checks/known-bugs/J7-first-backup-order-without-descriptors-kills-the-node.py`, which is expected to fail.
+`crates/host/tests/descriptors.rs`.

@@ -6,10 +6,11 @@ Found by a model reading the project's records.
 `status` and alerts understate trouble. A writer that takes over while the object store is down counts the archive's lag from zero, so `ArchiveBehind` clears for a minute (`docs/runbook.md`). With etcd 3.4.16 and a limited role, no refused compaction was reported, and that alert has never met an etcd that refuses (`journal/running-out.md`). With only `--etcd`, and that down, `status --json` says `writable: false` while commits go on (`journal/unlanded-work.md`).
 
 ## Cause
-As above. It has not been traced further.
+Only the object store knew how far earlier writers had come.
 
 ## Fix
-None yet.
+A writer whose archive is behind notes in the metadata since when, and its successor reports from there. The alert no longer goes by instance. With the metadata store away too, the lag is still only a lower bound.
+`status --json` already has `writable_is_known`. The report about etcd 3.4.16 was not examined.
 
 ## Test
-`checks/known-bugs/N109-a-takeover-forgets-the-archives-lag.py`, which is expected to fail.
+`the_lag_outlasts_its_writer_and_ends_with_the_outage` in `crates/sim/tests/scenarios/archive_mounts.rs`. The alert is tested in `deploy/tests/alerts.yml`.

@@ -6,10 +6,13 @@ Found by a model reading the project's records.
 A writer halts on a damaged tree to which it cannot apply a commit, and its successor can do the same. Recorded: `journal/fuzzing.md`, "Not mended"; W261.
 
 ## Cause
-As above. It has not been traced further.
+The applier halts at any error, as its work is already ordered. Every new writer takes up unfinished drops, so one damaged tree that had been dropped halted them all, with no client.
 
 ## Fix
-None yet.
+In part. A dropped tree that names a page twice, or one that is free, keeps that share of its pages. A page that has cells and was never written is refused when it is read.
+
+**Still open:** damage that only the applier meets, as in a bitmap or in a leaf that is written blind. Later commits may have read the ordered one, so it cannot be left out.
 
 ## Test
-[The known issues](../../docs/known-issues.md) names it. It is expected to fail.
+In `crates/engine/tests/engine/damage.rs`: `a_commit_to_a_damaged_tree_halts_neither_the_writer_nor_its_successor` and `a_dropped_tree_whose_pages_are_already_free_halts_no_writer`.
+`a_damaged_map_of_free_pages_halts_no_writer` is expected to fail.

@@ -9,7 +9,9 @@ Found by a model reading the project's records.
 As above. It has not been traced further.
 
 ## Fix
-None yet.
+In part. `verify` reports a page of a table or an index that is listed as free.
+
+**Still open:** the catalog's tree, the pages of long values, routines, and checks that are not immutable. To test the last would fault every old row under `expires > now()`.
 
 ## Test
-`checks/known-bugs/N156-verify-passes-a-row-that-breaks-a-check.py`, which is expected to fail.
+`a_check_finds_a_page_that_is_listed_as_free` in `crates/engine/tests/engine/damage.rs`. `checks/known-bugs/N156-verify-passes-a-row-that-breaks-a-check.py` is expected to fail.

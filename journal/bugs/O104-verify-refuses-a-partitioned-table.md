@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 `list_tables` in `crates/ledgerline/src/commands/verify.rs` knows the kinds `r`, `m` and `v`, and not `p`.
 
 ## Fix
-None yet.
+A named table is checked with its partitions. A whole run now checks a partitioned table's own definitions too.
 
 ## Test
-`checks/known-bugs/O104-verify-refuses-a-partitioned-table.py`, which is expected to fail.
+`a_partition_with_two_owners_is_checked_and_one_that_cannot_be_hides_no_other_table` in `crates/ledgerline/tests/cluster/verify.rs`.

@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 pg_dump reads `pg_class.relpages` of every relation. `size` in `crates/sql/src/statistics/views.rs` samples each tree's leaves for that, and passes `XX001` on. Any `bad_page`, and a missing object under `restore --read-only`, should do the same.
 
 ## Fix
-None yet.
+`pg_class`, the tables' statistics and the console show a tree that cannot be measured as empty. Reading the table still fails.
 
 ## Test
-`checks/known-bugs/O105-one-damaged-table-stops-every-dump.py`, which is expected to fail.
+Its script passed with the fix. No test in the suites covers it.

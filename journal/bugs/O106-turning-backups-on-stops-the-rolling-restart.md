@@ -10,8 +10,10 @@ Found by a model testing the operator's tools.
 The writer begins to archive once any registration names an archive, and `status --wait` counted its lag, which only more restarts could end.
 
 ## Fix
-While no archive has a copy of every group, `status` says so in place of the lag, and `status --wait` passes if that is the only problem. This also covers turning
-backups off, and a new URL or key. The cluster stays degraded and the lag still pages, on purpose: calling it healthy would hide a change that was left half done.
+`status --wait` passes only a healthy cluster. While the storage nodes differ in `archive` and one has started within ten minutes, the archive's problems are listed but do not count against health.
+A change that is left half done is degraded after that, and `ArchiveBehind` pages throughout. The leader prefers an archive that has every group to one of more nodes.
+
+The first fix let `status --wait` pass one degraded state. That weakened P337, and missed a lost archive.
 
 ## Test
-`a_rolling_restart_that_turns_backups_on_can_wait_after_its_first_node` in `crates/ledgerline/tests/cluster/backups.rs`.
+`a_rolling_restart_that_turns_backups_on_can_wait_after_its_first_node` in `crates/ledgerline/tests/cluster/backups.rs`, and `a_change_that_is_complete_or_abandoned_is_not_under_way` in `crates/ledgerline/src/status/archive.rs`.

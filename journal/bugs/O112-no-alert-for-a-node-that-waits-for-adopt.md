@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 `start` in `crates/ledgerline/src/node/mod.rs` serves HTTP before the node has started, and no rule looks at five copies. The same should hold for a node whose disk fails its check, or that the writer cannot reach.
 
 ## Fix
-None yet.
+`ledgerline_starting` is 1 until a node has begun its work, and `NodeDown` counts such nodes. The new `CopyMissing` fires if groups stay at five copies for any other reason.
 
 ## Test
-`checks/known-bugs/O112-no-alert-for-a-node-that-waits-for-adopt.py`, which is expected to fail.
+Two cases in `deploy/tests/alerts.yml`.

@@ -10,7 +10,7 @@ Found by a model testing the operator's tools.
 `Observer::known_nodes` (`ledgerline/src/status/observer.rs`) lets the file, read once at the start, overrule the registrations.
 
 ## Fix
-None yet.
+For the console and a running restore, the registrations overrule the file. So the console does not list a node that has never started, though `status` does.
 
 ## Test
-`checks/known-bugs/W1204-console-shows-moved-and-removed-nodes-as-down.py`, which is expected to fail.
+Its script passed with the fix. No test in the suites covers it.

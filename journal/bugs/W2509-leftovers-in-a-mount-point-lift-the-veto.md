@@ -9,15 +9,15 @@ The cluster was upgraded by the changelog's steps, and `backups --verify` passed
 The metadata records only the timeline's number, which the stray objects have too. `Archive::find_end` (`archive/src/timeline.rs`) believes them, though they have no term. The changelog does not say to empty the mount point.
 
 ## Fix
-A timeline is recorded only after it has a term. So a folder whose recorded timeline never had one lacks the archive, for recovery and for writing.
-A note outside `terms` tells that from an archive which has lost its terms, and is still continued. Recording each term in the metadata was dropped:
-a folder that is put back from its own backup would then have needed a new URL.
+Whenever a node begins to publish to a folder, it records that manifest in the metadata. Recovery does not believe a folder that ends before it.
+Writing does not go by that record, so a folder that is put back from its own backup is still continued.
 
-Leftovers that this release wrote, while the metadata had no record, have a term and are still believed. That takes a late mount at the first start after an upgrade or a rebuild.
+The first fix asked whether the folder had a term. That believed leftovers of this release, and [disowned a real archive](W3702-a-late-mount-at-an-upgrade-disowns-the-archive.md).
 
 ## Cost
-A folder gains one blank object, which 0.2.0 ignores, and recovery one listing.
+One key in the metadata, which 0.2.0 ignores, and a write of it for each term or change of publisher. Recovery reads it, and makes one more listing.
+After a reboot of most storage machines, a folder that was put back needs `overrule-archive`.
 
 ## Test
-`what_the_last_release_left_in_a_mount_point_is_not_the_archive` in `crates/archive/tests/archive/stand_ins.rs`.
-`checks/known-bugs/W2509-leftovers-after-a-rebuild-lift-the-veto.py` shows what is left, and is expected to fail.
+`what_was_archived_in_the_mount_point_does_not_lift_the_veto` in `crates/sim/tests/scenarios/archive_mounts.rs`.
+`what_the_last_release_left_in_a_mount_point_is_not_the_archive` is in `crates/archive/tests/archive/stand_ins.rs`.

@@ -11,7 +11,8 @@ That start begins timeline 1 in the bare mount point, and the metadata records i
 `Owner::timelines` in `archive/src/timeline.rs` therefore takes it for leftovers.
 
 ## Fix
-None yet, and none was tried. `status` offers a new URL as the way out.
+The metadata records which manifest the volume went on from when it first published (`protocol/src/archiving/progress.rs`). A folder without a term is refused only if it ends before that one.
+The note in the folder is gone. If 0.2.0's very last rounds went to a bare mount point, that folder ends later, and a node without the mount may still write to it. It does not lift the veto.
 
 ## Test
-`checks/known-bugs/W3702-a-late-mount-at-an-upgrade-disowns-the-archive.py`, which is expected to fail.
+`an_archive_without_terms_is_continued_though_the_first_start_came_before_its_mount` in `crates/sim/tests/scenarios/archive_mounts.rs`.

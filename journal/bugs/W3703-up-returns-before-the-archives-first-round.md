@@ -9,7 +9,7 @@ With an archive and no replica, `up --detach` returned in under 5 s, and `status
 `Status::awaits_survey` in `ledgerline/src/status/mod.rs` looks for one problem's text. `problems` in `status/archive.rs` leaves that out while it says that the writer has yet to add to the archive.
 
 ## Fix
-None yet, and none was tried. `up` should wait for the first round too.
+`up` goes by the archive's state, and not by a problem's text. It waits, for 5 s at most, until there is a survey and no gap.
 
 ## Test
-`checks/known-bugs/W3703-up-returns-before-the-archives-first-round.py`, which is expected to fail. It is undecided if every start takes over 5 s.
+Its script passed with the fix. No test in the suites covers it.

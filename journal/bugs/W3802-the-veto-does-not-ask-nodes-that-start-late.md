@@ -12,7 +12,11 @@ A rebuilt registration has no `archive` until its node starts. `Leader::configur
 A late node's report counts for the cut at once. So `Veto::judge` in `protocol/src/archiving/veto.rs` hears "no archive" from all the nodes that it knows of, and lets the cut pass.
 
 ## Fix
-None yet. The veto could wait until each node that has reported is listed with the boot of its report.
+Unless running processes vouch for the disks, the veto waits until each node that has reported is listed with the boot of its report, or is already known to have the archive.
+That also covers a listing in which no node has an archive. The wait ends after 10 s, since metadata that was put back may never list that boot.
+
+## Cost
+After a restart of most storage nodes, a cluster without an archive may open half a second later.
 
 ## Test
-`checks/known-bugs/W3802-the-veto-does-not-ask-nodes-that-start-late.py`, which is expected to fail.
+`a_node_that_starts_during_recovery_is_asked_for_the_archive_before_its_disk_counts` in `crates/sim/tests/scenarios/archive_mounts.rs`.

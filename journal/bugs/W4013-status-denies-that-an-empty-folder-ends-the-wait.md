@@ -10,7 +10,7 @@ With two dead disks it is the runbook that misleads: empty folders do not end th
 `why_unwritable` in `ledgerline/src/status/diagnose.rs` has one remedy for every `DoubtfulDisks`.
 
 ## Fix
-None yet. Start the node on an empty folder before you vouch.
+`status` says that an empty folder can be enough for one dead disk, and the runbook that several need `vouch`.
 
 ## Test
-`checks/known-bugs/W4013-status-denies-that-an-empty-folder-ends-the-wait.py`.
+Its script passed with the fix. No test in the suites covers it.

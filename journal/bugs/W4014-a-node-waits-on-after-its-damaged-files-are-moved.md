@@ -10,7 +10,7 @@ With a zone and another node started on empty folders, commits were still stoppe
 `wait` in `storage/src/condemn_guard.rs` loops on what it read at the start, and never looks at the folder again.
 
 ## Fix
-None yet. Restart the node after moving the files.
+The waiting node looks at its folder once a second, and begins again when the last of the disk's files has gone.
 
 ## Test
-`checks/known-bugs/W4014-a-node-waits-on-after-its-damaged-files-are-moved.py`.
+`a_node_that_waits_with_a_damaged_disk_goes_on_once_its_files_are_moved_away` in `crates/sim/tests/scenarios/disks.rs`.
