@@ -27,10 +27,12 @@ They were read, and not run.
 | `a_volume_without_headroom_refuses_writes…` | Looser: 8 s for 5, and the last page is written before the store turns old. |
 | `a_client_in_a_hurry…` (W577) | Looser than the expected failure: 120 s for ten tries. |
 | `a_rolling_restart_that_turns_backups_on…` | Demands less of the product: HEALTHY, not DEGRADED, while nothing is backed up. |
+| `a_writer_whose_record_does_not_fit…` | Its replacement is as exact, but `halt_on_misfit` has lost that test. |
+| `standbys_give_their_room_up_to_one_write…` | Looser: the write that must fit is 5 MB, not 10. It also checks a hopeless one. |
 | `until_memory_used` | Allows 60 s to give memory back. A leak still fails. |
 | `allowances.rs`, `long_history.rs` | As strict, but seeds that keep two cuts now reach a forgotten cut less often. |
 | `spare_nodes` | As strict, but its scenarios do not run the default `tie_grace`. |
-| `archive_damage.rs`, `drifting-clocks`, `statistics.rs`, `newer_labels.txt`, `partition_trees.txt`, `earlier_rows.rs`, those of W64, N117 and W580 | As strict or stricter. |
+| `archive_damage.rs`, `drifting-clocks`, `statistics.rs`, `newer_labels.txt`, `partition_trees.txt`, `earlier_rows.rs`, those of W64 and N117 | As strict or stricter. |
 | `certificates.rs`, `slot_readers.rs`, `generated.rs`, `generations.rs` | As exact, for behaviour that changed on purpose. |
 | D103's script, `is_far_beyond` | No assertion changed. |
 
