@@ -11,6 +11,9 @@ and take very long to use up the spare room. By the same rule, an insert that is
 None: this is open. A node cannot tell deletions from other records, so without those conditions a busy one would rewrite its segments all the time. A cure needs a layer to count what
 its records remove, or the writer to tell storage what it has refused. The first changes the disk format, and the second the protocol. Pausing the writes, or inserting in smaller parts, brings the room back.
 
+The second was tried in 27f68b4a. The leader told nodes of a refused write, and they then merged as if idle and tight. The insert stayed refused on the test's third timing, so it was taken out.
+It is worth another try: the simulator's referee did not then pass `ask_for_room` on, so that test never reached it.
+
 ## Cost
 None.
 

@@ -91,7 +91,7 @@ impl Archive {
             return Err(Error::Absent(location.url.clone(), id));
         }
         if let Some((id, progress)) = owner.published()
-            && last_manifest(&objects, id).await? < Some(progress.reached)
+            && !progress.may_end_at(last_manifest(&objects, id).await?)
         {
             return Err(Error::Absent(location.url.clone(), id));
         }

@@ -229,9 +229,7 @@ impl Transaction {
     #[inline]
     pub fn check_room(&self) -> Result<()> {
         match &self.writer {
-            Some(writer) if writer.log.room().for_growth == 0 && !writer.log.ask_for_room(1) => {
-                Err(Error::DiskFull)
-            }
+            Some(writer) if writer.log.room().for_growth == 0 => Err(Error::DiskFull),
             Some(writer) if writer.log.has_outgrown_groups() => Err(Error::CannotGrow),
             _ => Ok(()),
         }

@@ -15,11 +15,17 @@ pub struct ArchiveProgress {
     pub first: ManifestId,
     /// The newest manifest from before that one which the volume has gone on from.
     pub inherited: Option<ManifestId>,
-    /// A manifest that has been published. A folder that ends before it cannot say where the archive ends (R22).
+    /// A manifest that has been published.
     pub reached: ManifestId,
 }
 
 impl ArchiveProgress {
+    /// Says whether a folder with this last manifest can tell where the archive ends (R22). One that the volume
+    /// has left for another cannot. One that was further on when the record began can, as its mount was late.
+    pub fn may_end_at(self, last: Option<ManifestId>) -> bool {
+        last >= Some(self.reached) || self.inherited < last && last < Some(self.first)
+    }
+
     /// Returns the record as it is once `manifest` has been published. It never goes back.
     pub fn with(recorded: Option<Self>, timeline: u32, manifest: &Manifest) -> Self {
         let Manifest { id, previous, .. } = *manifest;

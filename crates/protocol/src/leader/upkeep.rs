@@ -122,7 +122,7 @@ impl Leader {
     pub(super) fn ask_to_catch_up(&mut self, now: Instant) {
         // A segment that lacks only the last moment's slices is about to have them.
         let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
-        let mut wants = catch_up::wants(now, self.facts(), newer, older);
+        let wants = catch_up::wants(now, self.facts(), newer, older);
         self.judge_progress(now, &wants);
         self.ferry(now, &wants);
         let longest_wait = match &mut self.phase {
@@ -130,13 +130,7 @@ impl Leader {
             Phase::Recovering(_) => Duration::ZERO,
         };
         let bytes_per_second = self.budget.adjust(longest_wait, !wants.is_empty());
-        for node in self.nodes_without_wanted_room(now) {
-            wants.entry(node).or_default();
-        }
-        let wanted_room = self.wanted_room.bytes(now);
-        let ask = |(node, wants)| {
-            (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants, wanted_room }))
-        };
+        let ask = |(node, wants)| (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants }));
         self.send_each(now, wants.into_iter().map(ask).collect());
     }
 

@@ -1,14 +1,16 @@
 //! The room that writes have lacked of late.
 //!
 //! A write may be larger than what the disks have spare, and no node can see that by itself. So the leader
-//! counts that much as taken: it drops standbys for it, and tells the nodes to fold what has been deleted.
+//! counts that much as taken, and drops standbys for it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
 
 use super::Leader;
 use crate::NodeId;
+use crate::layout::{Members, WRITE_QUORUM};
 use crate::message::Health;
 
 /// Long enough for a client to try again.
@@ -41,11 +43,27 @@ impl Leader {
         nodes.filter_map(|node| self.spare_bytes(now, node)).min().unwrap_or(u64::MAX)
     }
 
-    /// Returns the nodes that lack the room which is wanted.
-    pub(super) fn nodes_without_wanted_room(&self, now: Instant) -> impl Iterator<Item = NodeId> {
-        let wanted = self.wanted_room.bytes(now);
-        let nodes = self.state.layout.nodes.keys().copied().take_while(move |_| wanted > 0);
-        nodes.filter(move |&node| self.spare_bytes(now, node).is_some_and(|spare| spare <= wanted))
+    /// Estimates the room for growth that every group would have on four copies, if there were no standbys.
+    pub fn room_without_standbys(&self, now: Instant) -> u64 {
+        let groups = &self.state.layout.groups;
+        let (mut segments, mut standbys) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+        for member in groups.iter().flatten() {
+            for segment in member.segments() {
+                *segments.entry(segment.node).or_default() += 1;
+                *standbys.entry(segment.node).or_default() +=
+                    u64::from(member.standby == Some(segment));
+            }
+        }
+        let on_node = |node| {
+            let mean = self.roster.get(node)?.health.live_bytes / segments.get(&node)?;
+            Some(self.spare_bytes(now, node)?.saturating_add(mean * standbys.get(&node)?))
+        };
+        let on_quorum = |members: &Members| {
+            let mut rooms = Vec::from_iter(members.iter().filter_map(|it| on_node(it.voter.node)));
+            rooms.sort_unstable();
+            rooms.into_iter().nth_back(WRITE_QUORUM - 1).unwrap_or(0)
+        };
+        groups.iter().map(on_quorum).min().unwrap_or(0)
     }
 
     /// This is `None` unless the node answers, and has reported its room.

@@ -139,6 +139,10 @@ impl Log for WatchedLog {
         self.inner.hasten_confirmation(read_at);
     }
 
+    fn ask_for_room(&self, bytes: u64) -> bool {
+        self.inner.ask_for_room(bytes)
+    }
+
     fn room(&self) -> Room {
         self.inner.room()
     }

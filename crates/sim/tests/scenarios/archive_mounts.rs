@@ -205,3 +205,17 @@ fn a_node_that_starts_during_recovery_is_asked_for_the_archive_before_its_disk_c
         assert_eq!(stage.await_veto().await.lsn, last);
     });
 }
+
+#[test]
+fn the_archive_answers_for_a_site_whose_record_began_in_the_mount_point() {
+    play_times(2, in_a_folder, async |stage| {
+        begin_again_in_the_mount_point(stage).await;
+        stage.power_off(&stage.all());
+        for node in stage.of_kind(Kind::Storage) {
+            node.drive().restore_memos(Default::default());
+        }
+        stage.site().mount_everywhere();
+        stage.restart(&stage.all());
+        stage.until_archived(stage.commit().await).await;
+    });
+}

@@ -13,6 +13,8 @@ pub struct SharedRoom {
     for_upkeep: AtomicU64,
     /// The least room for growth on a node whose standbys take some.
     beside_standbys: AtomicU64,
+    /// A write that needs more than this is not worth a standby.
+    without_standbys: AtomicU64,
     /// The most that a write has lacked room for since the leader last looked.
     wanted: AtomicU64,
 }
@@ -32,6 +34,9 @@ impl SharedRoom {
 
     /// Returns whether standbys are in the way.
     pub fn ask_for(&self, bytes: u64) -> bool {
+        if bytes >= self.without_standbys.load(Relaxed) {
+            return false;
+        }
         self.wanted.fetch_max(bytes, Relaxed);
         bytes >= self.beside_standbys.load(Relaxed)
     }
@@ -41,6 +46,7 @@ impl SharedRoom {
         leader.handle_wanted_room(now, self.wanted.swap(0, Relaxed));
         self.set(leader.room(now));
         self.beside_standbys.store(leader.room_beside_standbys(now), Relaxed);
+        self.without_standbys.store(leader.room_without_standbys(now), Relaxed);
         self.get()
     }
 
