@@ -13,7 +13,7 @@ Found by a model testing storage nodes.
 A write that lacks room tells the leader how much it needs, and standbys must leave that free for 30 s. The write waits while a node that lacks the room has a standby, or is removing one.
 
 ## Cost
-A write that fits in no case can cost the standbys too, and its refusal comes some seconds later: 20 at most, if the metadata store is away.
+A refusal can come some seconds later: 20 at most, if the metadata store is away.
 
 ## Test
 `standbys_give_their_room_up_to_one_write_that_is_larger_than_their_margin` in `crates/sim/tests/scenarios/room.rs`.

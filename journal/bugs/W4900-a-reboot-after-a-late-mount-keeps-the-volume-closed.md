@@ -9,7 +9,7 @@ The first start after `rebuild-metadata` came before the archive was mounted. Af
 `record_progress` in `storage/src/archiver/timeline.rs` records a manifest of the bare mount point as reached. `Archive::find_end` then takes the real archive for absent.
 
 ## Fix
-None yet.
+A folder is also believed if it ends before the record began, and after what the volume then went on from. Commits that only the bare mount point has do not count for the veto until the real archive has caught up.
 
 ## Test
-`checks/known-bugs/W4900-a-reboot-after-a-late-mount-keeps-the-volume-closed.py`, which is expected to fail.
+`the_archive_answers_for_a_site_whose_record_began_in_the_mount_point` in `crates/sim/tests/scenarios/archive_mounts.rs`.

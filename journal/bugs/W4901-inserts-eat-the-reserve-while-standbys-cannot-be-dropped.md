@@ -9,7 +9,7 @@ Disks with standbys filled while the metadata store was paused. Small inserts us
 `Transaction::check_room` passes while standbys are in the way. A small commit counts as upkeep, so it never waits for their room, and takes the reserve.
 
 ## Fix
-None yet.
+`check_room` refuses a growth whenever there is no room for one, as it did before.
 
 ## Test
-`checks/known-bugs/W4901-inserts-eat-the-reserve-while-standbys-cannot-be-dropped.py`, which is expected to fail.
+Its script passed with the fix. No test in the suites covers it.
