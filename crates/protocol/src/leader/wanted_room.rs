@@ -54,7 +54,12 @@ impl Leader {
                     u64::from(member.standby == Some(segment));
             }
         }
+        let making_room = Vec::from_iter(self.standbys.nodes_making_room(now));
         let on_node = |node| {
+            // A standby that has just gone shows neither in the layout nor as room.
+            if making_room.contains(&node) {
+                return Some(u64::MAX);
+            }
             let mean = self.roster.get(node)?.health.live_bytes / segments.get(&node)?;
             Some(self.spare_bytes(now, node)?.saturating_add(mean * standbys.get(&node)?))
         };
