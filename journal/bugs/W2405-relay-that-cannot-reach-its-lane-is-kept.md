@@ -13,5 +13,7 @@ Found by a model testing recovery and repair on slow links.
 A node that its relay has twice failed to bring a slice is sent its slices directly for 10 s, up to 50 nodes at a time. A relay that brings back only its own answers, while others of its lane answer directly, is replaced.
 On real processes a commit now takes 31 ms. One in every 10 s tries the relay again, and takes about 0.1 s more.
 
+The first version went around the relays of any node that was late. A writer that was slow to read then sent to 50 nodes directly, and its commits took 5 s, which `overload.rs` showed after a change of timing. The relay must now have answered without the node.
+
 ## Test
 `commits_go_around_relays_that_cannot_reach_their_lanes`, in `crates/sim/tests/scenarios/slow_links.rs`.

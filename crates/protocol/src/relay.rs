@@ -142,19 +142,28 @@ impl Relays {
         }
     }
 
-    /// Notes that slices have failed to reach `node`. Unless its route is newer than `patience`, or has
-    /// worked within that time, the next go by the other one.
+    /// Notes that slices have failed to reach `node`. If its route is to blame, the next go by the other.
     pub fn change_route(&mut self, now: Instant, node: NodeId, patience: Duration) {
         let is_reached = self.leaves.get(&node).is_some_and(|it| now.since(it.1) < patience);
         match self.detours.get(&node) {
             Some(&since) if is_reached && now.since(since) > patience => {
                 self.detours.remove(&node);
             }
-            None if !is_reached && self.detours.len() < BYPASSED_AT_ONCE => {
+            None if self.is_behind_its_relay(node, patience)
+                && self.detours.len() < BYPASSED_AT_ONCE =>
+            {
                 self.detours.insert(node, now);
             }
             _ => {}
         }
+    }
+
+    /// Whether one of the node's relays has answered for `patience` without it. To a leader that is slow
+    /// to read, they are late together, and sending to each directly would only slow it more.
+    fn is_behind_its_relay(&self, node: NodeId, patience: Duration) -> bool {
+        let Some(&(leaf, reached)) = self.leaves.get(&node) else { return false };
+        std::iter::successors(Some(leaf), |&index| self.trees[index].parent)
+            .any(|index| self.leaves[&self.trees[index].relay].1.since(reached) > patience)
     }
 
     /// The nodes whose slices are to be sent directly.
