@@ -76,7 +76,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W574: a claim carried an operator's word across a restore](W574-a-claim-carried-a-vouch-across-a-restore.md) | Mended |
 | [W575: the node that made the volume had no watch that could lapse](W575-the-maker-of-a-volume-had-no-watch.md) | Mended |
 | [W576: a look at the store counted from when its answer was read](W576-a-look-counted-from-its-answer.md) | Mended |
-| [W577: a slow store uses a holder's watch up](W577-a-slow-store-uses-the-watch-up.md) | **Partly open** |
+| [W577: a slow store uses a holder's watch up](W577-a-slow-store-uses-the-watch-up.md) | Mended |
 | [W578: a watch forgot a layout that only storage nodes had named](W578-a-watch-forgets-what-storage-has-seen.md) | Mended |
 | [W579: the writer's answers speak for a clone of the store](W579-a-writer-speaks-for-a-clone-of-the-store.md) | Mended |
 | [W720: the maker of a volume began its watch again at each attempt](W720-a-maker-began-its-watch-twice.md) | Mended |
@@ -115,6 +115,13 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W261: the history of epochs grows until the volume does not open](W261-history-is-never-pruned.md) | Mended |
 | [W360: a damaged map of free pages panicked the writer](W360-damaged-map-panicked-the-writer.md) | Mended |
 | [N152: `rebuild-metadata` dropped the warning that a volume is torn](N152-a-rebuild-dropped-the-warning-of-a-tear.md) | Mended |
+| [F5: with old metadata, a volume that outgrows its groups stops every commit, with no error](F5-old-metadata-then-growth-stops-all-commits.md) | Mended |
+| [O109: after step 2 of `MetadataLost`, the alert pages for ever, and a writer refuses to hand over](O109-metadatalost-pages-for-ever.md) | Mended |
+| [O113: with `--etcd`, `rebuild-metadata` asks for `--lost` and then refuses it](O113-rebuild-without-a-file-cannot-name-a-lost-disk.md) | Mended |
+| [W3801: An emptied store and stopped storage nodes wait for each other](W3801-an-emptied-store-and-stopped-nodes-wait-for-each-other.md) | Mended |
+| [W5201: a writer with three copies makes the store an old copy](W5201-a-writer-with-three-copies-makes-the-store-an-old-copy.md) | **Open** |
+| [W5202: a commit that fits in free pages is refused](W5202-a-commit-that-fits-in-free-pages-is-refused.md) | **Open** |
+| [W5203: large commits together outrun their groups](W5203-large-commits-together-outrun-their-groups.md) | **Open** |
 
 ## Names, copies and boots
 | Bug | Status |
@@ -150,6 +157,29 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W331: a pool kept a connection to a former writer](W331-pool-kept-a-connection-to-a-former-writer.md) | Mended |
 | [W367: a takeover for repair overlooked the witnesses of a rebuild](W367-takeover-for-repair-after-a-rebuild.md) | Mended |
 | [Two clients held one advisory lock after a switchover](advisory-lock-from-a-former-writer.md) | Mended |
+| [A5: a session on a replica sees a sequence go back at a switchover](A5-sequence-goes-back-on-a-replica.md) | Mended |
+| [A8: a failover from a paused writer aborts every busy long snapshot on the replicas with `57P03`](A8-failover-ends-a-replicas-snapshot.md) | Mended |
+| [D101: after etcd's machines hang and are reset, nodes wait for ever in a TLS handshake, and there is no failover](D101-a-handshake-with-etcd-never-ends.md) | Mended |
+| [D102: after `systemctl reload haproxy`, open connections stay on a silent writer](D102-after-a-reload-haproxy-leaves-clients-on-a-silent-writer.md) | Mended |
+| [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | **Open** |
+| [D104: an etcd member that becomes a cluster of its own in a term that nodes know is believed, and there is no failover](D104-a-stray-etcd-member-in-a-known-term-is-believed.md) | Mended |
+| [D105: the documented change of authority stops all traffic through the shipped HAProxy](D105-a-change-of-authority-stops-all-traffic-through-haproxy.md) | Mended |
+| [F1: one INSERT of 25 MB deposes a writer whose link is slow](F1-insert-on-a-slow-link-deposes-the-writer.md) | Mended |
+| [F2: a switchover gives up a working writer for a replica that cannot open the volume](F2-switchover-to-a-replica-that-cannot-open.md) | Mended |
+| [F3: /writer answers 503, and status says "unavailable", while every commit succeeds](F3-writer-check-fails-while-commits-succeed.md) | Mended |
+| [N117: A stall of all storage and the metadata store for 1.5 s ends every session](N117-a-stall-of-all-storage-and-the-metadata-store-for-1-5-s-ends-every-session.md) | Mended |
+| [O101: one storage node that restarts on 0.2.0 leaves a running 0.1.0 cluster without failover, for good](O101-one-new-node-disables-a-0.1.0-cluster.md) | Mended |
+| [O107: `ZoneLost` leaves the zone's etcd member dead while `status` is healthy, so the next lost zone has no failover](O107-zonelost-forgets-the-zones-etcd-member.md) | Mended |
+| [W1000: each automatic hand-over doubles the node's next wait, even if it succeeded](W1000-each-hand-over-doubles-the-next-wait.md) | Mended |
+| [W1001: after a failover takes a `DROP DATABASE` back, any error in that database ends its session on the former writer](W1001-lost-drop-database-makes-every-error-fatal.md) | Mended |
+| [W1002: a writer that hands over for want of the metadata store keeps its clients, and answers every write with `57P03`](W1002-former-writer-keeps-its-clients-retrying.md) | Mended |
+| [W1003: an idle snapshot on a replica ends with `40001` once that replica has been the writer](W1003-a-term-as-writer-ends-a-replicas-idle-snapshot.md) | Mended |
+| [W2401: nobody takes over from a dead writer while storage's answers take over 0.6 s](W2401-no-failover-when-storage-answers-late.md) | Mended |
+| [W2402: after one burst of writes, a replica on a slow link goes on refusing reads](W2402-replica-on-a-slow-link-never-recovers-from-a-burst.md) | Mended |
+| [W2403: a writer whose link has a long delay refuses every login, and a sound replica never takes over](W2403-writer-with-a-late-link-serves-nobody-and-stays.md) | Mended |
+| [W2405: a relay that cannot reach its lane is kept, and every commit takes 0.8 s](W2405-relay-that-cannot-reach-its-lane-is-kept.md) | Mended |
+| [W5100: a late replica ignores a revocation](W5100-a-late-replica-ignores-a-revocation.md) | Mended |
+| [W5101: two sessions hold one advisory lock](W5101-two-sessions-hold-one-advisory-lock.md) | Mended |
 
 ## Damage, condemned disks and repair
 | Bug | Status |
@@ -176,6 +206,14 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W368: layers were erased though nobody had been asked about their groups](W368-layers-of-segments-that-the-older-orders-lack.md) | Mended |
 | [W3101: A disk with a ruined journal was erased with no alarm](W3101-ruined-journal-is-erased-with-no-alarm.md) | **Partly open** |
 | [W3501: a disk beyond a drawn start raised no alarm](W3501-a-disk-beyond-a-drawn-start-raised-no-alarm.md) | Mended |
+| [F4: a storage node that cannot dial its peers is never caught up or replaced, so the loss of a zone stops commits for good](F4-node-that-cannot-dial-peers-is-never-replaced.md) | Mended |
+| [J7: a storage node that is out of descriptors when it is first told to archive panics](J7-first-backup-order-without-descriptors-kills-the-node.md) | Mended |
+| [N114: A reboot under a live writer stops commits until `vouch`: a regression](N114-a-reboot-under-a-live-writer-stops-commits-until-vouch-a-regression.md) | **Open** |
+| [N115: A tie after a zone and a node needs an operator: a regression from 0.1.0](N115-tie-after-a-zone-and-a-node.md) | **Open** |
+| [N153: A writer halts on a damaged tree](N153-a-writer-halts-on-a-damaged-tree.md) | **Open** |
+| [W2400: a storage node on a slow link fetches the same slices again and again, and commits that need it wait](W2400-node-on-a-slow-link-drowns-in-its-own-pulls.md) | Mended |
+| [W2404: an urgent repair stays with a source on a slow link, though a fast one has the data](W2404-urgent-repair-stays-with-a-slow-source.md) | Mended |
+| [W4014: a node waits on after its damaged files are moved](W4014-a-node-waits-on-after-its-damaged-files-are-moved.md) | Mended |
 
 ## Room on disks and in journals
 | Bug | Status |
@@ -204,6 +242,11 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W541: the reserve did not cover rewriting the segments](W541-the-reserve-did-not-cover-rewriting.md) | Mended |
 | [W542: a segment that shared its file was reserved for twice](W542-a-segment-was-reserved-for-twice.md) | Mended |
 | [W580: the room of scattered deleted rows waits on a node that is never idle](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) | **Open** |
+| [J2: standbys keep their room while a write that would fit without them is refused](J2-standbys-keep-their-room-while-a-write-is-refused.md) | Mended |
+| [J5: nearly full storage refuses a lone DROP TABLE or TRUNCATE of a table with many partitions](J5-nearly-full-storage-refuses-drop-and-truncate.md) | Mended |
+| [J6: on nearly full disks, a table that is dropped under a snapshot does not give its room back](J6-table-dropped-under-a-snapshot-keeps-its-room.md) | Mended |
+| [W4901: inserts eat the reserve while standbys cannot be dropped](W4901-inserts-eat-the-reserve-while-standbys-cannot-be-dropped.md) | Mended |
+| [W4902: a hopeless write drops every standby](W4902-a-hopeless-write-drops-every-standby.md) | Mended |
 
 ## Trees, large commits and old snapshots
 | Bug | Status |
@@ -389,9 +432,37 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W3200: a partial index's key ran on rows that its predicate excludes](W3200-a-key-runs-on-rows-that-its-predicate-excludes.md) | Mended |
 | [W3201: an index on a function of `taxid` was never searched](W3201-an-index-on-a-tax-id-is-never-searched.md) | Mended |
 | [W3203: a view of a natural join needed new rights after a rename](W3203-a-natural-view-needs-new-rights.md) | Mended |
-| [W3204: a scalar subquery with a star has no name](W3204-a-subquery-with-a-star-has-no-name.md) | **Open** |
-| [W3205: a view of whole rows turns read-only](W3205-a-view-of-whole-rows-turns-read-only.md) | **Open** |
+| [W3204: a scalar subquery with a star has no name](W3204-a-subquery-with-a-star-has-no-name.md) | Mended |
+| [W3205: a view of whole rows turns read-only](W3205-a-view-of-whole-rows-turns-read-only.md) | Mended |
 | [X112: a reader's view that has outgrown the limits stops the table's owner from adding or renaming a column](X112-a-readers-oversized-view-stops-the-owners-ddl.md) | Mended |
+| [G2: a deadlock with DETACH PARTITION CONCURRENTLY is never detected](G2-detach-concurrently-deadlock-is-not-detected.md) | Mended |
+| [G3: CREATE INDEX, REINDEX and DETACH PARTITION with CONCURRENTLY ignore lock_timeout](G3-concurrent-ddl-ignores-lock-timeout.md) | Mended |
+| [M113: a composite type cannot have a field `xmin`, while `CREATE TABLE AS` makes such a column](M113-system-names-are-checked-on-the-wrong-paths.md) | Mended |
+| [M114: `'{a,b}'::regclass[]` in a view, a check or a bound body gives `42P01`](M114-regclass-array-cannot-be-stored.md) | Mended |
+| [N116: `CREATE INDEX CONCURRENTLY` never ends](N116-a-concurrent-build-never-catches-up.md) | Mended |
+| [S22: a unique index or a generated column is refused with `42P17` if it converts to a domain whose check is not immutable](S22-index-on-a-cast-to-a-domain-is-refused.md) | Mended |
+| [T101: REINDEX CONCURRENTLY and DROP INDEX CONCURRENTLY stop all payments and reads of the table behind one open report](T101-concurrent-reindex-and-drop-index-stop-all-payments.md) | Mended |
+| [T103: CREATE INDEX CONCURRENTLY locks rows, so NOWAIT fails and SKIP LOCKED leaves out jobs that no client holds](T103-concurrent-index-build-locks-rows.md) | Mended |
+| [T105: beside one open writer, CREATE INDEX CONCURRENTLY keeps new writers out for half of each second](T105-concurrent-index-build-stops-payments-half-of-the-time.md) | Mended |
+| [W1103: ALTER TYPE … ADD VALUE stops all writers of the enum's tables behind one open transaction](W1103-adding-an-enum-label-stops-all-payments.md) | Mended |
+| [X113: a table with one `bytea` of 140 MB is dumped without a warning, and its dump does not restore](X113-dump-of-a-large-row-does-not-restore.md) | Mended |
+| [Y5: an insert through a view fails on a serial or identity column, unless the role may use the table's schema](Y5-stored-regclass-needs-the-readers-usage.md) | Mended |
+| [W4000: defaults share an OID and a dump loses a table](W4000-defaults-share-an-oid-and-a-dump-loses-a-table.md) | Mended |
+| [W4001: a column named `system_user` stops every dump](W4001-a-column-named-system-user-stops-every-dump.md) | Mended |
+| [W4003: triggers fire in a restore with `--disable-triggers`](W4003-triggers-fire-in-a-restore-with-disable-triggers.md) | Mended |
+| [W4004: moving an extension's function breaks the dump](W4004-moving-an-extensions-function-breaks-the-dump.md) | Mended |
+| [W4005: PostgreSQL refuses the dump of some views](W4005-postgresql-refuses-the-dump-of-some-views.md) | Mended |
+| [W4006: restoring `pg_dumpall` locks the tools out](W4006-restoring-dumpall-locks-the-tools-out.md) | Mended |
+| [W4007: a schema that a view names can be dropped](W4007-a-schema-that-a-view-names-can-be-dropped.md) | Mended |
+| [W4008: a checked view that reads a materialized one is not restored](W4008-a-checked-view-that-reads-a-materialized-one-is-not-restored.md) | Mended |
+| [W4010: a bound body that writes through a trigger is not restored](W4010-a-bound-body-that-writes-through-a-trigger-is-not-restored.md) | Mended |
+| [W4012: a clean restore doubles a template's rows](W4012-a-clean-restore-doubles-a-templates-rows.md) | Mended |
+| [W4800: an upgrade changes what a view with a starred subquery gives](W4800-an-upgrade-changes-what-a-view-with-a-starred-subquery-gives.md) | Mended |
+| [W4801: indexes on a tsquery are not rebuilt](W4801-indexes-on-a-tsquery-are-not-rebuilt.md) | Mended |
+| [W5000: a label added during an UPDATE leaves a change that no slot can decode](W5000-a-new-enum-label-breaks-every-slot-for-good.md) | Mended |
+| [W5001: an UPDATE cannot read back a label that it wrote out](W5001-an-update-cannot-read-back-a-label-that-it-wrote-out.md) | Mended |
+| [W5002: RENAME VALUE never ends beside overlapping transactions](W5002-renaming-a-label-never-ends-beside-overlapping-transactions.md) | Mended |
+| [W5003: a waiting detach makes an older writer the victim of a deadlock](W5003-a-waiting-detach-makes-an-older-writer-a-deadlock-victim.md) | Mended |
 
 ## Volatile calls, and functions that write
 | Bug | Status |
@@ -440,6 +511,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W554: a negated test or a correlated subquery was read from a key that PostgreSQL does not read](W554-a-negation-or-a-subquery-was-read-from-its-key.md) | Mended |
 | [W641: `DISTINCT ON` kept several rows for a key beside a grouped set](W641-distinct-on-beside-a-grouped-set.md) | Mended |
 | [W742: a whole row under `GROUP BY` was taken for its columns](W742-a-whole-row-under-group-by.md) | **Partly open** |
+| [W5103: grouping sets merge keys that differ by `COLLATE`](W5103-grouping-sets-merge-keys-that-differ-by-collate.md) | **Open** |
 
 ## Queries, types and values
 | Bug | Status |
@@ -490,13 +562,17 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z9: `pg_locks` has no row for a transaction's id, so its locks cannot be found by that id](Z9-pg-locks-has-no-row-for-a-transaction.md) | Mended |
 | [W3600: an `OR` after a call drops a row in silence](W3600-an-or-after-a-call-drops-a-row-in-silence.md) | Mended |
 | [W3601: a writable view does not survive its dump](W3601-a-writable-view-does-not-survive-its-dump.md) | Mended |
-| [W3602: a loop that commits before it keeps its last row loses it](W3602-a-loop-that-commits-before-it-keeps-its-last-row-loses-it.md) | **Open** |
-| [W3603: some outdated indexes are never rebuilt](W3603-some-outdated-indexes-are-never-rebuilt.md) | **Open** |
+| [W3602: a loop that commits before it keeps its last row loses it](W3602-a-loop-that-commits-before-it-keeps-its-last-row-loses-it.md) | Mended |
+| [W3603: some outdated indexes are never rebuilt](W3603-some-outdated-indexes-are-never-rebuilt.md) | Mended |
 | [W3604: a concurrent detach turns a stored cast round](W3604-a-concurrent-detach-turns-a-stored-cast-round.md) | Mended |
-| [W3700: a null in a column that draws from a sequence stops `--way-back`](W3700-a-null-in-a-drawn-column-stops-the-way-back.md) | **Open** |
-| [W3701: the way back ignores new rows whose keys older rows had](W3701-the-way-back-ignores-new-rows-with-a-strays-key.md) | **Open** |
-| [W3702: a late mount at an upgrade disowns the real archive](W3702-a-late-mount-at-an-upgrade-disowns-the-archive.md) | **Open** |
-| [W3703: `up` returns before the archive's first round](W3703-up-returns-before-the-archives-first-round.md) | **Open** |
+| [S21: `CREATE AGGREGATE` says that a `VARIADIC` step does not exist](S21-variadic-aggregate-finds-no-step.md) | Mended |
+| [S36: a domain is refused in three places that take its base type, and one of them fails every write of the table](S36-domain-is-refused-where-its-base-type-works.md) | Mended |
+| [S38: text search stores other lexemes than PostgreSQL, so Russian words with "ё" and numbers in Arabic or full-width digits are not found](S38-text-search-stores-other-lexemes.md) | Mended |
+| [Z5: a recursive term with `EXCEPT` or `INTERSECT` gets `42P19`](Z5-recursive-term-with-except-is-refused.md) | Mended |
+| [Z8: `age(a, b)` is refused in a generated column or an index with `42P17`](Z8-age-of-two-timestamps-is-not-immutable.md) | Mended |
+| [W3902: the search path passes over a schema](W3902-the-search-path-passes-over-a-schema.md) | Mended |
+| [W4803: a mark after a hyphen hides the next word](W4803-a-mark-after-a-hyphen-hides-the-next-word.md) | Mended |
+| [W5200: a bound body gives a starred subquery no name](W5200-a-bound-body-gives-a-starred-subquery-no-name.md) | **Open** |
 
 ## Routines and cursors
 | Bug | Status |
@@ -547,6 +623,17 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Drivers never prepared a statement again after its result type changed](drivers-did-not-prepare-again.md) | Mended |
 | [A cancel ended TLS abruptly, and direct TLS selected no protocol](two-slips-in-tls.md) | Mended |
 | [A stream held back its last commit until another came](a-stream-held-back-its-last-commit.md) | Mended |
+| [A10: a statement runs on, with its locks, after a client that had pipelined over 64 kB has closed its connection](A10-statement-of-a-closed-pipeline-runs-on.md) | Mended |
+| [C102: a client that dies in a batch or a `COPY` keeps its locks for as long as its statement waits](C102-closed-client-keeps-its-locks.md) | Mended |
+| [C105: asyncpg cannot pass an array of a domain, and a binary `COPY` with enums in arrays or rows does not load into another database](C105-binary-arrays-and-rows-of-user-types-are-refused.md) | Mended |
+| [C107: `idle_in_transaction_session_timeout` ends an asyncpg connection that has only prepared a statement](C107-idle-timeout-ends-a-session-that-only-prepared.md) | Mended |
+| [C108: the shipped PgBouncer file turns JDBC away, and the shipped JDBC example retries for ever](C108-shipped-pgbouncer-file-turns-jdbc-away.md) | Mended |
+| [C109: JDBC's `CallableStatement` cannot call a function or procedure that has a result](C109-jdbc-cannot-call-a-routine-with-a-result.md) | Mended |
+| [C112: `MOVE` on a portal that is bound to `EXECUTE` or `SHOW` gives `XX000`](C112-move-on-a-bound-portal-is-an-internal-error.md) | Mended |
+| [W3900: a bound row is read by its type's new fields](W3900-a-bound-row-is-read-by-its-types-new-fields.md) | Mended |
+| [W3901: a bound enum keeps its old label](W3901-a-bound-enum-keeps-its-old-label.md) | Mended |
+| [W3905: Describe takes the transaction's snapshot](W3905-describe-takes-the-transactions-snapshot.md) | Mended |
+| [W4804: a frozen client outlasts those who wait briefly](W4804-a-frozen-client-outlasts-those-who-wait-briefly.md) | Mended |
 
 ## Memory, cancels and busy neighbours
 | Bug | Status |
@@ -566,6 +653,23 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [X9 and U9: statements that nothing stopped](X9-U9-statements-that-cannot-be-stopped.md) | Mended |
 | [X15: many computing statements held up commits, and deposed the writer](X15-busy-statements-depose-the-writer.md) | Mended |
 | [N143: a stream of DDL held up other sessions on a loaded machine (partly mended)](N143-a-stream-of-ddl-held-up-other-sessions.md) | **Partly open** |
+| [A9: while commits are stalled, large writes and index builds ignore `statement_timeout`](A9-large-write-ignores-timeouts-while-storage-stalls.md) | Mended |
+| [K101: a join of 62 tables of ten rows does not end in 20 s](K101-join-of-many-small-tables-never-ends.md) | Mended |
+| [N119: Memory outside the budgets](N119-a-large-delete-outgrows-the-budgets.md) | **Open** |
+| [S11: a GIN search's terms are not charged, so a few searches take six times the memory budget](S11-gin-terms-escape-the-memory-budget.md) | Mended |
+| [X102: a plain `EXPLAIN` of a query of 2 kB takes all memory, and ignores its timeout](X102-explain-takes-all-memory-and-ignores-cancels.md) | Mended |
+| [X103: one small stored row makes each reader of a `test_decoding` slot take all memory, on every successive writer](X103-decoding-one-small-row-takes-all-memory.md) | Mended |
+| [X104: on a year of daily partitions, a look-up of 5,000 keys takes five times the budget and is then refused](X104-a-list-of-keys-is-copied-for-each-partition.md) | Mended |
+| [X105: a query of nested subqueries spins beyond the reach of a timeout or `pg_terminate_backend`, and keeps its locks](X105-nested-subqueries-spin-for-ever-and-cannot-be-ended.md) | Mended |
+| [X106: planning time doubles with each CTE that reads the one before it twice, and a timeout does not end it](X106-planning-doubles-with-each-cte-of-a-chain.md) | Mended |
+| [X107: `CREATE TABLE` copies all of an enum's labels for each column, outside the budget](X107-each-enum-column-copies-all-its-labels.md) | Mended |
+| [X108: making tables that use a domain takes time in the square of their number](X108-ddl-slows-with-every-table-that-uses-a-domain.md) | Mended |
+| [X109: `id = ANY($1) ORDER BY id` on a partitioned table holds its keys once for each partition, uncharged](X109-ordered-look-up-holds-its-keys-once-for-each-partition.md) | Mended |
+| [X110: templates multiply the bound on all definitions, and any `DROP ROLE` then loads them all](X110-templates-multiply-the-bound-on-definitions.md) | Mended |
+| [X111: `pg_publication_tables` is built whole, outside the budget and beyond a timeout](X111-pg-publication-tables-is-built-outside-the-budget.md) | Mended |
+| [Z10: a low estimate turns `EXISTS` into a set that cannot spill, and the query fails with `53200`](Z10-exists-becomes-a-set-that-cannot-spill.md) | Mended |
+| [Z11: a sort that spills for want of memory then fails with `53200` in its merge](Z11-spilled-sort-runs-out-of-memory-in-its-merge.md) | Mended |
+| [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | Mended |
 
 ## Outcomes of commits
 | Bug | Status |
@@ -634,10 +738,15 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W3401: the way back uses a sequence up](W3401-the-way-back-uses-a-sequence-up.md) | Mended |
 | [W3402: `--finish` misses changed types, views' options and second rules](W3402-finish-misses-types-options-and-second-rules.md) | Mended |
 | [W3404: a read-only database with a materialized view cannot finish](W3404-a-read-only-database-with-a-view-cannot-finish.md) | Mended |
-| [W3405: a materialized view's array of a domain's nulls stops `--finish`](W3405-a-views-array-of-domain-nulls-stops-finish.md) | **Open** |
+| [W3405: a materialized view's array of a domain's nulls stops `--finish`](W3405-a-views-array-of-domain-nulls-stops-finish.md) | Mended |
 | [W3500: An epoch's first change is not in the history](W3500-an-epochs-first-change-is-not-in-the-history.md) | Mended |
 | [X101: a slot's bound leaves out most of what the slot holds, so an idle slot fills the disks and every write is refused](X101-slot-holds-far-more-than-its-bound.md) | Mended |
 | [Y17: import can never copy a table that its own owner may not `COPY` into](Y17-import-cannot-copy-a-table-with-forced-row-security.md) | Mended |
+| [W3700: a null in a column that draws from a sequence stops `--way-back`](W3700-a-null-in-a-drawn-column-stops-the-way-back.md) | Mended |
+| [W3701: the way back ignores new rows whose keys older rows had](W3701-the-way-back-ignores-new-rows-with-a-strays-key.md) | Mended |
+| [D106: a switchover ends `SubscriptionFailing` for a subscription that is still stopped](D106-a-switchover-ends-the-alert-for-a-stopped-subscription.md) | Mended |
+| [W3800: A slot's consumer stays on a former writer](W3800-a-slots-consumer-stays-on-a-former-writer.md) | Mended |
+| [W4802: the way back ignores a refilled partitioned table](W4802-the-way-back-ignores-a-refilled-partitioned-table.md) | Mended |
 
 ## Backups
 | Bug | Status |
@@ -673,12 +782,17 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W2506: an archive that is put back leaves no backup, and no warning](W2506-archive-that-is-put-back-leaves-no-backup-and-no-warning.md) | Mended |
 | [W2507: `backups --verify` passes without the base after a gap](W2507-verify-passes-without-the-base-after-a-gap.md) | Mended |
 | [W2508: `restore` says to start afresh on a cluster with commits](W2508-restore-says-to-start-afresh-on-a-cluster-with-commits.md) | Mended |
-| [W2509: leftovers in a mount point lift the archive's veto](W2509-leftovers-in-a-mount-point-lift-the-veto.md) | **Partly open** |
+| [W2509: leftovers in a mount point lift the archive's veto](W2509-leftovers-in-a-mount-point-lift-the-veto.md) | Mended |
 | [W3000: a new authority and a later etcd member stop a subscription](W3000-a-new-authority-and-a-later-etcd-member-stop-a-subscription.md) | Mended |
 | [W3001: a base that the store will not give goes unseen](W3001-a-base-that-the-store-will-not-give-goes-unseen.md) | Mended |
 | [W3002: a restore by root stops the archive's collection](W3002-a-restore-by-root-stops-the-archives-collection.md) | Mended |
 | [W3003: `up` leaves an archived cluster degraded](W3003-up-leaves-an-archived-cluster-degraded.md) | Mended |
 | [W3004: an outage of the archive ends a small snapshot](W3004-an-outage-of-the-archive-ends-a-small-snapshot.md) | Mended |
+| [W3702: a late mount at an upgrade disowns the real archive](W3702-a-late-mount-at-an-upgrade-disowns-the-archive.md) | Mended |
+| [W3703: `up` returns before the archive's first round](W3703-up-returns-before-the-archives-first-round.md) | Mended |
+| [W3802: The archive's veto does not ask nodes that start late](W3802-the-veto-does-not-ask-nodes-that-start-late.md) | Mended |
+| [W4011: replacing a lost archive stops the rolling restart](W4011-replacing-a-lost-archive-stops-the-rolling-restart.md) | Mended |
+| [W4900: a reboot after a late mount keeps the volume closed](W4900-a-reboot-after-a-late-mount-keeps-the-volume-closed.md) | Mended |
 
 ## Partitions
 | Bug | Status |
@@ -687,7 +801,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [I2: `LOCK TABLE` missed a partition that was added while it waited](I2-lock-missed-a-new-partition.md) | Mended |
 | [I3: a partition's row was cast to its parent's type by position](I3-partition-row-cast-by-position.md) | Mended |
 | [I4: a subscription wrote to a template while it was copied](I4-template-torn-by-a-subscription.md) | Mended |
-| [I6: a partition's row was not accepted as its parent's type](I6-partition-row-not-its-parents-type.md) | **Partly open** |
+| [I6: a partition's row was not accepted as its parent's type](I6-partition-row-not-its-parents-type.md) | Mended |
 | [I7: a load into a new partition read its own rows through the parent](I7-load-into-a-partition-read-its-own-rows.md) | Mended |
 | [I9: a replaced trigger stayed disabled in the partitions](I9-replaced-trigger-stayed-off.md) | Mended |
 | [I12: `tableoid` in a trigger or a check was said not to exist](I12-tableoid-in-a-trigger.md) | Mended |
@@ -707,6 +821,14 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1105: a nested partition that was detached concurrently accepts rows beyond its ancestors' bounds](W1105-detached-nested-partition-accepts-rows-beyond-its-ancestors-bounds.md) | Mended |
 | [W1406: a partition key that casts to a domain takes no rows](W1406-partition-key-cast-to-a-domain-takes-no-rows.md) | Mended |
 | [W2202: a view's row in a record is reordered by name](W2202-a-views-row-in-a-record-is-reordered-by-name.md) | Mended |
+| [I5: pg_restore -j of a partitioned table deadlocks, and leaves indexes out](I5-parallel-pg-restore-of-partitions-deadlocks.md) | Mended |
+| [I8: a dump does not restore a trigger that is disabled on one partition, so it fires again](I8-dump-loses-a-partitions-disabled-trigger.md) | Mended |
+| [I11: a primary key made from an attached index does not restore, and a foreign key is lost with it](I11-primary-key-from-an-attached-index-does-not-restore.md) | Mended |
+| [I18: a lone TRUNCATE of a partition makes an ordinary transaction fail with 40P01](I18-truncate-of-a-partition-deadlocks-an-ordinary-transaction.md) | Mended |
+| [W1106: a partitioned table takes fillfactor, and PostgreSQL then refuses its dump](W1106-dump-of-a-partitioned-table-with-fillfactor-is-refused-by-postgresql.md) | Mended |
+| [W4002: a partitioned table's replica identity is not restored](W4002-a-partitioned-tables-replica-identity-is-not-restored.md) | Mended |
+| [W4009: what relies on a partitioned key is not restored](W4009-what-relies-on-a-partitioned-key-is-not-restored.md) | Mended |
+| [W5102: a reattached partition keeps a key disabled](W5102-a-reattached-partition-keeps-a-key-disabled.md) | Mended |
 
 ## Security
 | Bug | Status |
@@ -739,6 +861,10 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W3202: a failed rebuild left a role's code on a superuser's partition](W3202-a-failed-rebuild-leaves-code-on-a-partition.md) | Mended |
 | [W3403: the statement that opens the source runs an ordinary role's function](W3403-opening-the-source-runs-an-owners-function.md) | Mended |
 | [Y23: two errors quote rows that a policy hides](Y23-errors-quote-hidden-rows.md) | Mended |
+| [N120: A new cluster's certificate expires after 365 days](N120-a-default-certificate-stops-the-cluster.md) | Mended |
+| [Y21: Ledgerline's own `pg_dumpall` does not restore the memberships that another role granted](Y21-dumpall-loses-memberships-that-another-role-granted.md) | Mended |
+| [W3903: a role holds up its own revocation](W3903-a-role-holds-up-its-own-revocation.md) | **Open** |
+| [W3904: a `NOINHERIT` owner inherits `pg_database_owner`](W3904-a-noinherit-owner-inherits-pg-database-owner.md) | Mended |
 
 ## Commands and `status`
 | Bug | Status |
@@ -772,6 +898,15 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1210: with a restored cluster's file, `status` and `psql` take the old cluster's writer for their own](W1210-status-and-psql-take-the-old-clusters-writer-for-their-own.md) | Mended |
 | [W2505: `verify` stops at a partition with two owners](W2505-verify-stops-at-a-partition-with-two-owners.md) | Mended |
 | [W2650: `drain` was refused just after another drain was cancelled](W2650-drain-refused-just-after-a-cancel.md) | Mended |
+| [N109: `status` and alerts understate trouble](N109-a-takeover-forgets-the-archives-lag.md) | **Open** |
+| [N156: `verify` passes damage that it does not look at:](N156-verify-passes-a-row-that-breaks-a-check.md) | **Open** |
+| [O103: `remove` says that a silent database node is removed, and it comes back as the writer](O103-removed-node-comes-back-as-the-writer.md) | Mended |
+| [O104: `verify --table` says that a partitioned table "is not a table"](O104-verify-refuses-a-partitioned-table.md) | Mended |
+| [O105: after `accept-tear`, one damaged table stops every `pg_dump`](O105-one-damaged-table-stops-every-dump.md) | Mended |
+| [O110: a replica that is removed under a slow reader registers again, and the cluster stays degraded](O110-removed-replica-stays-in-status.md) | Mended |
+| [O112: no alert fires for a storage node that waits for `adopt`](O112-no-alert-for-a-node-that-waits-for-adopt.md) | Mended |
+| [W1204: the console shows moved and removed nodes as down, and a healthy cluster as unavailable](W1204-console-shows-moved-and-removed-nodes-as-down.md) | Mended |
+| [W4013: status denies that an empty folder ends the wait](W4013-status-denies-that-an-empty-folder-ends-the-wait.md) | Mended |
 
 ## Faults of the tests themselves
 | Bug | Status |
@@ -796,105 +931,15 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N165: an early `vouch` was for a node's previous start](N165-an-early-vouch-was-for-the-previous-start.md) | Mended |
 | [N168: checks were left out in silence](N168-checks-were-left-out-in-silence.md) | Mended |
 | [N142: Seed 9300492 fails, and is not in `crates/sim/seeds-that-failed.txt`](N142-seed-9300492-fails.md) | Mended |
+| [W4600: a test expected a stopped worker's memory back at once](W4600-a-test-expects-memory-back-at-once.md) | Mended |
 
 ## Open, with no attempt yet
 | Bug | Status |
 |---|---|
-| [A5: a session on a replica sees a sequence go back at a switchover](A5-sequence-goes-back-on-a-replica.md) | **Open** |
-| [A8: a failover from a paused writer aborts every busy long snapshot on the replicas with `57P03`](A8-failover-ends-a-replicas-snapshot.md) | **Open** |
-| [A9: while commits are stalled, large writes and index builds ignore `statement_timeout`](A9-large-write-ignores-timeouts-while-storage-stalls.md) | **Open** |
-| [A10: a statement runs on, with its locks, after a client that had pipelined over 64 kB has closed its connection](A10-statement-of-a-closed-pipeline-runs-on.md) | **Open** |
 | [B7: the upgrade from 0.1.0 breaks definitions over `information_schema.routines` and `pg_subscription`](B7-upgrade-breaks-definitions-over-system-views.md) | **Open** |
-| [C102: a client that dies in a batch or a `COPY` keeps its locks for as long as its statement waits](C102-closed-client-keeps-its-locks.md) | **Open** |
-| [C105: asyncpg cannot pass an array of a domain, and a binary `COPY` with enums in arrays or rows does not load into another database](C105-binary-arrays-and-rows-of-user-types-are-refused.md) | **Open** |
-| [C107: `idle_in_transaction_session_timeout` ends an asyncpg connection that has only prepared a statement](C107-idle-timeout-ends-a-session-that-only-prepared.md) | **Open** |
-| [C108: the shipped PgBouncer file turns JDBC away, and the shipped JDBC example retries for ever](C108-shipped-pgbouncer-file-turns-jdbc-away.md) | **Open** |
-| [C109: JDBC's `CallableStatement` cannot call a function or procedure that has a result](C109-jdbc-cannot-call-a-routine-with-a-result.md) | **Open** |
-| [C112: `MOVE` on a portal that is bound to `EXECUTE` or `SHOW` gives `XX000`](C112-move-on-a-bound-portal-is-an-internal-error.md) | **Open** |
-| [D101: after etcd's machines hang and are reset, nodes wait for ever in a TLS handshake, and there is no failover](D101-a-handshake-with-etcd-never-ends.md) | **Open** |
-| [D102: after `systemctl reload haproxy`, open connections stay on a silent writer](D102-after-a-reload-haproxy-leaves-clients-on-a-silent-writer.md) | **Open** |
-| [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | **Open** |
-| [D104: an etcd member that becomes a cluster of its own in a term that nodes know is believed, and there is no failover](D104-a-stray-etcd-member-in-a-known-term-is-believed.md) | **Open** |
-| [D105: the documented change of authority stops all traffic through the shipped HAProxy](D105-a-change-of-authority-stops-all-traffic-through-haproxy.md) | **Open** |
-| [D106: a switchover ends `SubscriptionFailing` for a subscription that is still stopped](D106-a-switchover-ends-the-alert-for-a-stopped-subscription.md) | **Open** |
-| [F1: one INSERT of 25 MB deposes a writer whose link is slow](F1-insert-on-a-slow-link-deposes-the-writer.md) | **Open** |
-| [F2: a switchover gives up a working writer for a replica that cannot open the volume](F2-switchover-to-a-replica-that-cannot-open.md) | **Open** |
-| [F3: /writer answers 503, and status says "unavailable", while every commit succeeds](F3-writer-check-fails-while-commits-succeed.md) | **Open** |
-| [F4: a storage node that cannot dial its peers is never caught up or replaced, so the loss of a zone stops commits for good](F4-node-that-cannot-dial-peers-is-never-replaced.md) | **Open** |
-| [F5: with old metadata, a volume that outgrows its groups stops every commit, with no error](F5-old-metadata-then-growth-stops-all-commits.md) | **Open** |
-| [G2: a deadlock with DETACH PARTITION CONCURRENTLY is never detected](G2-detach-concurrently-deadlock-is-not-detected.md) | **Open** |
-| [G3: CREATE INDEX, REINDEX and DETACH PARTITION with CONCURRENTLY ignore lock_timeout](G3-concurrent-ddl-ignores-lock-timeout.md) | **Open** |
-| [I5: pg_restore -j of a partitioned table deadlocks, and leaves indexes out](I5-parallel-pg-restore-of-partitions-deadlocks.md) | **Open** |
-| [I8: a dump does not restore a trigger that is disabled on one partition, so it fires again](I8-dump-loses-a-partitions-disabled-trigger.md) | **Open** |
-| [I11: a primary key made from an attached index does not restore, and a foreign key is lost with it](I11-primary-key-from-an-attached-index-does-not-restore.md) | **Open** |
-| [I18: a lone TRUNCATE of a partition makes an ordinary transaction fail with 40P01](I18-truncate-of-a-partition-deadlocks-an-ordinary-transaction.md) | **Open** |
-| [J2: standbys keep their room while a write that would fit without them is refused](J2-standbys-keep-their-room-while-a-write-is-refused.md) | **Open** |
-| [J5: nearly full storage refuses a lone DROP TABLE or TRUNCATE of a table with many partitions](J5-nearly-full-storage-refuses-drop-and-truncate.md) | **Open** |
-| [J6: on nearly full disks, a table that is dropped under a snapshot does not give its room back](J6-table-dropped-under-a-snapshot-keeps-its-room.md) | **Open** |
-| [J7: a storage node that is out of descriptors when it is first told to archive panics](J7-first-backup-order-without-descriptors-kills-the-node.md) | **Open** |
-| [K101: a join of 62 tables of ten rows does not end in 20 s](K101-join-of-many-small-tables-never-ends.md) | **Open** |
-| [M113: a composite type cannot have a field `xmin`, while `CREATE TABLE AS` makes such a column](M113-system-names-are-checked-on-the-wrong-paths.md) | **Open** |
-| [M114: `'{a,b}'::regclass[]` in a view, a check or a bound body gives `42P01`](M114-regclass-array-cannot-be-stored.md) | **Open** |
-| [N109: `status` and alerts understate trouble](N109-a-takeover-forgets-the-archives-lag.md) | **Open** |
 | [N110: One certificate is the whole cluster, and cannot be revoked](N110-a-replaced-certificate-still-opens-the-cluster.md) | **Open** |
-| [N114: A reboot under a live writer stops commits until `vouch`: a regression](N114-a-reboot-under-a-live-writer-stops-commits-until-vouch-a-regression.md) | **Open** |
-| [N115: A tie after a zone and a node needs an operator: a regression from 0.1.0](N115-tie-after-a-zone-and-a-node.md) | **Open** |
-| [N116: `CREATE INDEX CONCURRENTLY` never ends](N116-a-concurrent-build-never-catches-up.md) | **Open** |
-| [N117: A stall of all storage and the metadata store for 1.5 s ends every session](N117-a-stall-of-all-storage-and-the-metadata-store-for-1-5-s-ends-every-session.md) | **Open** |
-| [N119: Memory outside the budgets](N119-a-large-delete-outgrows-the-budgets.md) | **Open** |
-| [N120: A new cluster's certificate expires after 365 days](N120-a-default-certificate-stops-the-cluster.md) | **Open** |
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
-| [N153: A writer halts on a damaged tree](N153-a-writer-halts-on-a-damaged-tree.md) | **Open** |
-| [N156: `verify` passes damage that it does not look at:](N156-verify-passes-a-row-that-breaks-a-check.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
-| [O101: one storage node that restarts on 0.2.0 leaves a running 0.1.0 cluster without failover, for good](O101-one-new-node-disables-a-0.1.0-cluster.md) | **Open** |
-| [O103: `remove` says that a silent database node is removed, and it comes back as the writer](O103-removed-node-comes-back-as-the-writer.md) | **Open** |
-| [O104: `verify --table` says that a partitioned table "is not a table"](O104-verify-refuses-a-partitioned-table.md) | **Open** |
-| [O105: after `accept-tear`, one damaged table stops every `pg_dump`](O105-one-damaged-table-stops-every-dump.md) | **Open** |
-| [O107: `ZoneLost` leaves the zone's etcd member dead while `status` is healthy, so the next lost zone has no failover](O107-zonelost-forgets-the-zones-etcd-member.md) | **Open** |
-| [O109: after step 2 of `MetadataLost`, the alert pages for ever, and a writer refuses to hand over](O109-metadatalost-pages-for-ever.md) | **Open** |
-| [O110: a replica that is removed under a slow reader registers again, and the cluster stays degraded](O110-removed-replica-stays-in-status.md) | **Open** |
-| [O112: no alert fires for a storage node that waits for `adopt`](O112-no-alert-for-a-node-that-waits-for-adopt.md) | **Open** |
-| [O113: with `--etcd`, `rebuild-metadata` asks for `--lost` and then refuses it](O113-rebuild-without-a-file-cannot-name-a-lost-disk.md) | **Open** |
-| [S11: a GIN search's terms are not charged, so a few searches take six times the memory budget](S11-gin-terms-escape-the-memory-budget.md) | **Open** |
-| [S21: `CREATE AGGREGATE` says that a `VARIADIC` step does not exist](S21-variadic-aggregate-finds-no-step.md) | **Open** |
-| [S22: a unique index or a generated column is refused with `42P17` if it converts to a domain whose check is not immutable](S22-index-on-a-cast-to-a-domain-is-refused.md) | **Open** |
-| [S36: a domain is refused in three places that take its base type, and one of them fails every write of the table](S36-domain-is-refused-where-its-base-type-works.md) | **Open** |
-| [S38: text search stores other lexemes than PostgreSQL, so Russian words with "ё" and numbers in Arabic or full-width digits are not found](S38-text-search-stores-other-lexemes.md) | **Open** |
-| [T101: REINDEX CONCURRENTLY and DROP INDEX CONCURRENTLY stop all payments and reads of the table behind one open report](T101-concurrent-reindex-and-drop-index-stop-all-payments.md) | **Open** |
-| [T103: CREATE INDEX CONCURRENTLY locks rows, so NOWAIT fails and SKIP LOCKED leaves out jobs that no client holds](T103-concurrent-index-build-locks-rows.md) | **Open** |
-| [T105: beside one open writer, CREATE INDEX CONCURRENTLY keeps new writers out for half of each second](T105-concurrent-index-build-stops-payments-half-of-the-time.md) | **Open** |
-| [W1000: each automatic hand-over doubles the node's next wait, even if it succeeded](W1000-each-hand-over-doubles-the-next-wait.md) | **Open** |
-| [W1001: after a failover takes a `DROP DATABASE` back, any error in that database ends its session on the former writer](W1001-lost-drop-database-makes-every-error-fatal.md) | **Open** |
-| [W1002: a writer that hands over for want of the metadata store keeps its clients, and answers every write with `57P03`](W1002-former-writer-keeps-its-clients-retrying.md) | **Open** |
-| [W1003: an idle snapshot on a replica ends with `40001` once that replica has been the writer](W1003-a-term-as-writer-ends-a-replicas-idle-snapshot.md) | **Open** |
-| [W1103: ALTER TYPE … ADD VALUE stops all writers of the enum's tables behind one open transaction](W1103-adding-an-enum-label-stops-all-payments.md) | **Open** |
-| [W1106: a partitioned table takes fillfactor, and PostgreSQL then refuses its dump](W1106-dump-of-a-partitioned-table-with-fillfactor-is-refused-by-postgresql.md) | **Open** |
-| [W1204: the console shows moved and removed nodes as down, and a healthy cluster as unavailable](W1204-console-shows-moved-and-removed-nodes-as-down.md) | **Open** |
-| [X102: a plain `EXPLAIN` of a query of 2 kB takes all memory, and ignores its timeout](X102-explain-takes-all-memory-and-ignores-cancels.md) | **Open** |
-| [X103: one small stored row makes each reader of a `test_decoding` slot take all memory, on every successive writer](X103-decoding-one-small-row-takes-all-memory.md) | **Open** |
-| [X104: on a year of daily partitions, a look-up of 5,000 keys takes five times the budget and is then refused](X104-a-list-of-keys-is-copied-for-each-partition.md) | **Open** |
-| [X105: a query of nested subqueries spins beyond the reach of a timeout or `pg_terminate_backend`, and keeps its locks](X105-nested-subqueries-spin-for-ever-and-cannot-be-ended.md) | **Open** |
-| [X106: planning time doubles with each CTE that reads the one before it twice, and a timeout does not end it](X106-planning-doubles-with-each-cte-of-a-chain.md) | **Open** |
-| [X107: `CREATE TABLE` copies all of an enum's labels for each column, outside the budget](X107-each-enum-column-copies-all-its-labels.md) | **Open** |
-| [X108: making tables that use a domain takes time in the square of their number](X108-ddl-slows-with-every-table-that-uses-a-domain.md) | **Open** |
-| [X109: `id = ANY($1) ORDER BY id` on a partitioned table holds its keys once for each partition, uncharged](X109-ordered-look-up-holds-its-keys-once-for-each-partition.md) | **Open** |
-| [X110: templates multiply the bound on all definitions, and any `DROP ROLE` then loads them all](X110-templates-multiply-the-bound-on-definitions.md) | **Open** |
-| [X111: `pg_publication_tables` is built whole, outside the budget and beyond a timeout](X111-pg-publication-tables-is-built-outside-the-budget.md) | **Open** |
-| [X113: a table with one `bytea` of 140 MB is dumped without a warning, and its dump does not restore](X113-dump-of-a-large-row-does-not-restore.md) | **Open** |
-| [Y5: an insert through a view fails on a serial or identity column, unless the role may use the table's schema](Y5-stored-regclass-needs-the-readers-usage.md) | **Open** |
-| [Y21: Ledgerline's own `pg_dumpall` does not restore the memberships that another role granted](Y21-dumpall-loses-memberships-that-another-role-granted.md) | **Open** |
-| [Z5: a recursive term with `EXCEPT` or `INTERSECT` gets `42P19`](Z5-recursive-term-with-except-is-refused.md) | **Open** |
-| [Z8: `age(a, b)` is refused in a generated column or an index with `42P17`](Z8-age-of-two-timestamps-is-not-immutable.md) | **Open** |
-| [Z10: a low estimate turns `EXISTS` into a set that cannot spill, and the query fails with `53200`](Z10-exists-becomes-a-set-that-cannot-spill.md) | **Open** |
-| [Z11: a sort that spills for want of memory then fails with `53200` in its merge](Z11-spilled-sort-runs-out-of-memory-in-its-merge.md) | **Open** |
-| [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | **Open** |
-| [W2400: a storage node on a slow link fetches the same slices again and again, and commits that need it wait](W2400-node-on-a-slow-link-drowns-in-its-own-pulls.md) | **Open** |
-| [W2401: nobody takes over from a dead writer while storage's answers take over 0.6 s](W2401-no-failover-when-storage-answers-late.md) | **Open** |
-| [W2402: after one burst of writes, a replica on a slow link goes on refusing reads](W2402-replica-on-a-slow-link-never-recovers-from-a-burst.md) | **Open** |
-| [W2403: a writer whose link has a long delay refuses every login, and a sound replica never takes over](W2403-writer-with-a-late-link-serves-nobody-and-stays.md) | **Open** |
-| [W2404: an urgent repair stays with a source on a slow link, though a fast one has the data](W2404-urgent-repair-stays-with-a-slow-source.md) | **Open** |
-| [W2405: a relay that cannot reach its lane is kept, and every commit takes 0.8 s](W2405-relay-that-cannot-reach-its-lane-is-kept.md) | **Open** |
 | [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |
 | [W2903: `EXISTS` or a volatile call guards no key or call](W2903-exists-or-a-volatile-call-guards-no-key-or-call.md) | **Open** |
 | [W3100: A restore of only the changed files is not noticed](W3100-restore-of-changed-files-is-not-noticed.md) | **Open** |
