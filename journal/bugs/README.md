@@ -157,7 +157,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W331: a pool kept a connection to a former writer](W331-pool-kept-a-connection-to-a-former-writer.md) | Mended |
 | [W367: a takeover for repair overlooked the witnesses of a rebuild](W367-takeover-for-repair-after-a-rebuild.md) | Mended |
 | [Two clients held one advisory lock after a switchover](advisory-lock-from-a-former-writer.md) | Mended |
-| [A5: a session on a replica sees a sequence go back at a switchover](A5-sequence-goes-back-on-a-replica.md) | Mended |
+| [A5: a session on a replica sees a sequence go back at a switchover](A5-sequence-goes-back-on-a-replica.md) | **Open** |
 | [A8: a failover from a paused writer aborts every busy long snapshot on the replicas with `57P03`](A8-failover-ends-a-replicas-snapshot.md) | Mended |
 | [D101: after etcd's machines hang and are reset, nodes wait for ever in a TLS handshake, and there is no failover](D101-a-handshake-with-etcd-never-ends.md) | Mended |
 | [D102: after `systemctl reload haproxy`, open connections stay on a silent writer](D102-after-a-reload-haproxy-leaves-clients-on-a-silent-writer.md) | Mended |
