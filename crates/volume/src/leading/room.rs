@@ -52,6 +52,8 @@ impl SharedRoom {
 
     /// Counts a durable batch, until the nodes' own figures are next read.
     pub fn take(&self, bytes: u64) {
+        let beside_standbys = self.beside_standbys.load(Relaxed);
+        self.beside_standbys.store(beside_standbys.saturating_sub(bytes), Relaxed);
         let Room { for_growth, for_upkeep } = self.get();
         self.set(Room {
             for_growth: for_growth.saturating_sub(bytes),
