@@ -463,6 +463,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W5001: an UPDATE cannot read back a label that it wrote out](W5001-an-update-cannot-read-back-a-label-that-it-wrote-out.md) | Mended |
 | [W5002: RENAME VALUE never ends beside overlapping transactions](W5002-renaming-a-label-never-ends-beside-overlapping-transactions.md) | Mended |
 | [W5003: a waiting detach makes an older writer the victim of a deadlock](W5003-a-waiting-detach-makes-an-older-writer-a-deadlock-victim.md) | Mended |
+| [W5400: a new label stops payments behind a staging table](W5400-a-new-label-stops-payments-behind-a-staging-table.md) | **Open** |
 
 ## Volatile calls, and functions that write
 | Bug | Status |
@@ -793,6 +794,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W3802: The archive's veto does not ask nodes that start late](W3802-the-veto-does-not-ask-nodes-that-start-late.md) | Mended |
 | [W4011: replacing a lost archive stops the rolling restart](W4011-replacing-a-lost-archive-stops-the-rolling-restart.md) | Mended |
 | [W4900: a reboot after a late mount keeps the volume closed](W4900-a-reboot-after-a-late-mount-keeps-the-volume-closed.md) | Mended |
+| [W5300: leftovers from before an upgrade lift the veto](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) | **Open** |
+| [W5301: leftovers from before an upgrade are archived to](W5301-leftovers-from-before-an-upgrade-are-archived-to.md) | **Open** |
 
 ## Partitions
 | Bug | Status |
