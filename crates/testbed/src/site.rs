@@ -34,8 +34,9 @@ impl Site {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |port| {
             let claim = bind(port)?;
+            // A probe that listened would live on in any child that another test is starting just then.
             (port + 1..port + PORTS_PER_SITE)
-                .all(|port| bind(port).is_some())
+                .all(|port| std::net::TcpStream::connect(("127.0.0.1", port)).is_err())
                 .then_some((port + 1, claim))
         };
         let (first_port, claim) =

@@ -165,6 +165,9 @@ async fn two_drains_do_not_count_on_each_other_for_room() {
 async fn an_idle_writer_that_is_short_of_copies_fails_its_health_check() {
     let cluster = Cluster::up("--storage-nodes 9 --replicas 0 --groups 32").await;
     let url = cluster.until_healthy().await.writer().http.clone() + "writer";
+    // Only groups that have pages count, and the first need not be on store-b1.
+    let fill = "CREATE TABLE t AS SELECT repeat(md5(i::text), 30) FROM generate_series(1, 20000) i";
+    query(&cluster.writer().await, fill).await.unwrap();
     // Without the store there is no repair. Groups that are not on store-b1 still confirm the lease.
     cluster.kill(&["meta", "store-a1", "store-a2", "store-a3", "store-b1"]).await;
     until("the check fails", async || (http(&url, &[]).await.0 == 503).then_some(())).await;
