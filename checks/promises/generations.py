@@ -61,16 +61,21 @@ def replace(run: "Run", cluster: Networked, name: str) -> None:
 
 
 def replaced_nodes_return(run: "Run", cluster: Networked) -> None:
-    """Three voters are cut off and replaced in turn. They return, with a spare, to metadata from before that."""
+    """Three voters are cut off and replaced in turn. They return, with a spare, to metadata from before that.
+
+    That metadata must have one group, or so few nodes would open nothing anyway. With a third node in each zone a volume gains more."""
     etcd, first = cluster.names("meta"), voters(cluster)
+    if len(first) != 6 or cluster.status()["groups"]["total"] != 1:
+        raise Failure(f"the volume is not one group on six nodes: {cluster.status()['headline']}")
     replaced = [next(name for name in run.zone(zone) if name in first) for zone in "abc"]
-    spare = next(name for name in run.storage() if name not in first)
-    cluster.cut([spare], how="refuse")
+    spare = run.random.choice(cluster.late)
     cluster.pause(*etcd)
     for name in etcd:
         shutil.copytree(cluster.data_dir(name), cluster.root / f"old-{name}")
     cluster.resume(*etcd)
-    sleep(2)  # so that the spare is seen to be away
+    cluster.cut(replaced[:1], how="refuse")  # so that it hears of no change at all
+    cluster.enlist(*cluster.late)
+    cluster.start(*(name for name in cluster.late if name != spare))
     for name in replaced:
         replace(run, cluster, name)
     run.await_writes(now())
@@ -79,7 +84,7 @@ def replaced_nodes_return(run: "Run", cluster: Networked) -> None:
         shutil.copytree(cluster.data_dir(name), cluster.root / f"current-{name}")
         cluster.old_disk(name)
     cluster.mend()
-    cluster.start(*etcd, *run.load.dsns)
+    cluster.start(*etcd, spare, *run.load.dsns)
     await_advice(run, "old copy")
     run.stay_closed(killed)
     cluster.kill(*etcd, *run.load.dsns)
@@ -91,5 +96,5 @@ def replaced_nodes_return(run: "Run", cluster: Networked) -> None:
 
 SCENARIOS = {
     "declare-lost": (declare_lost, 6, "--groups=40"),
-    "replaced-nodes-return": (replaced_nodes_return, 12, NET, "--groups=1", "--repair-grace-s=2"),
+    "replaced-nodes-return": (replaced_nodes_return, 12, NET, "--groups=1", "--founders=6", "--repair-grace-s=2"),
 }

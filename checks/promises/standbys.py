@@ -1,4 +1,6 @@
 """Standbys: copies without a vote, which take a lost voter's seat with nothing to copy."""
+import json
+import subprocess
 from time import monotonic as now
 from time import sleep
 from typing import TYPE_CHECKING
@@ -57,10 +59,19 @@ def zone_out(run: "Run", cluster: Cluster) -> None:
     await_standbys(run, cluster, 0)
 
 
+def votes_in_first_group(cluster: Cluster, name: str) -> bool:
+    cluster.pause(name)  # `inspect` needs files that stand still
+    disk = json.loads(subprocess.check_output([cluster.binary, "inspect", "--json", cluster.data_dir(name)]))
+    cluster.resume(name)
+    return any(segment["group"] == 0 and segment["voting"] for segment in disk["assignment"]["segments"])
+
+
 def no_vote(run: "Run", cluster: Cluster) -> None:
-    """Two voters and three standbys of the only group are left. Neither the writer nor a successor may count them."""
+    """Two voters and three standbys are left of the first group, which has every row. Neither the writer nor a successor may count them."""
     await_standbys(run, cluster, 3)
-    voters = [node["name"] for node in cluster.status()["nodes"] if node.get("segments")]
+    voters = [name for name in cluster.names("storage") if votes_in_first_group(cluster, name)]
+    if len(voters) != 6:
+        raise Failure(f"the first group does not have six voters: {voters}")
     held = run.load.arm(cluster.writer(), commits=3)
     killed = cluster.kill(*run.random.sample(voters, 4))
     held()
