@@ -935,7 +935,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N168: checks were left out in silence](N168-checks-were-left-out-in-silence.md) | Mended |
 | [N142: Seed 9300492 fails, and is not in `crates/sim/seeds-that-failed.txt`](N142-seed-9300492-fails.md) | Mended |
 | [W4600: a test expected a stopped worker's memory back at once](W4600-a-test-expects-memory-back-at-once.md) | Mended |
-| [W4601: two scenarios of the outside check assume that a volume keeps one group](W4601-two-scenarios-assume-one-group.md) | **Open** |
+| [W4601: two scenarios of the outside check assume that a volume keeps one group](W4601-two-scenarios-assume-one-group.md) | Mended |
 | [W4602: two cluster tests failed by chance](W4602-two-cluster-tests-fail-by-chance.md) | Mended |
 
 ## Open, with no attempt yet
