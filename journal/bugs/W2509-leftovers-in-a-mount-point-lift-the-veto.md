@@ -21,3 +21,6 @@ After a reboot of most storage machines, a folder that was put back needs `overr
 ## Test
 `what_was_archived_in_the_mount_point_does_not_lift_the_veto` in `crates/sim/tests/scenarios/archive_mounts.rs`.
 `what_the_last_release_left_in_a_mount_point_is_not_the_archive` is in `crates/archive/tests/archive/stand_ins.rs`.
+
+## Since then
+[One rule](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) has replaced these cases.

@@ -16,3 +16,6 @@ The note in the folder is gone. If 0.2.0's very last rounds went to a bare mount
 
 ## Test
 `an_archive_without_terms_is_continued_though_the_first_start_came_before_its_mount` in `crates/sim/tests/scenarios/archive_mounts.rs`.
+
+## Since then
+[One rule](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) has replaced these cases.

@@ -13,3 +13,6 @@ A folder is also believed if it ends before the record began, and after what the
 
 ## Test
 `the_archive_answers_for_a_site_whose_record_began_in_the_mount_point` in `crates/sim/tests/scenarios/archive_mounts.rs`.
+
+## Since then
+[One rule](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) has replaced these cases.

@@ -9,7 +9,8 @@ The last run of 0.2.0 lacked the archive's mount. Two runs after the upgrade had
 `Archive::resume` in `archive/src/timeline.rs` accepts a folder without a term if it ends no earlier than `inherited`, however far the real archive has come since. The recorded progress then passes the real archive.
 
 ## Fix
-None yet. Empty the mount point on every storage machine.
+Writing goes by [the same rule as recovery](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md). That also refuses leftovers with a term, which were always written to.
+A node that fails to record its first manifest tries that one again, since only it shows whether the folder was empty.
 
 ## Test
-`checks/known-bugs/W5301-leftovers-from-before-an-upgrade-are-archived-to.py`, which is expected to fail.
+`no_leftovers_count_if_the_record_began_with_the_mount` in `crates/archive/tests/archive/mount_points.rs`.

@@ -1,7 +1,7 @@
 //! Which timeline at a location is a live volume's own, and how it goes on with it or begins another.
 
 use ledgerline_host::Host;
-use ledgerline_protocol::archiving::{ArchiveProgress, Manifest, ManifestId};
+use ledgerline_protocol::archiving::{ArchiveProgress, Manifest, ManifestId, Standing};
 use ledgerline_protocol::{Geometry, History};
 
 use crate::objects::{BLANK, Objects};
@@ -43,10 +43,13 @@ impl Owner {
         Ok(ids)
     }
 
-    /// Returns the recorded timeline and how far it has come, if the volume has published to it.
-    fn published(self) -> Option<(VolumeId, ArchiveProgress)> {
-        let progress = self.progress.filter(|it| Some(it.timeline) == self.timeline);
-        progress.map(|it| (VolumeId { cluster: self.cluster, timeline: it.timeline }, it))
+    /// Returns the recorded timeline and what this folder is to it, if the volume has published to a folder.
+    async fn standing(self, objects: &Objects) -> Result<Option<(VolumeId, Standing)>, Error> {
+        let Some(progress) = self.progress.filter(|it| Some(it.timeline) == self.timeline) else {
+            return Ok(None);
+        };
+        let id = VolumeId { cluster: self.cluster, timeline: progress.timeline };
+        Ok(Some((id, progress.standing(last_manifest(objects, id).await?))))
     }
 
     /// Returns the recorded timeline, unless it is among these.
@@ -90,10 +93,16 @@ impl Archive {
         if let Some(id) = owner.absent_from(&ids) {
             return Err(Error::Absent(location.url.clone(), id));
         }
-        if let Some((id, progress)) = owner.published()
-            && !progress.may_end_at(last_manifest(&objects, id).await?)
-        {
-            return Err(Error::Absent(location.url.clone(), id));
+        if let Some((id, standing)) = owner.standing(&objects).await? {
+            let can_tell = match standing {
+                Standing::Current => true,
+                // A release without terms wrote to a mount point at any start that came before the mount.
+                Standing::Found => has_a_term(&objects, id).await?,
+                Standing::PutBack | Standing::Stray => false,
+            };
+            if !can_tell {
+                return Err(Error::Absent(location.url.clone(), id));
+            }
         }
         if ids.len() > 1 {
             // A copy that has no timeline yet is held against that of its original.
@@ -133,12 +142,7 @@ impl Archive {
         if let Some(id) = owner.absent_from(&ids).filter(|_| location.is_folder()) {
             return Err(Error::Absent(location.url.clone(), id));
         }
-        // A release without terms may have written to both a mount point and what is mounted on it. The
-        // archive is the one that it took further.
-        if let Some((id, progress)) = owner.published()
-            && !has_a_term(&objects, id).await?
-            && last_manifest(&objects, id).await? < progress.inherited
-        {
+        if let Some((id, Standing::Stray)) = owner.standing(&objects).await? {
             return Err(Error::Absent(location.url.clone(), id));
         }
         let own = owner.choose(&objects, location, &ids).await?.map(|id| id.timeline);

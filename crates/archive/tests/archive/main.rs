@@ -5,6 +5,7 @@ mod expiry;
 mod formats;
 mod holds;
 mod model;
+mod mount_points;
 mod refusals;
 mod scrubbing;
 mod stand_ins;

@@ -21,7 +21,7 @@ use self::calls::Calls;
 pub use self::message::{
     ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest, ManifestId, Part, Stretch, Survey,
 };
-pub use self::progress::ArchiveProgress;
+pub use self::progress::{ArchiveProgress, Standing};
 use crate::metadata::Registration;
 use crate::recovery::Facts;
 use crate::status::ArchiveStatus;

@@ -1,7 +1,10 @@
 //! What the metadata remembers of an archive in a folder.
 //!
 //! A mount point keeps whatever was archived while its mount was away, under the same names as the real
-//! archive. Only how far each has come tells them apart.
+//! archive. Only where each ends tells them apart.
+//!
+//! **The archive is the first folder that the volume found an archive in,** since this record began. Until there
+//! is one, it is the empty folder that the volume began in.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,31 +14,51 @@ use super::{Manifest, ManifestId};
 #[serde(deny_unknown_fields)]
 pub struct ArchiveProgress {
     pub timeline: u32,
-    /// The first manifest that was recorded here.
+    /// The first manifest that was recorded in the folder. No other folder has been published to since.
     pub first: ManifestId,
-    /// The newest manifest from before that one which the volume has gone on from.
+    /// Where the folder ended before that, unless it was empty.
     pub inherited: Option<ManifestId>,
     /// A manifest that has been published.
     pub reached: ManifestId,
 }
 
+/// What a folder is to the volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// The archive, with all that is recorded.
+    Current,
+    /// An older copy of the archive.
+    PutBack,
+    /// An archive from before the volume began in an empty folder. Its mount was late, so it takes over.
+    Found,
+    /// Some other folder.
+    Stray,
+}
+
 impl ArchiveProgress {
-    /// Says whether a folder with this last manifest can tell where the archive ends (R22). One that the volume
-    /// has left for another cannot. One that was further on when the record began can, as its mount was late.
-    pub fn may_end_at(self, last: Option<ManifestId>) -> bool {
-        last >= Some(self.reached) || self.inherited < last && last < Some(self.first)
+    /// Judges a folder by its last manifest.
+    pub fn standing(self, last: Option<ManifestId>) -> Standing {
+        if last >= Some(self.reached) {
+            Standing::Current
+        } else if last >= Some(self.first) || last == self.inherited {
+            Standing::PutBack
+        } else if self.inherited.is_none() {
+            Standing::Found
+        } else {
+            Standing::Stray
+        }
     }
 
     /// Returns the record as it is once `manifest` has been published. It never goes back.
     pub fn with(recorded: Option<Self>, timeline: u32, manifest: &Manifest) -> Self {
         let Manifest { id, previous, .. } = *manifest;
         match recorded {
-            Some(later) if later.timeline > timeline => later,
-            Some(same) if same.timeline == timeline => Self {
-                inherited: same.inherited.max(previous.filter(|it| *it < same.first)),
-                reached: same.reached.max(id),
-                ..same
-            },
+            Some(later) if (later.timeline, later.reached) >= (timeline, id) => later,
+            Some(same)
+                if same.timeline == timeline && same.standing(previous) != Standing::Found =>
+            {
+                Self { reached: id, ..same }
+            }
             _ => Self { timeline, first: id, inherited: previous, reached: id },
         }
     }

@@ -34,7 +34,7 @@ impl Archiver {
     }
 
     /// Records a manifest that has been published to a folder, unless the round before went there too. After a
-    /// failure the next round tries again.
+    /// failure the next round tries again, with the manifest that shows where the folder ended.
     pub(super) async fn record_progress(&self, archive: &Archive, manifest: &Manifest) {
         if !self.settings.location.is_folder() {
             return;
@@ -42,14 +42,18 @@ impl Archiver {
         let ManifestId { epoch, round, .. } = manifest.id;
         if self.duties.lock().recorded_round != Some((epoch, round.wrapping_sub(1))) {
             let key = self.key(ARCHIVE_PROGRESS_PREFIX);
-            let advance =
-                |recorded| Some(ArchiveProgress::with(recorded, archive.id().timeline, manifest));
+            let first =
+                self.duties.lock().unrecorded.get_or_insert_with(|| manifest.clone()).clone();
+            let with =
+                |recorded, it| Some(ArchiveProgress::with(recorded, archive.id().timeline, it));
+            let advance = |recorded| with(with(recorded, &first), manifest);
             let update = meta::update(&*self.meta, &key, advance);
             let Some(Ok(_)) = self.store.host.timeout(RECORD_PATIENCE, update).await else {
                 return;
             };
         }
-        self.duties.lock().recorded_round = Some((epoch, round));
+        let mut duties = self.duties.lock();
+        (duties.recorded_round, duties.unrecorded) = (Some((epoch, round)), None);
     }
 
     pub(super) async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
@@ -112,7 +116,7 @@ impl Archiver {
         let mut duties = self.duties.lock();
         (duties.archive, duties.epoch) = (Some(archive.clone()), epoch);
         (duties.published, duties.survey, duties.noted_site) = (None, None, None);
-        duties.recorded_round = None;
+        (duties.recorded_round, duties.unrecorded) = (None, None);
         Ok(archive)
     }
 

@@ -1,0 +1,200 @@
+//! Every short history of starts with and without the mount, before and after the record of progress begins (R22).
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledgerline_archive::{Archive, Error, Owner};
+use ledgerline_protocol::History;
+use ledgerline_protocol::archiving::{ArchiveProgress, ManifestId};
+
+use self::Folder::{Bare, Mounted};
+use crate::model::{GEOMETRY, Model, run};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Folder {
+    Mounted,
+    Bare,
+}
+
+#[derive(Debug)]
+struct Case {
+    /// What each writer saw before the upgrade, or before the metadata was rebuilt.
+    before: Vec<Folder>,
+    /// Those writers were of a release with terms.
+    had_terms: bool,
+    /// What each saw from then on, after a restart or a failover.
+    after: Vec<Folder>,
+}
+
+fn sequences(longest: u32) -> Vec<Vec<Folder>> {
+    let nth =
+        |length, n: u32| (0..length).map(|at| [Mounted, Bare][(n >> at & 1) as usize]).collect();
+    (0..=longest).flat_map(|length| (0..1 << length).map(move |n| nth(length, n))).collect()
+}
+
+/// Plays each case that is chosen, and then checks it.
+fn for_each(is_chosen: impl Fn(&Case) -> bool, check: impl AsyncFn(&Case, &mut Site<'_>)) {
+    let mut played = 0;
+    for before in sequences(3) {
+        for after in sequences(3).into_iter().filter(|it| !it.is_empty()) {
+            for had_terms in [false, true] {
+                let case = Case { before: before.clone(), had_terms, after: after.clone() };
+                if is_chosen(&case) {
+                    run(0, None, async |model| {
+                        check(&case, &mut Site::after(&case, model).await).await
+                    });
+                    played += 1;
+                }
+            }
+        }
+    }
+    assert!(played > 0);
+}
+
+struct Site<'a> {
+    model: &'a mut Model,
+    shown: Folder,
+    hidden: BTreeMap<String, Bytes>,
+    progress: Option<ArchiveProgress>,
+    /// The folders that have been written to since the record began, in order.
+    written: Vec<Folder>,
+    /// The last manifest of the real archive.
+    end: Option<ManifestId>,
+}
+
+impl<'a> Site<'a> {
+    async fn after(case: &Case, model: &'a mut Model) -> Self {
+        model.settings.location.url = "file:///archive".to_owned();
+        let (hidden, progress, written, end) = Default::default();
+        let mut site = Self { model, shown: Mounted, hidden, progress, written, end };
+        for &folder in &case.before {
+            assert!(site.write(folder).await);
+            (site.progress, site.written) = (None, Vec::new());
+            let is_kept = |name: &String| case.had_terms || !name.contains("/terms/");
+            site.model.bucket.with_objects(|all| all.retain(|name, _| is_kept(name)));
+        }
+        for &folder in &case.after {
+            site.write(folder).await;
+        }
+        site
+    }
+
+    fn show(&mut self, folder: Folder) -> Owner {
+        if std::mem::replace(&mut self.shown, folder) != folder {
+            self.model.bucket.with_objects(|all| std::mem::swap(all, &mut self.hidden));
+        }
+        let (timeline, progress) = (self.progress.map(|it| it.timeline), self.progress);
+        Owner { timeline, progress, ..self.model.owner() }
+    }
+
+    /// Has a new writer make two rounds, and says whether it took the folder.
+    async fn write(&mut self, folder: Folder) -> bool {
+        let (owner, history) = (self.show(folder), &History::default());
+        let model = &mut *self.model;
+        let location = &model.settings.location;
+        let (archive, newest) =
+            match Archive::resume(&model.host, location, (owner, GEOMETRY), history).await {
+                Err(Error::Absent(..)) => return false,
+                resumed => resumed.unwrap(),
+            };
+        model.previous = newest.map(|it| it.id);
+        for round in 0..2 {
+            let manifest = model.pack(1).await;
+            archive.publish(&manifest).await.unwrap();
+            (model.batch, model.previous) = (model.batch + 1, Some(manifest.id));
+            if round == 0 {
+                self.progress = Some(ArchiveProgress::with(self.progress, 1, &manifest));
+            }
+        }
+        if folder == Mounted {
+            self.end = model.previous;
+        }
+        self.written.push(folder);
+        true
+    }
+
+    /// Returns where recovery takes the archive to end, unless it refuses the folder.
+    async fn end_in(&mut self, folder: Folder) -> Option<ManifestId> {
+        let owner = self.show(folder);
+        match Archive::find_end(&self.model.host, &self.model.settings.location, owner).await {
+            Err(Error::Absent(..)) => None,
+            found => Some(found.unwrap().unwrap().1.id),
+        }
+    }
+
+    /// Demands that only the real archive counts, for a site that is put back to this moment and for later writers.
+    async fn demand_only_the_mount(&mut self, case: &Case) {
+        let copy = self.progress;
+        assert!(!self.write(Bare).await, "the mount point is written to: {case:?}");
+        assert!(self.write(Mounted).await, "the archive is disowned: {case:?}");
+        self.progress = copy;
+        assert_eq!(self.end_in(Bare).await, None, "{case:?}");
+        assert_eq!(self.end_in(Mounted).await, self.end, "{case:?}");
+    }
+}
+
+impl Case {
+    fn was_only_ever_in(&self, folder: Folder) -> bool {
+        !self.before.is_empty() && self.before.iter().all(|it| *it == folder)
+    }
+}
+
+#[test]
+fn no_leftovers_count_if_the_record_began_with_the_mount() {
+    let is_chosen = |case: &Case| case.after[0] == Mounted && !case.was_only_ever_in(Bare);
+    for_each(is_chosen, async |case, site| {
+        assert!(!site.written.contains(&Bare), "the mount point is written to: {case:?}");
+        site.demand_only_the_mount(case).await;
+    });
+}
+
+#[test]
+fn an_archive_that_is_mounted_late_takes_over_from_an_empty_mount_point_for_good() {
+    let is_chosen = |case: &Case| case.after[0] == Bare && case.was_only_ever_in(Mounted);
+    for_each(is_chosen, async |case, site| {
+        if !case.after.contains(&Mounted) {
+            assert_eq!(site.end_in(Mounted).await, site.end.filter(|_| case.had_terms), "{case:?}");
+            assert!(site.write(Mounted).await, "the archive is disowned: {case:?}");
+        }
+        assert!(site.written.is_sorted_by_key(|it| *it == Mounted), "{case:?}");
+        site.demand_only_the_mount(case).await;
+    });
+}
+
+#[test]
+fn leftovers_without_a_term_answer_no_recovery_though_the_mount_was_empty() {
+    let is_chosen =
+        |case: &Case| !case.had_terms && case.was_only_ever_in(Bare) && !case.after.contains(&Bare);
+    for_each(is_chosen, async |case, site| assert_eq!(site.end_in(Bare).await, None, "{case:?}"));
+}
+
+#[test]
+fn a_folder_that_is_put_back_is_continued_and_answers_recovery_only_then() {
+    let is_chosen = |case: &Case| case.after.iter().all(|it| *it == Mounted);
+    for_each(is_chosen, async |case, site| {
+        let copy = site.model.bucket.with_objects(|all| all.clone());
+        assert!(site.write(Mounted).await);
+        site.model.bucket.with_objects(|all| *all = copy);
+        assert_eq!(site.end_in(Mounted).await, None, "{case:?}");
+        assert!(site.write(Mounted).await, "{case:?}");
+        assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
+    });
+}
+
+/// W5500. With the folders' names exchanged, this is an archive that is mounted late.
+#[test]
+#[should_panic(expected = "the mount point is written to")]
+fn no_leftovers_count_though_they_were_the_only_archive() {
+    let is_chosen = |case: &Case| case.after == [Mounted] && case.was_only_ever_in(Bare);
+    for_each(is_chosen, async |case, site| site.demand_only_the_mount(case).await);
+}
+
+/// W5500. With the folders' names exchanged, these are leftovers that must not count.
+#[test]
+#[should_panic(expected = "the archive is disowned")]
+fn an_archive_that_is_mounted_late_takes_over_from_leftovers() {
+    let is_chosen = |case: &Case| case.before == [Bare, Mounted] && case.after == [Bare];
+    for_each(is_chosen, async |_, site| {
+        assert!(site.write(Mounted).await, "the archive is disowned")
+    });
+}
