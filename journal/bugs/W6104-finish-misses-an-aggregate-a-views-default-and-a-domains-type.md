@@ -1,0 +1,15 @@
+# W6104: `--finish` misses an aggregate, a view's default and a domain's type
+
+Found by a model testing import, streams and dumps.
+
+## How it showed
+The source alone replaced an aggregate, gave a view's column a default, and made a domain again with another scale. `--finish` passed. A total, a stored fee and an amount were 101, 30 and 1.2345 on the source, and 1, null and 1.23 on Ledgerline.
+
+## Cause
+`texts::read` in `import/texts.rs` has no text for an aggregate, reads columns only of the kinds `r`, `p` and `c`, and leaves out `typbasetype` and `typtypmod`. It reads no rules either, which the guide does not promise.
+
+## Fix
+None yet. Compare both sides' `pg_dump --schema-only` before `--finish`.
+
+## Test
+`checks/known-bugs/W6104-finish-misses-an-aggregate-a-views-default-and-a-domains-type.py`, which is expected to fail.
