@@ -1,4 +1,4 @@
-"""Promised: `import --check` lists what would be refused, and warns of a source whose locale treats text otherwise (docs/replication.md).
+"""Promised: `import --check` lists what stands in the way (docs/replication.md). It warns of other locales, since Ledgerline has only C.
 
 Happens: a source in C.UTF-8 gets no word, though `lower`, `upper` and `ILIKE` know all letters there, and only ASCII here.
 After the move, a look-up by lower(email) misses its rider, and the unique index admits the same address again.
