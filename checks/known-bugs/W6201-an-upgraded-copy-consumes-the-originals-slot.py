@@ -39,5 +39,5 @@ with Postgres(wal_level="logical") as postgres, Scratch() as scratch:
     source.must("INSERT INTO charges VALUES (3)")
     until(lambda: (3,) in original.session().must("TABLE charges"), 15)
     in_original = original.session().must("TABLE charges")
-    error = original.session().must("SELECT last_error FROM pg_stat_subscription_stats")[0][0]
+    error = original.session().must("SELECT split_part(last_error, chr(10), 1) FROM pg_stat_subscription_stats")[0][0]
 verdict(len(in_original) < 3, f"the copy has {in_copy}, and the original {in_original} of 3 rows, with the error {error}")
