@@ -1,0 +1,16 @@
+# W6202: the upgrade's step for text search leaves stored queries behind
+
+Found by a model testing upgrades.
+
+## How it showed
+A table of 0.2.0 had `to_tsquery('russian', 'счёт')` in a column. It matched its document after the upgrade, until the documents' vectors
+were computed again as the changelog says. Then it matched nothing, and `verify` passed.
+
+## Cause
+S38's fix changed the lexemes of queries too (`value/src/text_search/config.rs`). Step 4 names only "each stored `tsvector`".
+
+## Fix
+None yet. Compute each stored `tsquery` again from its words, and refresh materialized views that hold either type.
+
+## Test
+`checks/known-bugs/W6202-the-upgrades-step-leaves-saved-searches-behind.py`, which is expected to fail. A mend in the changelog alone leaves it failing.
