@@ -11,9 +11,17 @@ Neither `default_transaction_read_only` nor `CONNECTION LIMIT` binds a subscript
 ## Fix
 `--finish` refuses a source with an enabled subscription or with a superuser whose stored setting overrides the closing, before the pause and again in it. The pause ends background workers too. Both times it also compares roles, rights, partitions' bounds and the presence of every object (`import/definitions.sql`), and looks for definitions whose text has changed on the source alone (`import/texts.rs`). That lengthens the pause by a read of both catalogs: with 601 tables and a materialized view of 250,000 rows it took 2.3 s, once, on a loaded machine.
 
-One part remains. A superuser's client that asks for `READ WRITE` can still write: `ALLOW_CONNECTIONS false` would shut out the way back and the operator, and a refusing trigger on every table would break opening the source as 0.2.0 printed it.
+A superuser's client could still ask for `READ WRITE`, as some drivers do unasked. So the pause gives every table a statement trigger that refuses writes (`import/guard.rs`), and then applies the last commits once more.
+It refuses only while the database has both the limit and the setting, so opening the source as 0.2.0 printed it still works. The printed statement drops the triggers, and a later import passes over any that are left.
+`ALLOW_CONNECTIONS false` would have shut out the way back and the operator.
+
+**Costs.** The pause makes a trigger for each table, and ends the source's autovacuum workers. The closed source has the schema `ledgerline_closed`.
+
+**One part remains.** With `--way-back`, a superuser's session that has run `SET default_transaction_read_only = off` can write, since the operator returns in such a session.
+Nor does anything in PostgreSQL bind a superuser's DDL, or one who sets `session_replication_role`.
 
 ## Test
-`finish_refuses_a_source_that_would_go_on_writing` and `finish_refuses_whatever_was_changed_on_the_source_alone`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.
+`finish_refuses_a_source_that_would_go_on_writing` and `finish_refuses_whatever_was_changed_on_the_source_alone`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`,
+and `a_superuser_who_asks_for_read_write_commits_nothing_that_the_move_lacks` in `import_edges.rs`.
 
 `checks/known-bugs/N130-a-write-to-the-source-is-lost-after-the-move.py` shows what remains, and is expected to fail.

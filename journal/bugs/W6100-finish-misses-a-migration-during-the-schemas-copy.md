@@ -9,7 +9,8 @@ A migration that narrowed a policy and replaced a fee's function was open when `
 `Import::subscribe` in `import/mod.rs` takes the first digests (`texts::read`) after `schema::copy` has dumped and restored. A change in between is in the source's first digest but not in the copy, so `texts::differences` never sees it.
 
 ## Fix
-None yet. Run no migration on the source during the first `import` call.
+The source's digests are read before the dump and after it, and the dump is made again until they agree, five times at most. Those are the first digests.
+A call that is killed between the schema's commit and storing them, a matter of milliseconds, leaves that to the next call, as before.
 
 ## Test
-`checks/known-bugs/W6100-finish-misses-a-migration-during-the-schemas-copy.py`, which is expected to fail.
+`no_change_of_the_sources_is_missed_during_the_copy_or_after_a_shared_one`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

@@ -9,7 +9,9 @@ The source had the locale `C.UTF-8`, a unique index on `lower(email)`, and the a
 `schema::copy` in `import/schema.rs` reads only `datcollate`, cuts it at the dot, and warns only of sorting. It ignores `datctype` and the ICU or built-in provider, which decide `lower`, `upper`, `ILIKE` and classes in patterns. Ledgerline folds only ASCII.
 
 ## Fix
-None yet. Before the move, look for `lower`, `upper` and `ILIKE` over text that is not ASCII.
+The first call reads the locale's provider and `datctype` too, and says what knows only ASCII here. The guide says so as well.
+
+That mends the silence. The difference stays, as Ledgerline has only the locale C, and other locales would be a feature. Refusing such sources would refuse nearly all.
 
 ## Test
-`checks/known-bugs/W6102-import-from-c-utf8-changes-the-case-of-letters.py`, which is expected to fail.
+`the_servers_settings_are_copied_and_its_letters_are_told`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

@@ -9,7 +9,8 @@ The source had `TimeZone`, `DateStyle` and `default_transaction_isolation` from 
 `database::plan` in `import/database.rs` reads only `pg_db_role_setting`. The guide says "the stored settings", and does not say that the server's own stay behind. The import's sessions override `TimeZone` and `DateStyle`, so `pg_settings` hides the file's values from them; `pg_file_settings` has them.
 
 ## Fix
-None yet. Store those settings with `ALTER DATABASE` before the import.
+The import stores for the database those of the server's settings that change what a statement stores or answers, and the custom ones. It leaves out Ledgerline's defaults, and any that its database has stored already.
+A time zone, a style of dates or a search path on the server's command line cannot be seen, since the import's own session must override them. The guide says so.
 
 ## Test
-`checks/known-bugs/W6103-import-leaves-the-servers-settings-behind.py`, which is expected to fail.
+`the_servers_settings_are_copied_and_its_letters_are_told`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

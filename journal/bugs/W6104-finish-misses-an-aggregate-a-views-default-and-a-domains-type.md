@@ -9,7 +9,7 @@ The source alone replaced an aggregate, gave a view's column a default, and made
 `texts::read` in `import/texts.rs` has no text for an aggregate, reads columns only of the kinds `r`, `p` and `c`, and leaves out `typbasetype` and `typtypmod`. It reads no rules either, which the guide does not promise.
 
 ## Fix
-None yet. Compare both sides' `pg_dump --schema-only` before `--finish`.
+The texts now have an aggregate's functions, state and first value, the defaults of a view's columns, and a domain's base type.
 
 ## Test
-`checks/known-bugs/W6104-finish-misses-an-aggregate-a-views-default-and-a-domains-type.py`, which is expected to fail.
+`no_change_of_the_sources_is_missed_during_the_copy_or_after_a_shared_one`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

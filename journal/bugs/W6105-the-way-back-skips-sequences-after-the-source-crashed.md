@@ -9,7 +9,7 @@ The source was stopped with `--mode=immediate` after the move, and followed Ledg
 `set_sequences` in `import/sequences.sql` skips a sequence whose value is not that of `left_at`, as set by an operator. PostgreSQL logs a sequence 32 values ahead, so recovery changes the value too. A `setval` to its own value when `left_at` is taken would log it exactly.
 
 ## Fix
-None yet. After a crash or a failover of the source, set its sequences by hand before you return.
+`--finish` sets each sequence to its own value, which PostgreSQL logs exactly.
 
 ## Test
-`checks/known-bugs/W6105-the-way-back-skips-sequences-after-the-source-crashed.py`, which is expected to fail.
+`the_way_back_moves_sequences_after_a_crash_a_restart_and_in_a_newer_table`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

@@ -9,7 +9,7 @@ After `--finish --way-back`, a table was emptied with `RESTART IDENTITY` on Ledg
 PostgreSQL's subscriber restarts the sequence too. `set_sequences` in `import/sequences.sql` skips a sequence whose value is not that of `left_at`, as set by an operator. W6105 meets the same test.
 
 ## Fix
-None yet. Set such a sequence by hand before you return.
+A sequence that shows no value no longer passes for one that an operator has set. If one did restart it, it is moved only past new rows that it would meet.
 
 ## Test
-`checks/known-bugs/W6106-the-way-back-skips-a-sequence-that-truncate-restarted.py`, which is expected to fail.
+`the_way_back_moves_sequences_after_a_crash_a_restart_and_in_a_newer_table`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

@@ -9,7 +9,7 @@ After `--finish --way-back`, both sides were given a table with a `bigserial`, a
 `set_sequences` in `import/sequences.sql` joins with `left_at`, which has only the sequences from the time of the move.
 
 ## Fix
-None yet. Set the sequences that are newer than the move by hand before you return.
+`set_sequences` takes every sequence that a column draws from, whether or not it is older than the move.
 
 ## Test
-`checks/known-bugs/W6107-the-way-back-skips-the-sequence-of-a-newer-table.py`, which is expected to fail.
+`the_way_back_moves_sequences_after_a_crash_a_restart_and_in_a_newer_table`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

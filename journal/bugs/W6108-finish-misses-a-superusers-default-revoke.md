@@ -9,7 +9,7 @@ During an import the source ran `ALTER DEFAULT PRIVILEGES FOR ROLE deploy REVOKE
 `import/definitions.sql` takes default privileges only from the rows of `pg_default_acl`, so the built-in grant to `PUBLIC` is no fact on the side that has no row. The source's row grants only to the superuser, whose facts are left out.
 
 ## Fix
-None yet. Compare `pg_default_acl` on both sides before `--finish`.
+That a role withholds its new functions or types from `PUBLIC` is now a fact of its own in `import/definitions.sql`, whether or not the role is a superuser.
 
 ## Test
-`checks/known-bugs/W6108-finish-misses-a-superusers-default-revoke.py`, which is expected to fail.
+`no_change_of_the_sources_is_missed_during_the_copy_or_after_a_shared_one`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

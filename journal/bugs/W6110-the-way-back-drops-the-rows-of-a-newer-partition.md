@@ -9,7 +9,8 @@ After the source had subscribed to the way back, both sides were given next mont
 PostgreSQL passes over a table that is not in `pg_subscription_rel`, and confirms its changes. The guide asks for no `REFRESH PUBLICATION` on the way back, and the statement from `Pause::plan` in `import/pause.rs` does not look for unsubscribed tables, as `Inventory::take` does on the way in.
 
 ## Fix
-None yet. After adding a table or a partition, run `ALTER SUBSCRIPTION way_back REFRESH PUBLICATION` on the source, which copies its rows.
+The statement that opens the source fails while its subscription lacks a table, or has not copied it, and says to `REFRESH PUBLICATION`. The guide asks for that after each new table.
+Nothing on the source shows the gap once the subscription is dropped, so the guide says to open the source first.
 
 ## Test
-`checks/known-bugs/W6110-the-way-back-drops-the-rows-of-a-newer-partition.py`, which is expected to fail.
+`the_source_does_not_open_without_the_rows_of_a_table_that_it_has_not_followed`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

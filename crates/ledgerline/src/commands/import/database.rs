@@ -10,6 +10,21 @@ use super::sides::Side;
 
 const CURRENT: &str = "pg_database WHERE datname = current_database()";
 
+/// The settings that change what a statement stores or answers, each with the spellings of Ledgerline's default.
+const MEANINGFUL_SETTINGS: [(&str, &[&str]); 11] = [
+    ("array_nulls", &["on"]),
+    ("bytea_output", &["hex"]),
+    ("datestyle", &["iso, mdy"]),
+    ("default_text_search_config", &["pg_catalog.english"]),
+    ("default_transaction_isolation", &["read committed"]),
+    ("extra_float_digits", &["1"]),
+    ("intervalstyle", &["postgres"]),
+    ("search_path", &["\"$user\", public"]),
+    ("standard_conforming_strings", &["on"]),
+    ("timezone", &["utc", "etc/utc", "gmt"]),
+    ("transform_null_equals", &["off"]),
+];
+
 struct Database {
     name: String,
     owner: String,
@@ -87,6 +102,7 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
     }
     script.comment(&database, &theirs.comment);
 
+    plan_server_settings(source, target, &database, script).await?;
     let operator = target.value("SELECT current_user").await?;
     // What `ALTER ROLE ALL` has set comes first, as the database's own values override it.
     let sql = format!(
@@ -101,6 +117,35 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
         } else if role != operator {
             let holder = format!("ROLE {} IN {database}", quote_ident(&role));
             script.store_setting(&holder, &setting, &value);
+        }
+    }
+    Ok(())
+}
+
+/// Stores for the database what the source's server has set, unless Ledgerline's database has its own value.
+async fn plan_server_settings(
+    source: &mut Side,
+    target: &mut Side,
+    database: &str,
+    script: &mut Script,
+) -> anyhow::Result<()> {
+    // This session's own values hide some from `pg_settings`, which also lacks the custom ones.
+    let sql = "SELECT DISTINCT ON (name) name, setting, name !~ '[.]' OR name IN (SELECT lower(name) FROM pg_settings)
+        FROM (SELECT lower(name), setting, seqno FROM pg_file_settings WHERE error IS NULL
+            UNION ALL SELECT lower(name), setting, NULL FROM pg_settings WHERE source = 'command line'
+        ) AS given (name, setting, place) ORDER BY name, place DESC NULLS FIRST";
+    let stored = format!(
+        "SELECT lower(option_name) FROM pg_db_role_setting, pg_options_to_table(setconfig)
+         WHERE setdatabase = (SELECT oid FROM {CURRENT}) AND setrole = 0"
+    );
+    let stored = target.column(&stored).await?;
+    for [name, value, is_built_in] in source.query(sql).await? {
+        let matters = match MEANINGFUL_SETTINGS.iter().find(|(known, _)| *known == name) {
+            Some((_, defaults)) => !defaults.contains(&&*value.to_lowercase()),
+            None => is_built_in == "f",
+        };
+        if matters && !stored.contains(&name) {
+            script.store_setting(database, &name, &value);
         }
     }
     Ok(())

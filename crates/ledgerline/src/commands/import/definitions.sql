@@ -2,7 +2,7 @@
 -- A row has an object, a role or '', and a fact about the two.
 WITH schemas AS (
     SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
-    WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'ledgerline_way_back')
+    WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'ledgerline_way_back', 'ledgerline_closed')
 ), of_extensions AS (
     SELECT objid FROM pg_depend WHERE deptype = 'e'
 ), relations AS (
@@ -64,7 +64,11 @@ WITH schemas AS (
 ), parts (object, part) AS (
     SELECT object, 'the column ' || attname FROM attributes
     UNION ALL SELECT object, 'the trigger ' || tgname FROM relations r JOIN pg_trigger ON tgrelid = r.oid
-        WHERE NOT tgisinternal AND tgenabled IN ('O', 'A')
+        WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname <> 'ledgerline_closed'
+    -- A role without a row of default privileges grants these to PUBLIC, which no list shows.
+    UNION ALL SELECT 'role ' || pg_get_userbyid(defaclrole), format('nothing for PUBLIC on its new objects of kind %s', defaclobjtype)
+        FROM pg_default_acl WHERE defaclnamespace = 0 AND defaclobjtype IN ('f', 'T')
+            AND NOT EXISTS (SELECT FROM unnest(defaclacl::text[]) AS item WHERE item LIKE '=%')
     -- A name that a server chose may differ. The copies of a constraint for partitions follow from it.
     UNION ALL SELECT object, format('a constraint of kind %s on (%s)', contype, (
             SELECT string_agg(attname::text, ', ' ORDER BY attname) FROM pg_attribute

@@ -78,7 +78,7 @@ async fn hand_over(
     mut views: Views,
     way_back: Option<&WayBack>,
 ) -> anyhow::Result<()> {
-    pause.begin(import).await?;
+    pause.begin(import, way_back.is_some()).await?;
     require_movable(import).await?;
     compared.require_unchanged(import).await?;
     definitions::require_same(import).await?;

@@ -14,6 +14,7 @@ mod compare;
 mod database;
 mod definitions;
 mod finish;
+mod guard;
 mod interruptions;
 mod inventory;
 mod pause;
@@ -119,11 +120,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     import.require_same_source().await?;
     if args.finish {
         return finish::run(&mut import, args.way_back).await;
-    } else if is_new {
-        schema::copy(&mut import, args.check).await?;
     }
+    let copied = if is_new { Some(schema::copy(&mut import, args.check).await?) } else { None };
     if !args.check {
-        import.subscribe().await?;
+        import.subscribe(copied).await?;
         import.catch_up().await?;
         Inventory::take(&mut import).await?;
         println!("Ledgerline has every table, and follows the source. To move, add --finish.");
@@ -178,7 +178,8 @@ impl Import {
     }
 
     /// Does whatever an earlier run has not, and takes in the tables that have been made since.
-    async fn subscribe(&mut self) -> anyhow::Result<()> {
+    /// `copied` has the source's definitions as this run has dumped them, if it has.
+    async fn subscribe(&mut self, copied: Option<texts::Digests>) -> anyhow::Result<()> {
         schema::report(&schema::unpublishable(&mut self.source).await?)?;
         let sql = format!("SELECT 'ONLY ' || name FROM {RELATIONS} WHERE relkind = 'r'");
         let list = self.source.column(&sql).await?;
@@ -186,12 +187,13 @@ impl Import {
             self.source.execute(&format!("CREATE PUBLICATION {}", self.slot)).await?;
         }
         let roles = roles::names(&mut self.source).await?;
-        let texts = texts::read(self).await?;
+        let texts = match copied {
+            Some(theirs) => texts::paired(&theirs, texts::digests(&mut self.target).await?),
+            None => texts::read(self).await?,
+        };
         let note = |record: &mut Record| {
             record.roles.extend(roles.iter().cloned());
-            for (object, digests) in texts.iter().filter(|(_, [theirs, _])| !theirs.is_empty()) {
-                record.texts.entry(object.clone()).or_insert_with(|| digests.clone());
-            }
+            texts::renew(&mut record.texts, &texts);
             Ok(String::new())
         };
         Record::change(self, note).await?;

@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 
 use super::record::{Pause, Record};
 use super::sides::Side;
-use super::{Import, POLL, sequences};
+use super::{Import, POLL, guard, sequences};
 
 const OVERTAKEN: &str = "another call of the command has taken the import over";
 
@@ -48,14 +48,15 @@ impl Pause {
             false => "RESET default_transaction_read_only",
         };
         format!(
-            "{alter} {setting}; {alter} CONNECTION LIMIT {}; {}",
+            "{alter} {setting}; {alter} CONNECTION LIMIT {}; {}; {}",
             self.limit,
-            sequences::stop_following()
+            sequences::stop_following(),
+            guard::removal()
         )
     }
 
     /// Returns once the source has no session that could write, and Ledgerline has all its commits.
-    pub async fn begin(&self, import: &mut Import) -> anyhow::Result<()> {
+    pub async fn begin(&self, import: &mut Import, has_way_back: bool) -> anyhow::Result<()> {
         let alter = alter_database(&mut import.source).await?;
         let close = |record: &mut Record| {
             ensure!(record.pause.get_or_insert_with(|| self.clone()).id == self.id, OVERTAKEN);
@@ -65,6 +66,9 @@ impl Pause {
             ))
         };
         Record::change(import, close).await?;
+        drain(import).await?;
+        // Superusers' clients may have connected again, and written, before the guard had its locks.
+        guard::install(&mut import.source, has_way_back).await?;
         drain(import).await
     }
 
@@ -110,7 +114,7 @@ pub async fn settle(import: &mut Import) -> anyhow::Result<bool> {
 
 async fn drain(import: &mut Import) -> anyhow::Result<()> {
     let closed = import.source.value("SELECT clock_timestamp()").await?;
-    // Background workers keep their settings as clients do. A sender only reads, and the stream needs its own.
+    // Background workers keep their settings as clients do. A sender is left to the guard, as its consumer needs the last commits.
     // A role that may not see a session's start may not end it either, and so fails here.
     let end_sessions = format!(
         "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity

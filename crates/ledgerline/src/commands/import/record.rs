@@ -17,7 +17,7 @@ pub struct Record {
     /// Every role that the source has had during the import. Nothing else tells one that it has dropped
     /// from one of Ledgerline's own.
     pub roles: BTreeSet<String>,
-    /// As they were when a call first found them on both sides.
+    /// As they were when a call last took them to be alike on both sides.
     pub texts: Texts,
     /// Set for as long as the source is closed.
     pub pause: Option<Pause>,

@@ -5,14 +5,15 @@
 
 use std::process::Stdio;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ledgerline_source::{ConnInfo, Connection, is_passing};
 use ledgerline_value::builtin::{quote_ident, quote_literal};
 use ledgerline_value::{SqlError, state};
 use tokio::process::Command;
 
 use super::sides::Side;
-use super::{Import, database, roles, sequences, way_back};
+use super::texts::{self, Digests};
+use super::{Import, database, guard, roles, sequences, way_back};
 
 /// The users' relations, as `c`, each with its quoted `name`.
 pub const RELATIONS: &str = "(
@@ -22,6 +23,7 @@ pub const RELATIONS: &str = "(
 
 /// So much of a refused statement is shown.
 const SHOWN_LETTERS: usize = 100;
+const DUMP_ATTEMPTS: usize = 5;
 
 /// What is to be run on Ledgerline, and what is already known to stand in the way.
 pub struct Script {
@@ -83,7 +85,8 @@ pub fn report(problems: &[String]) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<()> {
+/// Returns the source's definitions as they were copied.
+pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<Digests> {
     let subscription = import.create_subscription();
     let Import { source, target, .. } = import;
     let mut script = Script { statements: Vec::new(), problems: unpublishable(source).await? };
@@ -94,7 +97,8 @@ pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<()> 
     roles::plan(source, target, &mut script).await?;
     database::plan(source, target, &mut script).await?;
     let Script { mut statements, mut problems } = script;
-    statements.extend(dump(&source.info).await?);
+    let (dumped, digests) = dump_at_rest(source).await?;
+    statements.extend(dumped);
     let ending = match problems.is_empty() && !only_checks {
         true => format!("{subscription}; COMMIT"),
         false => "ROLLBACK".into(),
@@ -107,16 +111,47 @@ pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<()> 
     for obstacle in way_back::obstacles(source).await? {
         say!("{obstacle}");
     }
-    let collation = "SELECT datcollate FROM pg_database WHERE datname = current_database()";
-    let collation = source.value(collation).await?;
-    if !matches!(collation.split('.').next(), Some("C" | "POSIX")) {
-        say!("The source sorts text as {collation} does. Ledgerline sorts it by its bytes.");
-    }
+    warn_of_locale(source).await?;
     say!(
         "{}",
         if only_checks { "Nothing in the schema would be refused." } else { "Copied the schema." }
     );
+    Ok(digests)
+}
+
+/// Ledgerline has only the locale C.
+async fn warn_of_locale(source: &mut Side) -> anyhow::Result<()> {
+    // `to_jsonb` reads the provider and its locale only in the versions that have them.
+    let sql = "SELECT CASE provider WHEN 'i' THEN 'ICU ' || own WHEN 'b' THEN 'C' ELSE datcollate::text END,
+            CASE provider WHEN 'i' THEN 'ICU ' || own WHEN 'b' THEN own ELSE datctype::text END
+        FROM pg_database d, to_jsonb(d) AS j, LATERAL (
+            SELECT j ->> 'datlocprovider', coalesce(j ->> 'datlocale', j ->> 'daticulocale')) AS l (provider, own)
+        WHERE datname = current_database()";
+    let [order, letters] = source.query(sql).await?.pop().context("the source has no database")?;
+    if !matches!(order.split('.').next(), Some("C" | "POSIX")) {
+        say!("The source sorts text as {order} does. Ledgerline sorts it by its bytes.");
+    }
+    if !matches!(&*letters, "C" | "POSIX") {
+        say!(
+            "The source knows the letters of {letters}. In Ledgerline, lower, upper, initcap, ILIKE and \
+             patterns know only those of ASCII, also in unique indexes and checks."
+        );
+    }
     Ok(())
+}
+
+/// Dumps the schema until no definition has changed meanwhile, so that the digests are those of the dump.
+async fn dump_at_rest(source: &mut Side) -> anyhow::Result<(Vec<String>, Digests)> {
+    let mut before = texts::digests(source).await?;
+    for _ in 0..DUMP_ATTEMPTS {
+        let statements = dump(&source.info).await?;
+        let after = texts::digests(source).await?;
+        if before == after {
+            return Ok((statements, before));
+        }
+        before = after;
+    }
+    bail!("the source's definitions keep changing; import once its migrations have ended")
 }
 
 /// Returns the refusals. Only if there are none does it end with `ending`.
@@ -150,6 +185,7 @@ async fn dump(source: &ConnInfo) -> anyhow::Result<Vec<String>> {
     command.args(["--schema-only", "--no-publications", "--no-subscriptions", "--no-tablespaces"]);
     // The grammar here reserves words that an older `pg_dump` leaves bare.
     command.arg("--quote-all-identifiers");
+    command.arg(format!("--exclude-schema={}", guard::NAME));
     // Any user can read a process's arguments.
     command.args([
         "--encoding=UTF8",
@@ -165,7 +201,7 @@ async fn dump(source: &ConnInfo) -> anyhow::Result<Vec<String>> {
     let output = output.context("cannot run pg_dump; Debian has it in postgresql-client")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     let script = String::from_utf8(output.stdout).context("the schema is not valid UTF-8")?;
-    split(&script)
+    Ok(split(&script)?.into_iter().filter(|it| !guard::is_made_by(it)).collect())
 }
 
 fn split(script: &str) -> anyhow::Result<Vec<String>> {

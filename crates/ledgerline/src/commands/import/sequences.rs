@@ -1,6 +1,5 @@
 //! Sequences, which no stream carries in either direction.
 
-use ledgerline_source::Connection;
 use ledgerline_value::builtin::quote_literal;
 
 use super::Import;
@@ -64,30 +63,26 @@ pub async fn strays(source: &mut Side) -> anyhow::Result<String> {
 /// Has the source move its sequences past the way back's rows, before it next draws from them.
 pub async fn follow_rows(source: &mut Side, strays: &str) -> anyhow::Result<()> {
     let script = format!(
-        "BEGIN; {}; CREATE SCHEMA {SCHEMA};
+        "{}; CREATE SCHEMA {SCHEMA};
          CREATE MATERIALIZED VIEW {SCHEMA}.strays (seqrelid, value) AS {strays};
          CREATE FUNCTION {SCHEMA}.columns()
              RETURNS TABLE (leaf oid, has_rows bool, attname name, atttypid oid, seqrelid oid) LANGUAGE sql
              AS $$ SELECT leaf, t.relkind = 'r', attname, atttypid, seqrelid FROM {DRAWING} $$;
-         {}",
+         {}; {}",
         stop_following(),
+        include_str!("way_back.sql"),
         include_str!("sequences.sql")
     );
-    // If the command is interrupted while this waits for a lock, it must not commit later.
-    let install = async |source: &mut Connection| {
-        source.execute(&script).await?;
-        source.execute("COMMIT").await
-    };
-    source.retry(install).await
+    source.execute_unless_interrupted(&script).await
 }
 
-/// The statement that sets the source's sequences, if [`follow_rows`] has been done by then.
+/// The statement that checks the source's subscription and sets its sequences, if [`follow_rows`] has been done by then.
 /// Until it has, the database's owner can make a schema of that name.
 pub fn catch_up() -> String {
     format!(
         "SET LOCAL search_path = pg_catalog; DO 'BEGIN IF (SELECT rolsuper FROM pg_roles r \
          JOIN pg_namespace ON nspowner = r.oid WHERE nspname = ''{SCHEMA}'') \
-         THEN PERFORM {SCHEMA}.set_sequences(); END IF; END'"
+         THEN PERFORM {SCHEMA}.require_followed(); PERFORM {SCHEMA}.set_sequences(); END IF; END'"
     )
 }
 

@@ -1,7 +1,11 @@
 -- What the source needs to move its sequences past the rows that the way back has brought.
 -- It cannot do that as they arrive, since its subscriber's transactions are read-only like all others.
 
--- Until the first insert, a sequence that has another value has been set by an operator, and is left alone.
+-- A sequence is logged ahead of its value, and a crash would put it there. This logs the value itself.
+DO $$ BEGIN PERFORM setval(seqrelid, pg_sequence_last_value(seqrelid)) FROM ledgerline_way_back.columns(); END $$;
+
+-- Until the first insert, a sequence that shows another value has been set by an operator, and is left alone.
+-- One that shows none may be newer than the move, or have been restarted by a TRUNCATE of the way back.
 -- State is kept in no table, as the source may publish all its tables to a server that lacks these.
 CREATE MATERIALIZED VIEW ledgerline_way_back.left_at AS
     SELECT seqrelid, pg_sequence_last_value(seqrelid) AS latest
@@ -17,11 +21,12 @@ DECLARE
     drawn bigint;
     renewed numeric[];
 BEGIN
-    FOR s IN SELECT * FROM ledgerline_way_back.left_at JOIN pg_sequence USING (seqrelid) JOIN (
+    FOR s IN SELECT * FROM pg_sequence LEFT JOIN ledgerline_way_back.left_at USING (seqrelid) JOIN (
         SELECT seqrelid, array_agg(leaf) AS leaves, array_agg(attname) AS names, array_agg(atttypid) AS types
         FROM ledgerline_way_back.columns() WHERE has_rows GROUP BY seqrelid) AS uses USING (seqrelid)
     LOOP
         CONTINUE WHEN pg_sequence_last_value(s.seqrelid) IS DISTINCT FROM s.latest
+            AND pg_sequence_last_value(s.seqrelid) IS NOT NULL
             AND pg_sequence_last_value('ledgerline_way_back.written') IS NULL;
         s.latest := pg_sequence_last_value(s.seqrelid);
         renewed := '{}';

@@ -67,6 +67,17 @@ impl Side {
         self.query::<0>(sql).await.map(drop)
     }
 
+    /// Runs `script` in a transaction. If the command is interrupted while that waits for a lock, it does
+    /// not commit later.
+    pub async fn execute_unless_interrupted(&mut self, script: &str) -> anyhow::Result<()> {
+        let script = format!("BEGIN; {script}");
+        let work = async |connection: &mut Connection| {
+            connection.execute(&script).await?;
+            connection.execute("COMMIT").await
+        };
+        self.retry(work).await
+    }
+
     pub async fn column(&mut self, sql: &str) -> anyhow::Result<Vec<String>> {
         Ok(self.query::<1>(sql).await?.into_flattened())
     }

@@ -1,10 +1,12 @@
 //! Sources whose sequences, types or settings are easy for `import --finish` to get wrong.
 
-use ledgerline_testbed::{query, succeed};
+use std::cell::Cell;
+
+use ledgerline_testbed::{connect, query, succeed};
 
 use super::import::{failure, import};
 use super::import_finish::on_source;
-use super::servers;
+use super::{assert_same_rows, servers};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_update_on_the_way_back_neither_rewinds_a_sequence_nor_uses_it_up() {
@@ -21,7 +23,8 @@ async fn an_update_on_the_way_back_neither_rewinds_a_sequence_nor_uses_it_up() {
         UPDATE loaded SET n = 1 WHERE id = 3; UPDATE house SET n = 1; UPDATE down SET n = 1;
         INSERT INTO house VALUES (2); INSERT INTO down VALUES (-5), (-6); COMMIT";
     on_source(&postgres, arrive).await;
-    let draw = "BEGIN READ WRITE; INSERT INTO loaded DEFAULT VALUES RETURNING id > 9;
+    let draw = "SET default_transaction_read_only = off; BEGIN READ WRITE;
+        INSERT INTO loaded DEFAULT VALUES RETURNING id > 9;
         SELECT nextval('house_id_seq'), nextval('down_value_seq')";
     assert_eq!(on_source(&postgres, draw).await, "t\n3|-7");
 }
@@ -44,7 +47,8 @@ async fn the_way_back_takes_nulls_and_keys_that_are_drawn_again() {
     let arrive = "BEGIN READ WRITE; SET session_replication_role = replica; DELETE FROM seeded;
         INSERT INTO seeded VALUES (1), (2), (4); UPDATE reserved SET n = 1 WHERE id = 101; COMMIT";
     on_source(&postgres, arrive).await;
-    let draw = "BEGIN READ WRITE; INSERT INTO seeded DEFAULT VALUES RETURNING id, nextval('reserved_id_seq')";
+    let draw = "SET default_transaction_read_only = off; BEGIN READ WRITE;
+        INSERT INTO seeded DEFAULT VALUES RETURNING id, nextval('reserved_id_seq')";
     assert_eq!(on_source(&postgres, draw).await, "5|2");
 }
 
@@ -108,4 +112,47 @@ async fn the_statement_that_opens_the_source_runs_no_ordinary_roles_function() {
     on_source(&postgres, undo).await;
     let is_superuser = "SELECT rolsuper FROM pg_roles WHERE rolname = 'app'";
     assert_eq!(on_source(&postgres, is_superuser).await, "f");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_superuser_who_asks_for_read_write_commits_nothing_that_the_move_lacks() {
+    let (cluster, postgres, [ours, _]) = servers().await;
+    let schema = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY HASH (id);
+        CREATE TABLE leaf PARTITION OF t FOR VALUES WITH (MODULUS 1, REMAINDER 0)";
+    on_source(&postgres, schema).await;
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let try_write = async |sql: &str| {
+        let client = connect(&postgres.dsn).await.ok()?;
+        query(&client, &format!("BEGIN READ WRITE; {sql}; COMMIT")).await.ok()
+    };
+    let has_moved = Cell::new(false);
+    let load = async {
+        for id in (1..).take_while(|_| !has_moved.get()) {
+            try_write(&format!("INSERT INTO t VALUES ({id})")).await;
+        }
+    };
+    let finish = async {
+        succeed(&mut import(&cluster, &postgres, "--finish")).await;
+        has_moved.set(true);
+    };
+    tokio::join!(load, finish);
+    let unset = "SET default_transaction_read_only = off; INSERT INTO t VALUES (0)";
+    for sql in ["INSERT INTO leaf VALUES (0)", "DELETE FROM t", "TRUNCATE leaf", unset] {
+        assert_eq!(try_write(sql).await, None, "{sql}");
+    }
+    assert_same_rows(&ours, &connect(&postgres.dsn).await.unwrap(), &["t"]).await;
+
+    // Release 0.2.0 printed this, which leaves the triggers. They stop no write, and no later import.
+    let open = "ALTER DATABASE ledgerline RESET default_transaction_read_only;
+        ALTER DATABASE ledgerline CONNECTION LIMIT -1; INSERT INTO t VALUES (0)";
+    try_write(open).await.unwrap();
+    query(&ours, "DROP TABLE t").await.unwrap();
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let triggers = "SELECT count(*) FROM pg_trigger";
+    assert_eq!(query(&ours, triggers).await.unwrap(), "0");
+    let printed = succeed(&mut import(&cluster, &postgres, "--finish --way-back")).await;
+    assert_eq!(try_write("DELETE FROM t").await, None);
+    let undo = printed.lines().find_map(|it| it.split_once("To undo that: ")).unwrap().1;
+    on_source(&postgres, undo).await;
+    assert_eq!(on_source(&postgres, &format!("DELETE FROM t; {triggers}")).await, "0");
 }

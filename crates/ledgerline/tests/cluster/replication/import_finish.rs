@@ -18,7 +18,7 @@ pub(super) async fn on_source(postgres: &Postgres, sql: &str) -> String {
     query(&connect(&postgres.dsn).await.unwrap(), sql).await.unwrap()
 }
 
-async fn until_held(side: &Client, pattern: &str) {
+pub(super) async fn until_held(side: &Client, pattern: &str) {
     let is_held = format!(
         "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '{pattern}'"
     );
@@ -294,8 +294,8 @@ async fn the_way_back_moves_no_sequence_for_an_old_row_or_against_an_operator() 
     let arrive = "BEGIN READ WRITE; SET session_replication_role = replica;
         INSERT INTO a VALUES (7); INSERT INTO b VALUES (7), (900); SELECT setval('b_id_seq', 20); COMMIT";
     on_source(&postgres, arrive).await;
-    let draw =
-        "BEGIN READ WRITE; INSERT INTO a DEFAULT VALUES RETURNING id; SELECT nextval('b_id_seq')";
+    let draw = "SET default_transaction_read_only = off; BEGIN READ WRITE;
+        INSERT INTO a DEFAULT VALUES RETURNING id; SELECT nextval('b_id_seq')";
     assert_eq!(on_source(&postgres, draw).await, "8\n21");
 }
 

@@ -7,6 +7,7 @@ mod forks;
 mod gaps;
 mod generated;
 mod import;
+mod import_drift;
 mod import_edges;
 mod import_finish;
 mod import_generated;
