@@ -9,7 +9,8 @@ Found by a model testing import, streams and dumps.
 `position` in `sql/src/sequence.rs` reads the newest counter, though a restart has replaced the snapshot's, while the table is read as of the snapshot. A replica's locks do not hold the writer back.
 
 ## Fix
-None yet. Dump the writer, or set the sequences past their columns after a restore.
+Above `READ COMMITTED`, reading a sequence fails with `40001` if it was restarted since the snapshot and its table was emptied too, so the dump fails.
+The earlier position cannot be shown, as its counter is gone.
 
 ## Test
-`checks/known-bugs/W6111-a-replicas-dump-has-old-rows-and-a-restarted-sequence.py`, which is expected to fail.
+`a_replicas_snapshot_does_not_pair_old_rows_with_a_restarted_sequence`, in `crates/server/tests/server/dumps.rs`.

@@ -38,6 +38,9 @@ pub(crate) async fn position(cx: &mut Context, oid: Oid) -> Result<Option<Counte
         let Some(sequence) = relation.as_ref().and_then(|it| it.sequence()) else {
             return Ok(None);
         };
+        if cx.txn.keeps_snapshot() {
+            confirm_not_restarted(cx, oid, sequence).await?;
+        }
         // `ALTER SEQUENCE` replaces the counter, and may commit at any moment. So one that is missing
         // was never used only if the sequence still names it afterwards.
         if missing.replace(sequence.counter) == Some(sequence.counter) {
@@ -47,6 +50,25 @@ pub(crate) async fn position(cx: &mut Context, oid: Oid) -> Result<Option<Counte
             return Ok(Some(position));
         }
     }
+}
+
+/// Fails with 40001 if the sequence was restarted with a table whose earlier rows the snapshot still has.
+/// A dump would hold those rows, and a sequence that gives their ids again.
+async fn confirm_not_restarted(cx: &mut Context, oid: Oid, now: &Sequence) -> Result<()> {
+    let catalog = cx.catalog.clone();
+    let seen = catalog.relation(oid).and_then(|it| it.sequence());
+    let Some((table, _)) = seen.filter(|it| it.counter != now.counter).and_then(|it| it.owned_by)
+    else {
+        return Ok(());
+    };
+    let tree = |it: &Relation| it.table().map(|table| table.tree);
+    for old in catalog.partition_tree(table) {
+        let new = catalog.newest_relation(&mut cx.txn, old.oid).await?;
+        if new.is_some_and(|new| tree(&new) != tree(old)) {
+            return Err(altered_concurrently());
+        }
+    }
+    Ok(())
 }
 
 /// Locks a sequence against `ALTER` and `DROP`, and returns its definition as of then.

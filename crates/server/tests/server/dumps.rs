@@ -201,3 +201,19 @@ async fn a_role_that_a_literal_names_is_dropped_only_after_its_dependents() {
     assert_eq!(code(client.batch_execute("DROP ROLE r").await), "2BP01");
     assert_eq!(ask(&client, "TABLE v; DROP VIEW v; DROP ROLE r").await, "r");
 }
+
+#[tokio::test]
+async fn a_replicas_snapshot_does_not_pair_old_rows_with_a_restarted_sequence() {
+    for shape in ["", "PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF t DEFAULT"] {
+        let node = Node::writer();
+        let (writer, replica) = (node.client().await, node.replica());
+        let schema = format!("CREATE TABLE t (id serial) {shape}; INSERT INTO t DEFAULT VALUES");
+        writer.batch_execute(&schema).await.unwrap();
+        let dump = replica.client().await;
+        dump.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t").await.unwrap();
+        writer.batch_execute("ALTER SEQUENCE t_id_seq CACHE 2").await.unwrap();
+        dump.batch_execute("TABLE t_id_seq").await.unwrap();
+        writer.batch_execute("TRUNCATE t RESTART IDENTITY").await.unwrap();
+        assert_eq!(code(dump.batch_execute("TABLE t_id_seq").await), "40001");
+    }
+}
