@@ -25,8 +25,10 @@ Nothing in a site that is put back whole shows it, so the evidence must come fro
 **Costs.** LSNs are longer to read. An epoch has at least 1.9 × 10¹² batches, where it had 4.4 × 10¹².
 
 **What is left.**
-- A consumer that names no position, such as `pg_logical_slot_get_changes`, misses no new commit but keeps the undone ones. It sends the same bytes as after a power cut.
-  An operator's `overrule-archive` does show that commits were undone, and could lose the slots. It does not yet.
+- A consumer that names no position, such as `pg_logical_slot_get_changes`, misses no new commit but keeps the undone ones. **No fix is possible for it.**
+  Take two runs from one copy of the stopped site. In the first the site simply starts. In the second it starts, commits, is polled, and is put back to that copy.
+  Every disk and the metadata are then the same in both, and so is the consumer's next request. So the answers are the same, and one that refuses the second run loses every slot at each restart.
+  An operator's `overrule-archive` does show that commits were undone, and could lose the slots. That was not tried: the cut would have to record it, in a field that stops nodes of 0.2.0.
 - The refusal rests on chance. It misses if the new term has covered the position before the consumer first returns: one time in 2,000 for each GB of changes by then.
 
 ## Test

@@ -15,6 +15,9 @@ A replica trigger that set the sequence as each row arrived stopped the way back
 
 Mended in part. A sequence that no column shows, or that cycles, is only listed by `--finish`, and values whose rows were deleted can be given again. Transaction ids are not carried, as PostgreSQL can set them only with `pg_resetwal` while it is stopped.
 
+These were weighed for the rest, and not built. The source cannot ask Ledgerline for a value without an extension such as `dblink`. A published table of positions would add a logged write to `nextval`, and a table to every user's schema.
+A command that copies the sequences at the return would be a new feature, and a step that the operator can miss just as well.
+
 ## Test
 `a_drawn_source_moves_in_under_load_and_back`, in `crates/ledgerline/tests/cluster/replication/import_generated.rs`.
 
