@@ -10,7 +10,12 @@ Found by a model testing backups.
 `follow_system_changes` (`catalog/src/system_sources.rs`) adjusts views and not bound bodies, and compares only the columns' names, while `subskiplsn` went from `text` to `pg_lsn`.
 
 ## Fix
-None yet.
+Nothing stored says which release bound a body, but each was valid when it was made. So a new writer binds those that name a changed relation, in every database.
+One that is no longer valid, and is so again over a subquery with the relation's earlier columns and types, is stored with that subquery (`sql/src/ddl/system_shapes.rs`). Its dump then restores too.
+
+The system relations of 0.1.0, 0.2.0 and this release were compared for kin. There is one more: `pg_stat_subscription_stats` has gained a column since 0.2.0.
+
+Such a definition still fails in the moment between the takeover and that commit. A body that is valid with either shape, as one that makes JSON of a whole row, sees the new columns.
 
 ## Test
-`checks/known-bugs/B7-upgrade-breaks-definitions-over-system-views.py`, which is expected to fail.
+`a_bound_body_keeps_the_columns_that_a_system_relation_had` and `a_view_keeps_the_type_that_a_system_relations_column_had`, in `crates/server/tests/server/earlier_builds.rs`. The finder's script passed on a volume of 0.1.0.

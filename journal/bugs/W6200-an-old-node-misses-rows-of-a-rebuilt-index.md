@@ -11,7 +11,17 @@ After going back, as the guide allows, the writer found none either, and a uniqu
 Only that entry says that going back needs a `REINDEX`: neither the changelog nor the guide does.
 
 ## Fix
-None yet. Upgrade every replica before a new node becomes the writer. After going back, run `verify`, and `REINDEX` what it names before its table takes writes.
+None in the product. The guide now says to upgrade the writer last, and then no node of 0.2.0 runs beside a new writer: since [W2850](W2850-upgrade-outdates-indexes-on-mended-functions.md), a new replica keeps off such an index while the writer is old.
+A failover in the middle of the upgrade still shows it. After going back, run `verify`, and `REINDEX` what it names before its table takes writes.
+
+One tree cannot hold what both releases compute, and 0.2.0 cannot be taught to keep off it. These were weighed, and none was built:
+
+| Considered | Why not |
+|---|---|
+| Put the rebuild off until every node is new | Writes to a unique index would wait as long. With any other, old nodes would miss the new writer's rows, and find the entries of rows that it has deleted. |
+| Mark the index invalid meanwhile | A dump would leave it out, and `ON CONFLICT` would fail. |
+| Store a field that 0.2.0 refuses | Its nodes could read no catalog, so a failover to one would stop all commits. |
+| Compute the old values until the upgrade has ended | Every mended function would need its wrong twin, and would go on storing wrong values. |
 
 ## Test
 `checks/known-bugs/W6200-an-old-node-misses-rows-of-a-rebuilt-index.py`, which is expected to fail.

@@ -277,13 +277,12 @@ impl Shared {
             tracing::debug!(%error, "the catalog could not be upgraded yet");
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
-        self.rebuild_outdated_indexes().await;
+        self.mend_what_earlier_releases_stored().await;
     }
 
-    async fn rebuild_outdated_indexes(&self) {
-        while self.node.engine.role() != Role::Writer {
-            tokio::time::sleep(BOOTSTRAP_POLL).await;
-        }
+    async fn mend_what_earlier_releases_stored(&self) {
+        const REST: Duration = Duration::from_secs(1);
+        const LONGEST_PAUSE: Duration = Duration::from_secs(60);
         let report = |index: &str, error: &ledgerline_value::SqlError| {
             let state = error.state.as_str();
             tracing::warn!(
@@ -292,11 +291,20 @@ impl Shared {
                 "an outdated index could not be rebuilt; run `ledgerline verify`"
             );
         };
-        let mut pause = BOOTSTRAP_POLL;
-        while let Err(error) = self.node.rebuild_outdated_indexes(report).await {
-            tracing::debug!(%error, "outdated indexes could not be rebuilt yet");
+        let mut definitions = ledgerline_sql::DefinitionUpkeep::default();
+        let (mut indexes, mut pause) = (ledgerline_sql::IndexUpkeep::default(), BOOTSTRAP_POLL);
+        loop {
+            pause = if self.node.engine.role() != Role::Writer {
+                BOOTSTRAP_POLL
+            } else if let Err(error) =
+                definitions.step(&self.node).await.and(indexes.step(&self.node, report).await)
+            {
+                tracing::debug!(%error, "what an earlier release stored could not be mended yet");
+                LONGEST_PAUSE.min(pause * 2)
+            } else {
+                REST
+            };
             tokio::time::sleep(pause).await;
-            pause *= 2;
         }
     }
 }

@@ -64,7 +64,11 @@ pub struct ExecState {
     pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
     /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
     pub(crate) emptied_trees: FxHashSet<TreeId>,
-    pub(crate) newer_indexes: NewerIndexes,
+    /// What statements that read with a pinned snapshot are planned without: the indexes that such a
+    /// snapshot was found to lack, and the `doubted_indexes`.
+    pub(crate) newer_indexes: AvoidedIndexes,
+    /// See `statement/doubted_indexes.rs`.
+    doubted_indexes: AvoidedIndexes,
     /// The types and functions that a `SERIALIZABLE` transaction has used.
     pub(crate) relied_on: Mutex<Definitions>,
     /// The snapshots that the transaction has exported.
@@ -80,16 +84,15 @@ pub struct ExecState {
     open: Arc<()>,
 }
 
-/// The indexes that a pinned snapshot of this transaction was found to lack. Statements that read with
-/// a pinned snapshot are planned without them.
+/// Indexes without which some of this transaction's statements are planned.
 #[derive(Default)]
-pub(crate) struct NewerIndexes {
+pub(crate) struct AvoidedIndexes {
     trees: Vec<TreeId>,
     /// Tells those statements' plans from any others. It is 0 while there are no `trees`.
     variant: u64,
 }
 
-impl NewerIndexes {
+impl AvoidedIndexes {
     pub fn add(&mut self, trees: Vec<TreeId>) {
         for tree in trees {
             if let Err(at) = self.trees.binary_search(&tree) {
@@ -109,10 +112,16 @@ impl ExecState {
         (self.transaction_id, self.id_snapshot) = (None, None);
         self.new_labels.clear();
         self.emptied_trees.clear();
-        self.newer_indexes = NewerIndexes::default();
+        (self.newer_indexes, self.doubted_indexes) = Default::default();
         self.relied_on = Mutex::default();
         self.exports.clear();
         self.deferred.end_transaction();
+    }
+
+    /// Keeps all the transaction's later statements from reading these indexes.
+    pub(crate) fn avoid_indexes(&mut self, trees: Vec<TreeId>) {
+        self.newer_indexes.add(trees.clone());
+        self.doubted_indexes.add(trees);
     }
 
     /// Forgets all but the values that `currval` gives.
@@ -220,15 +229,18 @@ impl Context {
     }
 
     #[inline]
-    fn unreadable_indexes(&self) -> Option<&NewerIndexes> {
-        self.exec.pinned.is_some().then_some(&self.exec.newer_indexes)
+    fn unreadable_indexes(&self) -> &AvoidedIndexes {
+        if self.exec.pinned.is_some() {
+            &self.exec.newer_indexes
+        } else {
+            &self.exec.doubted_indexes
+        }
     }
 
     /// Changes whenever plans must be made again, other than for the role, the path or a setting.
     #[inline]
     pub(crate) fn plan_generation(&self) -> u64 {
-        self.catalog.plan_generation(&self.path)
-            ^ self.unreadable_indexes().map_or(0, |it| it.variant)
+        self.catalog.plan_generation(&self.path) ^ self.unreadable_indexes().variant
     }
 
     /// What the binder and the planner may know of this session.
@@ -239,7 +251,7 @@ impl Context {
             path: &self.path,
             eval: &self.env,
             uncommitted_labels: &self.exec.new_labels,
-            unreadable_indexes: self.unreadable_indexes().map_or(&[], |it| &it.trees),
+            unreadable_indexes: &self.unreadable_indexes().trees,
             relied_on: self.relied_on(),
             moments: &self.session.moments,
             in_immutable: self.exec.in_immutable,

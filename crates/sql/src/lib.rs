@@ -18,6 +18,8 @@ mod system_object;
 pub mod testing;
 mod verify;
 
+pub use ddl::outdated_indexes::IndexUpkeep;
+pub use ddl::system_shapes::DefinitionUpkeep;
 pub use ledgerline_planner::ResultColumn;
 pub use pg_catalog::catalog as system_catalog;
 

@@ -52,6 +52,8 @@ pub(crate) struct Writer {
     /// term.
     pub term: u64,
     pub epoch: Epoch,
+    /// The epoch of the last batch before this term.
+    pub previous_epoch: Epoch,
     pub host: Host,
     /// Only the applier appends to it.
     pub log: Arc<dyn Log>,
@@ -238,6 +240,7 @@ impl Writer {
         let writer = Arc::new(Self {
             term,
             epoch: first.epoch(),
+            previous_epoch: cut.base.lsn().epoch(),
             departures: Box::new(super::Departures::new()),
             key_updates: Box::default(),
             escrow: Escrow::new(),

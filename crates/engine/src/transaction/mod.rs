@@ -241,6 +241,11 @@ impl Transaction {
         self.writer.as_ref().map(|writer| writer.epoch)
     }
 
+    /// Returns the epoch of the last batch before that writer's term.
+    pub fn previous_epoch(&self) -> Option<ledgerline_log::Epoch> {
+        self.writer.as_ref().map(|writer| writer.previous_epoch)
+    }
+
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty() || !self.increments.is_empty()
     }

@@ -4,10 +4,13 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::encoding::encode;
-use ledgerline_catalog::{Catalog, CatalogCache, Function, KeySource, Object, RelationKind};
-use ledgerline_engine::{Isolation, TreeId};
+use ledgerline_catalog::{
+    Catalog, CatalogCache, Doubts, Function, KeySource, Object, RelationKind,
+};
+use ledgerline_engine::testing::MemoryVolume;
+use ledgerline_engine::{Engine, Isolation, TreeId};
 
-use crate::node::Node;
+use crate::node::{Node, ask, until};
 
 /// Earlier builds implied this cast in `nullif(d, at)`.
 const CAST: &str = "::timestamp";
@@ -26,13 +29,26 @@ pub async fn rewritten((part, by): (&str, &str), schema: &str) -> Node {
 
 /// The same, and each table is changed by `alter`.
 async fn altered(
-    (part, by): (&str, &str),
+    edit: (&str, &str),
     schema: &str,
     alter: fn(&mut ledgerline_catalog::Table),
 ) -> Node {
+    let (engine, volume) = unserved(edit, schema, alter).await;
+    Node::start(engine, volume, |_| {})
+}
+
+/// The same, before its server starts.
+pub async fn unserved(
+    (part, by): (&str, &str),
+    schema: &str,
+    alter: fn(&mut ledgerline_catalog::Table),
+) -> (Arc<Engine>, Arc<MemoryVolume>) {
     let node = Node::writer();
     node.client().await.batch_execute(schema).await.unwrap();
-    let mut transaction = node.engine.connect(0).begin(Isolation::ReadCommitted);
+    let Node { engine, volume, server } = node;
+    drop(server);
+    let mut transaction = engine.connect(0).begin(Isolation::ReadCommitted);
+    transaction.delete(TreeId::SLOTS, Doubts::KEY).await.unwrap();
     let mut catalog = Arc::<Catalog>::default();
     CatalogCache::new(ledgerline_sql::system_catalog())
         .refresh(&mut transaction, &mut catalog)
@@ -72,9 +88,7 @@ async fn altered(
         transaction.put(TreeId::CATALOG, &key, &value).await.unwrap();
     }
     transaction.commit().await.unwrap().wait().await.unwrap();
-    let Node { engine, volume, server } = node;
-    drop(server);
-    Node::start(engine, volume, |_| {})
+    (engine, volume)
 }
 
 #[tokio::test]
@@ -366,4 +380,44 @@ async fn a_stored_subquerys_star_gives_it_no_name() {
         CREATE VIEW v AS SELECT id, (SELECT * FROM fee) AS other FROM pay ORDER BY cents DESC, id LIMIT 1";
     let node = rewritten((" AS other", ""), schema).await;
     assert_eq!(node.raw().await.query("SELECT id FROM v").await, "T, (2), SELECT 1, ready I");
+}
+
+#[tokio::test]
+async fn a_bound_body_keeps_the_columns_that_a_system_relation_had() {
+    for (relation, columns) in [
+        (
+            "information_schema.routines",
+            "specific_catalog, specific_schema, specific_name, routine_catalog, routine_schema, routine_name,
+             routine_type, data_type, routine_definition, external_language, security_type",
+        ),
+        (
+            "pg_stat_subscription_stats",
+            "subid, subname, apply_error_count, sync_error_count, stats_reset, last_error",
+        ),
+    ] {
+        let schema = format!(
+            "CREATE TABLE seen AS SELECT {columns} FROM {relation} LIMIT 0; CREATE TABLE earlier (LIKE seen);
+             CREATE PROCEDURE note() BEGIN ATOMIC INSERT INTO seen SELECT * FROM earlier; END;
+             CREATE FUNCTION listed() RETURNS SETOF seen BEGIN ATOMIC SELECT e.* FROM earlier e; END"
+        );
+        let node = rewritten(("public.earlier", relation), &schema).await;
+        let client = node.client().await;
+        until(async || client.batch_execute("CALL note()").await.is_ok()).await;
+        let expected = ask(&client, &format!("SELECT {columns} FROM {relation}")).await;
+        assert_eq!(ask(&client, "TABLE seen").await, expected);
+        assert_eq!(ask(&client, "SELECT * FROM listed()").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_view_keeps_the_type_that_a_system_relations_column_had() {
+    let schema = "CREATE VIEW tested AS SELECT subname FROM pg_subscription WHERE length(subskiplsn::text) > 3;
+        CREATE VIEW shown AS SELECT s.subskiplsn::text FROM pg_catalog.pg_subscription s";
+    let node = rewritten(("::text", ""), schema).await;
+    let client = node.client().await;
+    until(async || client.batch_execute("TABLE tested").await.is_ok()).await;
+    assert_eq!(ask(&client, "SELECT count(length(subskiplsn)) FROM shown").await, "0");
+    for view in ["tested", "shown"] {
+        assert_eq!(problems(&node, view).await, [""; 0]);
+    }
 }

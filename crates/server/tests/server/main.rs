@@ -14,6 +14,7 @@ mod descriptions;
 mod driver_habits;
 mod dumps;
 mod earlier_builds;
+mod earlier_indexes;
 mod earlier_rows;
 mod early_key_checks;
 mod element_assignments;

@@ -13,7 +13,6 @@ use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{
     BOOTSTRAP_SUPERUSER, ColumnId, EngineResult, Privileges, Relation, SearchPath,
 };
-use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_planner::bind::Binder;
 use ledgerline_planner::expr::Expr;
 use ledgerline_value::{
@@ -196,8 +195,7 @@ async fn lock_target(
             cx.catalog.confirm_unaltered(table.oid)?;
             return Ok((table, ids));
         }
-        let lock = LockName::Object(table.oid.into());
-        cx.txn.lock(lock, LockMode::RowExclusive, Wait::Block).await.sql()?;
+        cx.lock_for_writes(table.oid).await?;
     }
 }
 

@@ -17,7 +17,7 @@ use super::trigger::Versions;
 use crate::Context;
 use crate::scalar::Scalar;
 use crate::session::is_refusal;
-use crate::statement::compile_bound;
+use crate::statement::{Plan, compile_bound};
 
 /// What a step from one catalog to another did that stored SQL could notice.
 #[derive(Default)]
@@ -306,6 +306,11 @@ pub(super) fn bind_body(
     cx: &Context,
     function: &Function,
 ) -> Result<Vec<(NodeEnum, Box<Choices>)>> {
+    let plans = plan_body(cx, function)?.into_iter();
+    plans.map(|(node, plan)| Ok((node, plan.choices.ok_or_else(unnoted)?))).collect()
+}
+
+pub(super) fn plan_body(cx: &Context, function: &Function) -> Result<Vec<(NodeEnum, Plan)>> {
     let (parameters, uses) = (Parameters(function), &required(&function.bound)?.uses);
     let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
     let mut bound = Vec::new();
@@ -313,7 +318,7 @@ pub(super) fn bind_body(
         let binder =
             Binder::new(cx.plan_env(), &types, Some(&parameters)).describing().calling_anything();
         let plan = compile_bound(cx, binder.for_stored_sql(uses), &statement.node)?;
-        bound.push((statement.node, plan.choices.ok_or_else(unnoted)?));
+        bound.push((statement.node, plan));
     }
     Ok(bound)
 }

@@ -2,14 +2,19 @@
 //!
 //! The catalog does not say which release wrote an entry, and an earlier one may be the writer again
 //! during an upgrade. So each new writer compares the few indexes that could be affected with their tables.
+//! Unless the last writer has left [`Doubts`] that clear them, statements keep off them until then
+//! (`statement/doubted_indexes.rs`).
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_catalog::{
-    Catalog, DatabaseId, EngineResult, FIRST_USER_OID, Language, Object, Oid, StoredSql,
+    Catalog, DatabaseId, Doubts, EngineResult, FIRST_USER_OID, Index, Language, Object, Oid,
+    Relation, StoredSql, TreeId,
 };
-use ledgerline_engine::LockMode;
+use ledgerline_engine::{Isolation, LockMode};
+use ledgerline_log::Epoch;
 use ledgerline_value::{Result, SqlError, Type};
 
 use super::dependency::Item;
@@ -36,29 +41,122 @@ const CHANGED_BUILTINS: [&str; 13] = [
     "ts_headline",
 ];
 
-impl SharedState {
-    /// Call on the writer, and again if it fails. It `report`s each index that cannot be rebuilt.
-    pub async fn rebuild_outdated_indexes(
-        self: &Arc<Self>,
+/// An index that may hold what release 0.2.0 computed.
+pub(crate) struct Suspect {
+    pub tree: TreeId,
+    database: DatabaseId,
+    oid: Oid,
+    name: String,
+    is_unique: bool,
+}
+
+/// How far a node has come with the suspects.
+#[derive(Default)]
+pub struct IndexUpkeep {
+    /// The term and the catalog's version at the last step.
+    seen: Option<(Epoch, u64)>,
+    /// The term in which all have been compared, and whether any was left in doubt.
+    compared: Option<(Epoch, bool)>,
+}
+
+impl IndexUpkeep {
+    /// Call now and then on the writer. It `report`s each index that cannot be rebuilt.
+    pub async fn step(
+        &mut self,
+        node: &Arc<SharedState>,
         report: fn(&str, &SqlError),
     ) -> Result<()> {
-        let first = newest_catalog(&mut Session::in_background(self, DatabaseId::FIRST).cx).await?;
-        for database in first.databases().map(|it| it.id).collect::<Vec<_>>() {
-            let cx = &mut Session::in_background(self, database).cx;
-            let catalog = newest_catalog(cx).await?;
-            for (oid, name) in cx.with_catalog(catalog, suspects) {
-                match mend(cx, oid).await {
-                    Err(error) if !meaning::is_passing(&error) => report(&name, &error),
-                    outcome => outcome?,
-                }
-                cx.roll_back();
-            }
+        let (epoch, version) = term_and_version(node)?;
+        if self.seen == Some((epoch, version)) || self.compared == Some((epoch, false)) {
+            return Ok(());
         }
+        let (suspects, has_candidates) = all_suspects(node).await?;
+        let trees: Vec<_> = suspects.iter().map(|it| it.tree.0).collect();
+        let was_clean = *node.indexes.clean_term.lock() == Some(epoch);
+        let is_compared = was_clean || self.compared.is_some_and(|(term, _)| term == epoch);
+        if suspects.is_empty() {
+            *node.indexes.clean_term.lock() = Some(epoch);
+        }
+        // A takeover commits nothing until the volume has a use for the record.
+        if has_candidates || is_recorded(node, epoch).await? {
+            let doubted = if was_clean { &[] } else { &trees[..] };
+            let mut left = record(node, epoch, doubted, |it| !trees.contains(&it), None).await?;
+            let mut outcome = Ok(());
+            for suspect in suspects.iter().filter(|_| !is_compared) {
+                let Suspect { tree, database, oid, name, .. } = suspect;
+                let mended = mend(&mut Session::in_background(node, *database).cx, *oid).await;
+                match mended {
+                    Ok(()) => left = record(node, epoch, doubted, |it| it == tree.0, None).await?,
+                    Err(error) if meaning::is_passing(&error) => outcome = Err(error),
+                    Err(error) => {
+                        report(name, &error);
+                        left = record(node, epoch, doubted, |_| false, Some(tree.0)).await?;
+                    }
+                }
+            }
+            outcome?;
+            self.compared = Some((epoch, left));
+        }
+        self.seen = Some((epoch, version));
         Ok(())
     }
 }
 
-async fn newest_catalog(cx: &mut Context) -> Result<Arc<Catalog>> {
+async fn is_recorded(node: &SharedState, epoch: Epoch) -> Result<bool> {
+    let mut txn = node.engine.connect(0).begin(Isolation::ReadCommitted);
+    let latest = txn.latest().sql()?;
+    Ok(Doubts::read(&mut txn, &latest).await?.is_some_and(|it| it.epoch == epoch))
+}
+
+pub(super) fn term_and_version(node: &SharedState) -> Result<(Epoch, u64)> {
+    let mut txn = node.engine.connect(0).begin(Isolation::ReadCommitted);
+    txn.check_writable().sql()?;
+    Ok((txn.epoch().unwrap_or_default(), txn.catalog_version()))
+}
+
+/// Brings the volume's record into the term `epoch`, and says whether any index is left in doubt.
+/// If no record holds, the `doubted` trees begin one.
+async fn record(
+    node: &SharedState,
+    epoch: Epoch,
+    doubted: &[u64],
+    is_cleared: impl Fn(u64) -> bool,
+    failed: Option<u64>,
+) -> Result<bool> {
+    let mut txn = node.engine.connect(0).begin(Isolation::ReadCommitted);
+    if txn.epoch() != Some(epoch) {
+        return Err(ledgerline_engine::Error::Deposed).sql();
+    }
+    let latest = txn.latest().sql()?;
+    let stored = Doubts::read(&mut txn, &latest).await?;
+    let fresh = || Doubts { trees: doubted.to_vec(), ..Doubts::none(epoch) };
+    let mut doubts = Doubts { epoch, ..stored.clone().unwrap_or_else(fresh) };
+    doubts.trees.retain(|tree| !is_cleared(*tree));
+    doubts.failed.extend(failed.filter(|tree| !doubts.failed.contains(tree)));
+    doubts.failed.retain(|tree| doubts.trees.contains(tree));
+    if stored.as_ref() != Some(&doubts) {
+        doubts.write(&mut txn).await?;
+        txn.commit().await.sql()?.wait().await.sql()?;
+    }
+    Ok(!doubts.trees.is_empty())
+}
+
+/// The unique ones come first, since writes wait for them. Also says whether any index [`may_be_suspect`].
+async fn all_suspects(node: &Arc<SharedState>) -> Result<(Vec<Suspect>, bool)> {
+    let first = newest_catalog(&mut Session::in_background(node, DatabaseId::FIRST).cx).await?;
+    let (mut all, mut has_candidates) = (Vec::new(), false);
+    for database in first.databases().map(|it| it.id).collect::<Vec<_>>() {
+        let cx = &mut Session::in_background(node, database).cx;
+        let catalog = newest_catalog(cx).await?;
+        let has_one = |table: &Arc<Relation>| table.indexes().any(|it| may_be_suspect(table, it));
+        has_candidates |= catalog.user_relations().any(has_one);
+        all.extend(cx.with_catalog(catalog, suspects));
+    }
+    all.sort_by_key(|it| !it.is_unique);
+    Ok((all, has_candidates))
+}
+
+pub(super) async fn newest_catalog(cx: &mut Context) -> Result<Arc<Catalog>> {
     cx.begin();
     cx.txn.check_writable().sql()?;
     cx.refresh_catalog().await?;
@@ -67,18 +165,33 @@ async fn newest_catalog(cx: &mut Context) -> Result<Arc<Catalog>> {
     Ok(catalog)
 }
 
-fn suspects(cx: &Context) -> Vec<(Oid, String)> {
+/// A quick test that every one of the [`suspects`] passes.
+pub(crate) fn may_be_suspect(table: &Relation, index: &Index) -> bool {
+    index.expressions().any(|stored| {
+        table.partition_of().is_some()
+            || !stored.uses.is_empty()
+            || words(&stored.sql).any(|word| CHANGED_BUILTINS.contains(&&*word))
+    })
+}
+
+pub(crate) fn suspects(cx: &Context) -> Vec<Suspect> {
     let (catalog, mut found) = (&cx.catalog, Vec::new());
-    let changed = changed_words(catalog);
+    let changed = LazyCell::new(|| changed_words(catalog));
     for table in catalog.user_relations().filter(|it| !catalog.is_temporary(it.schema)) {
         let may_differ = |stored: &StoredSql| {
             words(&stored.sql).any(|word| changed.contains(&word))
                 || table.partition_of().is_some()
                     && takes_whole_row(cx, table, stored).unwrap_or(false)
         };
-        for index in table.indexes() {
+        for index in table.indexes().filter(|it| may_be_suspect(table, it)) {
             if catalog.may_hold_json_of_ids(index) || index.expressions().any(may_differ) {
-                found.push((index.oid, index.name.clone()));
+                found.push(Suspect {
+                    tree: index.tree,
+                    database: catalog.database().id,
+                    oid: index.oid,
+                    name: index.name.clone(),
+                    is_unique: index.unique,
+                });
             }
         }
     }

@@ -40,6 +40,7 @@ pub struct SharedState {
     pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
+    pub(crate) indexes: crate::statement::KnownIndexes,
     pub(crate) samples: crate::statistics::Samples,
     pub(super) exports: Exports,
     pub(super) slot_holders: super::replication::Holders,
@@ -152,6 +153,7 @@ impl SharedState {
             exports: Exports::default(),
             slot_holders: Default::default(),
             monitor: Default::default(),
+            indexes: Default::default(),
             subscribers: Default::default(),
             open_ids: Default::default(),
         })

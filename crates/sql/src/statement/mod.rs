@@ -1,5 +1,6 @@
 //! Compiling a statement once, so that it can be run many times.
 
+mod doubted_indexes;
 pub(crate) mod explain;
 mod prefetch;
 mod run;
@@ -23,6 +24,7 @@ use pg_query::protobuf::TypeName;
 use crate::Context;
 use crate::exec::modify::InUse;
 
+pub(crate) use doubted_indexes::KnownIndexes;
 pub(crate) use prefetch::{KeysToPrefetch, MAX_KEY_TEMPLATES};
 pub use run::{Outcome, Portal, execute};
 pub(crate) use run::{execute_failing_late, execute_on_latest};
@@ -47,6 +49,7 @@ pub struct Plan {
     generation: u64,
     path: SearchPath,
     locks: Vec<(Oid, LockMode)>,
+    doubtable: Vec<doubted_indexes::Candidate>,
     /// The tables that it reads or writes.
     tables: Vec<Oid>,
     /// Whether it names one table, and never looks at that. The session's DDL may then change it.
@@ -143,6 +146,7 @@ impl Plan {
             references: None,
             choices: None,
             locks: Vec::new(),
+            doubtable: Vec::new(),
             failure: None,
             secured_table: None,
             tuning: None,
@@ -283,6 +287,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         generation: cx.plan_generation(),
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
+        doubtable: doubted_indexes::candidates(&cx.catalog, &found.locks),
         locks: std::mem::take(&mut found.locks),
         reads_views: found.reads_views,
         secured_table: found.secured_table.take(),

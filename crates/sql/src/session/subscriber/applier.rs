@@ -1,9 +1,8 @@
 //! Turning the stream's messages into writes of the worker's transaction.
 
 use bytes::Bytes;
+use ledgerline_catalog::Oid;
 use ledgerline_catalog::parse::parse;
-use ledgerline_catalog::{EngineResult, Oid};
-use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_source::pgoutput::{self, Change, Message};
 use ledgerline_value::{PgLsn, Result, SqlError, error};
 use rustc_hash::FxHashMap;
@@ -192,9 +191,6 @@ async fn lock(worker: &mut Worker, theirs: &pgoutput::Relation) -> Result<Oid> {
         if locked.replace(oid) == Some(oid) {
             return Ok(oid);
         }
-        cx.txn
-            .lock(LockName::Object(oid.into()), LockMode::RowExclusive, Wait::Block)
-            .await
-            .sql()?;
+        cx.lock_for_writes(oid).await?;
     }
 }

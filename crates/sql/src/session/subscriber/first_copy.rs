@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use futures::StreamExt;
 use futures::channel::mpsc;
 use ledgerline_catalog::{EngineResult, Oid, SourceHistory, SourcePosition, altered_concurrently};
-use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_planner::ResultColumn;
 use ledgerline_source::{Connection, Copied, Mode};
 use ledgerline_value::builtin::quote_literal;
@@ -94,8 +93,9 @@ async fn copy_some(worker: &mut Worker, copies: Arc<Copies>) -> Result<()> {
 
 async fn copy_table(worker: &mut Worker, source: &mut Connection, oid: Oid) -> Result<()> {
     let (cx, run) = (&mut worker.session.cx, worker.run.clone());
+    cx.refresh_catalog().await?;
     // The lock keeps the name from passing to another table.
-    cx.txn.lock(LockName::Object(oid.into()), LockMode::RowExclusive, Wait::Block).await.sql()?;
+    cx.lock_for_writes(oid).await?;
     cx.refresh_catalog().await?;
     let table = cx.catalog.relation(oid).ok_or_else(altered_concurrently)?.clone();
     let schema = cx.catalog.schema_name(table.schema).to_owned();

@@ -1,0 +1,116 @@
+//! An index that release 0.2.0 may have computed otherwise gives no wrong answer before it is rebuilt.
+
+use ledgerline_catalog::FIRST_USER_OID;
+use ledgerline_engine::{Config, Isolation, LockMode, LockName, Transaction, Wait};
+use tokio_postgres::Client;
+
+use crate::earlier_builds::{rewritten, unserved};
+use crate::node::{Node, ask, code, until};
+
+const DUE: &str = "CREATE FUNCTION due(n int) RETURNS timestamptz IMMUTABLE LANGUAGE plpgsql
+    AS $$ BEGIN RETURN make_timestamptz(2020, 1, 1, 0, 0, 0, '+0100') + n * interval '1 day'; END $$";
+const SHAPES: [&str; 2] = ["", "PARTITION BY LIST (k); CREATE TABLE leaf PARTITION OF t DEFAULT"];
+const SEARCH: &str = "SELECT n FROM t WHERE due(n) = due(1)";
+
+/// A writer whose unique index has other entries than it computes, and what holds up the rebuild.
+async fn upgraded(shape: &str) -> (Node, Transaction) {
+    let indexed = if shape.is_empty() { "t" } else { "leaf" };
+    let schema = format!(
+        "{DUE}; CREATE TABLE t (n int, k int) {shape}; INSERT INTO t VALUES (1);
+         CREATE UNIQUE INDEX ON {indexed} (due(n + 1000))"
+    );
+    let (engine, volume) = unserved((" + 1000", ""), &schema, |_| {}).await;
+    let mut holder = engine.connect(0).begin(Isolation::ReadCommitted);
+    for oid in FIRST_USER_OID..FIRST_USER_OID + 30 {
+        holder.lock(LockName::Object(oid.into()), LockMode::RowShare, Wait::Block).await.unwrap();
+    }
+    (Node::start(engine, volume, |_| {}), holder)
+}
+
+async fn searches_index(client: &Client) -> bool {
+    ask(client, &format!("EXPLAIN {SEARCH}")).await.contains("t_due_idx")
+}
+
+#[tokio::test]
+async fn until_the_rebuild_queries_keep_off_the_index_and_writes_wait() {
+    for shape in SHAPES {
+        let (node, holder) = upgraded(shape).await;
+        let (client, replica) = (node.client().await, node.replica());
+        let leaf = if shape.is_empty() { "t" } else { "leaf" };
+        let stable = format!(
+            "CREATE FUNCTION found() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN ({SEARCH}); END $$"
+        );
+        ask(&client, &stable).await;
+        let old = node.client().await;
+        ask(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM pg_class LIMIT 1").await;
+        for reader in [&client, &replica.client().await] {
+            for sql in [SEARCH, &SEARCH.replace(" t ", &format!(" {leaf} ")), "SELECT found()"] {
+                assert_eq!(ask(reader, sql).await, "1", "{sql}");
+                assert_eq!(reader.query_one(sql, &[]).await.unwrap().get::<_, i32>(0), 1, "{sql}");
+            }
+        }
+
+        let impatient = node.client().await;
+        ask(&impatient, "SET lock_timeout = '1ms'").await;
+        for sql in ["INSERT INTO t VALUES (1)", "COPY t FROM STDIN", "DELETE FROM t"] {
+            let error = impatient.batch_execute(sql).await.unwrap_err();
+            let message = error.as_db_error().unwrap().message();
+            assert!(message.contains("still being checked"), "{sql}: {message}");
+        }
+        let duplicate = client.execute("INSERT INTO t VALUES (1)", &[]);
+        let (duplicate, ()) = tokio::join!(biased; duplicate, async { drop(holder) });
+        assert_eq!(code(duplicate), "23505");
+        assert_eq!(ask(&old, SEARCH).await, "1");
+    }
+}
+
+#[tokio::test]
+async fn a_checked_index_stays_in_use_after_a_failover() {
+    let (node, holder) = upgraded("").await;
+    let replica = node.replica();
+    let clients = [node.client().await, replica.client().await];
+    for client in &clients {
+        assert!(!searches_index(client).await);
+    }
+    drop(holder);
+    for client in &clients {
+        until(async || searches_index(client).await).await;
+    }
+    let successor = node.successor(Config::with_cache(16 << 20));
+    assert!(searches_index(&successor.client().await).await);
+}
+
+#[tokio::test]
+async fn a_writer_that_leaves_no_record_puts_the_index_in_doubt_again() {
+    let node = Node::writer();
+    let schema = format!("{DUE}; CREATE TABLE t (n int); CREATE UNIQUE INDEX ON t (due(n))");
+    ask(&node.client().await, &schema).await;
+    let replica = node.replica();
+    let client = replica.client().await;
+    assert!(searches_index(&client).await);
+
+    // An engine without a server stands for release 0.2.0.
+    let earlier = node.volume.writer();
+    let mut write = earlier.connect(0).begin(Isolation::ReadCommitted);
+    write.create_tree().await.unwrap();
+    write.commit().await.unwrap().wait().await.unwrap();
+    assert!(!searches_index(&client).await);
+    node.volume.promote(&node.engine);
+    until(async || searches_index(&client).await).await;
+}
+
+#[tokio::test]
+async fn a_unique_index_that_cannot_be_rebuilt_admits_nothing_until_it_is_mended() {
+    let schema = format!(
+        "{DUE}; CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2);
+         CREATE UNIQUE INDEX ON t (due(n * 10 / 10))"
+    );
+    let node = rewritten((" * 10", ""), &schema).await;
+    let client = node.client().await;
+    assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (3)").await), "55000");
+    assert_eq!(ask(&client, "SELECT count(*) FROM t WHERE due(n / 10) = due(0)").await, "2");
+    ask(&client, "DELETE FROM t WHERE n = 2").await;
+    ask(&node.client().await, "REINDEX INDEX t_due_idx").await;
+    assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (3)").await), "23505");
+    ask(&client, "INSERT INTO t VALUES (10)").await;
+}
