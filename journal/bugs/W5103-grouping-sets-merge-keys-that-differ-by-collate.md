@@ -9,7 +9,8 @@ Found by a model testing the mends of failover and dumps.
 The binder drops `COLLATE`, in `planner/src/bind/expr.rs`, so the two keys are equal.
 
 ## Fix
-None yet.
+In the clauses that read grouping sets, `COLLATE` is kept as a cast that changes no value, as other such casts are there. It is equal only to one for the same collation.
+A query that groups by sets of `upper(a COLLATE "C")` and reads `upper(a)` now fails with `42803`, as in PostgreSQL. So does a stored view of that form.
 
 ## Test
-`checks/known-bugs/W5103-grouping-sets-merge-keys-that-differ-by-collate.py`, which is expected to fail.
+The end of `crates/sql/tests/scripts/grouped_sets.sql`.

@@ -29,6 +29,8 @@ pub struct Cast {
 #[derive(Clone, Debug, PartialEq)]
 enum Method {
     Identity,
+    /// The value is unchanged, and has the collation with this oid.
+    Collate(crate::Oid),
     /// The value is converted by [`convert`].
     Direct,
     /// The value is written as text, and read back as the other type.
@@ -95,15 +97,20 @@ impl Cast {
         (given.fields.len() == wanted.fields.len()).then_some(cast)
     }
 
+    /// Makes a cast that changes no value, and is equal only to one for the same collation.
+    pub fn to_collation(ty: &Type, collation: crate::Oid) -> Cast {
+        Cast { from: ty.base().clone(), to: ty.base().clone(), method: Method::Collate(collation) }
+    }
+
     /// Whether values pass unchanged, as from `integer` to `bigint`.
     pub fn is_identity(&self) -> bool {
-        self.method == Method::Identity
+        matches!(self.method, Method::Identity | Method::Collate(_))
     }
 
     pub fn volatility(&self) -> Volatility {
         let either = |test: fn(&Type) -> bool| test(&self.from) || test(&self.to);
         let stable = match &self.method {
-            Method::Identity | Method::Columns(..) => false,
+            Method::Identity | Method::Collate(_) | Method::Columns(..) => false,
             Method::Direct if self.to == Type::RegConfig && self.from.is_integer() => false,
             Method::Text if self.from == Type::Time => false,
             Method::Direct => self.to.is_reg() || either(|ty| *ty == Type::TimestampTz),
@@ -122,7 +129,7 @@ impl Cast {
     #[inline]
     pub fn apply(&self, context: &Context, value: Value) -> Result<Value> {
         match (&self.method, &value) {
-            (Method::Identity, _) | (_, Value::Null) => Ok(value),
+            (Method::Identity | Method::Collate(_), _) | (_, Value::Null) => Ok(value),
             (Method::Direct, _) => convert(context, &value, &self.from, &self.to),
             (Method::Text, _) => match value.as_str() {
                 Some(text) => wire::parse_text(context, &self.to, text),

@@ -305,11 +305,16 @@ impl Binder<'_> {
 
     /// Whether a cast that changes no value still gets a node, by which it differs from its operand.
     pub(super) fn keeps_cast_of(&self, expr: &Expr) -> bool {
+        self.keeps_casts || self.is_read_from_sets(expr)
+    }
+
+    /// Whether it reads columns in a clause that may find it among the keys of grouping sets.
+    pub(super) fn is_read_from_sets(&self, expr: &Expr) -> bool {
         let is_of_sets = || {
             let owner = expr.columns().iter().map(|id| self.level_of(id)).max();
             owner.is_some_and(|level| self.levels[level..].iter().any(|it| it.keeps_casts))
         };
-        self.keeps_casts || self.levels.iter().any(|level| level.keeps_casts) && is_of_sets()
+        self.levels.iter().any(|level| level.keeps_casts) && is_of_sets()
     }
 
     /// Whether a `CASE` or a `NULLIF` over these may be spelled out, as it could match no grouping key.

@@ -1,7 +1,7 @@
 //! Binding scalar expressions.
 
 use ledgerline_value::{
-    Category, Coercion, Field, Result, SqlError, Type, Value, bail, error, wire,
+    Cast, Category, Coercion, Field, Result, SqlError, Type, Value, bail, error, wire,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
@@ -522,7 +522,15 @@ impl Binder<'_> {
         if let Some(choices) = self.choices().filter(|_| arg.location >= 0) {
             choices.collates.extend(collation.map(|it| (arg.location, it)));
         }
-        Ok(arg)
+        // A grouping set may have `a` and not `a COLLATE "C"`, so there the two must differ.
+        let is_of_sets = self.levels.last().is_some_and(|level| level.keeps_casts)
+            || self.is_read_from_sets(&arg);
+        let Some(collation) = collation.filter(|_| is_of_sets && arg.ty != Type::Unknown) else {
+            return Ok(arg);
+        };
+        let cast = Kind::Cast(Cast::to_collation(&arg.ty, collation.oid()));
+        let (ty, typmod, location) = (arg.ty.clone(), arg.typmod, arg.location);
+        Ok(Expr::new(cast, vec![arg], ty).with_typmod(typmod).at(location))
     }
 }
 
