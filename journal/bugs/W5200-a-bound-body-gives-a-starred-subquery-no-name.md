@@ -10,7 +10,7 @@ The fix of W4800 took back this part of W3204's.
 `planner/src/bind/subquery.rs` gives a star no name in any stored SQL, and only `sql/src/ddl/view.rs` writes such a star out.
 
 ## Fix
-None yet. Give the subquery an alias.
+`pin`, which all SQL passes before it is stored, writes such a name out as the output's alias. A body that is already stored keeps its meaning.
 
 ## Test
-`checks/known-bugs/W5200-a-bound-body-gives-a-starred-subquery-no-name.py`, which is expected to fail.
+The end of `crates/sql/tests/scripts/stored_stars.sql`.

@@ -51,8 +51,8 @@ pub struct Choices {
     pub reads: Vec<Read>,
     /// The names of the columns that each star stands for.
     pub stars: BTreeMap<Location, Vec<String>>,
-    /// Whether an output has the name of a column that a star stands for, in a scalar subquery.
-    pub names_by_star: bool,
+    /// The outputs that have the name of a column that a star stands for, in a scalar subquery.
+    pub names_by_star: BTreeMap<Location, String>,
     /// What the columns of the relations and functions in `FROM` are, whatever their ids.
     origins: BTreeMap<ColId, Read>,
 }

@@ -284,8 +284,10 @@ impl Binder<'_> {
                     let mut name = target.name.clone();
                     if name.is_empty() {
                         name = naming::bound_name(node, &self.subquery_names).to_owned();
-                        if let Some(choices) = self.choices() {
-                            choices.names_by_star |= name != naming::output_name(node);
+                        if let Some(choices) = self.choices()
+                            && name != naming::output_name(node)
+                        {
+                            choices.names_by_star.insert(target.location, name.clone());
                         }
                     }
                     outputs.push((name, value));

@@ -106,6 +106,12 @@ impl Pinner<'_> {
                     self.pin_call(call, chosen)?;
                 }
             }
+            // In stored SQL a subquery's star gives no name.
+            NodeEnum::ResTarget(output) => {
+                if let Some(name) = self.choices.names_by_star.get(&output.location) {
+                    output.name.clone_from(name);
+                }
+            }
             NodeEnum::TypeCast(cast) => {
                 if let Some(NodeEnum::AConst(constant)) = &required(&cast.arg)?.node {
                     self.has_cast.insert(constant.location);

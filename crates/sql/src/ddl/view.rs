@@ -121,7 +121,8 @@ pub(super) fn define(
     {
         return define(cx, &expanded, aliases);
     }
-    if (choices.names_by_star || plan.uses.iter().any(|oid| cx.catalog.index(*oid).is_some()))
+    if (!choices.names_by_star.is_empty()
+        || plan.uses.iter().any(|oid| cx.catalog.index(*oid).is_some()))
         && let Some(expanded) = view_groups::without_stars(query, choices)
     {
         return define(cx, &expanded, aliases);

@@ -18,3 +18,13 @@ CREATE OR REPLACE TRIGGER watch AFTER UPDATE ON t FOR EACH ROW WHEN (old.* IS DI
 ALTER TABLE t ADD c int;
 UPDATE t SET c = 2;
 SELECT count(*) FROM log;
+-- A scalar subquery has the name of its star's column in a bound body too.
+create table lone_fee as select 7 as cents;
+create function receipt() returns jsonb begin atomic select to_jsonb(s) from (select (select * from lone_fee)) s; end;
+create function receipt_cents() returns bigint return (select cents from (select (select (select * from lone_fee))::bigint) s);
+create function last_by_fee() returns int begin atomic select (select * from (select -n as n) i) from generate_series(1, 3) n order by n limit 1; end;
+create function raised_fee() returns jsonb begin atomic
+  with raised as (update lone_fee set cents = 8 returning (select * from lone_fee)) select to_jsonb(raised) from raised;
+end;
+select receipt(), receipt_cents(), last_by_fee();
+select raised_fee();
