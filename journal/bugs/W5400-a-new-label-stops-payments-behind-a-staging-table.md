@@ -8,10 +8,11 @@ Found by a model retesting the mends of enums and failover.
 The first fix of W1103 ended this, and the fix of W5000 brought it back.
 
 ## Cause
-By reading: `alter` in `crates/sql/src/ddl/enums.rs` takes the tables with `lock_when_free`. Then `cx.save` waits for the claim on the type, with the tables in hand.
+`alter` in `crates/sql/src/ddl/enums.rs` took the tables with `lock_when_free`. Then `cx.save` waited for the claim on the type, with the tables in hand.
 
 ## Fix
-None yet. The type's claim could be gathered together with the tables.
+The claims that saving the type will need are gathered together with the tables, so the statement waits for the batch with nothing in hand.
+A change to a row type already took its own claim first.
 
 ## Test
-`checks/known-bugs/W5400-a-new-label-stops-payments-behind-a-staging-table.py`.
+`a-new-label-holds-up-nobody-behind-a-staging-table` in `crates/sql/tests/schedules/online_changes.txt`.

@@ -23,7 +23,6 @@ const NOT_A_RELATION: &str = "making this object temporary";
 /// A table, the mode of the claim on its definition, and the mode of the lock on its rows.
 type TableLock = (Oid, LockMode, LockMode);
 
-#[derive(Default)]
 struct TableLocks {
     claims: Vec<Claim>,
     rows: Vec<(LockName, LockMode)>,
@@ -128,7 +127,17 @@ impl Context {
 
     /// Does the same for several relations, but keeps nobody waiting behind a transaction that is slow to end.
     pub(super) async fn lock_when_free(&mut self, oids: &[Oid], mode: LockMode) -> Result<()> {
-        let mut all = TableLocks::default();
+        self.claim_when_free(Vec::new(), oids, mode).await
+    }
+
+    /// The same for a statement that needs these `claims` too, and must not wait for them with the tables in hand.
+    pub(super) async fn claim_when_free(
+        &mut self,
+        claims: Vec<Claim>,
+        oids: &[Oid],
+        mode: LockMode,
+    ) -> Result<()> {
+        let mut all = TableLocks { claims, rows: Vec::new() };
         for locks in oids.iter().map(|&oid| self.locks_for(oid, mode)) {
             all.claims.extend(locks.claims);
             all.rows.extend(locks.rows);

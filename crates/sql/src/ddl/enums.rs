@@ -1,6 +1,6 @@
 //! `CREATE TYPE … AS ENUM`, and adding and renaming labels.
 
-use ledgerline_catalog::{EnumLabel, EnumType, Oid, Relation};
+use ledgerline_catalog::{EnumLabel, EnumType, Object, Oid, Relation};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, bail, error};
 use pg_query::protobuf::{AlterEnumStmt, CreateEnumStmt, ObjectType, Token};
@@ -136,7 +136,9 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
         .user_relations()
         .filter(|it| it.table().is_some() && it.stores(|ty| ty.oid() == oid));
     let tables: Vec<_> = tables.map(|it| it.oid).collect();
-    cx.lock_when_free(&tables, LockMode::Exclusive).await?;
+    let ty = Object::from(ty);
+    let claims = cx.catalog.claims_for(cx.catalog.object(oid), Some(&ty));
+    cx.claim_when_free(claims, &tables, LockMode::Exclusive).await?;
     cx.save(ty).await
 }
 
