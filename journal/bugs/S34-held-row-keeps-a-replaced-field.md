@@ -11,9 +11,10 @@ crates/sql/src/routine/row_types.rs, `same_field`, compares columns' ids and mod
 
 ## Fix
 The equality of named row types now compares their columns' ids, at every depth. So each place that tells two versions of a type apart sees a replaced field as it
-sees a renamed one, and the held value is refused. Mending only `same_field` would have left a variable of type `record`.
+sees a renamed one. Mending only `same_field` would have left a variable of type `record`.
 
-Selecting such a field of a nested value, as in `(r.total).amount`, is refused too (`confirm_held_field`). The value's text and JSON still show the field that it had, where PostgreSQL shows null.
+That left the value's text and JSON, which showed the field that it had. So the binder refuses such a value where it is read from its variable, whatever it is read for
+(`planner/src/bind/held_rows.rs`). Only its other fields can be selected. Converting it would give null, as in PostgreSQL, but a routine would then store a bill without its amount.
 
 ## Test
-`crates/sql/tests/schedules/replaced_fields.txt`. `checks/known-bugs/S34-held-row-keeps-a-replaced-field.py` shows the rest, and is expected to fail.
+`crates/sql/tests/schedules/replaced_fields.txt`.

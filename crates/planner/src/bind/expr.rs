@@ -59,6 +59,14 @@ fn refuse_sets(construct: &str, exprs: &[Expr]) -> Result<()> {
 
 impl Binder<'_> {
     pub fn expr(&mut self, node: &Node) -> Result<Expr> {
+        let expr = self.container(node)?;
+        self.confirm_held_value(&expr)?;
+        Ok(expr)
+    }
+
+    /// Binds an expression of which perhaps only a field or an element is used.
+    #[inline]
+    fn container(&mut self, node: &Node) -> Result<Expr> {
         let (node, location) = (inner(node)?, naming::location(node));
         self.expression_depth += 1;
         let bound = self.measured(|binder| binder.expr_of_kind(node));
@@ -355,7 +363,7 @@ impl Binder<'_> {
     /// Binds the subscripts and field names that follow a value. `steps` are all of the path's, or
     /// those before its `.*`.
     fn indirection(&mut self, path: &AIndirection, mut steps: &[Node]) -> Result<Expr> {
-        let mut value = self.operand(&path.arg)?;
+        let mut value = self.container(required(&path.arg)?)?;
         while let Some(step) = steps.first() {
             let subscripts = steps.iter().map_while(|step| match &step.node {
                 Some(NodeEnum::AIndices(indices)) => Some(&**indices),
@@ -376,28 +384,6 @@ impl Binder<'_> {
             check_depth(value.depth())?;
         }
         Ok(value)
-    }
-
-    /// Fails if `row` lies within a row that a routine holds, and `name` has since passed to another of
-    /// its type's fields. The routine means that one, which the held value lacks.
-    fn confirm_held_field(&self, row: &Expr, name: &str) -> Result<()> {
-        let is_of_variable = |it: &Expr| {
-            matches!(it.kind, Kind::Field(_)) && matches!(it.args[0].kind, Kind::Param(_))
-        };
-        if let Type::Composite(held) = &row.ty
-            && let Some(ledgerline_catalog::Object::Relation(now)) =
-                self.env.catalog.type_definition(held.oid)
-            && let Some(was) =
-                held.fields.iter().find(|it| it.name == name).and_then(|it| it.column)
-            && now.column_id(name).is_some_and(|id| id != was)
-            && row.find(&is_of_variable).is_some()
-        {
-            return Err(match self.env.catalog.has_changed(now.oid) {
-                true => SqlError::unsupported("reading a held value's field after replacing it"),
-                false => ledgerline_catalog::altered_concurrently(),
-            });
-        }
-        Ok(())
     }
 
     pub(super) fn array_subscript(&mut self, node: &Node) -> Result<Expr> {

@@ -15,6 +15,7 @@ mod domain;
 mod expr;
 mod from;
 mod group;
+mod held_rows;
 mod limits;
 mod merge;
 mod merged_keys;

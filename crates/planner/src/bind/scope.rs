@@ -200,6 +200,7 @@ impl Binder<'_> {
         let Type::Composite(ty) = &record.ty else {
             bail!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty);
         };
+        self.confirm_held_value(record)?;
         let fields = ty.fields.iter().enumerate().map(|(at, field)| {
             let value = field_at(self.for_fields(record), at, field);
             // SQL that is stored with the star must go on having just these fields.
