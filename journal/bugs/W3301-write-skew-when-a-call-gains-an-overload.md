@@ -9,9 +9,13 @@ Two `SERIALIZABLE` transactions commit, though one made an overload that the oth
 The catalog's rows that a transaction used count as read. That no other object had the name does not.
 
 ## Fix
-In part. A name has a key in the catalog's tree, under which nothing is stored. A function, enum or domain that takes the name deletes that key, and a transaction notes as read the names of those that it used.
+A name has a key in the catalog's tree, under which nothing is stored. A function, enum or domain that takes the name deletes that key. A transaction notes as read the names of those that it used,
+and every name that its own SQL called, so built-ins too.
 
-A call of a built-in function is not covered. Noting those would make a reader of nearly every transaction, so that a long load which reads nothing could fail with `40001`.
+That alone would make a reader of a long load that reads nothing, and fail it once 128 MB have been committed beside it. So a transaction that has read nothing
+compares its catalog with the newest when it commits, and its names are checked only against the commits from then on.
+
+The cost is a hash for each called name. Such a load can get `40001` if others commit 128 MB during its `COMMIT` alone.
 
 ## Test
-`crates/sql/tests/schedules/replaced_functions.txt`. `checks/known-bugs/W3301-write-skew-when-a-call-gains-an-overload.py` shows the rest, and is expected to fail.
+`crates/sql/tests/schedules/replaced_functions.txt`.

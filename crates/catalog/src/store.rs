@@ -191,7 +191,34 @@ impl Catalog {
             Object::Domain(it) => &it.name,
             _ => return None,
         };
-        Some([b"\0name", &self.database.0.to_be_bytes()[..], name.as_bytes()].concat())
+        Some(self.key_for(name))
+    }
+
+    fn key_for(&self, name: &str) -> Vec<u8> {
+        [b"\0name", &self.database.0.to_be_bytes()[..], name.as_bytes()].concat()
+    }
+
+    /// Keeps a SERIALIZABLE transaction from committing writes after a function has taken this name.
+    pub fn note_call(&self, txn: &mut Transaction, name: &str) {
+        txn.note_catalog_read(&self.key_for(name));
+    }
+
+    /// Fails with 40001 if a function has taken one of these names since the `earlier` catalog.
+    pub fn confirm_no_new_overload(
+        &self,
+        earlier: &Catalog,
+        names: &FxHashSet<Arc<str>>,
+    ) -> Result<()> {
+        let is_new = |is: &Arc<crate::Function>| {
+            names.contains(&*is.name)
+                && earlier
+                    .function(is.oid)
+                    .is_none_or(|was| (was.schema, &was.name) != (is.schema, &is.name))
+        };
+        if self.generation() != earlier.generation() && self.functions().any(is_new) {
+            return Err(altered_concurrently());
+        }
+        Ok(())
     }
 
     /// Fails with 40001 if a call would not do what it did in the transaction's snapshot.

@@ -320,6 +320,18 @@ impl Transaction {
         }
     }
 
+    /// If a SERIALIZABLE transaction has read nothing, this returns true, and the reads that are noted next
+    /// are checked only against the commits from now on. The caller must vouch for the earlier ones.
+    pub fn skip_commits_if_nothing_is_read(&mut self) -> Result<bool> {
+        if !self.fixed.as_ref().and_then(|fixed| fixed.reads.as_ref()).is_some_and(Reads::is_empty)
+        {
+            return Ok(false);
+        }
+        let reads = Reads::since(&self.snapshot_now()?);
+        self.fixed.as_mut().expect("it has a set of reads").reads = Some(reads);
+        Ok(true)
+    }
+
     /// Prepares for [`Transaction::require_unwritten`], by making the rest of the transaction
     /// SERIALIZABLE as of `snapshot`, which it has taken itself.
     pub fn watch_commits_since(&mut self, snapshot: Snapshot) {

@@ -163,6 +163,9 @@ impl Binder<'_> {
             [.., schema, name] => (schema, name),
             [] => return Err(malformed()),
         };
+        if schema != "pg_catalog" && self.stored_uses.is_none() {
+            self.rely_on(|it| it.add_call(name));
+        }
         let (mut args, names) = self.arguments(&call.args)?;
         let given = self.choices().map(|_| args.iter().map(|arg| arg.ty.clone()));
         let given: Vec<_> = given.into_iter().flatten().collect();

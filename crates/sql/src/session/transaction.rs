@@ -118,8 +118,7 @@ impl Context {
         }
         let is_serializable = self.txn.isolation() == engine::Isolation::Serializable;
         if checked.is_ok() && is_serializable && self.txn.has_writes() {
-            self.note_definitions_as_read();
-            checked = Box::pin(self.confirm_unguarded_tables()).await;
+            checked = Box::pin(self.confirm_definitions()).await;
         }
         if checked.is_ok() && self.catalog.is_changed() {
             let seal = self.catalogs.seal(&mut self.txn, &self.catalog, self.session.first_draw);

@@ -35,9 +35,24 @@ impl Context {
         }
     }
 
-    /// Has the commit fail if one of those has changed since the snapshot.
-    pub(super) fn note_definitions_as_read(&mut self) {
+    /// Has the commit fail if one of those has changed since the snapshot, or a table that it has freed.
+    /// Call it before committing writes. A transaction without any has its place at its snapshot.
+    pub(super) async fn confirm_definitions(&mut self) -> Result<()> {
         let mut all = std::mem::take(&mut *self.exec.relied_on.lock());
+        self.note_definitions_as_read(&mut all);
+        self.confirm_unguarded_tables().await?;
+        // A load that reads nothing may outlast the commits that are remembered, so it compares catalogs.
+        if !all.called().is_empty() && self.txn.skip_commits_if_nothing_is_read().sql()? {
+            let newest = self.catalogs.newest(&mut self.txn).await?;
+            newest.confirm_no_new_overload(self.catalog.committed(), all.called())?;
+        }
+        for name in all.called() {
+            self.catalog.note_call(&mut self.txn, name);
+        }
+        Ok(())
+    }
+
+    fn note_definitions_as_read(&mut self, all: &mut Definitions) {
         let mut unnoted: Vec<_> = all.oids().collect();
         while let Some(oid) = unnoted.pop() {
             let definition = self.catalog.type_definition(oid);
@@ -62,8 +77,7 @@ impl Context {
     }
 
     /// Locks the tables that it has freed, with their columns' domains, and fails with 40001 if one has changed.
-    /// Call it before committing writes. A transaction without any has its place at its snapshot.
-    pub(super) async fn confirm_unguarded_tables(&mut self) -> Result<()> {
+    async fn confirm_unguarded_tables(&mut self) -> Result<()> {
         for (table, mode) in self.txn.take_unguarded_tables() {
             let (table, mut domains) = (table as Oid, Vec::new());
             if let Some(relation) = self.catalog.relation(table) {
