@@ -124,6 +124,17 @@ impl Catalog {
         self.unchanged().origin == Origin::of(snapshot)
     }
 
+    /// Whether DDL has committed since it was read. It takes no snapshot.
+    #[inline]
+    pub fn is_overtaken(&self, txn: &mut Transaction) -> bool {
+        match self.unchanged().origin {
+            Origin::Committed(newest) | Origin::Amended { newest, .. } => {
+                newest != txn.catalog_version()
+            }
+            Origin::Unread | Origin::Changed => false,
+        }
+    }
+
     pub fn is_withheld(&self, index: &Index) -> bool {
         self.withheld.contains(&index.tree) || self.may_hold_json_of_ids(index)
     }

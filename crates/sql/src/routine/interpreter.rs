@@ -6,7 +6,8 @@ use ledgerline_catalog::{Catalog, Language, altered_concurrently};
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
 use ledgerline_value::{
-    CompositeType, Field, Reason, Record, Result, SqlError, Type, Value, bail, datetime, state,
+    CompositeType, Field, Reason, Record, Result, SqlError, Type, Value, Volatility, bail,
+    datetime, state,
 };
 
 use super::assign::{convert, is_same_row_type};
@@ -71,6 +72,8 @@ pub struct Frame<'a> {
     is_statement_trigger: bool,
     /// What the running step has converted to domains.
     pub untested: Vec<Untested>,
+    /// Whether the running step has run a statement or a volatile call, and so may have waited for a migration.
+    may_have_waited: bool,
 }
 
 /// An open block that has an `EXCEPTION` section.
@@ -126,6 +129,7 @@ impl<'a> Frame<'a> {
             callers,
             is_statement_trigger,
             untested: Vec::new(),
+            may_have_waited: false,
         }
     }
 
@@ -156,6 +160,14 @@ impl<'a> Frame<'a> {
             };
             if !self.untested.is_empty() {
                 flow = Box::pin(self.test_domains(cx)).await.and(flow);
+            }
+            // An expression reads labels and finds functions in the catalog at hand, and runs no query.
+            if std::mem::take(&mut self.may_have_waited)
+                && matches!(flow, Ok(Flow::Next | Flow::Jump(_)))
+                && cx.session.has_queried
+                && cx.catalog.is_overtaken(&mut cx.txn)
+            {
+                flow = Box::pin(cx.refresh_catalog()).await.and(flow);
             }
             at = match flow {
                 Ok(Flow::Next) => at + 1,
@@ -253,6 +265,7 @@ impl<'a> Frame<'a> {
                 }
             }
             Op::Run { query, into, discard } => {
+                self.may_have_waited = true;
                 self.run_query(cx, query, into.as_ref(), *discard).await?
             }
             Op::Return(Some(value)) => {
@@ -298,7 +311,10 @@ impl<'a> Frame<'a> {
 
     async fn rarer_step(&mut self, cx: &mut Context, op: &'a Op) -> Result<Flow> {
         match op {
-            Op::Call { statement, outputs } => self.call(cx, statement, outputs).await?,
+            Op::Call { statement, outputs } => {
+                self.may_have_waited = true;
+                self.call(cx, statement, outputs).await?
+            }
             Op::Start(iteration, source) => self.start_iteration(cx, *iteration, source).await?,
             Op::Next { iteration, targets, done } => {
                 if !self.advance(cx, *iteration, targets, false).await? {
@@ -368,11 +384,15 @@ impl<'a> Frame<'a> {
             Err(error) => Box::pin(self.compile_again(cx, fragment, error)).await?,
         };
         let Form::Scalar(scalar) = &variant.form else {
+            self.may_have_waited = true;
             return Box::pin(self.evaluate_query(cx, fragment)).await;
         };
         let value = match scalar.eval_now(cx, &self.values) {
             Some(value) => value,
-            None => Box::pin(scalar.eval(cx, &self.values)).await,
+            None => {
+                self.may_have_waited |= scalar.volatility == Volatility::Volatile;
+                Box::pin(scalar.eval(cx, &self.values)).await
+            }
         };
         Ok((value?, scalar.ty.clone()))
     }
