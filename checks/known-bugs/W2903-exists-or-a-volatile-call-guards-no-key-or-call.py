@@ -1,7 +1,7 @@
 """Promised (docs/sql.md, Conditions): "A row is dropped at its first top-level condition that is false or null."
 
 A first condition that is an EXISTS does not guard a join's condition. One that calls a volatile function, which is the default,
-guards neither an equality of two columns' expressions nor a stable function. Each statement fails with 22P02, and PostgreSQL
+guards neither a join's key nor a stable function. Each statement fails with 22P02, and PostgreSQL
 answers. The control's guards are plain comparisons.
 """
 from planner_rig import compare
@@ -16,6 +16,5 @@ compare(
     create function is_large(t text) returns bool stable language plpgsql as $$begin return t::int > 5; end$$""",
     f"select p.id from payment p, cheque c where {exists} and c.copy = ref::int",
     f"select p.id from payment p, cheque c where {call} and c.id = ref::int",
-    f"select id from payment where {call} and id + 6 = ref::int",
     f"select id from payment where {call} and is_large(ref)",
 )

@@ -11,7 +11,10 @@ first condition drops. PostgreSQL answers, and 0.2.0 fails too. It is what remai
 `plan/call_order/take_apart.rs`), and `trial_of` in `plan/guards.rs` has no trial for a call, or for an equality that may be a key.
 
 ## Fix
-None yet. A join would have to put off its key's error until the row has passed its guards.
+In part. An equality that reads one table can be no join's key, so it is now tried ahead of a volatile guard, and fails only in its turn.
+
+Nothing was built for the rest. A volatile condition runs only for the rows that pass all the others, so that a function which writes is called for no row that a join or a stable call drops.
+To be guarded by it, a join would have to pass on a row whose key fails as a partner of every row, and a stable call would have to be tried in a savepoint. `EXISTS` needs the same of joins.
 
 ## Test
-`checks/known-bugs/W2903-exists-or-a-volatile-call-guards-no-key-or-call.py`, which is expected to fail.
+The end of `crates/sql/tests/scripts/written_guards.sql`. `checks/known-bugs/W2903-exists-or-a-volatile-call-guards-no-key-or-call.py` shows the rest, and is expected to fail.

@@ -81,7 +81,11 @@ impl Planner<'_> {
     pub(super) fn trial_of(&self, term: &Expr) -> Option<Expr> {
         let may_join = matches!(term.kind, Kind::Compare(Comparison::Eq))
             && term.args.iter().all(|it| !it.columns().is_empty());
-        if may_join || cannot_fail(self.env, term) { None } else { term.trial() }
+        if may_join { None } else { self.trial_unless_safe(term) }
+    }
+
+    pub(super) fn trial_unless_safe(&self, term: &Expr) -> Option<Expr> {
+        if cannot_fail(self.env, term) { None } else { term.trial() }
     }
 
     /// As [`Need::hold_back`], but of a filter that follows a held one, only a trial is passed on.

@@ -55,3 +55,10 @@ CREATE TABLE parts (id int) PARTITION BY LIST (id);
 CREATE TABLE part PARTITION OF parts FOR VALUES IN (7);
 INSERT INTO parts VALUES (7);
 SELECT (SELECT c.id FROM parts c WHERE p.method = 'cheque' AND c.id = p.ref::int) FROM payment p ORDER BY p.id;
+-- A volatile call guards an equality of one table's columns.
+create table slip (id int primary key, method text, ref text);
+insert into slip values (1, 'cheque', '7'), (2, 'card', 'x9'), (3, 'cheque', '7');
+create function by_cheque(method text) returns bool language sql as $$ select method = 'cheque' $$;
+select id from slip where by_cheque(method) and id + 6 = ref::int;
+select a.id, b.id from slip a, slip b where by_cheque(a.method) and a.id + 6 = a.ref::int and b.id = a.id + 1;
+update slip set ref = '8' where by_cheque(method) and id + 6 = ref::int returning id;

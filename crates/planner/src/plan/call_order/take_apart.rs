@@ -87,7 +87,11 @@ impl Planner<'_> {
         let mut is_guarded = false;
         for term in terms {
             if !term.is_volatile() && !term.has_calls() {
-                let trial = is_guarded.then(|| self.trial_of(term)).flatten();
+                let trial = match is_guarded {
+                    true if pending.is_of_one_table(term) => self.trial_unless_safe(term),
+                    true => self.trial_of(term),
+                    false => None,
+                };
                 pending.tried.extend(trial.is_some().then(|| term.clone()));
                 pending.terms.push(trial.unwrap_or_else(|| term.clone()));
                 continue;
@@ -104,6 +108,14 @@ impl Planner<'_> {
 }
 
 impl Pending {
+    /// Whether a term reads a single table, and so is no join's key.
+    fn is_of_one_table(&self, term: &Expr) -> bool {
+        let read = term.columns();
+        self.items
+            .iter()
+            .any(|it| it.query.as_table().is_some() && read.without(&it.made).is_empty())
+    }
+
     fn add_item(&mut self, item: Item, lateral: &ColumnSet) {
         let once_for = item.query.free();
         let also_for = match once_for.is_empty() {
