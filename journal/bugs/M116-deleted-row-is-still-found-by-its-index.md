@@ -21,6 +21,11 @@ One case remains. If a partial index's predicate now leaves a row out, and its k
 index for every row that the index rightly lacks. A scan of such an index tests its conditions again and passes over missing rows, so the deleted row is not returned.
 But until `REINDEX`, a row that comes back into the index may be returned twice, and in a unique index the entry still holds its key.
 
+Three cures for that were weighed later, and none was built.
+- *Have a scan compute each row's key, and pass over an entry that is not it.* A reader would then run the owner's function with its own rights, though its query does not call that.
+- *Have a scan remember the rows that it has returned.* A large scan of a sound index could run out of memory, and the unique key would stay held.
+- *Search only if a function was replaced since the index was built.* The catalog does not record that, and release 0.2.0 refuses a field that it does not know.
+
 ## Test
 `crates/sql/tests/schedules/outdated_entries.txt`, and `each_row_keeps_one_entry_while_its_indexs_function_is_replaced`. What remains is shown by
 `checks/known-bugs/M116-deleted-row-is-still-found-by-its-index.py`, which is expected to fail.

@@ -14,5 +14,8 @@ In part. Such a statement is now planned again without those indexes. That also 
 Two refusals stay open. A table that was *made or rewritten* after the snapshot has no tree there; PostgreSQL shows it as empty, which would be worse than a retry.
 And a function's write before its row's lock would have to be kept or repeated as PostgreSQL's plan happens to, which was not attempted.
 
+Reading a new table as empty was looked into, and not built. The list of indexes that a plan does without lasts for the transaction, which is harmless for an index. For a table it would hide
+the rows from later snapshots too. The engine cannot do it either, since it does not tell a tree that is too new from one whose root was freed.
+
 ## Test
 `a_stable_function_does_without_an_index_that_its_snapshot_lacks`. `checks/known-bugs/N154-a-stable-function-gets-40001-at-read-committed.py` now shows a new table, and is expected to fail.

@@ -13,5 +13,7 @@ crates/planner/src/bind/write_view.rs, `enter_view` and `only_renames`, cannot t
 The query as it was first defined now decides. In part: a subquery that only lists columns of a table still takes writes. 0.2.0 dumps a writable
 view in just that form once its table has gained a column, so refusing it would make those dumps restore as read-only, or fail under `CHECK OPTION`. The same goes for the alias `view(…)`.
 
+Telling the two apart by the table's qualified name, or by the settings of a restore, was weighed and not built. The same query would then be writable or not by how it was entered.
+
 ## Test
 The end of `crates/sql/tests/scripts/writable_views.sql`. `checks/known-bugs/S3-read-only-view-takes-writes.py` shows the rest, and is expected to fail.
