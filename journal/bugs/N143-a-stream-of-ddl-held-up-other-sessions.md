@@ -35,11 +35,12 @@ The test itself ran beside that third round, and failed with a wait of 8.2 s. Th
 at about the time of the stall. That `large-insert` has a share in them has not been ruled out.
 A second run, at a load of about 150, passed with a longest call of 0.6 s.
 
-The task that drops ended sessions' temporary objects runs in an event loop's reactor, where the watchdog cannot see it. That was found by reading, and is unchanged.
+The task that drops ended sessions' temporary objects ran in an event loop's reactor, where the watchdog cannot see it, and held up all of that loop's sessions. It now runs in the slow pool.
+That was found by reading. Whether it had a share in the audit's failures is not known.
 
 ## Cost
 A request with DDL changes threads twice, and shares the slow pool with long statements. Several versions of the catalog may be read at once.
 
 ## Test
 In `crates/server/tests/server/catalog_loads.rs`: `a_session_that_is_slow_to_run_again_gets_the_catalog_that_it_waited_for` and
-`ddl_leaves_the_event_loop_of_short_statements_before_it_begins`.
+`ddl_leaves_the_event_loop_of_short_statements_before_it_begins`, and the test after it.

@@ -81,11 +81,20 @@ pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops
             threads.loops.push(EventLoop::start(name, threads.alarm.clone())?);
         }
     }
-    watchdog::start(threads.loops.clone(), threads.alarm.clone(), node, count)?;
+    watchdog::start(threads.loops.clone(), threads.alarm.clone(), node.clone(), count)?;
     let (fast, lanes) = threads.loops.split_at(count);
     let (slow, logins) = lanes.split_at(count);
     let balancer = Balancer::new(fast.iter().map(Loop::new).collect());
     let (slow_pool, logins) = (Lane(slow.into()), Lane(logins.into()));
+    // Weak, since the pool's tasks hold the node.
+    let pool = Arc::downgrade(&slow_pool.0);
+    node.slow_spawner.get_or_init(|| {
+        Box::new(move |task| {
+            if let Some(pool) = pool.upgrade() {
+                Lane(pool).emptiest().spawn(task);
+            }
+        })
+    });
 
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("sql-accept").thread_stack_size(STACK_BYTES).enable_all();

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use ledgerline_engine::Isolation;
 use ledgerline_sql::session::SharedState;
 
-use crate::node::{Node, ask, until_answer};
+use crate::node::{Node, ask, until, until_answer};
 use crate::raw::query;
 
 #[tokio::test]
@@ -42,4 +42,19 @@ async fn ddl_leaves_the_event_loop_of_short_statements_before_it_begins() {
     assert!(node.server.slow_tasks() > 0);
     ask(&holder, "COMMIT").await;
     assert_eq!(migration.replies().await, "DROP TABLE, ready I");
+}
+
+#[tokio::test]
+async fn an_ended_sessions_temporary_objects_are_dropped_away_from_short_statements() {
+    let node = Node::writer();
+    let (owner, holder) = (node.client().await, node.client().await);
+    ask(&owner, "CREATE FUNCTION pg_temp.one() RETURNS int LANGUAGE sql AS 'SELECT 1'").await;
+    ask(&owner, "CREATE TABLE t (a int DEFAULT pg_temp.one())").await;
+    ask(&holder, "BEGIN; LOCK t").await;
+    drop(owner);
+    let sessions = "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'";
+    until_answer(&node.client().await, sessions, "2").await;
+    until(async || node.server.slow_tasks() > 0).await;
+    ask(&holder, "COMMIT").await;
+    until_answer(&holder, "SELECT count(*) FROM pg_proc WHERE proname = 'one'", "0").await;
 }

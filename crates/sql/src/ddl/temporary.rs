@@ -108,8 +108,14 @@ pub(crate) fn tidy_soon(node: &Arc<SharedState>, database: DatabaseId) {
     let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
     let mut tidying = node.tidying.lock();
     tidying.wanted.insert(database);
-    if !std::mem::replace(&mut tidying.is_running, true) {
-        runtime.spawn(keep_tidying(node.clone()));
+    if std::mem::replace(&mut tidying.is_running, true) {
+        return;
+    }
+    std::mem::drop(tidying);
+    let task = Box::pin(keep_tidying(node.clone()));
+    match node.slow_spawner.get() {
+        Some(spawn) => spawn(task),
+        None => _ = runtime.spawn(task),
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
 use ledgerline_catalog::{CatalogCache, Database, DatabaseId, Oid, Role, TEMPORARY_PREFIX};
 use ledgerline_engine::usage::WaitEvent;
@@ -23,6 +24,8 @@ use crate::ddl::temporary::Tidying;
 /// The last connections are kept for superusers, so that one can log in to end the others.
 pub const SUPERUSER_RESERVED_CONNECTIONS: usize = 3;
 
+type Spawner = Box<dyn Fn(BoxFuture<'static, ()>) + Send + Sync>;
+
 /// What all the sessions of one database node share.
 pub struct SharedState {
     /// The node has been unable to serve for longer than a failover takes.
@@ -37,6 +40,9 @@ pub struct SharedState {
     pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
     /// Set on a node that serves another cluster's archive: the role that logs in with this node's password.
     pub archive_superuser: std::sync::OnceLock<String>,
+    /// Runs a task that may compute for long where it holds up no short statement. The server sets it before
+    /// the first session.
+    pub slow_spawner: std::sync::OnceLock<Spawner>,
     pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
@@ -145,6 +151,7 @@ impl SharedState {
             is_stranded: Default::default(),
             site: Default::default(),
             archive_superuser: Default::default(),
+            slow_spawner: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),
             next_pid: AtomicI32::new(1),
