@@ -10,7 +10,16 @@ Once the network was mended, both nodes refused the store as an old copy, and th
 `handle_emptied_store` in `volume/src/leading/stewardship.rs` raises no number, and a claimant never puts a store back.
 
 ## Fix
-None yet. The runbook says to stop every node, empty the store and rebuild the metadata.
+In part. A claimant that hears three copies of every group now puts the store back too, with the state that it last recorded. It does so after two seconds, and so before the writer whose epoch it has ended.
+The store held that very value, so the result is at worst an old copy. A cut that it has only proposed is left out, since that may have lost to a rival's.
+This also ends the wait when the store is emptied between a successor's claim and its cut, if the successor has not yet given up, which it does after about four seconds without the store.
+
+**Still open:** the claimant has died, has given up, or reaches the store later than the old writer does. The runbook's rebuild is then needed, and nothing is lost.
+Having the old writer raise its epoch would end that, and was rejected: the epoch is one of the signs by which a store from before a successor that did commit is refused (R13).
+
+## Cost
+None.
 
 ## Test
-`checks/known-bugs/W5201-a-writer-with-three-copies-makes-the-store-an-old-copy.py`, which is expected to fail.
+In `crates/sim/tests/scenarios/stewardship.rs`: `a_claimant_puts_an_emptied_store_back_before_the_writer_whose_epoch_it_has_ended` and `a_successor_puts_back_a_store_that_is_emptied_between_its_claim_and_its_cut`.
+`a_writer_with_three_copies_makes_no_old_copy_of_a_store_whose_claimant_has_died` is expected to fail.

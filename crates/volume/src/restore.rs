@@ -6,7 +6,7 @@
 //! above, as after a rebuild from the disks. That ends the writer's own epoch too, and an ordinary
 //! recovery follows.
 //!
-//! A writer with only three copies raises no number, so that what it writes is at worst an old copy.
+//! A writer with only three copies, or a claimant, raises no number, so that what it writes is at worst an old copy.
 
 use ledgerline_meta::{self as meta, Put};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VolumeState};

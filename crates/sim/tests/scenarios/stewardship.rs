@@ -5,6 +5,7 @@ use ledgerline_meta as meta;
 use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY};
 use ledgerline_protocol::status::Reason;
 use ledgerline_sim::cluster::{Above, Kind, Node};
+use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Plan;
 use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_volume::admin;
@@ -392,5 +393,74 @@ fn a_deposed_writer_that_hears_two_copies_leaves_an_emptied_store_to_its_success
         stage.always("it stays empty", 20 * SECOND, || stage.recorded().is_none()).await;
         others.iter().for_each(|node| node.resume());
         stage.commit().await;
+    });
+}
+
+/// Splits the storage nodes three to three, with the store on the replicas' side. Gives the writer's side.
+async fn split_until_a_claim(stage: &Stage) -> Vec<Node> {
+    let (epoch, near) =
+        (stage.epoch(), [vec![stage.writer().unwrap()], stage.nodes("a1 a2 b1")].concat());
+    stage.set_partition(&near, true);
+    stage.until("a replica has claimed", || stage.epoch() > epoch).await;
+    stage.wait(2 * SECOND).await;
+    near
+}
+
+fn let_reach_the_store(stage: &Stage, node: &Node) {
+    let meta = stage.named("meta");
+    stage.sim.net().mend(node.id(), meta.id());
+    stage.sim.net().mend(meta.id(), node.id());
+}
+
+#[test]
+fn a_claimant_puts_an_emptied_store_back_before_the_writer_whose_epoch_it_has_ended() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        let near = split_until_a_claim(stage).await;
+        let epoch = stage.epoch();
+        empty_the_store(stage);
+        let_reach_the_store(stage, &near[0]);
+        stage.until("the store is put back", || stage.recorded().is_some()).await;
+        assert!(stage.epoch() >= epoch, "the store is an old copy");
+        stage.set_partition(&near, false);
+        stage.commit().await;
+        assert!(stage.is_kept(acknowledged));
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_successor_puts_back_a_store_that_is_emptied_between_its_claim_and_its_cut() {
+    play(six_nodes, async |stage| {
+        let (acknowledged, database) =
+            (stage.commit().await, stage.writer().unwrap().database().unwrap());
+        database.host.spawn(async move { _ = database.volume.hand_over(None).await });
+        stage.events.next(Moment::Fences).await.unwrap();
+        // The referee must not take the old store's last answers for the new one's.
+        stage.named("meta").power_off();
+        stage.wait(100 * MILLISECOND).await;
+        empty_the_store(stage);
+        stage.until("the store is put back", || stage.recorded().is_some()).await;
+        stage.commit().await;
+        assert!(stage.is_kept(acknowledged));
+        stage.heal_and_audit().await;
+    });
+}
+
+/// A known limit (W5201): only the claimant knew what the store held.
+#[test]
+#[should_panic(expected = "the store is an old copy")]
+fn a_writer_with_three_copies_makes_no_old_copy_of_a_store_whose_claimant_has_died() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let near = split_until_a_claim(stage).await;
+        let epoch = stage.epoch();
+        stage.power_off(&Vec::from_iter(
+            stage.of_kind(Kind::Database).into_iter().filter(|it| *it != near[0]),
+        ));
+        empty_the_store(stage);
+        let_reach_the_store(stage, &near[0]);
+        stage.until("the store is put back", || stage.recorded().is_some()).await;
+        assert!(stage.epoch() >= epoch, "the store is an old copy");
     });
 }

@@ -16,6 +16,8 @@ use crate::restore;
 const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(5);
 /// A writer that storage does not confirm leaves an emptied store this long to one that it might.
 const UNCONFIRMED_WAIT: Duration = Duration::from_secs(8);
+/// A claimant goes before that writer, whose epoch it has ended, and would otherwise find the store old.
+const CLAIMANTS_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Restoration {
@@ -49,17 +51,22 @@ impl LeaderDriver<'_> {
                 self.restoration =
                     Restoration::AfterRound { round: self.leader.latest_round(), since: now };
             }
-            // The nodes that could confirm this writer cannot start on an empty store. So it writes its
+            // The nodes that could confirm this leader cannot start on an empty store. So it writes its
             // state under its own numbers. If it has a successor after all, that is an old copy like
             // any other, which they refuse (R13).
-            Restoration::AfterRound { since, .. } if now.since(since) >= UNCONFIRMED_WAIT => {
-                let copies = self.leader.status(now).copies;
-                if self.leader.is_open() && copies.iter().all(|&it| usize::from(it) >= READ_QUORUM)
-                {
-                    self.put_back(self.leader.latest_state().clone());
+            Restoration::AfterRound { since, .. } => {
+                // A cut that a claimant has only proposed may have lost to a rival's.
+                let (wait, state) = match self.leader.is_open() {
+                    true => (UNCONFIRMED_WAIT, self.leader.latest_state()),
+                    false => (CLAIMANTS_WAIT, self.leader.state()),
+                };
+                let fleet = self.leader.status(now);
+                let is_heard = fleet.copies.iter().all(|&it| usize::from(it) >= READ_QUORUM);
+                if now.since(since) >= wait && is_heard && !fleet.early {
+                    self.put_back(state.clone());
                 }
             }
-            Restoration::AfterRound { .. } | Restoration::Begun => {}
+            Restoration::Begun => {}
         }
     }
 
