@@ -10,6 +10,7 @@ use ledgerline_log::Lsn;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::{Account, Charge};
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 
 use crate::commit::{Handle, Seen};
 use crate::lock::{NAMED_LOCK_BYTES, Owner};
@@ -17,6 +18,9 @@ use crate::transaction::Seniority;
 use crate::view::{Local, State, View};
 use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Transaction, Wait};
 
+/// How much longer a transaction with a snapshot waits for a late replica. A refusal would end the snapshot,
+/// and going on would miss revocations, so it waits out a failover.
+pub const FAILOVER_WAIT: Duration = Duration::from_secs(10);
 const CANCEL_CHECK_EVERY: Duration = Duration::from_millis(20);
 
 /// One connection, with one transaction at a time. Dropping the last clone frees its session locks.
@@ -34,6 +38,8 @@ struct Connection {
     seniority: Mutex<Option<Seniority>>,
     /// When its last request to a replica arrived, in nanoseconds.
     arrived: AtomicU64,
+    /// The counters that it has been shown on a replica, and so ahead of their positions.
+    counters_seen_ahead: Mutex<FxHashSet<u64>>,
 }
 
 impl Client {
@@ -54,6 +60,7 @@ impl Client {
         Self(Arc::new(Connection {
             seniority: Mutex::default(),
             arrived: AtomicU64::new(0),
+            counters_seen_ahead: Mutex::default(),
             engine,
             owner,
             account,
@@ -94,6 +101,10 @@ impl Client {
     #[inline]
     pub(crate) fn check_fresh(&self) -> Result<()> {
         self.engine().check_fresh(Instant::from_nanos(self.0.arrived.load(Relaxed)))
+    }
+
+    pub(crate) fn counters_seen_ahead(&self) -> &Mutex<FxHashSet<u64>> {
+        &self.0.counters_seen_ahead
     }
 
     /// Begins a transaction. This is cheap, and takes no snapshot yet.

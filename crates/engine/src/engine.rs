@@ -331,6 +331,12 @@ impl Engine {
         }
     }
 
+    /// Whether this is a replica that may soon be too stale to read from.
+    #[inline]
+    pub(crate) fn is_falling_behind(&self) -> bool {
+        self.replica_lag().is_some_and(|lag| lag > MAX_LAG / 2)
+    }
+
     fn is_fresh_since(&self, time: Instant) -> bool {
         let as_of = self.fresh_as_of.load(Acquire);
         as_of != NEVER && as_of > time.as_nanos()

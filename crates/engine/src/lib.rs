@@ -30,7 +30,7 @@ mod view;
 pub use changes::{
     Change, ChangeBlock, ChangedCommit, Description, Overflow, Run, StoredRow, Truncation,
 };
-pub use client::Client;
+pub use client::{Client, FAILOVER_WAIT};
 pub use columns::Columns;
 pub use commit::Ticket;
 pub use engine::{Config, Engine, Role, Stats};

@@ -163,6 +163,7 @@ impl Context {
         if !std::mem::replace(&mut self.session.has_queried, true) && !self.exec.read_only {
             self.txn.use_seniority().await.sql()?;
         }
+        self.txn.outwait_failover().await.sql()?;
         let snapshot = self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
         if self.catalog.generation() != generation {
             self.resolve_path();
@@ -175,7 +176,7 @@ impl Context {
     /// Sets the snapshot that a function's statements will read, and gives the one to put back.
     /// `statement` is that of the statement that calls it, if that has one.
     /// The second result counts a function that has a snapshot as an open statement.
-    pub(crate) fn pin_for(
+    pub(crate) async fn pin_for(
         &mut self,
         function: &Function,
         statement: Option<&Snapshot>,
@@ -184,7 +185,10 @@ impl Context {
             _ if function.volatility == Volatility::Volatile => None,
             // A foreign key's action reads the newest rows under a lock, which guards no function's reads.
             Some(snapshot) => Some(self.txn.for_unguarded_reads(snapshot).sql()?),
-            None => Some(self.txn.statement().sql()?),
+            None => {
+                self.txn.outwait_failover().await.sql()?;
+                Some(self.txn.statement().sql()?)
+            }
         };
         let open = pinned.as_ref().map(|_| self.exec.open_statement());
         Ok((std::mem::replace(&mut self.exec.pinned, pinned), open))

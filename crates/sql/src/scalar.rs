@@ -180,6 +180,9 @@ impl Scalar {
     /// `inputs` are the parameters, or the table's row by [`ColumnId`].
     pub async fn eval(&self, cx: &mut Context, inputs: &[Value]) -> Result<Value> {
         cx.rely_on(&self.definitions);
+        if self.needs_snapshot {
+            cx.txn.outwait_failover().await.sql()?;
+        }
         let mut state = Scalar::start(cx, self.needs_snapshot)?;
         let backend = cx.session.backend.clone();
         let mut run = Run::new(cx, inputs, &mut state);
@@ -206,7 +209,11 @@ impl Scalar {
         all: &[Scalar],
         inputs: &[Value],
     ) -> Result<Vec<Value>> {
-        let mut state = Scalar::start(cx, all.iter().any(|scalar| scalar.needs_snapshot))?;
+        let needs_snapshot = all.iter().any(|scalar| scalar.needs_snapshot);
+        if needs_snapshot {
+            cx.txn.outwait_failover().await.sql()?;
+        }
+        let mut state = Scalar::start(cx, needs_snapshot)?;
         let backend = cx.session.backend.clone();
         let (mut run, mut values) =
             (Run::new(cx, inputs, &mut state), Vec::with_capacity(all.len()));

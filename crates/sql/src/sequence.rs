@@ -32,6 +32,15 @@ impl Drawn {
 
 /// Where a sequence is now, whatever the snapshot. `None` if it has been dropped.
 pub(crate) async fn position(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
+    read_position(cx, oid, false).await
+}
+
+/// The same for a client to see, which may be ahead of the last value that was drawn.
+pub(crate) async fn shown_position(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
+    read_position(cx, oid, true).await
+}
+
+async fn read_position(cx: &mut Context, oid: Oid, is_shown: bool) -> Result<Option<Counter>> {
     let mut missing = None;
     loop {
         let relation = cx.catalog.newest_relation(&mut cx.txn, oid).await?;
@@ -43,7 +52,11 @@ pub(crate) async fn position(cx: &mut Context, oid: Oid) -> Result<Option<Counte
         if missing.replace(sequence.counter) == Some(sequence.counter) {
             return Ok(Some(first_position(sequence)));
         }
-        if let Some(position) = cx.txn.read_counter(sequence.counter).await.sql()? {
+        let position = match is_shown {
+            true => cx.txn.show_counter(sequence.counter).await,
+            false => cx.txn.read_counter(sequence.counter).await,
+        };
+        if let Some(position) = position.sql()? {
             return Ok(Some(position));
         }
     }

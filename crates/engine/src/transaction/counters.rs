@@ -2,6 +2,9 @@
 //!
 //! The writer logs a value some steps ahead, and hands out the steps up to it from memory. Whoever
 //! gets one depends on that commit (R2), so no value that a client saw is given out again.
+//!
+//! A replica shows the value that was logged ahead. A writer that ends in order gives its unused steps back,
+//! and notes in a second row what replicas were showing. They show that until the next writer logs past it.
 
 use std::sync::Arc;
 
@@ -40,8 +43,49 @@ struct Sequence {
     commit: CommitNumber,
     /// A later commit, and the number of steps that it covers beyond those.
     further: Option<(CommitNumber, u32)>,
+    /// The last value that this term has logged ahead.
+    ahead: Option<Counter>,
+    /// The steps that were given back, and that nothing has been logged past since.
+    returned: u32,
     /// Whether some transaction has dropped it. Logging its position could then bring it back.
     may_be_dropped: bool,
+}
+
+/// The second row of a counter whose unused steps were given back.
+struct Returned {
+    /// The row means nothing unless the counter is still here, since a build that does not know it may have moved on.
+    at: Counter,
+    ahead: Counter,
+    steps: u32,
+}
+
+impl Counter {
+    fn encode(self) -> Vec<u8> {
+        [&self.last.to_le_bytes()[..], &[self.called.into()]].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (last, rest) = bytes.split_first_chunk()?;
+        let (&called, rest) = rest.split_first()?;
+        Some((Self { last: i64::from_le_bytes(*last), called: called != 0 }, rest))
+    }
+}
+
+impl Returned {
+    fn key(id: u64) -> Vec<u8> {
+        [&id.to_be_bytes()[..], &[1]].concat()
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        [self.at.encode(), self.ahead.encode(), self.steps.to_le_bytes().to_vec()].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (at, rest) = Counter::decode(bytes)?;
+        let (ahead, rest) = Counter::decode(rest)?;
+        let steps = u32::from_le_bytes(rest.try_into().ok()?);
+        Some(Self { at, ahead, steps: steps.min(2 * STEPS_AHEAD[1]) })
+    }
 }
 
 impl Sequences {
@@ -58,15 +102,25 @@ impl Writer {
     pub(crate) fn return_unused_steps(self: &Arc<Self>) -> Option<CommitNumber> {
         let mut last = None;
         for shard in &self.sequences.0 {
-            let (mut shard, mut writes) = (shard.lock(), Vec::new());
+            let (mut shard, mut returns) = (shard.lock(), Vec::new());
             for (id, sequence) in shard.iter_mut().filter(|(_, it)| !it.may_be_dropped) {
-                let is_ahead = sequence.covered > 0 || sequence.further.is_some();
-                writes.extend(sequence.current.filter(|_| is_ahead).map(|at| (*id, at)));
+                let steps = sequence.covered + sequence.further.map_or(0, |(_, steps)| steps);
+                if let Some((at, ahead)) =
+                    sequence.current.zip(sequence.ahead).filter(|_| steps > 0)
+                {
+                    sequence.returned = steps;
+                    returns.push((*id, Returned { at, ahead, steps }));
+                }
                 (sequence.covered, sequence.stride, sequence.further) = (0, 0, None);
             }
-            if !writes.is_empty() {
-                writes.sort_unstable_by_key(|(id, _)| *id);
-                last = log(self, &writes).ok().or(last);
+            if !returns.is_empty() {
+                returns.sort_unstable_by_key(|(id, _)| *id);
+                let mut writes = Writes::default();
+                for (id, returned) in returns {
+                    write(&mut writes, &id.to_be_bytes(), Some(&returned.at.encode()));
+                    write(&mut writes, &Returned::key(id), Some(&returned.encode()));
+                }
+                last = self.order(Commit::new(writes)).ok().or(last);
             }
         }
         last
@@ -83,25 +137,31 @@ impl Transaction {
     ) -> Result<Option<i64>> {
         let handle = self.writer()?.clone();
         let step = move |from| step(from).map(|last| Counter { last, called: true });
-        let mut stored = None;
+        let (mut stored, mut returned) = (None, None);
         if !handle.sequences.shard(id).lock().contains_key(&id) {
-            stored = Box::pin(self.read_stored(id)).await?;
+            (stored, returned) = Box::pin(self.read_stored(id)).await?;
         }
         if !handle.has_room() {
             Box::pin(self.client.unless_cancelled(handle.admit())).await??;
         }
         let mut shard = handle.sequences.shard(id).lock();
-        let sequence =
-            shard.entry(id).or_insert(Sequence { current: stored, ..Sequence::default() });
+        let returned = returned.map_or(0, |it| it.steps);
+        let sequence = shard.entry(id).or_insert(Sequence {
+            current: stored,
+            returned,
+            ..Sequence::default()
+        });
         let next = step(sequence.current);
         if let Some(next) = next {
             let is_busy = sequence.stride == STEPS_AHEAD[1];
             if sequence.further.is_none() && (sequence.covered == 0 || is_busy) {
                 let stride = (sequence.stride * 2).clamp(STEPS_AHEAD[0], STEPS_AHEAD[1]);
-                let steps = 1..sequence.covered + stride;
-                let ahead = steps.fold(next, |at, _| step(Some(at)).unwrap_or(at));
-                sequence.further = Some((log(&handle.writer, &[(id, ahead)])?, stride));
-                sequence.stride = stride;
+                let steps = stride.max(sequence.returned);
+                let ahead =
+                    (1..sequence.covered + steps).fold(next, |at, _| step(Some(at)).unwrap_or(at));
+                let commit = log(&handle.writer, id, ahead, sequence.returned > 0)?;
+                (sequence.further, sequence.ahead) = (Some((commit, steps)), Some(ahead));
+                (sequence.stride, sequence.returned) = (stride, 0);
             }
             if let Some(further) = sequence.further.take_if(|_| sequence.covered == 0) {
                 (sequence.commit, sequence.covered) = further;
@@ -118,13 +178,14 @@ impl Transaction {
         let handle = self.writer()?.clone();
         self.client.unless_cancelled(handle.admit()).await??;
         let mut shard = handle.sequences.shard(id).lock();
-        let commit = log(&handle.writer, &[(id, to)])?;
+        let commit = log(&handle.writer, id, to, true)?;
+        self.client.counters_seen_ahead().lock().remove(&id);
         shard.insert(id, Sequence { current: Some(to), commit, ..Sequence::default() });
         self.seen.add_commit(commit);
         Ok(())
     }
 
-    /// Reads a counter without stepping it. A replica sees the value that was logged ahead.
+    /// Reads a counter without stepping it. A replica sees the value that was logged last.
     pub async fn read_counter(&mut self, id: u64) -> Result<Option<Counter>> {
         if let Some(writer) = &self.writer
             && let Some(sequence) = writer.sequences.shard(id).lock().get(&id)
@@ -132,7 +193,19 @@ impl Transaction {
             self.seen.add_commit(sequence.commit);
             return Ok(sequence.current);
         }
-        self.read_stored(id).await
+        Ok(self.read_stored(id).await?.0)
+    }
+
+    /// Reads a counter for a client to see. It goes back only if it is set, so a client that has seen it on
+    /// a replica goes on seeing what was logged ahead when its node becomes the writer.
+    pub async fn show_counter(&mut self, id: u64) -> Result<Option<Counter>> {
+        if self.writer.is_none() {
+            self.client.counters_seen_ahead().lock().insert(id);
+        } else if !self.client.counters_seen_ahead().lock().contains(&id) {
+            return self.read_counter(id).await;
+        }
+        let (stored, returned) = self.read_stored(id).await?;
+        Ok(returned.map(|it| it.ahead).or(stored))
     }
 
     /// Deletes a counter when the transaction commits. The id must not be used again.
@@ -140,31 +213,33 @@ impl Transaction {
         if let Some(sequence) = self.writer()?.sequences.shard(id).lock().get_mut(&id) {
             sequence.may_be_dropped = true;
         }
+        self.write_unlocked(TreeId::COUNTERS, &Returned::key(id), None).await?;
         self.write_unlocked(TreeId::COUNTERS, &id.to_be_bytes(), None).await
     }
 
-    async fn read_stored(&mut self, id: u64) -> Result<Option<Counter>> {
+    async fn read_stored(&mut self, id: u64) -> Result<(Option<Counter>, Option<Returned>)> {
+        const MALFORMED: Malformed = Malformed("counter");
         let (latest, key) = (self.latest()?, id.to_be_bytes());
         let stored = self.read_committed(&latest, RowKey::new(TreeId::COUNTERS, &key)).await?;
-        match stored.as_deref().map(<[u8]>::split_first_chunk) {
-            None => Ok(None),
-            Some(Some((last, &[called]))) => {
-                Ok(Some(Counter { last: i64::from_le_bytes(*last), called: called != 0 }))
-            }
-            Some(_) => Err(Malformed("counter").into()),
-        }
+        let Some(stored) = stored else { return Ok((None, None)) };
+        let Some((counter, [])) = Counter::decode(&stored) else { return Err(MALFORMED.into()) };
+        let key = Returned::key(id);
+        let returned = self.read_committed(&latest, RowKey::new(TreeId::COUNTERS, &key)).await?;
+        let returned = returned.map(|it| Returned::decode(&it).ok_or(MALFORMED)).transpose()?;
+        Ok((Some(counter), returned.filter(|it| it.at == counter)))
     }
 }
 
-fn log(writer: &Arc<Writer>, counters: &[(u64, Counter)]) -> Result<CommitNumber> {
+/// Logs a counter's value, and removes its second row if it may have one.
+fn log(writer: &Arc<Writer>, id: u64, to: Counter, may_be_returned: bool) -> Result<CommitNumber> {
     let mut writes = Writes::default();
-    for (id, counter) in counters {
-        let value = [&counter.last.to_le_bytes()[..], &[counter.called.into()]].concat();
-        writes.push(
-            RowKey::new(TreeId::COUNTERS, &id.to_be_bytes()),
-            Some(&value),
-            Hint::default(),
-        );
+    write(&mut writes, &id.to_be_bytes(), Some(&to.encode()));
+    if may_be_returned {
+        write(&mut writes, &Returned::key(id), None);
     }
     writer.order(Commit::new(writes))
+}
+
+fn write(writes: &mut Writes, key: &[u8], value: Option<&[u8]>) {
+    writes.push(RowKey::new(TreeId::COUNTERS, key), value, Hint::default());
 }

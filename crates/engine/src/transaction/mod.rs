@@ -273,6 +273,20 @@ impl Transaction {
         self.fixed.is_some()
     }
 
+    /// Call before a statement that comes in the middle of a request, as a routine's do. If the transaction
+    /// keeps a snapshot on a replica that is falling behind, this waits for the writer as a request would.
+    #[inline]
+    pub async fn outwait_failover(&mut self) -> Result<()> {
+        if self.writer.is_none()
+            && self.keeps_snapshot()
+            && self.client.engine().is_falling_behind()
+        {
+            let wait = self.client.admit_requests_waiting(crate::FAILOVER_WAIT);
+            Box::pin(self.client.unless_cancelled(wait)).await?;
+        }
+        Ok(())
+    }
+
     #[inline]
     fn snapshot_now(&mut self) -> Result<Snapshot> {
         let fresh = if self.writer.is_none() { self.client.check_fresh() } else { Ok(()) };

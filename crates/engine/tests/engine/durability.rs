@@ -4,7 +4,7 @@ use std::ops::Bound::Included;
 use std::pin::pin;
 use std::time::Duration;
 
-use ledgerline_engine::{Error, RowLock, Ticket, Wait};
+use ledgerline_engine::{Client, Counter, Error, RowLock, Ticket, Wait};
 use ledgerline_host::Instant;
 use ledgerline_log::port::Compute;
 
@@ -324,6 +324,40 @@ async fn a_counter_skips_nothing_after_an_orderly_end_of_the_term() {
             _ => writer.return_unused_steps().await,
         }
     }
+}
+
+#[tokio::test]
+async fn a_client_of_a_replica_never_sees_a_counter_go_back_unless_it_is_set() {
+    let volume = MemoryVolume::new();
+    let step = |at: Option<Counter>| Some(at.map_or(1, |at| at.last + 1));
+    let replica = volume.replica();
+    let shown = async |client: &Client| {
+        let mut transaction = client.begin(Isolation::ReadCommitted);
+        transaction.show_counter(9).await.unwrap().unwrap().last
+    };
+    let (reader, mut drawn, mut seen) = (replica.connect(0), 0, 0);
+    for steps in [3000, 1, 0, 40, 5000, 1] {
+        let writer = volume.writer();
+        let mut transaction = begin(&writer);
+        for _ in 0..steps {
+            drawn += 1;
+            assert_eq!(transaction.next_counter(9, step).await, Ok(Some(drawn)));
+        }
+        transaction.set_counter(10, Counter { last: 1, called: true }).await.unwrap();
+        transaction.rollback().wait().await.unwrap();
+        let before = shown(&reader).await;
+        assert!((seen.max(drawn)..=drawn + 2048).contains(&before), "{seen}, {drawn}, {before}");
+        writer.drain().await;
+        seen = shown(&reader).await;
+        assert_eq!(seen, before);
+    }
+
+    volume.promote(&replica);
+    assert_eq!((shown(&reader).await, shown(&replica.connect(0)).await), (seen, drawn));
+    let (other, mut transaction) = (volume.replica(), begin(&replica));
+    transaction.set_counter(9, Counter { last: drawn, called: true }).await.unwrap();
+    transaction.rollback().wait().await.unwrap();
+    assert_eq!((shown(&reader).await, shown(&other.connect(0)).await), (drawn, drawn));
 }
 
 #[tokio::test]

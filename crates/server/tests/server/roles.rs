@@ -253,6 +253,36 @@ async fn a_snapshot_on_a_late_replica_waits_for_the_writer_and_reads_nothing_mea
 }
 
 #[tokio::test]
+async fn a_routine_that_keeps_a_snapshot_on_a_late_replica_waits_for_the_writer_between_its_queries()
+ {
+    let (writer, replica) = writer_and_replica().await;
+    let stable = "CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE plpgsql
+                  AS 'BEGIN RETURN (SELECT count(*) FROM t); END'";
+    writer.raw().await.query(stable).await;
+    let (mut holder, watcher) = (replica.raw().await, replica.client().await);
+    holder.query("SELECT pg_advisory_lock(1)").await;
+    let mut reports = Vec::new();
+    for step in ["PERFORM count(*) FROM t", "n := total()", "EXECUTE 'TABLE t'"] {
+        let mut report = replica.raw().await;
+        report.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE t").await;
+        let body = format!("DECLARE n int; BEGIN PERFORM pg_advisory_lock_shared(1); {step}; END");
+        report.send(&crate::raw::query(&format!("DO $${body}$$"))).await;
+        reports.push(report);
+    }
+    let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    crate::node::until_answer(&watcher, waiting, "3").await;
+    writer.volume.leave_unanswered(&replica.engine);
+    until(async || replica.engine.lag().is_some_and(|lag| lag.as_millis() > 1000)).await;
+    drop(holder);
+    until(async || replica.engine.lock_waits().is_empty()).await;
+    writer.volume.promote(&replica.engine);
+    for mut report in reports {
+        let answer = report.replies().await;
+        assert!(answer.starts_with("DO, ") && answer.ends_with("ready T"), "{answer}");
+    }
+}
+
+#[tokio::test]
 async fn a_writer_in_doubt_ends_only_the_sessions_that_rely_on_it_while_idle() {
     let writer = Node::writer();
     let mut bystander = writer.raw().await;

@@ -259,7 +259,7 @@ impl Run<'_> {
         }
         let value = match &expr.kind {
             Kind::Routine(function) => {
-                let (caller, _open) = self.pin_for(function)?;
+                let (caller, _open) = self.pin_for(function).await?;
                 let was_unfenced = self.enter_routine(function, expr);
                 let result = routine::call(self.cx, function, &mut args).await;
                 (self.cx.exec.pinned, self.cx.exec.is_unfenced) = (caller, was_unfenced);
@@ -286,11 +286,11 @@ impl Run<'_> {
     }
 
     /// See [`crate::Context::pin_for`].
-    pub(super) fn pin_for(
+    pub(super) async fn pin_for(
         &mut self,
         function: &Function,
     ) -> Result<(Option<ledgerline_engine::Snapshot>, Option<std::sync::Arc<()>>)> {
-        self.cx.pin_for(function, self.state.snapshot.as_ref())
+        self.cx.pin_for(function, self.state.snapshot.as_ref()).await
     }
 
     /// Evaluates a subquery. `args` has the left operands of `ANY` or `ALL`, and then the outer

@@ -168,7 +168,7 @@ async fn call_routine(
     args: &mut [Value],
     mut returned: ReturnedSet,
 ) -> Result<Set> {
-    let (caller, _open) = run.pin_for(function)?;
+    let (caller, _open) = run.pin_for(function).await?;
     let was_unfenced = run.enter_routine(function, call);
     let result = routine::call_set(run.cx, function, args, &mut returned).await;
     (run.cx.exec.pinned, run.cx.exec.is_unfenced) = (caller, was_unfenced);

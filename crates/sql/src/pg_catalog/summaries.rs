@@ -99,7 +99,7 @@ async fn sequences(cx: &mut Context) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     for relation in catalog.relations() {
         let Some(it) = relation.sequence() else { continue };
-        let Some(position) = crate::sequence::position(cx, relation.oid).await? else {
+        let Some(position) = crate::sequence::shown_position(cx, relation.oid).await? else {
             continue;
         };
         let readable = Privileges::SELECT.with(Privileges::USAGE);

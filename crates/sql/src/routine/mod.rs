@@ -124,7 +124,7 @@ pub async fn fire_trigger(
     let invocation =
         Invocation { function: &function, args, table: Some(table), set: None, callers: None };
     let _in_use = cx.exec.tables_in_use.hold(&[table.oid]);
-    let (caller, _open) = cx.pin_for(&function, snapshot)?;
+    let (caller, _open) = cx.pin_for(&function, snapshot).await?;
     cx.exec.trigger_depth += 1;
     let returned = invoke(cx, invocation).await;
     cx.exec.pinned = caller;

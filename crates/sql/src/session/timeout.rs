@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use ledgerline_engine::FAILOVER_WAIT;
 use ledgerline_value::Result;
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
@@ -96,8 +97,6 @@ impl Session {
         if !self.is_active && self.wait_ended_by != Some(Interrupt::Cancel) {
             backend.forget_cancel();
         }
-        // A refusal would end the snapshot, and going on would miss revocations, so it waits out a failover.
-        const FAILOVER_WAIT: Duration = Duration::from_secs(10);
         let has_snapshot =
             self.cx.txn.keeps_snapshot() && !matches!(self.block, super::Block::Failed);
         let longer = if has_snapshot { FAILOVER_WAIT } else { Duration::ZERO };
