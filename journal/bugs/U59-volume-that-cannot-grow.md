@@ -17,12 +17,12 @@ The first form of this fix refused as soon as one write to the store had taken a
 has no headroom at first, so one slow fsync or an election in the store could fail a load that would otherwise have waited
 a moment. The writer now goes by the same verdict as `status` does, which takes about three seconds.
 
-A large commit whose rows exceed the recorded groups asks the volume to grow, and waits for that before it orders
-anything. It is refused if the store is away, or after a minute. The wait counts only its own rows.
+Before that verdict, a commit waits for its groups by itself, before it is ordered. It has free pages promised to it ([W5202](W5202-a-commit-that-fits-in-free-pages-is-refused.md),
+[W5203](W5203-large-commits-together-outrun-their-groups.md)), and is refused if the store is away, or after a minute. Small commits are counted too once the headroom is under 128 MB,
+which is more than the log in flight. Counting them only when it was gone was tried first: four clients with commits of 40 kB used up a small reserve within one tick of the leader.
 
-Large commits that fit only one at a time can still make all commits wait until the store is back, and so can
-a load that uses up the reserve of a volume with very small groups before the verdict. `status` then says that they wait
-for the store.
+What the applier takes for a commit is an estimate, and half of the reserve is promised to nobody. That is 128 MB or more, unless the groups are very small.
+Should the estimates of the commits in flight fall short by more, as when a run that was built ahead is spoiled, commits wait for the store, and `status` says so.
 
 ## Cost
 Groups are recorded a little earlier. Updates that would need no new page are refused too.
@@ -31,5 +31,4 @@ Groups are recorded a little earlier. Updates that would need no new page are re
 `a_volume_that_cannot_grow_refuses_inserts_and_goes_on_with_other_commits`, in
 `crates/ledgerline/tests/cluster/health.rs`, and
 `a_volume_without_headroom_refuses_writes_when_the_store_is_away_and_not_when_it_is_slow`, in
-`crates/sim/tests/scenarios/stewardship.rs`. In `bulk.rs` there, `a_transaction_beyond_the_reserve_holds_no_other_commit_up_while_the_store_is_down`
-shows the wait, and `small_commits_that_outrun_the_reserve_are_refused_while_the_store_is_down` is expected to fail.
+`crates/sim/tests/scenarios/stewardship.rs`. `growth.rs` there has large and small commits that outrun the groups.

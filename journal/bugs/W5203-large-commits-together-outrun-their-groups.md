@@ -7,10 +7,14 @@ With the store down and groups of 2 MB, four commits of 9 MB arrived together. T
 One after another, two succeed and two get 53000. It is a part of U59 that remains.
 
 ## Cause
-`groups_for` in `volume/src/leading/growth.rs` reserves nothing, so each commit counts the same unused pages.
+The wait for groups reserved nothing, so each commit counted the same unused pages.
 
 ## Fix
-None yet. Bring the store back.
+Work that takes pages has them promised before it is ordered (`engine/src/commit/growth.rs`). That goes for a large commit as a whole, for each step of pages that is logged ahead, and for what is left to the applier.
+A promise ends when its work has been applied, or its transaction gives up.
+
+## Cost
+One more short lock for each such step.
 
 ## Test
-`checks/known-bugs/W5203-large-commits-together-outrun-their-groups.py`, which is expected to fail.
+`commits_of_any_shape_that_together_outrun_the_groups_hold_no_other_up`, in `crates/sim/tests/scenarios/growth.rs`.

@@ -168,9 +168,18 @@ pub trait Log: Send + Sync {
     fn has_outgrown_groups(&self) -> bool {
         false
     }
-    /// Whether the recorded groups hold so many more bytes of pages. If not, the volume is asked to grow.
-    fn groups_for(&self, _bytes: u64) -> Groups {
-        Groups::Suffice
+    /// Whether the highest page that this epoch has written is still far from the end of the groups.
+    fn has_ample_headroom(&self) -> bool {
+        true
+    }
+    /// How many of the volume's first pages may be promised to commits. The recorded groups hold a few
+    /// more, for work whose need is not foreseen. It never falls.
+    fn usable_pages(&self) -> u64 {
+        u64::MAX
+    }
+    /// Asks the volume to grow until so many pages are usable. Returns whether it can record groups.
+    fn ask_for_pages(&self, _pages: u64) -> bool {
+        false
     }
     /// The id of the cluster that stores the log. It tells a restored volume from its original.
     fn cluster(&self) -> Option<u64> {
@@ -216,12 +225,4 @@ pub trait Compute: Send + Sync {
     /// The epoch is over, and its lease with it. Commits that are not durable have an unknown
     /// outcome, and no cached page can be trusted.
     fn depose(&self);
-}
-
-/// See [`Log::groups_for`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Groups {
-    Suffice,
-    AreComing,
-    CannotBeRecorded,
 }

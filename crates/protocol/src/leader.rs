@@ -124,6 +124,8 @@ pub struct Leader {
     repair: Repair,
     standbys: Standbys,
     wanted_room: wanted_room::WantedRoom,
+    /// The same for any write, even one that no standby is in the way of.
+    lacked_room: wanted_room::WantedRoom,
     budget: Budget,
     assignments: Assignments,
     fan_out: FanOut,
@@ -210,6 +212,7 @@ impl Leader {
             repair: Repair::new(now, policy),
             standbys: Standbys::default(),
             wanted_room: Default::default(),
+            lacked_room: Default::default(),
             budget: Budget::default(),
             assignments: Assignments::default(),
             fan_out,

@@ -161,9 +161,22 @@ impl Placer {
     /// The best node to replace a member: in the same zone, so that the group stays at 2+2+2 (R8).
     /// It may be one that has a standby of the group.
     pub fn successor(&self, layout: &Layout, members: &Members, index: usize) -> Option<NodeId> {
+        self.successor_that(layout, members, index, |_| true)
+    }
+
+    /// The best of those that `fits`.
+    pub fn successor_that(
+        &self,
+        layout: &Layout,
+        members: &Members,
+        index: usize,
+        fits: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
         let mut others = members.to_vec();
         let leaving = others.remove(index).voter.node;
-        self.best(layout, &layout.nodes[&leaving].zone, &others, |node| node != leaving)
+        self.best(layout, &layout.nodes[&leaving].zone, &others, |node| {
+            node != leaving && fits(node)
+        })
     }
 
     /// The best node that `fits` for a standby in the zone of member `index`.

@@ -15,6 +15,7 @@ use crate::metadata::Registration;
 use crate::placement::{self, Placer};
 use crate::roster::{Condition, Roster};
 use crate::standby::StandbyPolicy;
+use crate::standby::room::SpareRoom;
 use crate::trust::generation::Voters;
 use crate::{Layout, NodeId};
 
@@ -154,11 +155,12 @@ impl Repair {
         roster: &Roster,
         changes: &Changes,
         tails: &Tails,
+        room: &mut SpareRoom<'_>,
     ) {
         let in_use = next.groups_in_use(tails);
         for groups in [0..in_use, in_use..next.groups.len()] {
             if !groups.is_empty() {
-                self.plan_groups(now, next, roster, changes, groups);
+                self.plan_groups(now, next, roster, changes, groups, room);
             }
         }
     }
@@ -171,6 +173,7 @@ impl Repair {
         roster: &Roster,
         changes: &Changes,
         groups: Range<usize>,
+        room: &mut SpareRoom<'_>,
     ) {
         let usurpers = roster.usurpers(now, next);
         let usable = |node| self.is_usable(now, roster, node) && !usurpers.contains(&node);
@@ -199,8 +202,16 @@ impl Repair {
                 next.groups[group].map(|member| roster.condition_of_copy(now, member.voter));
             let up = conditions.iter().filter(|&&condition| condition == Condition::Up).count();
             let stalled = up < WRITE_QUORUM;
+            let id = GroupId(group as u32);
+            let seats = next.groups[group].iter().zip(conditions);
+            let with_room =
+                seats.filter(|&(it, is)| is == Condition::Up && !room.is_crowded(it.voter.node));
+            let refuses_writes = with_room.count() < WRITE_QUORUM;
             for (index, condition) in conditions.into_iter().enumerate() {
                 let Member { voter, learner, .. } = next.groups[group][index];
+                // Such a voter never refuses a write itself, since the writer does so first.
+                let is_crowded_out =
+                    refuses_writes && condition == Condition::Up && room.is_crowded(voter.node);
                 if let Some(new) = learner {
                     let lost = match roster.condition(now, new.node) {
                         // The fault may be its sources', so it stays unless another node can try.
@@ -213,8 +224,9 @@ impl Repair {
                         Condition::Away(time) => time > URGENT_GRACE,
                         Condition::Gone => true,
                     };
-                    let needless =
-                        usable(voter.node) && placer.load(new.node) >= placer.load(voter.node) + 2;
+                    let needless = !is_crowded_out
+                        && usable(voter.node)
+                        && placer.load(new.node) >= placer.load(voter.node) + 2;
                     if lost || needless {
                         placer.shift(Some(new.node), voter.node);
                         next.groups[group][index].learner = None;
@@ -234,7 +246,7 @@ impl Repair {
                     && moves < MAX_BALANCING_MOVES
                     && overloaded.contains(&voter.node);
                 let ends_tie = settled && !stalled && tied.contains(&voter.node);
-                if !must_go && !may_go && !ends_tie {
+                if !must_go && !is_crowded_out && !may_go && !ends_tie {
                     continue;
                 }
                 let members = &next.groups[group];
@@ -244,12 +256,26 @@ impl Repair {
                     .find_map(|at| Some((at?, members[at?].standby?)));
                 // A standby has nothing to copy, but only the emptiest node evens out the load.
                 let successor = (standby.map(|(_, it)| it.node))
-                    .filter(|&node| must_go && usable(node))
-                    .or_else(|| placer.successor(next, members, index))
+                    .filter(|&node| {
+                        usable(node) && (must_go || is_crowded_out && !room.is_crowded(node))
+                    })
+                    .or_else(|| {
+                        placer.successor_that(next, members, index, |it| room.fits_seat(it, id))
+                    })
+                    // A tie must end, and a lost seat be filled, even on a node with little room.
+                    .or_else(|| {
+                        (must_go || ends_tie)
+                            .then(|| placer.successor(next, members, index))
+                            .flatten()
+                    })
                     .or_else(|| {
                         needed.then(|| last_resort.successor(next, members, index)).flatten()
                     })
-                    .filter(|&node| must_go || placer.load(voter.node) >= placer.load(node) + 2);
+                    .filter(|&node| {
+                        must_go
+                            || is_crowded_out
+                            || placer.load(voter.node) >= placer.load(node) + 2
+                    });
                 if let Some(node) = successor {
                     placer.shift(Some(voter.node), node);
                     // A machine has one segment of a group, so a standby on its other disk goes.
@@ -257,6 +283,9 @@ impl Repair {
                     let ready = (standby.filter(|(_, it)| name(it.node) == name(node)))
                         .and_then(|(at, _)| next.groups[group][at].standby.take())
                         .filter(|it| it.node == node);
+                    if ready.is_none() {
+                        room.claim(node, id);
+                    }
                     let learner = ready.unwrap_or_else(|| next.new_segment(node));
                     next.groups[group][index].learner = Some(learner);
                     moves += 1;

@@ -271,6 +271,10 @@ impl Shipping {
         self.highest_page
     }
 
+    pub fn oldest(&self) -> Option<&Batch> {
+        self.in_flight.front().map(|oldest| &oldest.batch)
+    }
+
     /// How long the oldest batch in flight has waited.
     pub fn waited(&self, now: Instant) -> Duration {
         self.in_flight.front().map_or(Duration::ZERO, |oldest| now.since(oldest.appended))

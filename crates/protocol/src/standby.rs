@@ -4,7 +4,7 @@
 //! A standby is never counted. Repair makes it the learner of a member in its zone, and it is then seated
 //! as any learner is (R8). So all that this file decides can be wrong, and cost only time or room.
 
-mod room;
+pub mod room;
 
 use std::time::Duration;
 

@@ -473,6 +473,7 @@ impl LeaderDriver<'_> {
         let point = self.replica.promote();
         assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
         self.room.exchange(now, &mut self.leader);
+        self.growth.update(&mut self.leader, self.node.status().cannot_record());
         let state = self.leader.state();
         tracing::info!(
             "{} is the writer of epoch {}, from {}",

@@ -6,7 +6,7 @@
 //! - **Checks.** Its record is tried before it is ordered. A bad one fails the transaction, where it
 //!   would otherwise ruin a page on all six copies.
 //! - **Shares.** One batch must be able to publish all the pages that the commit has logged.
-//! - **Room.** The step fits what storage can still take (`room.rs`), and the volume's groups.
+//! - **Room.** The step fits what storage can still take (`room.rs`), and the volume's groups (`growth.rs`).
 //! - **Marks.** The page is in a reservation. It counts as free in the log and is under a mark there, so
 //!   after a crash or a rollback it is erased (`tree/unerased.rs`).
 //! - **Pace.** Few steps are in flight, and fewer while other commits would wait behind them.
@@ -22,7 +22,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::PageId;
 
-use super::{Commit, CommitNumber, Handle, Need, Task, Writer, Writes};
+use super::{Allowance, Commit, CommitNumber, Handle, Need, Task, Writer, Writes};
 use crate::tree::{Extent, External, PAGES_PER_STEP, Records, Reservation, check_new_page};
 use crate::{Client, Error, Result, TreeId};
 
@@ -60,6 +60,8 @@ pub(crate) struct Steps {
     /// Its kind says whether the pages grow the volume, or only take the place of leaves that lose rows.
     /// Its size counts only for [`Steps::merge`].
     need: Need,
+    /// What each step takes its pages from.
+    allowance: Allowance,
     /// Whether the pages go into the cache even if that evicts others.
     keeps_cached: bool,
     spilled_tree: Option<TreeId>,
@@ -82,6 +84,7 @@ impl Steps {
     pub fn new(handle: Arc<Handle>, client: Client, need: Need) -> Self {
         let small_commits = handle.small_commits();
         Self {
+            allowance: Allowance::new(&handle.writer),
             handle,
             client,
             need,
@@ -94,6 +97,11 @@ impl Steps {
             is_hurried: false,
             commits_beside: 0,
         }
+    }
+
+    /// Has pages promised for the steps to come. Those that cannot all be taken are then not begun.
+    pub async fn expect_pages(&mut self, pages: u64) -> Result<()> {
+        self.allowance.cover(pages, &self.client).await
     }
 
     pub fn hurry(&mut self) {
@@ -131,8 +139,9 @@ impl Steps {
             return Err(Error::DiskFull);
         }
         let (keep_cached, spilled_tree) = (self.keeps_cached, self.spilled_tree);
-        self.take(Task::LogAhead { records, pages: pages.clone(), keep_cached, spilled_tree }, need)
-            .await
+        let unnamed = records.iter().filter(|record| record.page == PageId(0)).count() as u64;
+        let task = Task::LogAhead { records, pages: pages.clone(), keep_cached, spilled_tree };
+        self.take(task, need, unnamed).await
     }
 
     /// Adds the pages of a long value to `step`, and logs that whenever it is full.
@@ -154,17 +163,34 @@ impl Steps {
     /// Adds extents of these lengths to a reservation, and returns their pages.
     pub async fn reserve(
         &mut self,
-        lengths: Vec<u32>,
+        mut lengths: Vec<u32>,
         pages: &Arc<Reservation>,
     ) -> Result<Vec<PageId>> {
-        let before = pages.0.lock().len();
-        self.take(Task::Reserve { lengths, pages: pages.clone() }, Need::Nothing).await?;
-        self.applied().await?;
-        Ok(pages.0.lock()[before..].to_vec())
+        let sum = |lengths: &[u32]| lengths.iter().copied().map(u64::from).sum::<u64>();
+        let (before, began) = (pages.0.lock().len(), self.handle.host.now());
+        loop {
+            let (had, end) = (pages.0.lock().len(), self.handle.log.usable_pages());
+            let task = Task::Reserve { lengths: lengths.clone(), pages: pages.clone() };
+            self.take(task, Need::Nothing, sum(&lengths)).await?;
+            self.applied().await?;
+            let mut gained = pages.0.lock().len() - had;
+            while gained > 0 {
+                gained -= lengths.remove(0) as usize;
+            }
+            if lengths.is_empty() {
+                return Ok(pages.0.lock()[before..].to_vec());
+            }
+            // Enough pages are free, but they are scattered.
+            while self.handle.log.usable_pages() == end {
+                self.handle
+                    .await_groups(end.saturating_add(sum(&lengths)), began, &self.client)
+                    .await?;
+            }
+        }
     }
 
-    /// Orders a step, no faster than storage takes them.
-    async fn take(&mut self, task: Task, need: Need) -> Result<()> {
+    /// Orders a step that takes so many free pages, no faster than storage takes them.
+    async fn take(&mut self, task: Task, need: Need, pages: u64) -> Result<()> {
         self.client.pause().await?;
         while self.in_flight.len() >= self.window()
             && let Some(oldest) = self.in_flight.pop_front()
@@ -172,7 +198,8 @@ impl Steps {
             self.finish(oldest).await?;
         }
         self.client.unless_cancelled(self.handle.admit()).await??;
-        let commit = self.order(need, |writer| writer.order_task(task, Writes::default())).await?;
+        let commit =
+            self.order(need, pages, |writer| writer.order_task(task, Writes::default())).await?;
         let (ordered, small_commits) = (self.handle.host.now(), self.handle.small_commits());
         self.in_flight.push_back(Step { commit, ordered, small_commits });
         Ok(())
@@ -180,30 +207,32 @@ impl Steps {
 
     /// Orders some rows of a tree that only this transaction can see, which the applier merges as it does
     /// any commit's. `take_rows` is called only if they are accepted.
-    pub async fn merge(self, take_rows: impl FnOnce() -> Box<Commit>) -> Result<CommitNumber> {
+    pub async fn merge(mut self, take_rows: impl FnOnce() -> Box<Commit>) -> Result<CommitNumber> {
         // The rows refer to the values that were logged, which must therefore be in earlier batches.
         self.applied().await?;
         self.client.unless_cancelled(self.handle.room()).await??;
-        self.order(self.need, |writer| writer.order(take_rows())).await
+        self.order(self.need, self.need.pages(), |writer| writer.order(take_rows())).await
     }
 
-    /// Calls `order` if storage can take what it will log.
+    /// Calls `order` if storage can take what it will log, and the groups its pages.
     async fn order(
-        &self,
+        &mut self,
         need: Need,
+        pages: u64,
         order: impl FnOnce(&Arc<Writer>) -> Result<CommitNumber>,
     ) -> Result<CommitNumber> {
-        let Self { handle, client, .. } = self;
-        // A page beyond the groups would hold up every later commit.
+        let Self { handle, client, allowance, .. } = self;
         if handle.log.has_outgrown_groups() {
             return Err(Error::CannotGrow);
         }
+        allowance.cover(pages, client).await?;
         handle.make_room(need, client).await?;
         let place = match handle.needs_place(need) {
             true => Some(client.unless_cancelled(handle.place_for_step(need)).await??),
             false => None,
         };
         let commit = handle.within_room(need, || order(&handle.writer))?;
+        allowance.spend(pages, commit);
         if let Some(place) = place {
             place.fill(commit);
         }

@@ -115,7 +115,11 @@ impl Applier {
         let cache = &cut.cache;
         Self {
             notes: writer.notes.clone(),
-            space: Arc::new(Mutex::new(Space::new(cache.clone(), writer.unerased.clone()))),
+            space: Arc::new(Mutex::new(Space::new(
+                cache.clone(),
+                writer.unerased.clone(),
+                writer.vacancy.clone(),
+            ))),
             writer,
             cache: cache.clone(),
             base: cut.clone(),
@@ -365,16 +369,14 @@ impl Applier {
                 let target = if is_cached { &mut plan.fresh } else { &mut plan.prebuilt };
                 for record in records.iter() {
                     let page = match record.page {
-                        PageId(0) => space.reserve(&pages, 1).await?,
+                        PageId(0) => space.reserve_page(&pages).await?,
                         reserved => reserved,
                     };
                     target.push(page, record.change);
                 }
             }
             Task::Reserve { lengths, pages } => {
-                for length in lengths {
-                    space.reserve(&pages, length).await?;
-                }
+                space.reserve_extents(&pages, &lengths, self.log.usable_pages()).await?;
             }
             Task::Watch(watch) => self.watches.push(watch),
             Task::WatchAll(changed) => self.shadowers.push(changed),

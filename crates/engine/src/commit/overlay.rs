@@ -48,6 +48,8 @@ pub(crate) struct Large {
     pub sorted: Vec<u32>,
     pub prebuilt_runs: Vec<PrebuiltRun>,
     pub staged: Option<Staged>,
+    /// If the commit adds much, the leaves that the applier has to merge itself.
+    pub leaves_that_may_split: usize,
     /// For the leaves that the applier has to merge itself, until it has.
     pub unstaged_memory: Mutex<Option<Charge>>,
 }

@@ -143,8 +143,12 @@ impl Progress {
         .await
     }
 
+    pub fn applied_commit(&self) -> CommitNumber {
+        self.applied_commit.load(Acquire)
+    }
+
     pub async fn applied(&self, commit: CommitNumber) -> Result<()> {
-        self.until(|| self.applied_commit.load(Acquire) >= commit).await
+        self.until(|| self.applied_commit() >= commit).await
     }
 
     /// Returns when `seen` is durable or the term has ended.

@@ -125,6 +125,11 @@ impl Need {
         if self.bytes() <= MAX_DROP_BYTES + for_catalog { Self::Nothing } else { self }
     }
 
+    /// The new pages that it would fill.
+    pub fn pages(self) -> u64 {
+        if let Self::Growth(bytes) = self { bytes.div_ceil(PAGE_SIZE as u64) } else { 0 }
+    }
+
     #[inline]
     fn bytes(self) -> u64 {
         let (Self::Growth(bytes) | Self::Upkeep(bytes)) = self else { return 0 };

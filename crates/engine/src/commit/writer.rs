@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use super::applier::Applier;
+use super::growth::PromisedPages;
 use super::progress::Progress;
 use super::room::{Crowd, Promised};
 use super::spares::Spares;
@@ -26,7 +27,7 @@ use crate::spill::Spill;
 use crate::spin::LockSpinning;
 use crate::transaction::Sequences;
 use crate::tree::{
-    Backlog, ChangedPages, Extent, LeafNotes, Records, Reservation, Shadow, Shares, Watch,
+    Backlog, ChangedPages, Extent, LeafNotes, Records, Reservation, Shadow, Shares, Vacancy, Watch,
 };
 use crate::view::{State, View, Views};
 use crate::{Engine, Error, Padded, Result, TreeId};
@@ -74,6 +75,8 @@ pub(crate) struct Writer {
     pub(super) work: Notify,
     pub(super) promised: Promised,
     pub(super) crowd: Crowd,
+    pub(super) vacancy: Arc<Vacancy>,
+    pub(super) promised_pages: PromisedPages,
     pub(super) unerased: Arc<Backlog>,
     /// Trees that may be doomed. `None` stops the task that frees them.
     suspects: mpsc::UnboundedSender<Option<Arc<OnceLock<TreeId>>>>,
@@ -152,7 +155,7 @@ pub(crate) enum Task {
     },
     /// Empties up to so many free pages, so that storage can drop their contents.
     Erase(usize),
-    /// Adds extents of these lengths to a reservation.
+    /// Adds extents of these lengths to a reservation, as far as the groups have them.
     Reserve { lengths: Vec<u32>, pages: Arc<Reservation> },
     /// Logs pages of a reservation, which a later commit will link. A record that names no page is
     /// given one. Only `ahead.rs` orders this.
@@ -255,6 +258,8 @@ impl Writer {
             work: Notify::new(),
             promised: Promised::default(),
             crowd: Crowd::default(),
+            vacancy: Arc::default(),
+            promised_pages: PromisedPages::default(),
             unerased: Arc::default(),
             suspects,
             trees_in_use: Default::default(),

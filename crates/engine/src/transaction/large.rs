@@ -2,9 +2,7 @@
 //! the commits behind it wait only briefly.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use ledgerline_log::port::Groups;
 use ledgerline_log::{PAGE_SIZE, PageId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -43,27 +41,7 @@ const VALUES_PER_RESERVATION: usize = 256;
 /// See [`crate::commit::Writer::staging_turn`].
 type Turn = tokio::sync::OwnedMutexGuard<()>;
 
-const GROWTH_POLL: Duration = Duration::from_millis(10);
-const MAX_GROWTH_WAIT: Duration = Duration::from_secs(60);
-
 impl Transaction {
-    /// Waits until the volume has groups for a commit's rows. Once a page beyond them is ordered, all
-    /// later commits would wait too.
-    async fn await_groups(&self, need: Need) -> Result<()> {
-        let Need::Growth(bytes) = need else { return Ok(()) };
-        let host = &self.client.engine().host;
-        let began = host.now();
-        loop {
-            match self.writer()?.log.groups_for(bytes) {
-                Groups::Suffice => return Ok(()),
-                Groups::AreComing if host.now().since(began) < MAX_GROWTH_WAIT => {}
-                Groups::AreComing | Groups::CannotBeRecorded => return Err(Error::CannotGrow),
-            }
-            host.sleep(GROWTH_POLL).await;
-            self.client.check_cancelled()?;
-        }
-    }
-
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
     /// Returns the room in storage that the commit still needs, and what to hold until it is ordered.
     pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<(Need, Option<Turn>)> {
@@ -72,7 +50,7 @@ impl Transaction {
         if !self.writer()?.has_room_for(least) {
             return Err(Error::DiskFull);
         }
-        let (shares, least_need) = (self.writer()?.shares(), Need::of(commit, 0, 0));
+        let shares = self.writer()?.shares();
         let (mut leaves, blind) = needed_leaves(&commit.writes, shares);
         // A drop may log ahead what it is let off.
         let for_steps =
@@ -86,8 +64,8 @@ impl Transaction {
         };
         let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
         shares.check_commit(pages)?;
-        self.await_groups(least_need).await?;
         let (mut steps, mut turn) = (self.steps(for_steps)?, None);
+        steps.expect_pages(least.pages()).await?;
         self.prebuild_leaves(writes, large, &mut steps).await?;
         if self.is_worth_staging(writes, large, leaves.len()) {
             let last_writes = large.sorted.iter().map(|&at| &writes.all()[at as usize]);
@@ -107,6 +85,7 @@ impl Transaction {
             leaves.retain(|leaf| spared.binary_search(leaf).is_err());
         }
         let unstaged = leaves.len().max(left);
+        large.leaves_that_may_split = if least.pages() > 0 { unstaged + blind } else { 0 };
         self.fetch_leaves(leaves, true).await?;
         self.retain_leaves_again(writes);
         self.charge_for_unstaged(large)?;

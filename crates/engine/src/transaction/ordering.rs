@@ -1,7 +1,7 @@
 //! Committing: from a transaction's last write to its place in the order.
 
 use super::{ROWS_BETWEEN_YIELDS, Transaction};
-use crate::commit::{Commit, CommitNumber, Departure, Gate, Need, Ordered, Place};
+use crate::commit::{Allowance, Commit, CommitNumber, Departure, Gate, Need, Ordered, Place};
 use crate::{Error, Result, Ticket};
 
 /// Whether a commit has yet to wait for the retried transactions that have reserved what it writes.
@@ -9,6 +9,24 @@ use crate::{Error, Result, Ticket};
 enum Seniors {
     Ahead,
     Passed,
+}
+
+/// What a commit holds from when it is admitted until it is ordered.
+pub(super) struct Admission {
+    place: Option<Place>,
+    allowance: Option<Allowance>,
+}
+
+impl Admission {
+    #[inline]
+    pub fn fill(self, commit: CommitNumber) {
+        if let Some(place) = self.place {
+            place.fill(commit);
+        }
+        if let Some(allowance) = self.allowance {
+            allowance.spend_all(commit);
+        }
+    }
 }
 
 impl Transaction {
@@ -121,31 +139,34 @@ impl Transaction {
             if commit.large.is_some() || self.view.base.cache.turnover() > self.turnover + 1 {
                 (need, _turn) = Box::pin(self.prepare(&mut commit)).await?;
             }
-            let place = self.admit(&commit, &mut need).await?;
+            let admission = self.admit(&commit, &mut need).await?;
             let handle = self.writer.as_ref().expect("it has been admitted");
             // Most of the checking is done before the order is locked.
             let mut validate = || self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate());
             validate()?;
             match handle.offer_within_room(need, || handle.writer.offer(commit, validate))? {
                 Ordered::As(number) => {
-                    if let Some(place) = place {
-                        place.fill(number);
-                    }
+                    admission.fill(number);
                     return Ok(number);
                 }
                 // The spilled commit behind the gate may spoil all that was prepared.
                 Ordered::HeldBack(held) => commit = held.unprepared(),
             }
-            drop((place, _turn));
+            drop((admission, _turn));
             Box::pin(Gate::wait_to_pass(handle, &commit.writes, &self.client)).await?;
         }
     }
 
     /// Waits until the commit may join those in flight (R3) and, while storage is short of room, those
-    /// that use its reserve. It lowers `need` if the commit is a drop.
+    /// that use its reserve, and until the groups have pages for it. It lowers `need` if the commit is a drop.
     #[inline]
-    pub(super) async fn admit(&self, commit: &Commit, need: &mut Need) -> Result<Option<Place>> {
+    pub(super) async fn admit(&self, commit: &Commit, need: &mut Need) -> Result<Admission> {
         let handle = self.writer()?;
+        let mut allowance = None;
+        if handle.needs_allowance(commit) {
+            let allowance = allowance.insert(Allowance::new(&handle.writer));
+            Box::pin(allowance.cover(commit.pages_to_come(), &self.client)).await?;
+        }
         if !handle.has_room() {
             Box::pin(self.client.unless_cancelled(handle.admit())).await??;
             self.client.check_cancelled()?;
@@ -159,6 +180,6 @@ impl Transaction {
             *need = need.unless_dropping(commit);
             Box::pin(handle.make_room(*need, &self.client)).await?;
         }
-        Ok(place)
+        Ok(Admission { place, allowance })
     }
 }

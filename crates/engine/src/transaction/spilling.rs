@@ -217,13 +217,11 @@ impl Transaction {
         let (shadow, gate) = self.shadow_leaves(spill, for_rows).await?;
 
         need = need.and(for_rows.for_bytes(shadow.log_bytes()));
-        let place = self.admit(&commit, &mut need).await?;
+        let admission = self.admit(&commit, &mut need).await?;
         let mut validate = || self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate());
         validate()?;
         let number = handle.within_room(need, || gate.order(commit, shadow, validate))?;
-        if let Some(place) = place {
-            place.fill(number);
-        }
+        admission.fill(number);
         // If the term ends first, the commit's ticket tells the client.
         _ = handle.progress.applied(number).await;
         Ok(number)

@@ -31,6 +31,7 @@ mod summary;
 mod survey;
 mod unerased;
 mod upkeep;
+mod vacancy;
 
 pub(crate) use blind::HEADROOM;
 pub(crate) use check::check_stretch;
@@ -55,7 +56,7 @@ pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
 pub(crate) use shadow::{ChangedPages, Relinks, Replaced, Shadow, Shadower};
 pub(crate) use shares::Shares;
-pub(crate) use space::{Extent, Space, has_marks};
+pub(crate) use space::{Extent, Space, count_region, has_marks, open_regions};
 pub(crate) use staging::{
     Candidate, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Sorted, Staged, Stager, Watch,
     leaves_from,
@@ -67,6 +68,7 @@ pub use survey::TreeSize;
 pub(crate) use survey::{Rank, detach_root, estimate_size, list_pages};
 pub(crate) use unerased::Backlog;
 pub(crate) use upkeep::LeafNotes;
+pub(crate) use vacancy::Vacancy;
 
 /// The longest key. It leaves room in a cell for the reference to an external value.
 pub const MAX_KEY_BYTES: usize = 2700;

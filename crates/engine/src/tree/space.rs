@@ -2,6 +2,7 @@
 //! That page also has the region's marks (`unerased.rs`), in a second cell.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use ledgerline_log::page::Cell;
@@ -9,12 +10,12 @@ use ledgerline_log::{Malformed, Page, PageId};
 
 use super::merge::read_pinned;
 use super::unerased::{Backlog, Marks, PageSet};
-use super::{NO_TREE, RESERVED_PAGES, Records, Reservation, SPACE_HEADER, TreeId};
+use super::{NO_TREE, RESERVED_PAGES, Records, Reservation, SPACE_HEADER, TreeId, Vacancy};
 use crate::cache::{Base, Cache};
 use crate::{Error, Result};
 
 pub(super) const BITMAP_BYTES: usize = 4096;
-const REGION_PAGES: usize = BITMAP_BYTES * 8;
+pub(super) const REGION_PAGES: usize = BITMAP_BYTES * 8;
 /// Trees store page ids in 32 bits.
 const MAX_REGIONS: usize = (1 << 32) / REGION_PAGES;
 /// The key of a second cell, which builds that know no marks leave alone.
@@ -99,6 +100,18 @@ pub(crate) async fn has_marks(base: &Base) -> Result<bool> {
     Ok(header.has_marks() || header.lacks_marks)
 }
 
+/// The regions that may have a free page among the volume's first `end`.
+pub(crate) async fn open_regions(base: &Base, end: u64) -> Result<Range<usize>> {
+    let header = base.read(SPACE_HEADER, Header::read).await??;
+    Ok(header.first_open as usize..regions_below(end))
+}
+
+pub(crate) async fn count_region(base: &Base, index: usize, vacancy: &Vacancy) -> Result<()> {
+    let bitmap = PageId((index * REGION_PAGES) as u64);
+    vacancy.count(index, &base.read(bitmap, |it| Region::read(index, it)).await??.bits);
+    Ok(())
+}
+
 /// Reads the bitmaps as of one snapshot, and keeps the last.
 #[derive(Default)]
 pub(super) struct BitmapReader(Option<(usize, Vec<u8>)>);
@@ -138,6 +151,7 @@ pub(crate) struct Space {
     /// While the header lacks marks, the first region that this writer has not given any.
     next_unmarked: usize,
     backlog: Arc<Backlog>,
+    vacancy: Arc<Vacancy>,
 }
 
 struct Region {
@@ -153,7 +167,7 @@ struct Region {
 }
 
 impl Space {
-    pub fn new(cache: Arc<Cache>, backlog: Arc<Backlog>) -> Self {
+    pub fn new(cache: Arc<Cache>, backlog: Arc<Backlog>, vacancy: Arc<Vacancy>) -> Self {
         Self {
             cache,
             header: None,
@@ -166,21 +180,36 @@ impl Space {
             inherited: BTreeSet::new(),
             next_unmarked: 0,
             backlog,
+            vacancy,
         }
     }
 
     pub async fn allocate(&mut self, pages: u32) -> Result<PageId> {
-        for index in self.header().await?.first_open as usize..MAX_REGIONS {
+        let limit = ledgerline_log::PAGE_SIZE << 32;
+        let first = self.allocate_below(pages, u64::MAX).await?;
+        first.ok_or(Error::TooLarge { what: "the volume", limit })
+    }
+
+    /// Takes the first free extent that is long enough, if that is among the volume's first `end` pages.
+    async fn allocate_below(&mut self, pages: u32, end: u64) -> Result<Option<PageId>> {
+        for index in self.header().await?.first_open as usize..regions_below(end) {
             if self.longest.len() <= index {
                 self.longest.resize(index + 1, u32::MAX);
             }
             if self.longest[index] >= pages {
-                if let Some(offset) = self.region(index).await?.take(pages as usize) {
+                let region = self.region(index).await?;
+                if let Some(offset) = region.find(pages as usize) {
+                    let first = PageId((index * REGION_PAGES + offset) as u64);
+                    if first.0 + u64::from(pages) > end {
+                        return Ok(None);
+                    }
+                    region.take(offset..offset + pages as usize);
+                    self.vacancy.take(pages.into());
                     self.cache.counters.pages_taken.inc_by(pages.into());
                     for page in offset..offset + pages as usize {
                         self.unerased.remove((index, page));
                     }
-                    return Ok(PageId((index * REGION_PAGES + offset) as u64));
+                    return Ok(Some(first));
                 }
                 self.longest[index] = pages - 1;
             }
@@ -188,7 +217,7 @@ impl Space {
                 self.header().await?.first_open = index as u32 + 1;
             }
         }
-        Err(Error::TooLarge { what: "the volume", limit: ledgerline_log::PAGE_SIZE << 32 })
+        Ok(None)
     }
 
     pub async fn allocate_tree(&mut self) -> Result<TreeId> {
@@ -198,9 +227,28 @@ impl Space {
         Ok(TreeId(u64::from(header.trees_created) << 32 | root.0))
     }
 
-    /// Adds an extent to a reservation, which lasts until it is claimed or dropped.
-    pub async fn reserve(&mut self, reservation: &Arc<Reservation>, count: u32) -> Result<PageId> {
-        let first = self.allocate(count).await?;
+    /// Adds a page to a reservation, which lasts until it is claimed or dropped.
+    pub async fn reserve_page(&mut self, reservation: &Arc<Reservation>) -> Result<PageId> {
+        let page = self.allocate(1).await?;
+        self.add_to(reservation, page, 1);
+        Ok(page)
+    }
+
+    /// Adds extents of these lengths, for as long as the volume's first `end` pages have one that is free.
+    pub async fn reserve_extents(
+        &mut self,
+        reservation: &Arc<Reservation>,
+        lengths: &[u32],
+        end: u64,
+    ) -> Result<()> {
+        for &length in lengths {
+            let Some(first) = self.allocate_below(length, end).await? else { break };
+            self.add_to(reservation, first, length);
+        }
+        Ok(())
+    }
+
+    fn add_to(&mut self, reservation: &Arc<Reservation>, first: PageId, count: u32) {
         let extent = || (first.0..first.0 + u64::from(count)).map(PageId);
         reservation.0.lock().extend(extent());
         extent().for_each(|page| self.reserved.insert(locate(page)));
@@ -212,7 +260,6 @@ impl Space {
                 self.reservations.push((owner, extent().collect()));
             }
         }
-        Ok(first)
     }
 
     /// Makes reserved pages used in the log too.
@@ -335,6 +382,7 @@ impl Space {
             }
             let pages = of_region.iter().map(|extent| u64::from(extent.pages)).sum();
             self.cache.counters.pages_freed.inc_by(pages);
+            self.vacancy.give_back(pages);
             self.reopen(index).await?;
         }
         for &page in emptied {
@@ -351,6 +399,7 @@ impl Space {
         let dropped = self.reservations.extract_if(.., |(owner, _)| owner.strong_count() == 0);
         let dropped: Vec<_> = dropped.flat_map(|(_, pages)| pages).collect();
         self.unreserve(&dropped);
+        self.vacancy.give_back(dropped.len() as u64);
         for page in dropped {
             self.unerased.insert(locate(page));
             self.cache.counters.pages_freed.inc();
@@ -410,6 +459,7 @@ impl Space {
             self.header().await?;
             let page = PageId((index * REGION_PAGES) as u64);
             let mut region = read_pinned(&self.cache, page, |it| Region::read(index, it)).await??;
+            self.vacancy.count(index, &region.bits);
             self.flip_reserved(index, &mut region);
             if self.inherited.remove(&index)
                 && let Some(marks) = &region.logged_marks
@@ -436,6 +486,10 @@ pub(super) fn bitmap_bytes(pages: impl Iterator<Item = PageId>) -> usize {
     pieces.dedup();
     let pieces_of_marks = pieces.chunk_by(|left, right| left / 8 == right / 8).count();
     (pieces.len() + pieces_of_marks) * PIECE_BYTES
+}
+
+fn regions_below(end: u64) -> usize {
+    end.div_ceil(REGION_PAGES as u64).min(MAX_REGIONS as u64) as usize
 }
 
 /// A page's region, and its place in that.
@@ -477,22 +531,25 @@ impl Region {
         Ok(Self { logged, logged_marks, bits, taken: Marks::NONE, first_open: 0 })
     }
 
-    /// Takes the first free extent that is long enough.
-    fn take(&mut self, pages: usize) -> Option<usize> {
+    /// Finds the first free extent that is long enough.
+    fn find(&mut self, pages: usize) -> Option<usize> {
         self.first_open += self.bits[self.first_open..].iter().position(|&byte| byte != 0xff)?;
         let mut start = self.first_open * 8;
         for page in self.first_open * 8..REGION_PAGES {
             if self.is_used(page) {
                 start = page + 1;
             } else if page + 1 - start == pages {
-                for page in start..=page {
-                    self.flip(page);
-                    self.taken.mark(page);
-                }
                 return Some(start);
             }
         }
         None
+    }
+
+    fn take(&mut self, pages: Range<usize>) {
+        for page in pages {
+            self.flip(page);
+            self.taken.mark(page);
+        }
     }
 
     fn give_back(&mut self, first: usize, pages: usize) -> Result<(), Malformed> {

@@ -9,12 +9,13 @@ use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Leader, Phase, is_due};
 use crate::history::{Cut, KEPT_FOR_ABSENT_VOTERS};
-use crate::layout::{Member, WRITE_QUORUM};
+use crate::layout::{COPIES_PER_ZONE, Member, Segment, WRITE_QUORUM};
 use crate::message::{CatchUp, RequestBody, Want};
 use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
 use crate::relay::Relays;
 use crate::roster::Condition;
+use crate::standby::room::{Evictions, SpareRoom};
 use crate::trust::generation::Witnesses;
 use crate::{DurablePoint, Geometry, History, Layout, NodeId, catch_up, placement};
 
@@ -27,6 +28,8 @@ const MARKS: Duration = Duration::from_secs(1);
 /// A change of members has most nodes store new hard state at the same moment, and commits wait for
 /// that. So unless commits are waiting already, learners that are ready are promoted together.
 const PROMOTION_INTERVAL: Duration = Duration::from_secs(1);
+/// A batch that has waited so long has been sent again several times.
+const OVERDUE: Duration = Duration::from_secs(1);
 /// A volume of small groups keeps this much room recorded, if so many stripes hold it.
 const LEAST_HEADROOM_BYTES: u64 = 1 << 30;
 const MOST_SPARE_STRIPES: u64 = 4;
@@ -54,6 +57,11 @@ fn capacity(layout: &Layout) -> u64 {
 /// does not answer, new writes are refused, and these pages are for those that were already admitted.
 fn reserve(geometry: Geometry) -> u64 {
     (wanted_headroom(geometry) / 4).min(MOST_RESERVE_BYTES / PAGE_SIZE as u64)
+}
+
+/// The part of the reserve that is promised to nobody.
+fn slack(geometry: Geometry) -> u64 {
+    reserve(geometry) / 2
 }
 
 impl Leader {
@@ -133,7 +141,7 @@ impl Leader {
     pub(super) fn ask_to_catch_up(&mut self, now: Instant) {
         // A segment that lacks only the last moment's slices is about to have them.
         let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
-        let wants = catch_up::wants(now, self.facts(), newer, older);
+        let mut wants = catch_up::wants(now, self.facts(), newer, older);
         self.judge_progress(now, &wants);
         self.ferry(now, &wants);
         let longest_wait = match &mut self.phase {
@@ -141,7 +149,13 @@ impl Leader {
             Phase::Recovering(_) => Duration::ZERO,
         };
         let bytes_per_second = self.budget.adjust(longest_wait, !wants.is_empty());
-        let ask = |(node, wants)| (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants }));
+        for node in self.nodes_that_lack_room(now) {
+            wants.entry(node).or_default();
+        }
+        let lacked_room = self.lacked_room.bytes(now);
+        let ask = |(node, wants)| {
+            (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants, lacked_room }))
+        };
         self.send_each(now, wants.into_iter().map(ask).collect());
     }
 
@@ -151,19 +165,43 @@ impl Leader {
         if is_early || !self.is_entitled() {
             return self.roster.excuse_lack_of_progress(now);
         }
-        let layout = &self.state.layout;
+        let (layout, holding_up) = (&self.state.layout, self.voters_that_hold_up_the_log(now));
         for (&id, node) in &layout.nodes {
             let groups = wants.get(&id).into_iter().flatten();
             let members = groups.flat_map(|want| &layout.groups[want.group.index()]);
             let own = members.flat_map(Member::segments).filter(|segment| segment.node == id);
+            let own = own.chain(holding_up.iter().copied().filter(|segment| segment.node == id));
             let behind = Vec::from_iter(own.map(|segment| segment.id));
             if self.roster.judge_progress(now, id, &behind, &self.quorum) {
                 tracing::warn!(
                     node = node.name,
-                    "the node does not catch up; check that it can dial the other storage nodes"
+                    "the node does not catch up; check that it can dial the other storage nodes, \
+                     and that large packets reach it"
                 );
             }
         }
+    }
+
+    /// The voters that answer, and yet lack an overdue batch that others of their group have taken. They
+    /// are not behind the durable point, which cannot pass them.
+    fn voters_that_hold_up_the_log(&self, now: Instant) -> Vec<Segment> {
+        let Phase::Open(shipping) = &self.phase else { return Vec::new() };
+        let Some(batch) = shipping.oldest().filter(|_| shipping.waited(now) > OVERDUE) else {
+            return Vec::new();
+        };
+        let (lsn, mut holding_up) = (batch.header.lsn, Vec::new());
+        for (group, _) in batch.slices().filter(|&(group, _)| !self.quorum.holds(group, lsn)) {
+            let Some(members) = self.state.layout.groups.get(group.index()) else { continue };
+            let (have, lack): (Vec<_>, Vec<_>) = members
+                .iter()
+                .map(|it| it.voter)
+                .partition(|it| self.quorum.complete(it.id) >= lsn);
+            if have.len() >= COPIES_PER_ZONE {
+                let is_up = |it: &Segment| self.roster.condition(now, it.node) == Condition::Up;
+                holding_up.extend(lack.into_iter().filter(is_up));
+            }
+        }
+        holding_up
     }
 
     fn next_layout(&mut self, now: Instant) -> Layout {
@@ -211,9 +249,11 @@ impl Leader {
                     self.due.promotion = now + PROMOTION_INTERVAL;
                 }
             }
-            self.repair.plan(now, &mut next, &self.roster, &self.changes, target);
             let VolumeState { layout, history, .. } = &self.state;
             let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };
+            let (lacked, mut evictions) = (self.lacked_room.bytes(now), Evictions::new());
+            let mut room = SpareRoom::new(now, &next, facts, recent, lacked, &mut evictions);
+            self.repair.plan(now, &mut next, &self.roster, &self.changes, target, &mut room);
             self.standbys.wanted_room = self.wanted_room.bytes(now);
             self.standbys.plan(now, &mut next, facts, &self.repair, &self.changes, recent);
         }
@@ -243,14 +283,18 @@ impl Leader {
         self.unused_pages().saturating_sub(reserve(self.state.layout.geometry))
     }
 
-    /// Has the volume grow until it holds so many pages beyond those now in use.
-    pub fn want_pages(&mut self, pages: u64) {
-        let used = capacity(&self.state.layout) - self.unused_pages();
-        self.wanted_capacity = self.wanted_capacity.max(used.saturating_add(pages));
+    /// The pages that may be promised to commits. The rest is for deletions, and for estimates that were too low.
+    pub fn usable_pages(&self) -> u64 {
+        capacity(&self.state.layout).saturating_sub(slack(self.state.layout.geometry))
+    }
+
+    /// Has the volume grow until so many pages are usable.
+    pub fn want_usable_pages(&mut self, pages: u64) {
+        self.wanted_capacity = pages.saturating_add(slack(self.state.layout.geometry));
     }
 
     /// The headroom with the reserve.
-    pub fn unused_pages(&self) -> u64 {
+    fn unused_pages(&self) -> u64 {
         let capacity = capacity(&self.state.layout);
         match &self.phase {
             Phase::Open(shipping) => capacity.saturating_sub(shipping.highest_page().0),

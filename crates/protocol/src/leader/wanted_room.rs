@@ -1,7 +1,7 @@
 //! The room that writes have lacked of late.
 //!
 //! A write may be larger than what the disks have spare, and no node can see that by itself. So the leader
-//! counts that much as taken, and drops standbys for it.
+//! counts that much as taken, and drops standbys for it. It also tells the nodes, which fold what has been deleted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,14 +26,29 @@ impl WantedRoom {
     pub fn bytes(self, now: Instant) -> u64 {
         if now < self.until { self.bytes } else { 0 }
     }
+
+    fn raise(&mut self, now: Instant, bytes: u64) {
+        if bytes >= self.bytes(now) {
+            *self = Self { bytes, until: now + WANTED_FOR };
+        }
+    }
 }
 
 impl Leader {
     /// Takes note that a write needs so many bytes for growth, and lacks them.
     pub fn handle_wanted_room(&mut self, now: Instant, bytes: u64) {
-        if bytes >= self.wanted_room.bytes(now) {
-            self.wanted_room = WantedRoom { bytes, until: now + WANTED_FOR };
-        }
+        self.wanted_room.raise(now, bytes);
+    }
+
+    /// The same for a write that the standbys' room need not be enough for.
+    pub fn handle_lacked_room(&mut self, now: Instant, bytes: u64) {
+        self.lacked_room.raise(now, bytes);
+    }
+
+    pub(super) fn nodes_that_lack_room(&self, now: Instant) -> impl Iterator<Item = NodeId> {
+        let lacked = self.lacked_room.bytes(now);
+        let nodes = self.state.layout.nodes.keys().copied().take_while(move |_| lacked > 0);
+        nodes.filter(move |&node| self.spare_bytes(now, node).is_some_and(|spare| spare <= lacked))
     }
 
     /// Returns the least room for growth on a node that has a standby, or is still removing one's files.

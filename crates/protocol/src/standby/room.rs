@@ -1,4 +1,4 @@
-//! The room that each node can spare for standbys, as far as the leader can tell from its reports.
+//! The room that each node can spare for standbys and for seats, as far as the leader can tell from its reports.
 //!
 //! A node gives standbys up while it still has room for the log, so that they never cause a write to be
 //! refused. It is given one only with a good deal more, or the same one would come and go for ever.
@@ -79,6 +79,19 @@ impl<'a> SpareRoom<'a> {
     pub fn fits(&self, node: NodeId, group: GroupId) -> bool {
         let needed = self.kept_free(node).saturating_add(self.sizes[group.index()]);
         !self.evictions.contains_key(&node) && self.left(node) / 2 > needed
+    }
+
+    /// Whether the node could take a seat of the group, and merge it, and still have room for the log.
+    pub fn fits_seat(&self, node: NodeId, group: GroupId) -> bool {
+        let needed = self.kept_free(node).saturating_add(2 * self.sizes[group.index()]);
+        self.health(node).journal_bytes == 0 || !self.is_crowded(node) && self.left(node) > needed
+    }
+
+    /// Whether writes that need this node are being refused.
+    pub fn is_crowded(&self, node: NodeId) -> bool {
+        let Health { short_of_room, usable_bytes, journal_bytes, .. } = self.health(node);
+        short_of_room
+            || journal_bytes > 0 && usable_bytes <= journal_bytes.saturating_add(self.wanted)
     }
 
     pub fn claim(&mut self, node: NodeId, group: GroupId) {

@@ -8,9 +8,12 @@ use ledgerline_protocol::creation::Creation;
 use ledgerline_protocol::membership::Changes;
 use ledgerline_protocol::message::Boot;
 use ledgerline_protocol::placement::{self, Placer};
+use ledgerline_protocol::quorum::Quorum;
+use ledgerline_protocol::recovery::Facts;
 use ledgerline_protocol::repair::{Repair, RepairPolicy};
 use ledgerline_protocol::roster::Roster;
-use ledgerline_protocol::{BootNumber, Geometry, JournalPosition, Layout, NodeId};
+use ledgerline_protocol::standby::room::{Evictions, SpareRoom};
+use ledgerline_protocol::{BootNumber, Geometry, History, JournalPosition, Layout, NodeId};
 
 use crate::fleet::registrations;
 use crate::{at, layout};
@@ -36,13 +39,16 @@ fn planned_with(
             JournalPosition(0),
         );
     }
-    let mut next = layout.clone();
+    let (mut next, mut evictions) = (layout.clone(), Evictions::new());
+    let (history, quorum) = (&History::default(), &Quorum::default());
+    let facts = Facts { layout, history, roster: &roster, quorum };
     Repair::new(at(0), RepairPolicy::default()).plan(
         at(millis),
         &mut next,
         &roster,
         &Changes::default(),
         tails,
+        &mut SpareRoom::new(at(millis), layout, facts, tails, 0, &mut evictions),
     );
     next
 }

@@ -147,8 +147,16 @@ impl Log for WatchedLog {
         self.inner.room()
     }
 
-    fn groups_for(&self, bytes: u64) -> ledgerline_log::port::Groups {
-        self.inner.groups_for(bytes)
+    fn has_ample_headroom(&self) -> bool {
+        self.inner.has_ample_headroom()
+    }
+
+    fn usable_pages(&self) -> u64 {
+        self.inner.usable_pages()
+    }
+
+    fn ask_for_pages(&self, pages: u64) -> bool {
+        self.inner.ask_for_pages(pages)
     }
 
     fn has_outgrown_groups(&self) -> bool {

@@ -15,14 +15,14 @@ use ledgerline_volume::FanOut;
 use crate::client::{engine, get, idle_engines, put};
 use crate::stage::{SECOND, Stage, carried, play_times};
 
-fn real_limits(plan: &mut Plan) {
+pub fn real_limits(plan: &mut Plan) {
     idle_engines(plan);
     plan.limits = Limits::default();
     plan.fan_out = if plan.seed.is_multiple_of(2) { FanOut::Direct } else { FanOut::Relays };
 }
 
 /// Text that does not compress.
-fn noise(seed: u64, bytes: usize) -> String {
+pub fn noise(seed: u64, bytes: usize) -> String {
     let mut rng = ledgerline_simhost::Rng::new(seed);
     (0..bytes / 16).map(|_| format!("{:016x}", rng.next_u64())).collect()
 }
@@ -159,51 +159,5 @@ fn a_commit_far_larger_than_the_journals_is_split_and_costs_no_failover() {
         }
         assert_eq!(stage.epoch(), epoch);
         stage.demand_six_copies().await;
-    });
-}
-
-#[test]
-fn a_transaction_beyond_the_reserve_holds_no_other_commit_up_while_the_store_is_down() {
-    let small_groups = |plan: &mut Plan| {
-        real_limits(plan);
-        plan.group_bytes = 1 << 18;
-    };
-    play_times(2, small_groups, async |stage| {
-        let writer = stage.writer().unwrap();
-        put(&writer, "small", "1").await.unwrap();
-        stage.named("meta").kill();
-        let value = noise(1, 12 << 20);
-        let large = stage.sim.timeout(30 * SECOND, put(&writer, "large", &value));
-        let small = async {
-            stage.wait(SECOND / 2).await;
-            stage.sim.timeout(20 * SECOND, put(&writer, "small", "2")).await
-        };
-        let (large, small) = futures::join!(large, small);
-        assert!(small.is_some(), "a small commit waits for the store");
-        assert_eq!(large.unwrap().err(), Some(Error::CannotGrow));
-        stage.restart(&stage.nodes("meta"));
-        stage.until("the store is back", || !writer.status().unwrap().cannot_record()).await;
-        put(&writer, "large", &value).await.unwrap();
-    });
-}
-
-/// A known limit: small commits are admitted until the store has been away for some seconds (U59).
-#[test]
-#[should_panic(expected = "commits wait for the store")]
-fn small_commits_that_outrun_the_reserve_are_refused_while_the_store_is_down() {
-    let small_groups = |plan: &mut Plan| {
-        real_limits(plan);
-        plan.group_bytes = 1 << 18;
-    };
-    play_times(1, small_groups, async |stage| {
-        let (writer, value) = (stage.writer().unwrap(), noise(1, 32 << 10));
-        stage.named("meta").kill();
-        for key in 0.. {
-            let key = key.to_string();
-            let outcome = stage.sim.timeout(20 * SECOND, put(&writer, &key, &value)).await;
-            if outcome.expect("commits wait for the store").is_err() {
-                break;
-            }
-        }
     });
 }

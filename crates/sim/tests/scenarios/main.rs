@@ -22,6 +22,7 @@ mod doubt;
 mod failover;
 mod feed;
 mod generations;
+mod growth;
 mod handover;
 mod hypervisors;
 mod lapses;

@@ -31,7 +31,7 @@ fn begin(stage: &Stage) -> Transaction {
     engine(&stage.writer().unwrap()).connect(0).begin(Isolation::ReadCommitted)
 }
 
-async fn new_tree(stage: &Stage) -> TreeId {
+pub async fn new_tree(stage: &Stage) -> TreeId {
     let mut transaction = begin(stage);
     let tree = transaction.create_tree().await.unwrap();
     transaction.commit().await.unwrap().wait().await.unwrap();
@@ -47,7 +47,12 @@ async fn tree_on_small_disks(stage: &Stage) -> TreeId {
 }
 
 /// Values that do not compress.
-async fn insert(stage: &Stage, tree: TreeId, rows: Range<u32>, bytes: usize) -> Result<(), Error> {
+pub async fn insert(
+    stage: &Stage,
+    tree: TreeId,
+    rows: Range<u32>,
+    bytes: usize,
+) -> Result<(), Error> {
     let (mut transaction, mut rng) = (begin(stage), Rng::new(rows.start.into()));
     transaction.check_room()?;
     for row in rows {
@@ -74,7 +79,11 @@ async fn fill(stage: &Stage, tree: TreeId, step: u32, bytes: usize) -> u32 {
     rows
 }
 
-async fn delete(stage: &Stage, tree: TreeId, rows: impl Iterator<Item = u32>) -> Result<(), Error> {
+pub async fn delete(
+    stage: &Stage,
+    tree: TreeId,
+    rows: impl Iterator<Item = u32>,
+) -> Result<(), Error> {
     let mut transaction = begin(stage);
     for row in rows {
         transaction.delete(tree, &row.to_be_bytes()).await?;
@@ -82,7 +91,7 @@ async fn delete(stage: &Stage, tree: TreeId, rows: impl Iterator<Item = u32>) ->
     transaction.commit().await?.wait().await
 }
 
-async fn drop_tree(stage: &Stage, tree: TreeId) {
+pub async fn drop_tree(stage: &Stage, tree: TreeId) {
     let mut transaction = begin(stage);
     transaction.drop_tree(tree).await.unwrap();
     transaction.commit().await.unwrap().wait().await.unwrap();
@@ -432,10 +441,9 @@ fn an_idle_node_folds_scattered_deletions_only_if_room_is_tight_and_then_comes_t
     }
 }
 
-/// A known limit (W580): the small commits take too little to use up the spare room, and leave no node idle.
+/// The small commits take too little to use up the spare room, and leave no node idle.
 /// With some timings the fill ends a batch early, and the insert then fits.
 #[test]
-#[should_panic(expected = "inserts stay refused")]
 fn scattered_deletions_make_room_for_a_large_insert_while_small_commits_go_on() {
     play_times(8, groups_and_journal(1, 2 << 20), async |stage| {
         let filled = Filled::new(stage, 32 << 20, 3, 1000).await;
@@ -562,5 +570,44 @@ fn a_tree_that_is_dropped_under_a_snapshot_gives_its_room_back_once_that_ends() 
         drop((snapshot, report));
         let is_back = || stage.gauge("storage_live_bytes") < held - held / 6;
         stage.until("the room comes back", is_back).await;
+    });
+}
+
+fn a_spare_in_each_zone(plan: &mut Plan) {
+    smaller_journals(plan);
+    (plan.groups, plan.nodes_by_zone) = (3, [3; 3]);
+}
+
+#[test]
+fn a_nearly_full_voter_gives_its_seats_to_a_neighbour_once_writes_need_it() {
+    play_times(2, a_spare_in_each_zone, async |stage| {
+        let tree = new_tree(stage).await;
+        insert(stage, tree, 0..100, 1000).await.unwrap();
+        stage.wait(5 * SECOND).await;
+        let crowded = stage.voters(0)[0].clone();
+        let used: u64 = crowded.drive().files().iter().map(|(_, size)| size).sum();
+        crowded.drive().change_conditions(|disk| disk.capacity = Some(used + (1 << 20)));
+        stage.wait(5 * SECOND).await;
+        stage.power_off(&stage.storage_in(2));
+        stage.wait(20 * SECOND).await;
+        assert_eq!(insert(stage, tree, 100..200, 1000).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_new_node_is_given_no_more_seats_than_its_disk_has_room_for() {
+    play_times(1, a_spare_in_each_zone, async |stage| {
+        let (tree, small) = (new_tree(stage).await, stage.storage_in(0).remove(0));
+        small.power_off();
+        for first in (0..9000).step_by(500) {
+            insert(stage, tree, first..first + 500, 1000).await.unwrap();
+        }
+        stage.until("it is replaced", || stage.segments_on(&small) == 0).await;
+        stage.wipe(std::slice::from_ref(&small));
+        small.drive().change_conditions(|disk| disk.capacity = Some(8 << 20));
+        stage.boot(&small);
+        let fleet = || stage.writer().unwrap().status().unwrap().fleet.unwrap();
+        let has_room = || fleet().storage.iter().all(|it| !it.health.short_of_room);
+        stage.always("every disk has room", 30 * SECOND, has_room).await;
     });
 }

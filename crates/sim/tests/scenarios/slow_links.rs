@@ -8,7 +8,7 @@ use ledgerline_simhost::{Direction, Fate};
 use ledgerline_storage::Limits;
 use ledgerline_volume::FanOut;
 
-use crate::stage::{MILLISECOND, SECOND, Stage, nine_nodes, play_times, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, carried, nine_nodes, play_times, six_nodes};
 
 const MB: u64 = 1 << 20;
 /// A batch that changes so many pages has about a quarter of a megabyte.
@@ -58,6 +58,20 @@ fn a_voter_that_cannot_catch_up_is_not_counted_and_is_replaced_when_commits_need
             stage.heal_and_audit().await;
         });
     }
+}
+
+#[test]
+fn a_voter_that_answers_and_gets_no_log_is_replaced_when_commits_need_it() {
+    play_times(2, twelve_nodes, async |stage| {
+        let deaf = stage.voters(0)[0].id();
+        stage.power_off(&stage.storage_in(2));
+        stage.commit().await;
+        stage.lose(move |sent| sent.to == deaf && carried(sent).next().is_some());
+        let lsn = stage.append([0]);
+        assert!(stage.within(15 * SECOND, || stage.is_kept(lsn)).await, "the commit waits");
+        stage.stop_steering();
+        stage.heal_and_audit().await;
+    });
 }
 
 #[test]

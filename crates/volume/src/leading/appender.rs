@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::port::{Groups, Load, Log, Room, Tails};
+use ledgerline_log::port::{Load, Log, Room, Tails};
 use ledgerline_log::{Lsn, ReadPoint, Record};
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::{Geometry, History};
@@ -81,8 +81,16 @@ impl Log for Appender {
         self.growth.has_outgrown_groups()
     }
 
-    fn groups_for(&self, bytes: u64) -> Groups {
-        self.growth.groups_for(bytes)
+    fn has_ample_headroom(&self) -> bool {
+        self.growth.has_ample_headroom()
+    }
+
+    fn usable_pages(&self) -> u64 {
+        self.growth.usable_pages()
+    }
+
+    fn ask_for_pages(&self, pages: u64) -> bool {
+        self.growth.ask_for(pages)
     }
 
     fn cluster(&self) -> Option<u64> {

@@ -3,39 +3,46 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_log::PAGE_SIZE;
-use ledgerline_log::port::Groups;
 use ledgerline_protocol::leader::Leader;
+
+/// More than the log in flight can fill (R3), and so than is used up between two updates.
+const AMPLE_PAGES: u64 = (128 << 20) / PAGE_SIZE as u64;
 
 #[derive(Default)]
 pub struct SharedGrowth {
-    unused_pages: AtomicU64,
-    has_headroom: AtomicBool,
+    usable_pages: AtomicU64,
+    headroom_pages: AtomicU64,
     cannot_record: AtomicBool,
-    /// The most pages that any commit has waited for since the last update.
+    /// The most usable pages that any commit has waited for.
     wanted_pages: AtomicU64,
 }
 
 impl SharedGrowth {
     pub fn update(&self, leader: &mut Leader, cannot_record: bool) {
-        leader.want_pages(self.wanted_pages.swap(0, Relaxed));
-        self.unused_pages.store(leader.unused_pages(), Relaxed);
-        self.has_headroom.store(leader.headroom() > 0, Relaxed);
+        leader.want_usable_pages(self.wanted_pages.load(Relaxed));
+        self.usable_pages.store(leader.usable_pages(), Relaxed);
+        self.headroom_pages.store(leader.headroom(), Relaxed);
         self.cannot_record.store(cannot_record, Relaxed);
     }
 
-    pub fn has_outgrown_groups(&self) -> bool {
-        self.cannot_record.load(Relaxed) && !self.has_headroom.load(Relaxed)
+    pub fn has_ample_headroom(&self) -> bool {
+        self.headroom_pages.load(Relaxed) >= AMPLE_PAGES
     }
 
-    pub fn groups_for(&self, bytes: u64) -> Groups {
-        let pages = bytes.div_ceil(PAGE_SIZE as u64);
-        if pages <= self.unused_pages.load(Relaxed) {
-            Groups::Suffice
-        } else if self.cannot_record.load(Relaxed) {
-            Groups::CannotBeRecorded
-        } else {
+    pub fn has_outgrown_groups(&self) -> bool {
+        self.cannot_record.load(Relaxed) && self.headroom_pages.load(Relaxed) == 0
+    }
+
+    pub fn usable_pages(&self) -> u64 {
+        self.usable_pages.load(Relaxed)
+    }
+
+    /// Returns whether groups can be recorded.
+    pub fn ask_for(&self, pages: u64) -> bool {
+        let can_record = !self.cannot_record.load(Relaxed);
+        if can_record {
             self.wanted_pages.fetch_max(pages, Relaxed);
-            Groups::AreComing
         }
+        can_record
     }
 }

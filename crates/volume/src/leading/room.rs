@@ -6,7 +6,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Room;
 use ledgerline_protocol::leader::Leader;
 
-/// Commits raise `wanted`, and only the leader's task changes the rest.
+/// Commits raise `wanted` and `lacked`, and only the leader's task changes the rest.
 #[derive(Default)]
 pub struct SharedRoom {
     for_growth: AtomicU64,
@@ -16,6 +16,8 @@ pub struct SharedRoom {
     /// A write that needs more than this is not worth a standby.
     without_standbys: AtomicU64,
     /// The most that a write has lacked room for since the leader last looked.
+    lacked: AtomicU64,
+    /// The same, of the writes that are worth a standby.
     wanted: AtomicU64,
 }
 
@@ -34,6 +36,7 @@ impl SharedRoom {
 
     /// Returns whether standbys are in the way.
     pub fn ask_for(&self, bytes: u64) -> bool {
+        self.lacked.fetch_max(bytes, Relaxed);
         if bytes >= self.without_standbys.load(Relaxed) {
             return false;
         }
@@ -44,6 +47,7 @@ impl SharedRoom {
     /// Tells the leader what is wanted, and takes its latest figures.
     pub fn exchange(&self, now: Instant, leader: &mut Leader) -> Room {
         leader.handle_wanted_room(now, self.wanted.swap(0, Relaxed));
+        leader.handle_lacked_room(now, self.lacked.swap(0, Relaxed));
         self.set(leader.room(now));
         self.beside_standbys.store(leader.room_beside_standbys(now), Relaxed);
         self.without_standbys.store(leader.room_without_standbys(now), Relaxed);
