@@ -138,13 +138,14 @@ async fn readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_that_fell_back_to_the_writer_stays_there_until_its_last_connection_ends() {
-    let cluster = Cluster::up("--replicas 1 --storage-nodes 6 --groups 8").await;
+    let cluster = Cluster::up("--replicas 2 --storage-nodes 6 --groups 8").await;
     let status = cluster.until_healthy().await;
-    let (proxy, replica) = (Proxy::start(&cluster, &status), &status.with_role("replica")[0].name);
+    let proxy = Proxy::start(&cluster, &status);
+    let replicas = Vec::from_iter(status.with_role("replica").iter().map(|node| &*node.name));
     let on_replica = "SELECT pg_is_in_recovery()";
-    cluster.kill(&[replica]).await;
+    cluster.kill(&replicas).await;
     let report = session_where(&proxy.reads, on_replica, "f").await;
-    cluster.start(&[replica]).await;
+    cluster.start(&replicas).await;
     cluster.until_healthy().await;
     // Long enough for the proxy's next check.
     _ = query(&report, "SELECT pg_sleep(0.5)").await;
