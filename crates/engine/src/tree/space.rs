@@ -108,7 +108,7 @@ pub(crate) async fn open_regions(base: &Base, end: u64) -> Result<Range<usize>> 
 
 pub(crate) async fn count_region(base: &Base, index: usize, vacancy: &Vacancy) -> Result<()> {
     let bitmap = PageId((index * REGION_PAGES) as u64);
-    vacancy.count(index, &base.read(bitmap, |it| Region::read(index, it)).await??.bits);
+    base.read(bitmap, |it| Region::read_or_give_up(index, it)).await?.count_in(index, vacancy);
     Ok(())
 }
 
@@ -164,6 +164,8 @@ struct Region {
     taken: Marks,
     /// The first byte of `bits` that may have a free page.
     first_open: usize,
+    /// Its page holds no bitmap. All of its pages then count as used for good, and that page is left as it is.
+    is_damaged: bool,
 }
 
 impl Space {
@@ -335,7 +337,8 @@ impl Space {
     /// Takes every free page of one more region to have contents. Regions are used in order.
     async fn mark_next_region(&mut self) -> Result<()> {
         let index = self.next_unmarked;
-        if self.region(index).await?.logged.is_none() {
+        let region = self.region(index).await?;
+        if region.logged.is_none() && !region.is_damaged {
             self.header().await?.lacks_marks = false;
             return Ok(());
         }
@@ -374,6 +377,9 @@ impl Space {
         for of_region in freed.chunk_by(|left, right| share_a_region(left.first, right.first)) {
             let index = locate(of_region[0].first).0;
             let region = self.region(index).await?;
+            if region.is_damaged {
+                continue;
+            }
             for &Extent { first, pages } in of_region {
                 region.give_back(locate(first).1, pages as usize)?;
             }
@@ -388,7 +394,8 @@ impl Space {
         for &page in emptied {
             self.unerased.remove(locate(page));
         }
-        for (index, mut region) in std::mem::take(&mut self.regions) {
+        let regions = std::mem::take(&mut self.regions).into_iter();
+        for (index, mut region) in regions.filter(|(_, it)| !it.is_damaged) {
             self.flip_reserved(index, &mut region);
             let (bits, mut marks) = (std::mem::take(&mut region.bits), Marks::NONE);
             marks.mark_all(self.unerased.bitmap(index));
@@ -458,8 +465,9 @@ impl Space {
         if !self.regions.contains_key(&index) {
             self.header().await?;
             let page = PageId((index * REGION_PAGES) as u64);
-            let mut region = read_pinned(&self.cache, page, |it| Region::read(index, it)).await??;
-            self.vacancy.count(index, &region.bits);
+            let mut region =
+                read_pinned(&self.cache, page, |it| Region::read_or_give_up(index, it)).await?;
+            region.count_in(index, &self.vacancy);
             self.flip_reserved(index, &mut region);
             if self.inherited.remove(&index)
                 && let Some(marks) = &region.logged_marks
@@ -528,7 +536,36 @@ impl Region {
         if bits.len() != BITMAP_BYTES {
             return Err(BAD_BITMAP);
         }
-        Ok(Self { logged, logged_marks, bits, taken: Marks::NONE, first_open: 0 })
+        Ok(Self {
+            logged,
+            logged_marks,
+            bits,
+            taken: Marks::NONE,
+            first_open: 0,
+            is_damaged: false,
+        })
+    }
+
+    /// For the writer, who can do without a region. To fail instead would halt every writer in turn.
+    fn read_or_give_up(index: usize, page: &Page) -> Self {
+        Self::read(index, page).unwrap_or_else(|_| Self {
+            logged: None,
+            logged_marks: None,
+            bits: vec![0xff; BITMAP_BYTES],
+            taken: Marks::NONE,
+            first_open: 0,
+            is_damaged: true,
+        })
+    }
+
+    fn count_in(&self, index: usize, vacancy: &Vacancy) {
+        if vacancy.count(index, &self.bits) && self.is_damaged {
+            let page = index * REGION_PAGES;
+            tracing::error!(
+                page,
+                "a map of free pages is damaged, so those pages will not be used again"
+            );
+        }
     }
 
     /// Finds the first free extent that is long enough.

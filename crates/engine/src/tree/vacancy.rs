@@ -32,12 +32,14 @@ impl Vacancy {
         self.0.lock().regions.contains(&region)
     }
 
-    /// Does nothing if the region has been counted.
-    pub(super) fn count(&self, region: usize, bitmap: &[u8]) {
+    /// Does nothing, and returns false, if the region has been counted.
+    pub(super) fn count(&self, region: usize, bitmap: &[u8]) -> bool {
         let mut counted = self.0.lock();
-        if counted.regions.insert(region) {
+        let is_new = counted.regions.insert(region);
+        if is_new {
             counted.free += bitmap.iter().map(|byte| u64::from(byte.count_zeros())).sum::<u64>();
         }
+        is_new
     }
 
     pub(super) fn take(&self, pages: u64) {

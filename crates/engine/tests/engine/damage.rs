@@ -61,6 +61,7 @@ impl Log for UnwrittenWithCells {
 /// The pages that are listed, each with its tree, its level and the values of its cells. The others are unwritten.
 struct Listed(Vec<(u64, u64, u8, Vec<Vec<u8>>)>);
 
+const SPACE_HEADER: u64 = 6;
 const TORN: TreeId = TreeId(100);
 
 impl Listed {
@@ -131,12 +132,26 @@ fn a_dropped_tree_whose_pages_are_already_free_halts_no_writer() {
     assert_eq!(halts(pages, async |_| false), 0);
 }
 
-/// Known bug N153: only the applier reads the bitmap, and by then the work is ordered.
 #[test]
-#[should_panic(expected = "2 writers halted")]
 fn a_damaged_map_of_free_pages_halts_no_writer() {
     let pages = Listed(vec![(0, 0, 0, vec![vec![0; 7]])]);
-    let halted = halts(pages, async |it| it.create_tree().await.is_ok());
+    let create = async |it: &mut Transaction| {
+        let tree = it.create_tree().await.unwrap();
+        assert!(tree.0 as u32 > 32_768, "it has a page that the damaged map may have as used");
+        true
+    };
+    assert_eq!(halts(pages, create), 0);
+}
+
+fn with_a_damaged_header() -> Listed {
+    Listed(vec![(SPACE_HEADER, 0, 0, vec![vec![0; 7]])])
+}
+
+/// Known bug N153: by the time that the applier needs the count of trees, the work is ordered.
+#[test]
+#[should_panic(expected = "2 writers halted")]
+fn a_damaged_header_of_the_maps_halts_no_writer() {
+    let halted = halts(with_a_damaged_header(), async |it| it.create_tree().await.is_ok());
     assert!(halted == 0, "{halted} writers halted");
 }
 
@@ -155,7 +170,7 @@ async fn a_check_finds_a_page_that_is_listed_as_free() {
 #[test]
 fn a_writer_that_cannot_apply_ordered_work_stops_and_names_the_damage() {
     let (sim, log) = (Sim::new(1), Arc::new(UnwrittenWithCells));
-    let (machine, pages) = (sim.machine("writer"), Listed(vec![(0, 0, 0, vec![vec![0; 7]])]));
+    let (machine, pages) = (sim.machine("writer"), with_a_damaged_header());
     let engine = Engine::new(machine.start().host(), TINY_CACHE, Arc::new(pages));
     engine.skip(log.append(Lsn(1), &[]), None);
     engine.lead(log, Lsn::first(Epoch(1)));
