@@ -13,7 +13,11 @@ If a segment does not fit there at all, the copy is begun again every 3 s, and t
 So `plan_groups`, in `crates/protocol/src/repair.rs`, never moves its seats. `is_usable` and `Placer` ignore room too.
 
 ## Fix
-None yet. Until then, free room on that disk, or stop its node if its zone has a spare.
+Repair now goes by the same estimate of room as standbys do (`protocol/src/standby/room.rs`). Once a group lacks four voters with room, each voter that is nearly full gives its seat to a node of its zone that has room for it.
+Evening out the load gives no seat to a node without that room. A lost seat goes to a node with room if there is one, and else to any, as before. Seats change by R8 whatever the reason.
+
+## Cost
+A nearly full voter keeps its seats while the other five suffice, so writes are refused from the loss of a zone until its neighbour has the copies.
 
 ## Test
-`checks/known-bugs/W6002-a-nearly-full-voter-is-never-replaced.py`.
+In `crates/sim/tests/scenarios/room.rs`: `a_nearly_full_voter_gives_its_seats_to_a_neighbour_once_writes_need_it` and `a_new_node_is_given_no_more_seats_than_its_disk_has_room_for`.
