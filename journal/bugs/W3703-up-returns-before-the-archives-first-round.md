@@ -12,4 +12,4 @@ With an archive and no replica, `up --detach` returned in under 5 s, and `status
 `up` goes by the archive's state, and not by a problem's text. It waits, for 5 s at most, until there is a survey and no gap.
 
 ## Test
-Its script passed with the fix. No test in the suites covers it.
+`up_waits_for_the_archives_first_round_though_there_is_no_replica` in `crates/ledgerline/tests/cluster/backups.rs`. It shows nothing on a machine where `up` takes over 5 s.

@@ -10,7 +10,7 @@ It failed after three of six restarts. This is what O106's fix left.
 `is_partly_set` in `ledgerline/src/status/archive.rs` is false while the old URL still has a copy of every group, so its lag counts.
 
 ## Fix
-While a rolling restart changes `archive`, none of the archive's problems counts against health. See O106.
+While a rolling restart changes `archive`, the old archive's problems do not count against health. See O106.
 
 ## Test
 `a_change_that_is_complete_or_abandoned_is_not_under_way` in `crates/ledgerline/src/status/archive.rs`.

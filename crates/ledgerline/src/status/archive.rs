@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::archiving::{has_every_group, nodes_by_archive};
+use ledgerline_protocol::archiving::{choose_archive, has_every_group};
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::status::ArchiveStatus;
 use serde::Serialize;
@@ -70,27 +70,38 @@ fn is_lag_known(status: &ArchiveStatus) -> bool {
     status.published_as_of.is_some()
 }
 
+/// Returns the archive that the writer uses, and whether its nodes have a copy of every group.
+fn in_use(records: &Records) -> Option<(u64, bool)> {
+    let VolumeState { layout, .. } = records.volume.as_ref()?;
+    let (archive, nodes) = choose_archive(layout, &records.storage)?;
+    Some((archive, has_every_group(layout, &nodes)))
+}
+
 /// Says whether a change of `archive` has reached only some storage nodes, so that no archive has a copy of
 /// every group. Only more restarts can end that.
 pub(super) fn is_partly_set(records: &Records) -> bool {
-    let Some(VolumeState { layout, .. }) = &records.volume else { return false };
-    let archives = nodes_by_archive(layout, &records.storage);
-    !archives.is_empty() && !archives.values().any(|nodes| has_every_group(layout, nodes))
+    in_use(records).is_some_and(|(_, is_whole)| !is_whole)
 }
 
-/// Says whether a rolling restart is changing `archive`. Until it ends, the cluster has no one archive by which
-/// to be judged: the old one may be lost, and the new one cannot begin.
+/// Says whether a rolling restart is changing `archive`, and must go further before the new one can begin. The
+/// old one may be lost, so the cluster has none by which to be judged.
 pub(super) fn is_being_changed(records: &Records, seen: &[Observation]) -> bool {
     let node = |it: &Observation| {
         Some((records.storage.get(&it.known.name)?.archive, it.report.as_ref()?.uptime))
     };
-    is_mid_change(&Vec::from_iter(seen.iter().filter_map(node)))
+    let working = in_use(records).and_then(|(archive, is_whole)| is_whole.then_some(archive));
+    is_mid_change(&Vec::from_iter(seen.iter().filter_map(node)), working)
 }
 
-/// Takes each storage node's archive and uptime.
-fn is_mid_change(nodes: &[(Option<u64>, Option<Duration>)]) -> bool {
-    nodes.windows(2).any(|pair| pair[0].0 != pair[1].0)
-        && nodes.iter().filter_map(|it| it.1).any(|uptime| uptime < LONGEST_RESTART_PAUSE)
+/// Takes each storage node's archive and uptime, and the archive in use if it has every group. The node that
+/// started last has the new setting.
+fn is_mid_change(nodes: &[(Option<u64>, Option<Duration>)], working: Option<u64>) -> bool {
+    let newest = nodes.iter().filter_map(|&(archive, uptime)| Some((uptime?, archive))).min();
+    newest.is_some_and(|(uptime, new)| {
+        uptime < LONGEST_RESTART_PAUSE
+            && nodes.iter().any(|it| it.0 != new)
+            && working.is_none_or(|it| Some(it) != new)
+    })
 }
 
 pub(super) fn partly_set() -> Problem {
@@ -154,10 +165,18 @@ mod tests {
     #[test]
     fn a_change_that_is_complete_or_abandoned_is_not_under_way() {
         let (new, old) = (Some(Duration::ZERO), Some(LONGEST_RESTART_PAUSE));
-        assert!(is_mid_change(&[(Some(1), new), (None, old)]));
-        assert!(is_mid_change(&[(Some(1), new), (Some(2), old)]));
-        assert!(!is_mid_change(&[(Some(1), old), (None, old)]));
-        assert!(!is_mid_change(&[(Some(1), new), (Some(1), old)]));
+        assert!(is_mid_change(&[(Some(1), new), (None, old)], None));
+        assert!(is_mid_change(&[(None, new), (Some(1), old)], None));
+        assert!(is_mid_change(&[(Some(1), new), (Some(2), old)], Some(2)));
+        assert!(!is_mid_change(&[(Some(1), old), (None, old)], None));
+        assert!(!is_mid_change(&[(Some(1), new), (Some(1), old)], Some(1)));
+    }
+
+    #[test]
+    fn the_new_archive_is_judged_as_soon_as_it_is_in_use() {
+        let (new, old) = (Some(Duration::ZERO), Some(LONGEST_RESTART_PAUSE));
+        assert!(!is_mid_change(&[(Some(1), new), (None, old)], Some(1)));
+        assert!(!is_mid_change(&[(Some(1), new), (Some(2), old)], Some(1)));
     }
 
     #[test]

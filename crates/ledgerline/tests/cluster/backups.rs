@@ -609,3 +609,41 @@ async fn a_rolling_restart_that_turns_backups_on_can_wait_after_its_first_node()
         .await;
     assert!(cluster.run("status --wait 120").await.starts_with("HEALTHY"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_cannot_go_on_once_a_new_archive_that_does_not_work_is_in_use() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 4").await;
+    let (file, folder) = (cluster.dir.join("cluster.toml"), cluster.site.path("archive"));
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::write(folder.join("volumes"), "not a folder").unwrap();
+    let settings = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, format!("archive = 'file://{}'\n{settings}", folder.display())).unwrap();
+    cluster.kill(&["store-a1"]).await;
+    cluster.start(&["store-a1"]).await;
+    let is_all_that_is_wrong = |it: &ledgerline_testbed::Status| {
+        it.problems.len() == 1 && it.complaints().contains("The archive is at least")
+    };
+    let status = cluster.until_status("the lag shows", is_all_that_is_wrong).await;
+    assert_ne!(status.health, "healthy");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_waits_for_the_archives_first_round_though_there_is_no_replica() {
+    /// After so long `up` returns regardless, and a busy machine shows nothing.
+    const GRACE: std::time::Duration = std::time::Duration::from_secs(5);
+    let site = Site::reserve().await;
+    let flags = format!(
+        "--storage-nodes 6 --replicas 0 --groups 2 --archive file://{}",
+        site.path("archive").display()
+    );
+    let began = std::time::Instant::now();
+    let cluster = Cluster::up_at(site, &flags).await;
+    let status = cluster.status().await;
+    let is_awaited =
+        ["yet to add", "not yet known", "lacks a base"].map(|it| status.complaints().contains(it));
+    assert!(
+        is_awaited == [false; 3] || status.epoch > 1 || began.elapsed() > GRACE,
+        "{}",
+        status.complaints()
+    );
+}

@@ -99,16 +99,14 @@ pub struct Archiving {
 }
 
 impl Archiving {
-    /// Starts, stops or keeps archiving, as the storage nodes' settings call for. If they name
-    /// different archives, that of the most nodes is used, unless only another has every group.
+    /// Starts, stops or keeps archiving, as the storage nodes' settings call for.
     pub fn configure(
         archiving: &mut Option<Self>,
         now: Instant,
         layout: &Layout,
         registrations: &BTreeMap<String, Registration>,
     ) {
-        let users = nodes_by_archive(layout, registrations).into_iter();
-        let chosen = users.max_by_key(|(_, nodes)| (has_every_group(layout, nodes), nodes.len()));
+        let chosen = choose_archive(layout, registrations);
         let boots = Vec::from_iter(registrations.values().map(|entry| entry.boot));
         *archiving = chosen.map(|(archive, nodes)| match archiving.take() {
             Some(same) if same.archive == archive => Self { nodes, boots, ..same },
@@ -410,18 +408,19 @@ impl Archiving {
     }
 }
 
-/// Returns the volume's storage nodes that have an archive, by its fingerprint.
-pub fn nodes_by_archive(
+/// Returns the fingerprint of the archive to use, and the volume's storage nodes that have it. If they name
+/// different archives, it is that of the most nodes, unless only another has every group.
+pub fn choose_archive(
     layout: &Layout,
     registrations: &BTreeMap<String, Registration>,
-) -> BTreeMap<u64, BTreeSet<NodeId>> {
+) -> Option<(u64, BTreeSet<NodeId>)> {
     let mut users: BTreeMap<u64, BTreeSet<NodeId>> = BTreeMap::new();
     for entry in registrations.values().filter(|it| layout.nodes.contains_key(&it.id)) {
         if let Some(archive) = entry.archive {
             users.entry(archive).or_default().insert(entry.id);
         }
     }
-    users
+    users.into_iter().max_by_key(|(_, nodes)| (has_every_group(layout, nodes), nodes.len()))
 }
 
 /// Says whether these nodes could archive the volume by themselves.
