@@ -11,7 +11,7 @@ Two things together. Recovery does not wait for a disk whose node has started on
 in place were not known to be copies, since they keep their births.
 
 ## Fix
-**Mended for a restore that writes every file or sets their times. Open for [one that does neither](W3100-restore-of-changed-files-is-not-noticed.md), and for snapshots of the device.**
+**Mended for a restore that writes every file or sets their times. Open in part for [one that does neither](W3100-restore-of-changed-files-is-not-noticed.md), and for snapshots of the device.**
 
 A copy over the files now shows in their times (`Folder::is_overwritten` in `protocol/src/trust/name.rs`). A node writes `identity` only before `surroundings`, and never sets its journal's times.
 A plain `cp` leaves `identity` written after `surroundings` was born. `cp -a` and `rsync -a --inplace` leave the journal changed later than it was written. Nothing new is stored, so it holds for folders of 0.2.0.

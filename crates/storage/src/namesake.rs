@@ -20,7 +20,8 @@ use ledgerline_protocol::{BootNumber, NodeId, codec};
 use serde::de::DeserializeOwned;
 
 use crate::format::files::{
-    IDENTITY, LoadError, ORIGIN, SURROUNDINGS, journal_file, read_small, replace_small,
+    IDENTITY, LoadError, ORIGIN, SURROUNDINGS, journal_file, manifest_file, read_small,
+    replace_small,
 };
 use crate::{Config, StartError};
 
@@ -177,6 +178,7 @@ async fn read_folder(
         identity: folder.times(IDENTITY),
         surroundings: folder.times(SURROUNDINGS),
         journal: folder.times(&journal_file(disk)),
+        manifest: folder.times(&manifest_file(disk)),
     };
     Ok(Some(Folder { origin, before, now, times }))
 }

@@ -12,6 +12,8 @@ use crate::{BootNumber, NodeId};
 
 /// What stands for the fingerprint of a folder that has shown none.
 pub const NO_FINGERPRINT: u64 = 0;
+/// A node fills a new file within this time, unless it stalls. A restore comes later.
+const LONGEST_FIRST_WRITE_NANOS: i128 = 10_000_000_000;
 
 /// Digests of the ids that a machine shows. The default shows none, and binds no name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,12 +71,13 @@ pub struct Folder {
     pub times: Times,
 }
 
-/// The times of three of a folder's files. A copy that is written over them changes no birth, but shows here.
+/// The times of four of a folder's files. A copy that is written over them changes no birth, but shows here.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Times {
     pub identity: Option<FileTimes>,
     pub surroundings: Option<FileTimes>,
     pub journal: Option<FileTimes>,
+    pub manifest: Option<FileTimes>,
 }
 
 /// A process that answers under the name at another address.
@@ -194,14 +197,19 @@ impl Folder {
             || self.is_overwritten()
     }
 
-    /// A node writes a disk's identity only before its surroundings, and never sets its journal's times.
-    /// A tool that copies does the one or the other. A new owner or mode looks the same, so this only adds doubt.
+    /// A node writes a disk's identity only before its surroundings, writes a manifest only as it makes the file, and
+    /// never sets its journal's times. A tool that copies breaks one of those. A new owner or mode looks the same, so this only adds doubt.
     fn is_overwritten(&self) -> bool {
-        let Times { identity, surroundings, journal } = self.times;
+        let Times { identity, surroundings, journal, manifest } = self.times;
         let is_same_disk =
             self.before.journal.zip(self.now.journal).is_some_and(|(was, is)| was.disk == is.disk);
         let noted = surroundings.and_then(|it| it.born).filter(|_| is_same_disk);
-        identity.zip(noted).is_some_and(|(identity, noted)| identity.written > noted)
+        let is_written_since = |it: FileTimes| noted.is_some_and(|noted| it.written > noted);
+        let is_written_again = |it: FileTimes| {
+            it.born.is_some_and(|born| it.written - born > LONGEST_FIRST_WRITE_NANOS)
+        };
+        identity.is_some_and(is_written_since)
+            || manifest.is_some_and(|it| is_written_since(it) && is_written_again(it))
             || journal.is_some_and(|it| it.changed > it.written)
     }
 

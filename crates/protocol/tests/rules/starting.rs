@@ -370,3 +370,32 @@ fn a_machine_speaks_for_a_disk_only_from_a_current_mark_of_the_boot_just_before(
         BootNumber(6)
     );
 }
+
+#[test]
+fn a_manifest_that_was_written_over_shows_a_copy_until_that_is_noted() {
+    let times = |born: i128, written: i128| {
+        let [born, written] = [born, written].map(|seconds| seconds * 1_000_000_000);
+        Some(ledgerline_host::FileTimes { born: Some(born), written, changed: written })
+    };
+    let journal = Some(JournalBirth {
+        disk: ledgerline_protocol::NodeId(1),
+        fingerprint: Some(1),
+        generation: None,
+    });
+    let now = Surroundings { journal, ..Surroundings::default() };
+    for (case, noted, written, is_copy) in [
+        ("the node wrote it", 10, 100, false),
+        ("the node was slow", 10, 103, false),
+        ("a restore wrote it", 10, 200, true),
+        ("a start has noted that", 300, 200, false),
+    ] {
+        let times = name::Times {
+            identity: times(0, 0),
+            surroundings: times(noted, noted),
+            journal: times(0, written),
+            manifest: times(100, written),
+        };
+        let folder = Folder { origin: None, before: now.clone(), now: now.clone(), times };
+        assert_eq!(folder.is_newly_copied(), is_copy, "{case}");
+    }
+}

@@ -63,7 +63,7 @@ impl Identity {
     }
 
     pub fn manifest_file(&self) -> String {
-        format!("{:016x}-manifest", self.id.0)
+        manifest_file(self.id)
     }
 
     pub fn journal_file(&self) -> String {
@@ -103,6 +103,10 @@ impl Identity {
         let (kind, number) = rest.split_once('-')?;
         number.parse().ok().filter(|_| owner == self.id && matches!(kind, "layers" | "parity"))
     }
+}
+
+pub fn manifest_file(disk: NodeId) -> String {
+    format!("{:016x}-manifest", disk.0)
 }
 
 pub fn journal_file(disk: NodeId) -> String {
