@@ -14,4 +14,4 @@ deploy/haproxy.cfg checks with `ca-file`, which HAProxy reads only at a start or
 The procedure was wrong, since HAProxy cannot be made to read the file again by itself. Both procedures now restart HAProxy and PgBouncer wherever they restart etcd. Checking without `ca-file` would have needed no step, but would let anyone on the path answer the checks.
 
 ## Test
-The script that showed it followed the document, and passed with the new steps. It was then removed, and no test is left. PgBouncer was not tried.
+The script that showed it followed the document, and passed with the new steps. It was then removed, and no test is left: only the document changed, so a test of the programs would pass without the fix. PgBouncer was not tried.

@@ -13,4 +13,4 @@ pg_dump reads `pg_class.relpages` of every relation. `size` in `crates/sql/src/s
 `pg_class`, the tables' statistics and the console show a tree that cannot be measured as empty. Reading the table still fails.
 
 ## Test
-Its script passed with the fix. No test in the suites covers it.
+`a_damaged_table_does_not_hide_the_others_from_a_dump` in `crates/server/tests/server/verify.rs`.

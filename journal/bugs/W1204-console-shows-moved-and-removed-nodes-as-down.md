@@ -13,4 +13,4 @@ Found by a model testing the operator's tools.
 For the console and a running restore, the registrations overrule the file. So the console does not list a node that has never started, though `status` does.
 
 ## Test
-Its script passed with the fix. No test in the suites covers it.
+`nodes_are_added_drained_and_removed_under_load` in `crates/ledgerline/tests/cluster/operations.rs` asks the console at its end. Only the script, which passed with the fix, moved nodes.

@@ -13,4 +13,4 @@ With two dead disks it is the runbook that misleads: empty folders do not end th
 `status` says that an empty folder can be enough for one dead disk, and the runbook that several need `vouch`.
 
 ## Test
-Its script passed with the fix. No test in the suites covers it.
+`status_offers_an_empty_folder_for_one_dead_disk_and_that_needs_no_word` in `crates/ledgerline/tests/cluster/vouch.rs`.

@@ -12,4 +12,4 @@ Disks with standbys filled while the metadata store was paused. Small inserts us
 `check_room` refuses a growth whenever there is no room for one, as it did before.
 
 ## Test
-Its script passed with the fix. No test in the suites covers it.
+`a_small_insert_leaves_the_reserve_alone_while_standbys_cannot_be_dropped` in `crates/server/tests/server/short_of_room.rs`.

@@ -53,6 +53,7 @@ struct Nodes {
     batch_bytes: Option<usize>,
     snapshot_batches: Option<u64>,
     room: Option<Room>,
+    has_standbys: bool,
     largest_batch_bytes: usize,
     outgrown: bool,
     /// `None` for [`DEFAULT_PACE`].
@@ -243,6 +244,11 @@ impl MemoryVolume {
         self.nodes.lock().room = Some(room);
     }
 
+    /// Has storage promise the room of standbys, which it never frees.
+    pub fn keep_standbys(&self) {
+        self.nodes.lock().has_standbys = true;
+    }
+
     pub fn room(&self) -> Room {
         self.nodes.lock().room.unwrap_or(Room::UNLIMITED)
     }
@@ -349,6 +355,10 @@ impl Log for EpochLog {
 
     fn room(&self) -> Room {
         self.0.room()
+    }
+
+    fn ask_for_room(&self, _: u64) -> bool {
+        self.0.nodes.lock().has_standbys
     }
 
     fn has_outgrown_groups(&self) -> bool {

@@ -77,6 +77,15 @@ async fn nodes_are_added_drained_and_removed_under_load() {
     let status = cluster.until_healthy().await;
     assert_eq!((status.writer().name.as_str(), status.nodes.len()), ("db-2", 8));
     assert_eq!(status.node("store-a3").segments, Some(40));
+    // The console's node read the file while that still listed the two.
+    let api = format!("{}api/status", status.writer().http);
+    let bearer = format!("Authorization: Bearer {}", cluster.secret("console-token"));
+    until("the console agrees", async || {
+        let page = ledgerline_testbed::http(&api, &["-H", &bearer]).await.1;
+        let shown: serde_json::Value = serde_json::from_str(&page).ok()?;
+        (shown["health"] == "healthy" && shown["nodes"].as_array()?.len() == 8).then_some(())
+    })
+    .await;
     load.until_more(200).await;
     load.finish().await;
 }

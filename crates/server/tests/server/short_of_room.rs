@@ -3,6 +3,17 @@
 use crate::node::Node;
 
 #[tokio::test]
+async fn a_small_insert_leaves_the_reserve_alone_while_standbys_cannot_be_dropped() {
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute("CREATE TABLE t AS SELECT 1 AS id").await.unwrap();
+    node.volume.keep_standbys();
+    node.volume.set_short_of_room(true);
+    assert_eq!(crate::node::code(client.batch_execute("INSERT INTO t VALUES (2)").await), "53100");
+    client.batch_execute("DELETE FROM t").await.unwrap();
+}
+
+#[tokio::test]
 async fn nothing_may_grow_the_volume_and_everything_that_shrinks_it_works() {
     let node = Node::writer();
     let client = node.client().await;

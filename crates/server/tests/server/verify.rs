@@ -161,6 +161,39 @@ async fn workers_find_the_same_bad_pages_as_a_session_alone() {
 }
 
 #[tokio::test]
+async fn a_damaged_table_does_not_hide_the_others_from_a_dump() {
+    let schema = "CREATE TABLE sound AS SELECT 1;
+        CREATE TABLE t AS SELECT repeat(md5(i::text), 3) FROM generate_series(1, 2000) i";
+    let db = Damaged::with(schema).await;
+    let misdirect: fn(&mut Vec<Cell<'_>>) =
+        |cells| cells.iter_mut().for_each(|it| *it = Cell::new(it.key, &[0; 4]));
+    db.node.volume.damage(db.tree("t").await, 1, misdirect);
+    let replica = db.node.replica();
+    let client = replica.client().await;
+    let measured = "SELECT string_agg(relname, ' ') FILTER (WHERE relpages > 0) FROM pg_class
+        WHERE relname IN ('t', 'sound')";
+    assert_eq!(ask(&client, measured).await, "sound");
+    assert_eq!(code(client.batch_execute("TABLE t").await), "XX001");
+}
+
+/// Changes the column's type, and returns what the check then finds.
+async fn problems_after_retyping(to: &str) -> Vec<String> {
+    let schema = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, fee numeric(8, 2) GENERATED ALWAYS AS (id / 3.0) STORED);
+         INSERT INTO t VALUES (1); ALTER TABLE t ALTER fee TYPE {to}"
+    );
+    problems(&Damaged::with(&schema).await.client).await
+}
+
+/// M112: the catalog keeps no earlier type.
+#[tokio::test]
+#[should_panic(expected = "sound rows are reported")]
+async fn a_generated_column_passes_after_a_change_to_another_kind_of_type() {
+    assert_eq!(problems_after_retyping("numeric(12, 4)").await, [""; 0]);
+    assert_eq!(problems_after_retyping("text").await, [""; 0], "sound rows are reported");
+}
+
+#[tokio::test]
 async fn each_kind_of_bad_row_is_named() {
     let cases: [(&str, &[&str]); 7] = [
         ("1, 'One', 1, -1, 1, -2", &["check t_amount_check (id)=(1)"]),
