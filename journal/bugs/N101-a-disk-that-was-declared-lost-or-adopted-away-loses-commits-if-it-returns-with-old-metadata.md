@@ -24,6 +24,9 @@ A false word together with *two* old disks and old metadata can still lose commi
 So can one with a deposed writer that still runs, if its clocks stood still or a clone of the store answered it throughout, as it then doubts no restart of a process.
 So can false words for four stopped nodes of a group whose machines have not rebooted, with old metadata and no old disk. Their replies are those of four processes that restart while a zone is down.
 
+These were read again, and nothing more was built. In each, the word was written only to the store that is put back, and the nodes that could know of it are silent or old. Waiting is the only rule left,
+and it would also apply to the ordinary history with the same replies.
+
 ## Cost
 If the writer is lost, only four of a group answer, and one machine has rebooted and another's process has restarted, both unseen, recovery waits for a fifth copy or `vouch`. Either of those alone costs nothing.
 

@@ -10,7 +10,8 @@ Only the object store knew how far earlier writers had come.
 
 ## Fix
 A writer whose archive is behind notes in the metadata since when, and its successor reports from there. The alert no longer goes by instance. With the metadata store away too, the lag is still only a lower bound.
-`status --json` already has `writable_is_known`. The report about etcd 3.4.16 was not examined.
+`status --json` already has `writable_is_known`. With etcd 3.4 nothing was reported because nothing is refused: a role that has only the prefix compacted 3.4.23 in the test below. No etcd that refuses was to hand, so that alert has only its unit test.
 
 ## Test
 `the_lag_outlasts_its_writer_and_ends_with_the_outage` in `crates/sim/tests/scenarios/archive_mounts.rs`. The alert is tested in `deploy/tests/alerts.yml`.
+`a_role_that_has_only_the_prefix_compacts_or_says_that_it_cannot` is in `crates/meta/tests/store/etcd.rs`.

@@ -17,5 +17,8 @@ bounds, and cannot be told from fast links that carry little. And the three spar
 A link is full for a moment, about once an hour.
 
 ## Test
-The outside check's `forecast-slow-links`, which slows each storage node's link. `checks/known-bugs/U63-forecast-ignores-the-links.py` slows one loopback that all nodes share, and is expected to fail.
-It does not always: in three later runs `status` foretold 24 to 62 s, and commits waited 12 s. Presumably the links were timed while the load filled them.
+The outside check's `forecast-slow-links`, which slows each storage node's link.
+
+The script that showed the bug held one loopback, which all nodes share, to 100 Mbit/s, and took the forecast 5 s after its load. It passed because the links had been timed while the load filled them: `status` foretold 24 to 62 s for a wait of 12 s.
+With the forecast taken two minutes later, `status` had found the link's 12 MB/s within 45 s, and foretold 9 s for waits of 11.7 and 11.8 s. The script was then removed.
+The forecast does not allow for a link that several copies share.

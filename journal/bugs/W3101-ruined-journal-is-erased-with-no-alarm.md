@@ -15,6 +15,11 @@ Its layers still make room for repair. Under the same writer no commit can have 
 
 **Open for a journal that has lost only its end,** back to some frame after the last flush. It reads as an old copy or a torn write does. To page for it is to page for every old disk that has missed a failover.
 
+That rule was built: no condemned disk is erased if a later epoch has been claimed. The expected failure then passed, and so did 172 other scenarios of disks, rollbacks, restarts and seeds. It was dropped all the same.
+Any disk that is put back to a copy from before the last failover or restart of the cluster would page that commits may have been lost, and keep `status --wait` failing until an operator deleted its files.
+The alarm would then no longer mean a loss, and no commit would be saved, since the frames that held it cannot be read.
+A cut could record whether its recovery counted on a restarted disk, so that only such a cut pages. That needs a new stored field, which 0.2.0 would refuse during an upgrade, and was not built.
+
 ## Cost
 Damage in the part of a journal that is in use, together with a failover, now pages until an operator deletes the files.
 

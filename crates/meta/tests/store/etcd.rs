@@ -461,9 +461,53 @@ async fn a_write_removes_the_parts_of_one_that_never_ended() {
 #[tokio::test]
 async fn old_revisions_are_compacted_away() {
     let etcd = Etcd::start(false).await;
+    let direct = etcd_client::Client::connect(&etcd.config.endpoints, None).await.unwrap();
+    write_until_compacted_or(&etcd.client(), direct, || false).await;
+}
+
+/// Whether such a role may compact depends on etcd's release.
+#[tokio::test]
+async fn a_role_that_has_only_the_prefix_compacts_or_says_that_it_cannot() {
+    use etcd_client::{Certificate, ConnectOptions, Identity, Permission, TlsOptions};
+    // etcd takes the user from the certificate.
+    const USER: &str = "rcgen self signed cert";
+    let etcd = Etcd::start(true).await;
+    let [certificate, key] =
+        ["cert.pem", "key.pem"].map(|it| std::fs::read(etcd.folder.path().join(it)).unwrap());
+    let tls = TlsOptions::new()
+        .ca_certificate(Certificate::from_pem(&certificate))
+        .identity(Identity::from_pem(&certificate, key));
+    let options = Some(ConnectOptions::new().with_tls(tls));
+    let mut direct = etcd_client::Client::connect(&etcd.config.endpoints, options).await.unwrap();
+    // An election may lose the answer to any step, so each is repeated until its effect shows.
+    for name in ["root", USER] {
+        until(async || {
+            _ = direct.role_add(name).await;
+            _ = direct.user_add(name, "unused", None).await;
+            let prefix = Permission::read_write("/ledgerline/").with_prefix();
+            direct.role_grant_permission(name, prefix).await.is_ok()
+                && direct.user_grant_role(name, name).await.is_ok()
+        })
+        .await;
+    }
+    until(async || {
+        _ = direct.auth_enable().await;
+        direct
+            .get("/other", None)
+            .await
+            .is_err_and(|it| it.to_string().contains("permission denied"))
+    })
+    .await;
     let client = etcd.client();
-    let first = put(&client, "marker", None, "").await;
-    let mut direct = etcd_client::Client::connect(&etcd.config.endpoints, None).await.unwrap();
+    write_until_compacted_or(&client, direct, || client.compaction_error().is_some()).await;
+}
+
+async fn write_until_compacted_or(
+    client: &Client,
+    mut direct: etcd_client::Client,
+    is_done: impl Fn() -> bool,
+) {
+    let first = put(client, "marker", None, "").await;
     let revision = direct.get("/ledgerline/marker", None).await.unwrap().kvs()[0].mod_revision();
     let at_first = etcd_client::GetOptions::new().with_revision(revision);
     // Values are compressed, and only what is stored counts towards a compaction.
@@ -471,9 +515,9 @@ async fn old_revisions_are_compacted_away() {
     let value =
         Bytes::from_iter((0..1 << 20).map(|at| std::hash::BuildHasher::hash_one(&keys, at) as u8));
     until(async || {
-        _ = update(&client, "volume", |_| Some(value.clone())).await;
+        _ = update(client, "volume", |_| Some(value.clone())).await;
         let old = direct.get("/ledgerline/marker", Some(at_first.clone())).await;
-        old.is_err_and(|error| error.to_string().contains("compacted"))
+        old.is_err_and(|error| error.to_string().contains("compacted")) || is_done()
     })
     .await;
     assert_eq!(client.get("marker").await.unwrap().unwrap().version, first);

@@ -44,3 +44,20 @@ fn an_outage_leaves_no_gap_while_the_disks_have_room() {
         assert!(fleet().floor > held && !fleet().short_of_room);
     });
 }
+
+/// A known limit: no commit waits for the archive, so in the end the disks cannot keep its log (N133).
+#[test]
+#[should_panic(expected = "the log is given up")]
+fn an_outage_that_outlasts_the_room_leaves_no_gap() {
+    play_times(1, small_limit, async |stage| {
+        set_capacity(stage, 1 << 30);
+        stage.wait(10 * SECOND).await;
+        stage.site().bucket.set_conditions(DOWN);
+        let held = stage.commit().await;
+        stage.longest_commit(15 * SECOND).await;
+        set_capacity(stage, 400 << 20);
+        stage.longest_commit(10 * SECOND).await;
+        let floor = stage.writer().unwrap().status().unwrap().fleet.unwrap().floor;
+        assert!(floor < held, "the log is given up");
+    });
+}
