@@ -241,6 +241,11 @@ impl Transaction {
         self.writer.as_ref().map(|writer| writer.epoch)
     }
 
+    /// Returns the epoch of the last batch before that writer's term.
+    pub fn previous_epoch(&self) -> Option<ledgerline_log::Epoch> {
+        self.writer.as_ref().map(|writer| writer.previous_epoch)
+    }
+
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty() || !self.increments.is_empty()
     }
@@ -271,6 +276,20 @@ impl Transaction {
     /// Whether it has one snapshot for all its statements, which a failure would lose.
     pub fn keeps_snapshot(&self) -> bool {
         self.fixed.is_some()
+    }
+
+    /// Call before a statement that comes in the middle of a request, as a routine's do. If the transaction
+    /// keeps a snapshot on a replica that is falling behind, this waits for the writer as a request would.
+    #[inline]
+    pub async fn outwait_failover(&mut self) -> Result<()> {
+        if self.writer.is_none()
+            && self.keeps_snapshot()
+            && self.client.engine().is_falling_behind()
+        {
+            let wait = self.client.admit_requests_waiting(crate::FAILOVER_WAIT);
+            Box::pin(self.client.unless_cancelled(wait)).await?;
+        }
+        Ok(())
     }
 
     #[inline]
