@@ -21,7 +21,6 @@ Recovery believes a folder that has yet to take over only if it has a term.
 
 ## Cost
 Two histories that used to go on by themselves now need an operator, since each is this bug with the folders' names exchanged. [W5500](W5500-a-mount-cannot-be-told-from-its-mount-point.md) has them.
-A folder that is put back to a copy from before the record began needs a new URL.
 
 ## Test
 `no_leftovers_count_if_the_record_began_with_the_mount` and the others in `crates/archive/tests/archive/mount_points.rs`. They play every history of up to three writers before the record and three after it,

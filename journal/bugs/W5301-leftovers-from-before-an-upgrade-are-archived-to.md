@@ -9,7 +9,7 @@ The last run of 0.2.0 lacked the archive's mount. Two runs after the upgrade had
 `Archive::resume` in `archive/src/timeline.rs` accepts a folder without a term if it ends no earlier than `inherited`, however far the real archive has come since. The recorded progress then passes the real archive.
 
 ## Fix
-Writing goes by [the same rule as recovery](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md). That also refuses leftovers with a term, which were always written to.
+Writing goes by [the same rule as recovery](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md). That also refuses leftovers with a term, which were always written to, unless they end before the record began.
 A node that fails to record its first manifest tries that one again, since only it shows whether the folder was empty.
 
 ## Test

@@ -11,7 +11,8 @@ A copy from before an upgrade from 0.2.0 is refused too, as it was before that f
 `ArchiveProgress::standing` in `protocol/src/archiving/progress.rs` takes any folder that ends before `inherited` for a stray one. `Archive::resume` now refuses that even if it has a term.
 
 ## Fix
-None yet.
+A folder that ends before the record began is continued if it has a term, as it was before. It still answers no recovery until then.
+Leftovers with a term can end there too, and a copy from before an upgrade from 0.2.0 has none, so it is refused as it was before. [W5500](W5500-a-mount-cannot-be-told-from-its-mount-point.md) has both.
 
 ## Test
-`checks/known-bugs/W6300-an-older-copy-of-the-archive-is-refused-for-good.py`.
+`a_copy_from_before_the_metadata_was_rebuilt_is_continued` in `crates/archive/tests/archive/mount_points.rs`.

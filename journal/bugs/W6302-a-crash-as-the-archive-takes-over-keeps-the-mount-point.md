@@ -11,7 +11,7 @@ As in [W6301](W6301-a-crash-before-the-first-record-disowns-the-archive.md), the
 begins the record anew. The mount point passes for an older copy of the archive, which `Archive::resume` accepts.
 
 ## Fix
-None yet.
+That of [W6301](W6301-a-crash-before-the-first-record-disowns-the-archive.md).
 
 ## Test
-`checks/known-bugs/W6302-a-crash-as-the-archive-takes-over-keeps-the-mount-point.py`.
+`the_archive_answers_recovery_after_a_crash_in_the_first_round` in `crates/archive/tests/archive/mount_points.rs`.

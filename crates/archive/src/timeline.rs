@@ -96,9 +96,8 @@ impl Archive {
         if let Some((id, standing)) = owner.standing(&objects).await? {
             let can_tell = match standing {
                 Standing::Current => true,
-                // A release without terms wrote to a mount point at any start that came before the mount.
                 Standing::Found => has_a_term(&objects, id).await?,
-                Standing::PutBack | Standing::Stray => false,
+                Standing::PutBack | Standing::Earlier | Standing::Stray => false,
             };
             if !can_tell {
                 return Err(Error::Absent(location.url.clone(), id));
@@ -142,8 +141,15 @@ impl Archive {
         if let Some(id) = owner.absent_from(&ids).filter(|_| location.is_folder()) {
             return Err(Error::Absent(location.url.clone(), id));
         }
-        if let Some((id, Standing::Stray)) = owner.standing(&objects).await? {
-            return Err(Error::Absent(location.url.clone(), id));
+        if let Some((id, standing)) = owner.standing(&objects).await? {
+            let may_write = match standing {
+                Standing::Current | Standing::PutBack | Standing::Found => true,
+                Standing::Earlier => has_a_term(&objects, id).await?,
+                Standing::Stray => false,
+            };
+            if !may_write {
+                return Err(Error::Absent(location.url.clone(), id));
+            }
         }
         let own = owner.choose(&objects, location, &ids).await?.map(|id| id.timeline);
         let last = ids.last().map(|id| id.timeline).max(owner.timeline).unwrap_or(0);
@@ -202,6 +208,8 @@ impl Archive {
     }
 }
 
+/// Decides for a folder that may be the archive or leftovers. A release without terms left some at any start
+/// before the mount, and this one does only while it has no record.
 async fn has_a_term(objects: &Objects, id: VolumeId) -> Result<bool, Error> {
     Ok(objects.list(&id.terms()).await?.iter().any(|it| names::parse_term(&it.name).is_some()))
 }

@@ -24,6 +24,14 @@ struct Case {
     had_terms: bool,
     /// What each saw from then on, after a restart or a failover.
     after: Vec<Folder>,
+    /// Each of those was preceded by one that saw the same, and died in its first round.
+    crash: Option<Crash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Crash {
+    BeforeManifest,
+    AfterManifest,
 }
 
 fn sequences(longest: u32) -> Vec<Vec<Folder>> {
@@ -37,8 +45,9 @@ fn for_each(is_chosen: impl Fn(&Case) -> bool, check: impl AsyncFn(&Case, &mut S
     let mut played = 0;
     for before in sequences(3) {
         for after in sequences(3).into_iter().filter(|it| !it.is_empty()) {
-            for had_terms in [false, true] {
-                let case = Case { before: before.clone(), had_terms, after: after.clone() };
+            let crashes = [None, Some(Crash::BeforeManifest), Some(Crash::AfterManifest)];
+            for (had_terms, crash) in crashes.into_iter().flat_map(|it| [(false, it), (true, it)]) {
+                let case = Case { before: before.clone(), had_terms, after: after.clone(), crash };
                 if is_chosen(&case) {
                     run(0, None, async |model| {
                         check(&case, &mut Site::after(&case, model).await).await
@@ -74,6 +83,9 @@ impl<'a> Site<'a> {
             site.model.bucket.with_objects(|all| all.retain(|name, _| is_kept(name)));
         }
         for &folder in &case.after {
+            if case.crash.is_some() {
+                site.write_until(folder, case.crash).await;
+            }
             site.write(folder).await;
         }
         site
@@ -87,8 +99,12 @@ impl<'a> Site<'a> {
         Owner { timeline, progress, ..self.model.owner() }
     }
 
-    /// Has a new writer make two rounds, and says whether it took the folder.
     async fn write(&mut self, folder: Folder) -> bool {
+        self.write_until(folder, None).await
+    }
+
+    /// Has a new writer make two rounds, and says whether it took the folder.
+    async fn write_until(&mut self, folder: Folder, crash: Option<Crash>) -> bool {
         let (owner, history) = (self.show(folder), &History::default());
         let model = &mut *self.model;
         let location = &model.settings.location;
@@ -100,8 +116,16 @@ impl<'a> Site<'a> {
         model.previous = newest.map(|it| it.id);
         for round in 0..2 {
             let manifest = model.pack(1).await;
+            model.batch += 1;
+            self.progress = ArchiveProgress::before(self.progress, 1, &manifest).or(self.progress);
+            if crash == Some(Crash::BeforeManifest) {
+                break;
+            }
             archive.publish(&manifest).await.unwrap();
-            (model.batch, model.previous) = (model.batch + 1, Some(manifest.id));
+            model.previous = Some(manifest.id);
+            if crash == Some(Crash::AfterManifest) {
+                break;
+            }
             if round == 0 {
                 self.progress = Some(ArchiveProgress::with(self.progress, 1, &manifest));
             }
@@ -134,6 +158,11 @@ impl<'a> Site<'a> {
 }
 
 impl Case {
+    /// Such leftovers are just what an old copy of the archive would be.
+    fn has_earlier_leftovers_with_a_term(&self) -> bool {
+        self.had_terms && self.before.contains(&Bare) && self.before.last() == Some(&Mounted)
+    }
+
     fn was_only_ever_in(&self, folder: Folder) -> bool {
         !self.before.is_empty() && self.before.iter().all(|it| *it == folder)
     }
@@ -141,7 +170,11 @@ impl Case {
 
 #[test]
 fn no_leftovers_count_if_the_record_began_with_the_mount() {
-    let is_chosen = |case: &Case| case.after[0] == Mounted && !case.was_only_ever_in(Bare);
+    let is_chosen = |case: &Case| {
+        case.after[0] == Mounted
+            && !case.was_only_ever_in(Bare)
+            && !case.has_earlier_leftovers_with_a_term()
+    };
     for_each(is_chosen, async |case, site| {
         assert!(!site.written.contains(&Bare), "the mount point is written to: {case:?}");
         site.demand_only_the_mount(case).await;
@@ -162,10 +195,42 @@ fn an_archive_that_is_mounted_late_takes_over_from_an_empty_mount_point_for_good
 }
 
 #[test]
-fn leftovers_without_a_term_answer_no_recovery_though_the_mount_was_empty() {
-    let is_chosen =
-        |case: &Case| !case.had_terms && case.was_only_ever_in(Bare) && !case.after.contains(&Bare);
+fn leftovers_that_would_be_written_to_answer_no_recovery() {
+    let is_chosen = |case: &Case| {
+        let is_like_the_archive = !case.had_terms && case.was_only_ever_in(Bare)
+            || case.has_earlier_leftovers_with_a_term();
+        is_like_the_archive && !case.after.contains(&Bare)
+    };
     for_each(is_chosen, async |case, site| assert_eq!(site.end_in(Bare).await, None, "{case:?}"));
+}
+
+#[test]
+fn a_copy_from_before_the_metadata_was_rebuilt_is_continued() {
+    for_each(
+        |case| case.before.is_empty() && case.after == [Mounted],
+        async |case, site| {
+            let copy = site.model.bucket.with_objects(|all| all.clone());
+            assert!(site.write(Mounted).await);
+            site.progress = None;
+            assert!(site.write(Mounted).await);
+            site.model.bucket.with_objects(|all| *all = copy);
+            assert_eq!(site.end_in(Mounted).await, None, "{case:?}");
+            assert!(site.write(Mounted).await, "{case:?}");
+            assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
+        },
+    );
+}
+
+#[test]
+fn the_archive_answers_recovery_after_a_crash_in_the_first_round() {
+    for_each(
+        |case| case.was_only_ever_in(Mounted) && case.after == [Bare] && case.crash.is_some(),
+        async |case, site| {
+            assert!(site.write_until(Mounted, case.crash).await);
+            assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
+            site.demand_only_the_mount(case).await;
+        },
+    );
 }
 
 #[test]
@@ -197,4 +262,13 @@ fn an_archive_that_is_mounted_late_takes_over_from_leftovers() {
     for_each(is_chosen, async |_, site| {
         assert!(site.write(Mounted).await, "the archive is disowned")
     });
+}
+
+/// W5500. Such leftovers are an old copy in all but name.
+#[test]
+#[should_panic(expected = "the mount point is written to")]
+fn no_leftovers_count_though_they_have_a_term_and_end_early() {
+    let is_chosen =
+        |case: &Case| case.after == [Mounted] && case.has_earlier_leftovers_with_a_term();
+    for_each(is_chosen, async |case, site| site.demand_only_the_mount(case).await);
 }

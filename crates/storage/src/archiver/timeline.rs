@@ -33,6 +33,34 @@ impl Archiver {
         Ok(Owner { cluster, site, timeline, progress })
     }
 
+    /// Records where a folder ends before its first manifest is published.
+    pub(super) async fn record_beginning(
+        &self,
+        archive: &Archive,
+        manifest: &Manifest,
+    ) -> Result<(), Error> {
+        let is_under_way =
+            self.follows_recorded_round(manifest) || self.duties.lock().unrecorded.is_some();
+        if self.settings.location.is_folder() && !is_under_way {
+            archive.check_term().await?;
+            let begin =
+                |recorded| ArchiveProgress::before(recorded, archive.id().timeline, manifest);
+            let key = self.key(ARCHIVE_PROGRESS_PREFIX);
+            // After a failure, `record_progress` makes up for it.
+            _ = self
+                .store
+                .host
+                .timeout(RECORD_PATIENCE, meta::update(&*self.meta, &key, begin))
+                .await;
+        }
+        Ok(())
+    }
+
+    fn follows_recorded_round(&self, manifest: &Manifest) -> bool {
+        let ManifestId { epoch, round, .. } = manifest.id;
+        self.duties.lock().recorded_round == Some((epoch, round.wrapping_sub(1)))
+    }
+
     /// Records a manifest that has been published to a folder, unless the round before went there too. After a
     /// failure the next round tries again, with the manifest that shows where the folder ended.
     pub(super) async fn record_progress(&self, archive: &Archive, manifest: &Manifest) {
@@ -40,7 +68,7 @@ impl Archiver {
             return;
         }
         let ManifestId { epoch, round, .. } = manifest.id;
-        if self.duties.lock().recorded_round != Some((epoch, round.wrapping_sub(1))) {
+        if !self.follows_recorded_round(manifest) {
             let key = self.key(ARCHIVE_PROGRESS_PREFIX);
             let first =
                 self.duties.lock().unrecorded.get_or_insert_with(|| manifest.clone()).clone();
