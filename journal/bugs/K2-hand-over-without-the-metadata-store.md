@@ -31,6 +31,8 @@ But when it then died and the store returned, no node took over within a minute.
 an old copy of the metadata shows (R13). A claimant could adopt such a cut, but it would then accept an old copy from before a hand-over too, and a rival that
 had claimed meanwhile could record another cut in the same place. A wait that ends by itself would become one for an operator, or a loss, so this was dropped.
 
+If the store comes back empty, the successor puts it back ([W5201](W5201-a-writer-with-three-copies-makes-the-store-an-old-copy.md)).
+
 ## Cost
 There is one new notice and one new field. An older build drops the offer, so it cannot be handed over to. A hand-over
 begins up to 50 ms later, during which commits go on. One is refused while the successor reaches only three copies.

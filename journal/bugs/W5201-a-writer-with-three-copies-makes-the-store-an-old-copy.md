@@ -12,9 +12,10 @@ Once the network was mended, both nodes refused the store as an old copy, and th
 ## Fix
 In part. A claimant that hears three copies of every group now puts the store back too, with the state that it last recorded. It does so after two seconds, and so before the writer whose epoch it has ended.
 The store held that very value, so the result is at worst an old copy. A cut that it has only proposed is left out, since that may have lost to a rival's.
-This also ends the wait when the store is emptied between a successor's claim and its cut, if the successor has not yet given up, which it does after about four seconds without the store.
+This also ends the wait when the store is emptied between a successor's claim and its cut. A claimant gives up after about four seconds without the store. It then keeps its state
+until it sees the store again, and puts it back if that is empty, three copies of every group answer, and none of them has seen anything later.
 
-**Still open:** the claimant has died, has given up, or reaches the store later than the old writer does. The runbook's rebuild is then needed, and nothing is lost.
+**Still open:** the claimant has died, or reaches the store later than the old writer does. The runbook's rebuild is then needed, and nothing is lost.
 Having the old writer raise its epoch would end that, and was rejected: the epoch is one of the signs by which a store from before a successor that did commit is refused (R13).
 
 ## Cost

@@ -325,6 +325,7 @@ impl LeaderDriver<'_> {
         let state = self.leader.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
         if !self.leader.is_open() && waiting > limit + self.claim_took {
+            self.keep_claim_for_the_store();
             return Flow::Break("it cannot reach the metadata store");
         }
         Flow::Continue(())

@@ -8,12 +8,21 @@
 //!
 //! A writer with only three copies, or a claimant, raises no number, so that what it writes is at worst an old copy.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use ledgerline_meta::{self as meta, Put};
-use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VolumeState};
+use ledgerline_protocol::layout::{Members, READ_QUORUM};
+use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
+use ledgerline_protocol::rollback::OldMetadata;
 
 use crate::claim::Registrations;
 use crate::node::{META_RETRY, VolumeNode};
-use crate::volume_key;
+use crate::{reach, volume_key};
+
+/// A claimant leaves an emptied store this long to a writer that storage confirms. It goes before one
+/// that storage does not, as it has ended that one's epoch and would find the store old.
+pub const CLAIMANTS_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 enum Error {
@@ -46,6 +55,37 @@ pub async fn restore(node: &VolumeNode, state: VolumeState, registrations: Regis
             }
         }
         node.host.sleep(backoff.pause(node.host.random())).await;
+    }
+}
+
+/// Puts back what the store had of a claim that was given up, should it come back empty, unless storage
+/// knows of anything later. Ends once the store is seen to have a volume.
+pub async fn if_it_returns_empty(
+    node: Arc<VolumeNode>,
+    state: VolumeState,
+    registrations: Registrations,
+) {
+    let mut was_empty = false;
+    loop {
+        node.host.sleep(CLAIMANTS_WAIT).await;
+        let is_empty = match node.meta.get(VOLUME_KEY).await {
+            Ok(Some(_)) => return,
+            outcome => outcome.is_ok(),
+        };
+        if std::mem::replace(&mut was_empty, is_empty)
+            && is_empty
+            && let Some((answering, seen)) = reach::call_roll(&node).await
+        {
+            let is_heard = |members: &Members| {
+                members.iter().filter(|it| answering.contains(&it.voter.node)).count()
+                    >= READ_QUORUM
+            };
+            if OldMetadata::find(seen.join(node.reader.revision()), &state).is_some() {
+                return;
+            } else if state.layout.groups.iter().all(is_heard) {
+                restore(&node, state.clone(), registrations.clone()).await;
+            }
+        }
     }
 }
 

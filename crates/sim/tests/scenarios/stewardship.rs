@@ -431,20 +431,23 @@ fn a_claimant_puts_an_emptied_store_back_before_the_writer_whose_epoch_it_has_en
 
 #[test]
 fn a_successor_puts_back_a_store_that_is_emptied_between_its_claim_and_its_cut() {
-    play(six_nodes, async |stage| {
-        let (acknowledged, database) =
-            (stage.commit().await, stage.writer().unwrap().database().unwrap());
-        database.host.spawn(async move { _ = database.volume.hand_over(None).await });
-        stage.events.next(Moment::Fences).await.unwrap();
-        // The referee must not take the old store's last answers for the new one's.
-        stage.named("meta").power_off();
-        stage.wait(100 * MILLISECOND).await;
-        empty_the_store(stage);
-        stage.until("the store is put back", || stage.recorded().is_some()).await;
-        stage.commit().await;
-        assert!(stage.is_kept(acknowledged));
-        stage.heal_and_audit().await;
-    });
+    // After the longer outage it has given its claim up.
+    for outage in [100 * MILLISECOND, 30 * SECOND] {
+        play(six_nodes, async |stage| {
+            let (acknowledged, database) =
+                (stage.commit().await, stage.writer().unwrap().database().unwrap());
+            database.host.spawn(async move { _ = database.volume.hand_over(None).await });
+            stage.events.next(Moment::Fences).await.unwrap();
+            // The referee must not take the old store's last answers for the new one's.
+            stage.named("meta").power_off();
+            stage.wait(outage).await;
+            empty_the_store(stage);
+            stage.until("the store is put back", || stage.recorded().is_some()).await;
+            stage.commit().await;
+            assert!(stage.is_kept(acknowledged));
+            stage.heal_and_audit().await;
+        });
+    }
 }
 
 /// A known limit (W5201): only the claimant knew what the store held.

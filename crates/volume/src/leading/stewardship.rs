@@ -10,14 +10,12 @@ use ledgerline_protocol::rebuild;
 use tokio::sync::oneshot;
 
 use super::{Input, LeaderDriver};
-use crate::restore;
+use crate::restore::{self, CLAIMANTS_WAIT};
 
 /// The pause after the store could not be put back. An operator may have emptied it again by then.
 const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(5);
 /// A writer that storage does not confirm leaves an emptied store this long to one that it might.
 const UNCONFIRMED_WAIT: Duration = Duration::from_secs(8);
-/// A claimant goes before that writer, whose epoch it has ended, and would otherwise find the store old.
-const CLAIMANTS_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Restoration {
@@ -68,6 +66,13 @@ impl LeaderDriver<'_> {
             }
             Restoration::Begun => {}
         }
+    }
+
+    /// For a claimant that gives up for want of the store, which may come back empty.
+    pub(super) fn keep_claim_for_the_store(&self) {
+        let (state, registrations) =
+            (self.leader.state().clone(), self.leader.registrations().clone());
+        self.node.host.spawn(restore::if_it_returns_empty(self.node.clone(), state, registrations));
     }
 
     pub(super) fn restore_if_confirmed(&mut self, confirmed: u64) {
