@@ -21,7 +21,8 @@ Before that verdict, a commit waits for its groups by itself, before it is order
 [W5203](W5203-large-commits-together-outrun-their-groups.md)), and is refused if the store is away, or after a minute. Small commits are counted too once the headroom is under 128 MB,
 which is more than the log in flight. Counting them only when it was gone was tried first: four clients with commits of 40 kB used up a small reserve within one tick of the leader.
 
-What the applier takes for a commit is an estimate, and half of the reserve is promised to nobody. That is 128 MB or more, unless the groups are very small.
+Rows may take half of the reserve. The roots of new trees, the catalog and the change log are counted too, and may take an eighth more, so that a `TRUNCATE` or `DELETE` outlasts the inserts.
+Left uncounted, a loop of `CREATE TABLE` stopped all commits. What the applier takes for a commit is an estimate, so the rest is promised to nobody. That is 96 MB or more, unless the groups are very small.
 Should the estimates of the commits in flight fall short by more, as when a run that was built ahead is spoiled, commits wait for the store, and `status` says so.
 
 ## Cost

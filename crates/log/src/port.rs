@@ -177,6 +177,10 @@ pub trait Log: Send + Sync {
     fn usable_pages(&self) -> u64 {
         u64::MAX
     }
+    /// So many more may be promised to work that adds no rows, such as a deletion or a truncation.
+    fn pages_for_upkeep(&self) -> u64 {
+        0
+    }
     /// Asks the volume to grow until so many pages are usable. Returns whether it can record groups.
     fn ask_for_pages(&self, _pages: u64) -> bool {
         false

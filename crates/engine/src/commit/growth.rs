@@ -42,18 +42,37 @@ impl Ledger {
 pub(crate) struct Allowance {
     writer: Arc<Writer>,
     pages: u64,
+    /// How far beyond the usable pages it may go.
+    beyond: u64,
 }
 
 impl Allowance {
     pub fn new(writer: &Arc<Writer>) -> Self {
-        Self { writer: writer.clone(), pages: 0 }
+        Self { writer: writer.clone(), pages: 0, beyond: 0 }
+    }
+
+    /// For work that adds no rows, and so may go on for a while after the rest is refused.
+    pub fn for_upkeep(writer: &Arc<Writer>) -> Self {
+        Self { writer: writer.clone(), pages: 0, beyond: writer.log.pages_for_upkeep() }
+    }
+
+    pub async fn for_commit(
+        writer: &Arc<Writer>,
+        commit: &Commit,
+        client: &Client,
+    ) -> Result<Self> {
+        let (for_rows, for_upkeep) = commit.pages_to_come();
+        let mut allowance = if for_rows > 0 { Self::new(writer) } else { Self::for_upkeep(writer) };
+        let need = Need::Growth((for_rows + for_upkeep) * PAGE_SIZE as u64).unless_dropping(commit);
+        allowance.cover(need.pages(), client).await?;
+        Ok(allowance)
     }
 
     /// Waits until it has at least so many pages.
     pub async fn cover(&mut self, pages: u64, client: &Client) -> Result<()> {
         let began = self.writer.host.now();
         loop {
-            let end = self.writer.log.usable_pages();
+            let end = self.writer.log.usable_pages().saturating_add(self.beyond);
             if self.lacking(pages, end) == 0 {
                 return Ok(());
             }
@@ -133,9 +152,9 @@ impl Writer {
 }
 
 impl Commit {
-    /// Estimates the pages that the applier will take for it, beside those that were logged ahead. A drop
-    /// counts as taking none, and so do a deletion and a few rows of built-in trees.
-    pub fn pages_to_come(&self) -> u64 {
+    /// Estimates the pages that the applier will take for it, beside those that were logged ahead: for its rows,
+    /// and for the built-in trees. Removals count as taking none.
+    fn pages_to_come(&self) -> (u64, u64) {
         let (mut own, mut built_in) = (0, self.change_bytes());
         let mut add = |at: usize| {
             let row = self.writes.row(&self.writes.all()[at]);
@@ -159,7 +178,6 @@ impl Commit {
             }
         }
         let splits = self.large.as_ref().map_or(0, |large| large.leaves_that_may_split);
-        let pages = own.div_ceil(PAGE_SIZE) + built_in / PAGE_SIZE + splits;
-        Need::Growth((pages * PAGE_SIZE) as u64).unless_dropping(self).pages()
+        ((own.div_ceil(PAGE_SIZE) + splits) as u64, built_in.div_ceil(PAGE_SIZE) as u64)
     }
 }

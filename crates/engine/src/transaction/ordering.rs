@@ -164,8 +164,8 @@ impl Transaction {
         let handle = self.writer()?;
         let mut allowance = None;
         if handle.needs_allowance(commit) {
-            let allowance = allowance.insert(Allowance::new(&handle.writer));
-            Box::pin(allowance.cover(commit.pages_to_come(), &self.client)).await?;
+            allowance =
+                Some(Box::pin(Allowance::for_commit(&handle.writer, commit, &self.client)).await?);
         }
         if !handle.has_room() {
             Box::pin(self.client.unless_cancelled(handle.admit())).await??;

@@ -7,7 +7,9 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::rows::MAX_WRITE_BYTES;
-use crate::commit::{Commit, CommitNumber, Need, RowKey, Task, TreeInUse, Writer, Writes};
+use crate::commit::{
+    Allowance, Commit, CommitNumber, Need, RowKey, Task, TreeInUse, Writer, Writes,
+};
 use crate::tree::{Hint, check_stretch, estimate_size, sample_leaves};
 use crate::{Client, Error, LockMode, LockName, Result, Snapshot, Stretch, TreeId, TreeSize};
 
@@ -116,9 +118,12 @@ impl Transaction {
     /// and `drop_tree`.
     pub async fn create_tree(&mut self) -> Result<TreeId> {
         let handle = self.writer()?.clone();
+        let mut root = Allowance::for_upkeep(&handle.writer);
+        Box::pin(root.cover(1, &self.client)).await?;
         self.client.unless_cancelled(handle.admit()).await??;
         let slot = Arc::new(OnceLock::new());
         let number = handle.writer.order_task(Task::CreateTree(slot.clone()), Writes::default())?;
+        root.spend_all(number);
         self.trees.get_or_insert_default().suspects.push(slot.clone());
         self.client.unless_cancelled(handle.progress.applied(number)).await??;
 

@@ -59,7 +59,7 @@ fn reserve(geometry: Geometry) -> u64 {
     (wanted_headroom(geometry) / 4).min(MOST_RESERVE_BYTES / PAGE_SIZE as u64)
 }
 
-/// The part of the reserve that is promised to nobody.
+/// The part of the reserve that is promised to no commit that adds rows.
 fn slack(geometry: Geometry) -> u64 {
     reserve(geometry) / 2
 }
@@ -286,6 +286,11 @@ impl Leader {
     /// The pages that may be promised to commits. The rest is for deletions, and for estimates that were too low.
     pub fn usable_pages(&self) -> u64 {
         capacity(&self.state.layout).saturating_sub(slack(self.state.layout.geometry))
+    }
+
+    /// So many more may be promised to work that adds no rows.
+    pub fn pages_for_upkeep(&self) -> u64 {
+        slack(self.state.layout.geometry) / 4
     }
 
     /// Has the volume grow until so many pages are usable.

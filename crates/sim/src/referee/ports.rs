@@ -155,6 +155,10 @@ impl Log for WatchedLog {
         self.inner.usable_pages()
     }
 
+    fn pages_for_upkeep(&self) -> u64 {
+        self.inner.pages_for_upkeep()
+    }
+
     fn ask_for_pages(&self, pages: u64) -> bool {
         self.inner.ask_for_pages(pages)
     }

@@ -6,7 +6,7 @@ use ledgerline_sim::plan::Plan;
 
 use crate::bulk::{noise, real_limits};
 use crate::client::put;
-use crate::room::{delete, drop_tree, insert, new_tree};
+use crate::room::{begin, delete, drop_tree, insert, new_tree};
 use crate::stage::{SECOND, Stage, play_times};
 
 fn small_groups(plan: &mut Plan) {
@@ -86,6 +86,31 @@ fn commits_of_any_shape_that_together_outrun_the_groups_hold_no_other_up() {
             demand_commits(stage, trees[0]).await;
         });
     }
+}
+
+#[test]
+fn new_trees_that_outrun_the_groups_are_refused_and_only_after_rows_are() {
+    play_times(1, small_groups, async |stage| {
+        let tree = new_tree(stage).await;
+        stage.named("meta").kill();
+        for first in (0..).step_by(40) {
+            if insert(stage, tree, first..first + 40, 1000).await.is_err() {
+                break;
+            }
+        }
+        for made in 0.. {
+            let mut transaction = begin(stage);
+            let create = async {
+                transaction.create_tree().await?;
+                transaction.commit().await?.wait().await
+            };
+            if let Err(error) = answer(stage, create).await {
+                assert!(error == Error::CannotGrow && made > 0);
+                break;
+            }
+        }
+        demand_commits(stage, tree).await;
+    });
 }
 
 #[test]

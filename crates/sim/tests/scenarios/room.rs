@@ -27,7 +27,7 @@ fn smaller_journals(plan: &mut Plan) {
     plan.limits.journal_bytes = 1 << 20;
 }
 
-fn begin(stage: &Stage) -> Transaction {
+pub fn begin(stage: &Stage) -> Transaction {
     engine(&stage.writer().unwrap()).connect(0).begin(Isolation::ReadCommitted)
 }
 

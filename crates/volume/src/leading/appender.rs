@@ -89,6 +89,10 @@ impl Log for Appender {
         self.growth.usable_pages()
     }
 
+    fn pages_for_upkeep(&self) -> u64 {
+        self.growth.pages_for_upkeep()
+    }
+
     fn ask_for_pages(&self, pages: u64) -> bool {
         self.growth.ask_for(pages)
     }

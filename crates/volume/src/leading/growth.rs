@@ -11,6 +11,7 @@ const AMPLE_PAGES: u64 = (128 << 20) / PAGE_SIZE as u64;
 #[derive(Default)]
 pub struct SharedGrowth {
     usable_pages: AtomicU64,
+    pages_for_upkeep: AtomicU64,
     headroom_pages: AtomicU64,
     cannot_record: AtomicBool,
     /// The most usable pages that any commit has waited for.
@@ -21,6 +22,7 @@ impl SharedGrowth {
     pub fn update(&self, leader: &mut Leader, cannot_record: bool) {
         leader.want_usable_pages(self.wanted_pages.load(Relaxed));
         self.usable_pages.store(leader.usable_pages(), Relaxed);
+        self.pages_for_upkeep.store(leader.pages_for_upkeep(), Relaxed);
         self.headroom_pages.store(leader.headroom(), Relaxed);
         self.cannot_record.store(cannot_record, Relaxed);
     }
@@ -35,6 +37,10 @@ impl SharedGrowth {
 
     pub fn usable_pages(&self) -> u64 {
         self.usable_pages.load(Relaxed)
+    }
+
+    pub fn pages_for_upkeep(&self) -> u64 {
+        self.pages_for_upkeep.load(Relaxed)
     }
 
     /// Returns whether groups can be recorded.
