@@ -10,7 +10,7 @@ After the upgrade, `verify` named a generated column of 0.2.0 that has a time in
 `sql/src/ddl/meaning.rs` gives one remedy for defaults and for generated columns.
 
 ## Fix
-None yet. Drop the column, and add it again with an offset in the literal.
+For a generated column the line now says to drop it and add it again.
 
 ## Test
-`checks/known-bugs/W6203-a-generated-column-cannot-be-set-again.py`, which is expected to fail.
+`such_a_generated_column_is_named_until_it_is_added_again`, in `crates/server/tests/server/earlier_builds.rs`.

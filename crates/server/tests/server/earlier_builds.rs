@@ -322,6 +322,18 @@ async fn a_default_that_each_session_reads_in_its_own_zone_is_named_until_it_is_
 }
 
 #[tokio::test]
+async fn such_a_generated_column_is_named_until_it_is_added_again() {
+    let column = "p term GENERATED ALWAYS AS (ROW('2030-01-01 00:00+09', 1)) STORED";
+    let schema =
+        format!("CREATE TYPE term AS (starts timestamptz, n int); CREATE TABLE t ({column})");
+    let node = rewritten(("+09", ""), &schema).await;
+    let found = problems(&node, "t").await;
+    assert!(matches!(&found[..], [only] if only.contains("drop the column")), "{found:?}");
+    ask(&node.client().await, &format!("ALTER TABLE t DROP p; ALTER TABLE t ADD {column}")).await;
+    assert_eq!(problems(&node, "t").await, [""; 0]);
+}
+
+#[tokio::test]
 async fn constraints_and_triggers_that_are_now_refused_are_named() {
     let schema = "CREATE TABLE t (a int, b int, UNIQUE (a, b), FOREIGN KEY (a, b) REFERENCES t (a, b),
             g int GENERATED ALWAYS AS (a) STORED);

@@ -254,8 +254,12 @@ pub(crate) fn bad_definitions(
                     .to_owned()
             }
             Ok((choices, _)) if text.assigned_to.is_some() && choices.has_local_time => {
-                "it has a date or a time that each session reads in its own way; set it again"
-                    .to_owned()
+                let holds_it = |it: &&Column| it.default.as_ref() == Some(text.stored);
+                let remedy = match relation.columns.iter().filter(holds_it).any(|it| it.generated) {
+                    true => "drop the column, and add it again with an offset",
+                    false => "set it again",
+                };
+                format!("it has a date or a time that each session reads in its own way; {remedy}")
             }
             Ok((choices, _)) if choices.casts_unrelated_row => {
                 "it converts a row to an unrelated type, so its dump cannot be restored; \
