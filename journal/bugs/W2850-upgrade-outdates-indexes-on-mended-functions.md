@@ -13,7 +13,8 @@ A new writer compares such an index with its table, and rebuilds it if they diff
 the indexes that reach any `populate_record`, `make_timestamptz`, a SQL function that returns a set of rows, or a partition's row. It follows calls by their spelling.
 
 At first statements went on using these indexes, so a duplicate could enter before the rebuild. Now the volume has a record of those that are still in doubt (`catalog/src/doubts.rs`).
-- Every node plans its queries without such an index. A write or a row lock on its table waits if it is unique, for 30 s at most, and then gets `40001`.
+- Every node plans its queries without such an index. A write to its table waits if it is unique, for 30 s at most, and then gets `40001`; at once, if its transaction's own lock is in the rebuild's way.
+  The rebuild lets foreign keys' checks through. At first it did not, and under load a parent's `DELETE` held it up for the whole 30 s.
 - The record names its epoch, and holds only until a writer of another epoch has written a batch without carrying it on. Release 0.2.0 ignores it, so its terms put every suspect in doubt.
   An ordinary failover carries it on, and costs no wait.
 - If the rebuild of a unique index fails, as for duplicates, its table takes only `DELETE` (`55000`) until the index is rebuilt or dropped.

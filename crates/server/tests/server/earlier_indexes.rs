@@ -22,7 +22,10 @@ async fn upgraded(shape: &str) -> (Node, Transaction) {
     let (engine, volume) = unserved((" + 1000", ""), &schema, |_| {}).await;
     let mut holder = engine.connect(0).begin(Isolation::ReadCommitted);
     for oid in FIRST_USER_OID..FIRST_USER_OID + 30 {
-        holder.lock(LockName::Object(oid.into()), LockMode::RowShare, Wait::Block).await.unwrap();
+        holder
+            .lock(LockName::Object(oid.into()), LockMode::RowExclusive, Wait::Block)
+            .await
+            .unwrap();
     }
     (Node::start(engine, volume, |_| {}), holder)
 }
@@ -57,6 +60,8 @@ async fn until_the_rebuild_queries_keep_off_the_index_and_writes_wait() {
             let message = error.as_db_error().unwrap().message();
             assert!(message.contains("still being checked"), "{sql}: {message}");
         }
+        // A foreign key's check holds such a lock, and its transaction may then wait for the rebuild.
+        ask(&impatient, "RESET lock_timeout; BEGIN; LOCK t IN ROW SHARE MODE").await;
         let duplicate = client.execute("INSERT INTO t VALUES (1)", &[]);
         let (duplicate, ()) = tokio::join!(biased; duplicate, async { drop(holder) });
         assert_eq!(code(duplicate), "23505");

@@ -41,6 +41,9 @@ const CHANGED_BUILTINS: [&str; 13] = [
     "ts_headline",
 ];
 
+/// It keeps out only writers. No foreign key refers to a suspect, so their checks can go on.
+pub(crate) const REBUILD_LOCK: LockMode = LockMode::ShareRowExclusive;
+
 /// An index that may hold what release 0.2.0 computed.
 pub(crate) struct Suspect {
     pub tree: TreeId,
@@ -275,6 +278,6 @@ async fn mend(cx: &mut Context, index: Oid) -> Result<()> {
 
 async fn rebuild(cx: &mut Context, index: Oid) -> Result<()> {
     let Some(table) = cx.catalog.index(index).map(|(table, _)| table.oid) else { return Ok(()) };
-    cx.lock_object(table, LockMode::Exclusive).await?;
+    cx.lock_object(table, REBUILD_LOCK).await?;
     maintenance::rebuild(cx, Item::Index(table, index)).await
 }

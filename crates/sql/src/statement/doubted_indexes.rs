@@ -13,10 +13,10 @@ use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, error};
 
 use crate::Context;
-use crate::ddl::outdated_indexes::{may_be_suspect, suspects};
+use crate::ddl::outdated_indexes::{REBUILD_LOCK, may_be_suspect, suspects};
 
 const POLL: Duration = Duration::from_millis(10);
-/// No search for deadlocks sees this wait, and the rebuild may need a lock that the waiter holds.
+/// No search for deadlocks sees this wait, and the rebuild may wait for one who waits for the waiter.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// What a node knows that the volume's [`Doubts`] do not say.
@@ -32,32 +32,27 @@ pub(crate) struct KnownIndexes {
 pub(crate) struct Candidate {
     oid: Oid,
     tree: TreeId,
-    is_unique: bool,
-    table_lock: LockMode,
-}
-
-impl Candidate {
-    /// One that locks rows waits too, as its transaction would hold up the rebuild and then write.
-    fn is_waited_for(&self) -> bool {
-        self.is_unique && self.table_lock != LockMode::AccessShare
-    }
+    /// The locked table, which may be an ancestor of the index's.
+    table: Oid,
+    /// Whether it is unique, and the statement writes to that table.
+    is_waited_for: bool,
 }
 
 /// Those that are waited for come first.
 pub(super) fn candidates(catalog: &Catalog, locks: &[(Oid, LockMode)]) -> Vec<Candidate> {
     let mut found = Vec::new();
-    for &(oid, table_lock) in locks {
-        for table in catalog.partition_tree(oid) {
-            let indexes = table.indexes().filter(|it| may_be_suspect(table, it));
+    for &(table, mode) in locks {
+        for part in catalog.partition_tree(table) {
+            let indexes = part.indexes().filter(|it| may_be_suspect(part, it));
             found.extend(indexes.map(|it| Candidate {
                 oid: it.oid,
                 tree: it.tree,
-                is_unique: it.unique,
-                table_lock,
+                table,
+                is_waited_for: it.unique && mode >= LockMode::RowExclusive,
             }));
         }
     }
-    found.sort_by_key(|it| !it.is_waited_for());
+    found.sort_by_key(|it| !it.is_waited_for);
     found
 }
 
@@ -102,7 +97,7 @@ impl Context {
         candidates: &[Candidate],
         only_deletes: bool,
     ) -> Result<()> {
-        let guarded = || candidates.iter().take_while(|it| it.is_waited_for());
+        let guarded = || candidates.iter().take_while(|it| it.is_waited_for);
         if guarded().next().is_none() || self.txn.check_writable().is_err() {
             return Ok(());
         }
@@ -110,9 +105,8 @@ impl Context {
         loop {
             let latest = self.txn.latest().sql()?;
             let Doubts { trees, failed, .. } = self.doubts_in(&latest).await?;
-            let adds_entries = |it: &Candidate| it.table_lock > LockMode::RowShare && !only_deletes;
             let stands_in_the_way = |it: &&Candidate| {
-                trees.contains(&it.tree.0) && (!failed.contains(&it.tree.0) || adds_entries(it))
+                trees.contains(&it.tree.0) && !(only_deletes && failed.contains(&it.tree.0))
             };
             let Some(index) = guarded().find(stands_in_the_way) else { return Ok(()) };
             let name = self.catalog.index(index.oid).map(|(_, it)| it.name.clone());
@@ -136,7 +130,9 @@ impl Context {
                 format!("unique index \"{name}\" is still being checked after the upgrade");
             if self.session.settings.lock_timeout.is_some_and(|limit| began.elapsed() > limit) {
                 return Err(error!(LOCK_NOT_AVAILABLE, "{message}"));
-            } else if began.elapsed() > PATIENCE {
+            } else if began.elapsed() > PATIENCE
+                || self.txn.keeps_out(LockName::Object(index.table.into()), REBUILD_LOCK)
+            {
                 let error = error!(SERIALIZATION_FAILURE, "{message}");
                 return Err(error.with_hint("The transaction might succeed if retried."));
             }
