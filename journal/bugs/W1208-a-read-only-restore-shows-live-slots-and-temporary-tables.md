@@ -9,9 +9,9 @@ Found by a model testing the operator's tools.
 `Transaction::cluster` (`engine/src/transaction/change_log.rs`) is `None` off the writer, so `Holders::decode` marked no slot lost. No writer ever drops the tables.
 
 ## Fix
-In part: a node that serves an archive shows every slot as lost. The temporary tables are still listed, as another session's. Leaving them out as the catalog is loaded
-would leave dangling the permanent objects that depend on them, which only a writer can drop.
+A node that serves an archive shows every slot as lost, and leaves the temporary objects out of its catalog.
+If a permanent object depends on one, as a column on a temporary type does, they are all listed as another session's, since only a writer can drop what depends on them.
 
 ## Test
-`a_read_only_restore_shows_the_originals_slots_as_lost` in `crates/ledgerline/tests/cluster/restored.rs`. For the tables,
-`checks/known-bugs/W1208-a-read-only-restore-shows-live-slots-and-temporary-tables.py`, which is expected to fail.
+`a_read_only_restore_shows_the_originals_slots_as_lost` in `crates/ledgerline/tests/cluster/restored.rs`, and
+`a_node_that_serves_an_archive_lists_no_temporary_object` in `crates/server/tests/server/dumps.rs`.

@@ -1,6 +1,8 @@
 //! The committed catalogs that a node's sessions in one database share, and its counter of oids.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use ledgerline_engine::{Snapshot, Transaction};
@@ -28,6 +30,8 @@ pub struct CatalogCache {
     whole_load: tokio::sync::Mutex<()>,
     /// One for all databases. Locked before `versions`.
     pub(crate) oids: Arc<Mutex<Counter>>,
+    /// One for all databases. See [`CatalogCache::hide_temporaries`].
+    hides_temporaries: Arc<AtomicBool>,
     /// One for all databases.
     pub(crate) volume_sizes: Arc<Mutex<VolumeSizes>>,
 }
@@ -55,6 +59,7 @@ impl CatalogCache {
             versions: Mutex::default(),
             whole_load: Default::default(),
             oids: Arc::default(),
+            hides_temporaries: Arc::default(),
             volume_sizes: Arc::default(),
         }
     }
@@ -64,9 +69,16 @@ impl CatalogCache {
         CatalogCache {
             database,
             oids: self.oids.clone(),
+            hides_temporaries: self.hides_temporaries.clone(),
             volume_sizes: self.volume_sizes.clone(),
             ..CatalogCache::new(self.system)
         }
+    }
+
+    /// Call before the first session of a node that serves an archive. The sessions that made its
+    /// temporary objects are gone, and no writer will drop those.
+    pub fn hide_temporaries(&self) {
+        self.hides_temporaries.store(true, Relaxed);
     }
 
     pub fn database(&self) -> DatabaseId {
@@ -169,12 +181,13 @@ impl CatalogCache {
         let mut catalog = match known.as_deref() {
             Some(same) if same.header.generation == header.generation => same.clone(),
             other => {
-                let known = other.unwrap_or(self.system);
+                let hides = self.hides_temporaries.load(Relaxed);
+                let known = other.filter(|_| !hides).unwrap_or(self.system);
                 let loaded =
                     load(txn, &snapshot, (self.database, header), known, self.system).await;
                 self.versions.lock().is_dropped =
                     loaded.as_ref().is_err_and(|error| error.state == state::DATABASE_DROPPED);
-                loaded?
+                if hides { loaded?.without_temporaries() } else { loaded? }
             }
         };
         catalog.origin = Origin::Committed(version);

@@ -161,6 +161,20 @@ impl Catalog {
         }
     }
 
+    /// Leaves out all temporary objects, unless a permanent one depends on any.
+    pub(crate) fn without_temporaries(mut self) -> Catalog {
+        let (temporary, permanent): (Vec<_>, Vec<_>) =
+            self.objects().partition(|it| self.temporary_home(it).is_some());
+        let hidden: Vec<_> = temporary.into_iter().map(Object::oid).collect();
+        let is_hidden = |oid: &Oid| hidden.binary_search(oid).is_ok();
+        if !hidden.is_empty()
+            && !permanent.iter().any(|it| self.references(it).iter().any(is_hidden))
+        {
+            hidden.into_iter().for_each(|oid| self.remove(oid));
+        }
+        self
+    }
+
     /// The temporary schema that an object is, or is in.
     fn temporary_home(&self, object: &Object) -> Option<Oid> {
         Some(object.schema().unwrap_or(object.oid())).filter(|&oid| self.is_temporary(oid))

@@ -88,6 +88,7 @@ impl Server {
         node.site.get_or_init(|| config.site.clone());
         if config.superuser_password_overrides {
             node.archive_superuser.get_or_init(|| config.superuser.name.clone());
+            node.catalogs.hide_temporaries();
         }
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;
         let shared = Arc::new(Shared {

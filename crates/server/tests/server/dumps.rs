@@ -217,3 +217,20 @@ async fn a_replicas_snapshot_does_not_pair_old_rows_with_a_restarted_sequence() 
         assert_eq!(code(dump.batch_execute("TABLE t_id_seq").await), "40001");
     }
 }
+
+#[tokio::test]
+async fn a_node_that_serves_an_archive_lists_no_temporary_object() {
+    let node = Node::writer();
+    let session = node.client().await;
+    let schema = "CREATE TABLE kept (id int PRIMARY KEY);
+        CREATE TEMP TABLE draft (id serial PRIMARY KEY, parent int REFERENCES draft);
+        CREATE TEMP VIEW both_of AS SELECT * FROM kept JOIN draft USING (id)";
+    session.batch_execute(schema).await.unwrap();
+    let archive = Node::start(node.volume.replica(), node.volume.clone(), |config| {
+        config.superuser_password_overrides = true;
+    });
+    let left = "SELECT count(*) FROM pg_class WHERE relpersistence = 't'
+        UNION ALL SELECT count(*) FROM pg_namespace WHERE nspname ~ '^pg_temp'";
+    assert_eq!(ask(&archive.client().await, left).await, "0\n0");
+    assert!(dump("pg_dump", &[], &archive.dsn()).await.contains("kept_pkey"));
+}
