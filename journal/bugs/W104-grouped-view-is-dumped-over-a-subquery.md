@@ -15,7 +15,7 @@ renamed, the table gets a list of aliases in place of the subquery (`ddl/view_gr
 ## Cost
 A view that is restored from such a text has aliases by position, so dropping any of the table's columns is refused while it exists.
 The subquery remains where a star could not be written out: in a view that an earlier build stored, until it is made again, in one
-with an inner star over two columns of one name, and in one with an alias on a join.
+with an inner star over two columns of one name, and in one with an alias on a join. Nothing was tried for those: aliases would let the new column through the star.
 
 ## Test
 The schedule "a view that groups by a primary key is shown over its table" in `crates/server/tests/schedules/stored_sql_under_ddl.txt`.

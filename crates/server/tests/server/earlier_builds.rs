@@ -367,6 +367,18 @@ async fn a_stored_cast_of_a_whole_row_to_an_unrelated_type_still_goes_by_positio
     }
 }
 
+/// Known bug W2504.
+#[tokio::test]
+#[should_panic(expected = "cannot cast type")]
+async fn the_dump_of_such_a_cast_restores() {
+    let schema = "CREATE TABLE pair (x int, y int); CREATE TABLE t (a int, b int);
+        CREATE VIEW v AS SELECT (ROW(a, b)::pair).y FROM t";
+    let node = rewritten(("ROW(a, b)", "t"), schema).await;
+    let client = node.client().await;
+    let shown = ask(&client, "SELECT pg_get_viewdef('v')").await;
+    ask(&client, &format!("CREATE VIEW restored AS {shown}")).await;
+}
+
 /// Its entries hold the ids as numbers, and its function now makes strings of them.
 const INDEX_ON_JSON_OF_IDS: &str = "
     CREATE FUNCTION j(x xid8) RETURNS jsonb IMMUTABLE LANGUAGE sql AS 'SELECT to_jsonb(x::text::int8)';
