@@ -11,7 +11,11 @@ This is what remains of A8 since the fix of W5100. 0.2.0 fails too.
 `wait_for_writer`, in `crates/sql/src/session/timeout.rs`, waits out a failover only when a request arrives. Each later query of that request reaches `Transaction::snapshot_now`, which refuses at once on a late replica.
 
 ## Fix
-None yet. Until then, send each query by itself, or retry the report.
+A statement in the middle of a request now waits for the writer as a request does, if its transaction keeps a snapshot and the replica is half a second behind (`Transaction::outwait_failover`).
+That covers a routine's queries, its expressions and the calls of stable functions. The check of freshness is unchanged, so a late replica still reads nothing.
+
+## Cost
+One more look at the clock for each such statement on a replica.
 
 ## Test
-`checks/known-bugs/W6000-a-failover-ends-a-report-that-is-one-request.py`.
+`a_routine_that_keeps_a_snapshot_on_a_late_replica_waits_for_the_writer_between_its_queries`, in `crates/server/tests/server/roles.rs`.

@@ -12,7 +12,11 @@ By reading: this is a gap in the fix of F4. `judge_progress`, in `crates/protoco
 This voter has all that is durable, since nothing more can become durable without it. It still answers, so `plan_groups` counts it as `Up`.
 
 ## Fix
-None yet. A voter that leaves a shipped batch unacknowledged for long could count as stuck. Until then, stop the node that `status` waits for.
+A voter is also judged if it lacks the oldest batch in flight, once that has waited a second and two other voters of its group have it. If it then gains nothing for five seconds, it counts as stuck, and is replaced as in F4.
+The two others keep a batch that nobody can take, or a stall of the whole network, from counting against anyone.
+
+## Cost
+A voter that needs longer than that for one batch, while commits wait for it, may be replaced needlessly. That costs a copy, and the patience doubles with each verdict.
 
 ## Test
-`checks/known-bugs/W6003-a-voter-that-gets-no-log-is-never-replaced.py`.
+`a_voter_that_answers_and_gets_no_log_is_replaced_when_commits_need_it`, in `crates/sim/tests/scenarios/slow_links.rs`.
