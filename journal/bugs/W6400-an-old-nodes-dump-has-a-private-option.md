@@ -11,7 +11,7 @@ The writer ran this release, and a replica 0.2.0. After the detach of a partitio
 Only this release hides that option.
 
 ## Fix
-None yet. Dump an upgraded node, or delete the option from the dump.
+`CREATE TABLE` passes over that option, so the dump restores on this release. Nothing can change what 0.2.0 prints, so for any other server, dump an upgraded node.
 
 ## Test
-`checks/known-bugs/W6400-an-old-nodes-dump-has-a-private-option.py`, which is expected to fail. It needs a build of 0.2.0.
+`a_detached_table_as_an_earlier_release_dumps_it_restores`, in `crates/server/tests/server/earlier_rows.rs`.

@@ -142,3 +142,11 @@ async fn a_view_as_an_earlier_release_dumps_it_takes_writes() {
     client.batch_execute(dump).await.unwrap();
     assert_eq!(ask(&client, "INSERT INTO v VALUES (1) RETURNING id").await, "1");
 }
+
+#[tokio::test]
+async fn a_detached_table_as_an_earlier_release_dumps_it_restores() {
+    let node = Node::writer();
+    let dump = "CREATE TABLE t (id int) WITH (detached_from='16404', fillfactor='50', detached_from='16400');
+        SELECT reloptions FROM pg_class WHERE relname = 't'";
+    assert_eq!(ask(&node.client().await, dump).await, "{fillfactor=50}");
+}
