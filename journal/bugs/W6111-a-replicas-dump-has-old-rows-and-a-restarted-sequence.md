@@ -9,8 +9,8 @@ Found by a model testing import, streams and dumps.
 `position` in `sql/src/sequence.rs` reads the newest counter, though a restart has replaced the snapshot's, while the table is read as of the snapshot. A replica's locks do not hold the writer back.
 
 ## Fix
-Above `READ COMMITTED`, reading a sequence fails with `40001` if it was restarted since the snapshot and its table was emptied too, so the dump fails.
-The earlier position cannot be shown, as its counter is gone.
+If a sequence's table was emptied since the snapshot, reading the sequence gives the further of its position now and the one logged in the snapshot. So the dump succeeds, and is past its rows.
+The first fix failed with `40001` instead. That also failed reports on `pg_sequences` (W6502), and missed `setval` (W6503).
 
 ## Test
 `a_replicas_snapshot_does_not_pair_old_rows_with_a_restarted_sequence`, in `crates/server/tests/server/dumps.rs`.

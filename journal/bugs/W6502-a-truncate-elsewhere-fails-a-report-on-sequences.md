@@ -9,7 +9,7 @@ On the writer, a read-only `REPEATABLE READ` transaction got `40001` from `pg_se
 `sequences` in `sql/src/pg_catalog/summaries.rs` calls `position` for every sequence, and since W6111 `confirm_not_restarted` in `sql/src/sequence.rs` fails for any of them.
 
 ## Fix
-None yet. Retry, or read the sequence by its name.
+Nothing fails any more: see [W6111](W6111-a-replicas-dump-has-old-rows-and-a-restarted-sequence.md). `pg_sequences` shows the newest positions, as before.
 
 ## Test
-`checks/known-bugs/W6502-a-truncate-elsewhere-fails-a-report-on-sequences.py`, which is expected to fail.
+`a_replicas_snapshot_does_not_pair_old_rows_with_a_restarted_sequence`, in `crates/server/tests/server/dumps.rs`.

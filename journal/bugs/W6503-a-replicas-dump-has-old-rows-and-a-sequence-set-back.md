@@ -9,7 +9,7 @@ Found by a model testing the fixes of W2850 and W6111.
 `confirm_not_restarted` in `sql/src/sequence.rs` looks at the table only if the sequence has another counter, and `setval` keeps the counter.
 
 ## Fix
-None yet. Dump the writer, or set the sequences past their columns after a restore.
+The rule of [W6111](W6111-a-replicas-dump-has-old-rows-and-a-restarted-sequence.md) now goes by the table alone.
 
 ## Test
-`checks/known-bugs/W6503-a-replicas-dump-has-old-rows-and-a-sequence-set-back.py`, which is expected to fail.
+`a_replicas_snapshot_does_not_pair_old_rows_with_a_restarted_sequence`, in `crates/server/tests/server/dumps.rs`.

@@ -47,9 +47,6 @@ async fn read_position(cx: &mut Context, oid: Oid, is_shown: bool) -> Result<Opt
         let Some(sequence) = relation.as_ref().and_then(|it| it.sequence()) else {
             return Ok(None);
         };
-        if cx.txn.keeps_snapshot() {
-            confirm_not_restarted(cx, oid, sequence).await?;
-        }
         // `ALTER SEQUENCE` replaces the counter, and may commit at any moment. So one that is missing
         // was never used only if the sequence still names it afterwards.
         if missing.replace(sequence.counter) == Some(sequence.counter) {
@@ -65,23 +62,31 @@ async fn read_position(cx: &mut Context, oid: Oid, is_shown: bool) -> Result<Opt
     }
 }
 
-/// Fails with 40001 if the sequence was restarted with a table whose earlier rows the snapshot still has.
-/// A dump would hold those rows, and a sequence that gives their ids again.
-async fn confirm_not_restarted(cx: &mut Context, oid: Oid, now: &Sequence) -> Result<()> {
+/// What reading a sequence as a table shows. If its own table was emptied since the snapshot, which still
+/// has the earlier rows, it is no earlier than then. Otherwise a dump could give those rows' ids again.
+pub(crate) async fn position_beside_rows(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
+    let Some(now) = shown_position(cx, oid).await? else { return Ok(None) };
     let catalog = cx.catalog.clone();
-    let seen = catalog.relation(oid).and_then(|it| it.sequence());
-    let Some((table, _)) = seen.filter(|it| it.counter != now.counter).and_then(|it| it.owned_by)
-    else {
-        return Ok(());
+    let seen =
+        catalog.relation(oid).and_then(|it| it.sequence()).filter(|_| cx.txn.keeps_snapshot());
+    let Some((seen, (table, _))) = seen.and_then(|it| Some((it, it.owned_by?))) else {
+        return Ok(Some(now));
     };
     let tree = |it: &Relation| it.table().map(|table| table.tree);
     for old in catalog.partition_tree(table) {
         let new = catalog.newest_relation(&mut cx.txn, old.oid).await?;
         if new.is_some_and(|new| tree(&new) != tree(old)) {
-            return Err(altered_concurrently());
+            let snapshot = cx.txn.statement().sql()?;
+            let then = cx.txn.counter_in(&snapshot, seen.counter).await.sql()?;
+            let progress = |it: &Counter| {
+                (i128::from(it.last) * i128::from(seen.increment.signum()), it.called)
+            };
+            return Ok([then.unwrap_or(first_position(seen)), now]
+                .into_iter()
+                .max_by_key(progress));
         }
     }
-    Ok(())
+    Ok(Some(now))
 }
 
 /// Locks a sequence against `ALTER` and `DROP`, and returns its definition as of then.

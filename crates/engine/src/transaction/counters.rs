@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::Transaction;
 use crate::commit::{Commit, CommitNumber, RowKey, Writer, Writes};
 use crate::tree::Hint;
-use crate::{Padded, Result, TreeId};
+use crate::{Padded, Result, Snapshot, TreeId};
 
 /// A failover skips at most the steps logged ahead. They double with use, between these. From the
 /// second on, the next stride is logged a whole stride early, so that nobody waits for it.
@@ -206,6 +206,14 @@ impl Transaction {
         }
         let (stored, returned) = self.read_stored(id).await?;
         Ok(returned.map(|it| it.ahead).or(stored))
+    }
+
+    /// Reads what was logged of a counter in a snapshot. No row of that has drawn a later value.
+    pub async fn counter_in(&mut self, snapshot: &Snapshot, id: u64) -> Result<Option<Counter>> {
+        let stored = self.get(snapshot, TreeId::COUNTERS, &id.to_be_bytes()).await?;
+        let decode =
+            |bytes: &[u8]| Counter::decode(bytes).map(|it| it.0).ok_or(Malformed("counter"));
+        Ok(stored.as_deref().map(decode).transpose()?)
     }
 
     /// Deletes a counter when the transaction commits. The id must not be used again.

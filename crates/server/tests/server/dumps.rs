@@ -205,16 +205,22 @@ async fn a_role_that_a_literal_names_is_dropped_only_after_its_dependents() {
 #[tokio::test]
 async fn a_replicas_snapshot_does_not_pair_old_rows_with_a_restarted_sequence() {
     for shape in ["", "PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF t DEFAULT"] {
-        let node = Node::writer();
-        let (writer, replica) = (node.client().await, node.replica());
-        let schema = format!("CREATE TABLE t (id serial) {shape}; INSERT INTO t DEFAULT VALUES");
-        writer.batch_execute(&schema).await.unwrap();
-        let dump = replica.client().await;
-        dump.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t").await.unwrap();
-        writer.batch_execute("ALTER SEQUENCE t_id_seq CACHE 2").await.unwrap();
-        dump.batch_execute("TABLE t_id_seq").await.unwrap();
-        writer.batch_execute("TRUNCATE t RESTART IDENTITY").await.unwrap();
-        assert_eq!(code(dump.batch_execute("TABLE t_id_seq").await), "40001");
+        for restart in ["RESTART IDENTITY", "; SELECT setval('t_id_seq', 1, false)"] {
+            let node = Node::writer();
+            let (writer, replica) = (node.client().await, node.replica());
+            let schema = format!(
+                "CREATE TABLE t (id serial, n int) {shape}; INSERT INTO t (n) SELECT generate_series(1, 100)"
+            );
+            writer.batch_execute(&schema).await.unwrap();
+            let dump = replica.client().await;
+            dump.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t").await.unwrap();
+            writer.batch_execute(&format!("TRUNCATE t {restart}")).await.unwrap();
+            let is_past =
+                "SELECT is_called AND last_value >= (SELECT max(id) FROM t) FROM t_id_seq";
+            assert_eq!(ask(&dump, is_past).await, "t", "{restart}");
+            assert_eq!(ask(&dump, "SELECT count(*) FROM pg_sequences").await, "1");
+            assert_eq!(ask(&dump, "COMMIT; SELECT last_value FROM t_id_seq").await, "1");
+        }
     }
 }
 
