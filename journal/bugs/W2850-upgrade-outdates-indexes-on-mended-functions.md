@@ -16,8 +16,8 @@ At first statements went on using these indexes, so a duplicate could enter befo
 - Every node plans its queries without such an index. A write to its table waits if it is unique, for 30 s at most, and then gets `40001`; at once, if its transaction's own lock is in the rebuild's way.
   The rebuild lets foreign keys' checks through. At first it did not, and under load a parent's `DELETE` held it up for the whole 30 s.
 - The record names its epoch, and holds only until a writer of another epoch has written a batch without carrying it on. Release 0.2.0 ignores it, so its terms put every suspect in doubt.
-  An ordinary failover carries it on, and costs no wait.
-- If the rebuild of a unique index fails, as for duplicates, its table takes only `DELETE` (`55000`) until the index is rebuilt or dropped.
+  An ordinary failover carries it on, and costs no wait. On a volume that this release has made it holds for good.
+- If the rebuild of a unique index finds duplicates, its table takes only `DELETE` (`55000`) until the index is rebuilt or dropped. After any other failure the writer only warns (W6500).
 
 | Dropped | Why |
 |---|---|
@@ -27,10 +27,10 @@ At first statements went on using these indexes, so a duplicate could enter befo
 | Write the record at every takeover | A volume without such an index would commit when nothing was asked of it. |
 
 **Costs.** Once in an upgrade, and on a new replica while the writer is old, those searches read the whole table, and writes wait for a unique index.
-A writer that dies before it has carried the record on makes its successor do that again. Each takeover still checks those tables in the background.
+A writer that dies before it has carried the record on makes its successor do that again.
 A statement on a table with an index on a user's function, or on a partition with any expression in an index, reads one more row.
 
-An index that calls one polymorphic function on two types of one value is left to `verify`. So is one that a new database copies from its template before the rebuild, until the next takeover.
+An index that calls one polymorphic function on two types of one value is left to `verify`. So is one that a new database copies from its template before the rebuild.
 Nodes of 0.2.0 cannot use the rebuilt index, which is [W6200](W6200-an-old-node-misses-rows-of-a-rebuilt-index.md).
 
 ## Test

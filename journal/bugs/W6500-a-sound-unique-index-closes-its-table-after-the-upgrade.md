@@ -10,7 +10,8 @@ The same came of a function that reads a custom setting, or that the table's own
 `mend` in `sql/src/ddl/outdated_indexes.rs` runs in `Session::in_background`, which has none of the database's or roles' settings. `IndexUpkeep::step` records any lasting error of the comparison as a failed rebuild.
 
 ## Fix
-None yet. Run `REINDEX` from a session with the application's settings, or first give the function a `SET search_path`.
+The comparison has the settings that are stored for the database and the table's owner, as a subscription has. Only duplicates close a table now.
+After any other lasting error, or eight passing ones, the writer warns, the index is used as before, and `verify` must judge it.
 
 ## Test
-`checks/known-bugs/W6500-a-sound-unique-index-closes-its-table-after-the-upgrade.py`, which is expected to fail.
+`a_sound_index_that_rests_on_settings_stays_unique_and_takes_writes`, in `crates/server/tests/server/earlier_indexes.rs`.

@@ -9,7 +9,8 @@ On a volume that was never upgraded, a restart made a search miss its row and a 
 `IndexUpkeep::step` in `sql/src/ddl/outdated_indexes.rs` compares every suspect at each takeover, even one that the record clears. It does so without the database's settings, and rebuilds what differs.
 
 ## Fix
-None yet. Name the zone in the function, and then run `REINDEX`.
+A writer compares only the indexes that are in doubt, so none on a volume that this release has made, and each once in an upgrade. It then has the stored settings.
+A function that is declared immutable, and reads a time zone that only its clients set, is still computed without it that once.
 
 ## Test
-`checks/known-bugs/W6501-a-restart-rebuilds-an-index-in-another-time-zone.py`, which is expected to fail.
+`a_sound_index_that_rests_on_settings_stays_unique_and_takes_writes`, in `crates/server/tests/server/earlier_indexes.rs`.

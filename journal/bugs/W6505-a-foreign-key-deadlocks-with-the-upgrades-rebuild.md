@@ -10,7 +10,7 @@ A cascading delete or update did the same.
 `meet` in `sql/src/exec/modify/foreign_key.rs` locks the child before its statement reaches `wait_for_doubted`. The rebuild waits for that lock, and no search for deadlocks sees the other wait.
 
 ## Fix
-None yet. Retry, or hold back changes to parents' keys until the indexes are rebuilt.
+The rebuild keeps out only writers, so a foreign key's check neither waits for it nor holds it up. A transaction whose own lock is in its way gets `40001` at once.
 
 ## Test
-`checks/known-bugs/W6505-a-foreign-key-deadlocks-with-the-upgrades-rebuild.py`, which is expected to fail.
+`until_the_rebuild_queries_keep_off_the_index_and_writes_wait`, in `crates/server/tests/server/earlier_indexes.rs`.

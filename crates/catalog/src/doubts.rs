@@ -15,9 +15,10 @@ use crate::encoding::{decode, encode};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Doubts {
-    pub epoch: Epoch,
+    /// `None` on a volume that this release has made, which no earlier one writes. It then holds for good.
+    pub epoch: Option<Epoch>,
     pub trees: Vec<u64>,
-    /// Those of `trees` that could not be rebuilt.
+    /// Those of `trees` whose tables have duplicates.
     pub failed: Vec<u64>,
 }
 
@@ -25,7 +26,7 @@ impl Doubts {
     /// Its key among the slots.
     pub const KEY: &[u8] = &[0, 1];
 
-    pub fn none(epoch: Epoch) -> Doubts {
+    pub fn none(epoch: Option<Epoch>) -> Doubts {
         Doubts { epoch, trees: Vec::new(), failed: Vec::new() }
     }
 
@@ -34,7 +35,7 @@ impl Doubts {
         let stored = txn.get(snapshot, TreeId::SLOTS, Self::KEY).await.sql()?;
         let record: Option<Doubts> = stored.as_deref().map(decode).transpose()?;
         let epochs = [txn.epoch(), txn.previous_epoch(), Some(snapshot.batch().epoch())];
-        Ok(record.filter(|it| epochs.contains(&Some(it.epoch))))
+        Ok(record.filter(|it| it.epoch.is_none() || epochs.contains(&it.epoch)))
     }
 
     pub async fn write(&self, txn: &mut Transaction) -> Result<()> {

@@ -460,7 +460,7 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
     {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
     }
-    crate::Doubts::none(txn.epoch().unwrap_or_default()).write(&mut txn).await?;
+    crate::Doubts::none(None).write(&mut txn).await?;
     txn.commit().await.sql()?.wait().await.sql()
 }
 

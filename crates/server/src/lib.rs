@@ -297,8 +297,9 @@ impl Shared {
         loop {
             pause = if self.node.engine.role() != Role::Writer {
                 BOOTSTRAP_POLL
-            } else if let Err(error) =
-                definitions.step(&self.node).await.and(indexes.step(&self.node, report).await)
+            } else if let Err(error) = (indexes.carry_on(&self.node).await)
+                .and(definitions.step(&self.node).await)
+                .and(indexes.step(&self.node, report).await)
             {
                 tracing::debug!(%error, "what an earlier release stored could not be mended yet");
                 LONGEST_PAUSE.min(pause * 2)

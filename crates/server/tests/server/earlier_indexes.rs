@@ -85,23 +85,56 @@ async fn a_checked_index_stays_in_use_after_a_failover() {
     assert!(searches_index(&successor.client().await).await);
 }
 
+/// Commits in a term without a server, as release 0.2.0 does, or a writer that dies at once.
+async fn write_without_a_record(node: &Node) {
+    let engine = node.volume.writer();
+    let mut write = engine.connect(0).begin(Isolation::ReadCommitted);
+    write.create_tree().await.unwrap();
+    write.commit().await.unwrap().wait().await.unwrap();
+}
+
 #[tokio::test]
 async fn a_writer_that_leaves_no_record_puts_the_index_in_doubt_again() {
+    let (node, _) = upgraded("").await;
+    let replica = node.replica();
+    let client = replica.client().await;
+    until(async || searches_index(&client).await).await;
+    write_without_a_record(&node).await;
+    assert!(!searches_index(&client).await);
+    node.volume.promote(&node.engine);
+    until(async || searches_index(&client).await).await;
+}
+
+#[tokio::test]
+async fn a_volume_that_this_release_has_made_is_never_in_doubt() {
     let node = Node::writer();
     let schema = format!("{DUE}; CREATE TABLE t (n int); CREATE UNIQUE INDEX ON t (due(n))");
     ask(&node.client().await, &schema).await;
     let replica = node.replica();
-    let client = replica.client().await;
-    assert!(searches_index(&client).await);
+    write_without_a_record(&node).await;
+    assert!(searches_index(&replica.client().await).await);
+}
 
-    // An engine without a server stands for release 0.2.0.
-    let earlier = node.volume.writer();
-    let mut write = earlier.connect(0).begin(Isolation::ReadCommitted);
-    write.create_tree().await.unwrap();
-    write.commit().await.unwrap().wait().await.unwrap();
-    assert!(!searches_index(&client).await);
-    node.volume.promote(&node.engine);
-    until(async || searches_index(&client).await).await;
+#[tokio::test]
+async fn a_sound_index_that_rests_on_settings_stays_unique_and_takes_writes() {
+    // The first is stored for the database, and only a client has the second.
+    for (stored, own, part) in [
+        ("TimeZone = 'Asia/Tokyo'", "TimeZone = 'Asia/Tokyo'", "0"),
+        ("app.other = 0", "app.year = 0", "current_setting('app.year')::int"),
+    ] {
+        let schema = format!(
+            "ALTER DATABASE ledgerline SET {stored}; SET {own};
+             CREATE FUNCTION due(n int) RETURNS timestamptz IMMUTABLE LANGUAGE plpgsql
+                 AS $$ BEGIN RETURN make_timestamptz(n + {part}, 1, 1, 0, 0, 0); END $$;
+             CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE UNIQUE INDEX ON t (due(n))"
+        );
+        let node = rewritten(("", ""), &schema).await;
+        let client = node.client().await;
+        ask(&client, &format!("SET {own}")).await;
+        assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (1)").await), "23505", "{own}");
+        ask(&client, "INSERT INTO t VALUES (2)").await;
+        until(async || searches_index(&client).await).await;
+    }
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! Rebuilding the indexes whose entries an earlier release computed in another way.
 //!
 //! The catalog does not say which release wrote an entry, and an earlier one may be the writer again
-//! during an upgrade. So each new writer compares the few indexes that could be affected with their tables.
-//! Unless the last writer has left [`Doubts`] that clear them, statements keep off them until then
+//! during an upgrade. So a new writer compares the few indexes that could be affected with their tables,
+//! unless the volume's [`Doubts`] clear them. Statements keep off them until then
 //! (`statement/doubted_indexes.rs`).
 
 use std::cell::LazyCell;
@@ -15,7 +15,7 @@ use ledgerline_catalog::{
 };
 use ledgerline_engine::{Isolation, LockMode};
 use ledgerline_log::Epoch;
-use ledgerline_value::{Result, SqlError, Type};
+use ledgerline_value::{Result, SqlError, Type, state};
 
 use super::dependency::Item;
 use super::stored_sql::takes_whole_row;
@@ -41,6 +41,9 @@ const CHANGED_BUILTINS: [&str; 13] = [
     "ts_headline",
 ];
 
+/// So often an error that may pass keeps an index in doubt.
+const ATTEMPTS: u32 = 8;
+
 /// It keeps out only writers. No foreign key refers to a suspect, so their checks can go on.
 pub(crate) const REBUILD_LOCK: LockMode = LockMode::ShareRowExclusive;
 
@@ -56,13 +59,28 @@ pub(crate) struct Suspect {
 /// How far a node has come with the suspects.
 #[derive(Default)]
 pub struct IndexUpkeep {
-    /// The term and the catalog's version at the last step.
-    seen: Option<(Epoch, u64)>,
-    /// The term in which all have been compared, and whether any was left in doubt.
-    compared: Option<(Epoch, bool)>,
+    /// The term that the other fields speak of.
+    term: Option<Epoch>,
+    /// The catalog's version at the last step.
+    seen: Option<u64>,
+    /// Whether the volume's record holds in this term, and leaves nothing in doubt.
+    is_settled: bool,
+    is_compared: bool,
+    failed_steps: u32,
 }
 
 impl IndexUpkeep {
+    /// Brings the last writer's record into this term. Call it first, as a successor cannot.
+    pub async fn carry_on(&mut self, node: &SharedState) -> Result<()> {
+        let (epoch, _) = term_and_version(node)?;
+        if self.term != Some(epoch) {
+            let is_settled = is_recorded(node).await?
+                && record(node, epoch, &[], |_| false, None).await?.is_empty();
+            *self = IndexUpkeep { term: Some(epoch), is_settled, ..IndexUpkeep::default() };
+        }
+        Ok(())
+    }
+
     /// Call now and then on the writer. It `report`s each index that cannot be rebuilt.
     pub async fn step(
         &mut self,
@@ -70,45 +88,55 @@ impl IndexUpkeep {
         report: fn(&str, &SqlError),
     ) -> Result<()> {
         let (epoch, version) = term_and_version(node)?;
-        if self.seen == Some((epoch, version)) || self.compared == Some((epoch, false)) {
+        if self.term != Some(epoch) || self.is_settled || self.seen == Some(version) {
             return Ok(());
         }
         let (suspects, has_candidates) = all_suspects(node).await?;
         let trees: Vec<_> = suspects.iter().map(|it| it.tree.0).collect();
         let was_clean = *node.indexes.clean_term.lock() == Some(epoch);
-        let is_compared = was_clean || self.compared.is_some_and(|(term, _)| term == epoch);
         if suspects.is_empty() {
             *node.indexes.clean_term.lock() = Some(epoch);
         }
         // A takeover commits nothing until the volume has a use for the record.
-        if has_candidates || is_recorded(node, epoch).await? {
+        if has_candidates || is_recorded(node).await? {
             let doubted = if was_clean { &[] } else { &trees[..] };
             let mut left = record(node, epoch, doubted, |it| !trees.contains(&it), None).await?;
             let mut outcome = Ok(());
-            for suspect in suspects.iter().filter(|_| !is_compared) {
-                let Suspect { tree, database, oid, name, .. } = suspect;
-                let mended = mend(&mut Session::in_background(node, *database).cx, *oid).await;
-                match mended {
-                    Ok(()) => left = record(node, epoch, doubted, |it| it == tree.0, None).await?,
-                    Err(error) if meaning::is_passing(&error) => outcome = Err(error),
+            for Suspect { tree, database, oid, name, .. } in &suspects {
+                if self.is_compared || !left.contains(&tree.0) {
+                    continue;
+                }
+                let mut has_duplicates = false;
+                match mend(&mut Session::in_background(node, *database).cx, *oid).await {
+                    Ok(()) => {}
+                    Err(error) if meaning::is_passing(&error) && self.failed_steps < ATTEMPTS => {
+                        outcome = Err(error);
+                        continue;
+                    }
+                    // Any other error may come of this session, which is no client's. It must not
+                    // close the table of a sound index.
                     Err(error) => {
                         report(name, &error);
-                        left = record(node, epoch, doubted, |_| false, Some(tree.0)).await?;
+                        has_duplicates = error.state == state::UNIQUE_VIOLATION;
                     }
                 }
+                let is_cleared = |it| it == tree.0 && !has_duplicates;
+                left = record(node, epoch, doubted, is_cleared, has_duplicates.then_some(tree.0))
+                    .await?;
             }
+            self.failed_steps += u32::from(outcome.is_err());
             outcome?;
-            self.compared = Some((epoch, left));
+            (self.is_compared, self.is_settled) = (true, left.is_empty());
         }
-        self.seen = Some((epoch, version));
+        self.seen = Some(version);
         Ok(())
     }
 }
 
-async fn is_recorded(node: &SharedState, epoch: Epoch) -> Result<bool> {
+async fn is_recorded(node: &SharedState) -> Result<bool> {
     let mut txn = node.engine.connect(0).begin(Isolation::ReadCommitted);
     let latest = txn.latest().sql()?;
-    Ok(Doubts::read(&mut txn, &latest).await?.is_some_and(|it| it.epoch == epoch))
+    Ok(Doubts::read(&mut txn, &latest).await?.is_some())
 }
 
 pub(super) fn term_and_version(node: &SharedState) -> Result<(Epoch, u64)> {
@@ -117,7 +145,7 @@ pub(super) fn term_and_version(node: &SharedState) -> Result<(Epoch, u64)> {
     Ok((txn.epoch().unwrap_or_default(), txn.catalog_version()))
 }
 
-/// Brings the volume's record into the term `epoch`, and says whether any index is left in doubt.
+/// Brings the volume's record into the term `epoch`, and returns the trees that are left in doubt.
 /// If no record holds, the `doubted` trees begin one.
 async fn record(
     node: &SharedState,
@@ -125,15 +153,16 @@ async fn record(
     doubted: &[u64],
     is_cleared: impl Fn(u64) -> bool,
     failed: Option<u64>,
-) -> Result<bool> {
+) -> Result<Vec<u64>> {
     let mut txn = node.engine.connect(0).begin(Isolation::ReadCommitted);
     if txn.epoch() != Some(epoch) {
         return Err(ledgerline_engine::Error::Deposed).sql();
     }
     let latest = txn.latest().sql()?;
     let stored = Doubts::read(&mut txn, &latest).await?;
-    let fresh = || Doubts { trees: doubted.to_vec(), ..Doubts::none(epoch) };
-    let mut doubts = Doubts { epoch, ..stored.clone().unwrap_or_else(fresh) };
+    let fresh = || Doubts { trees: doubted.to_vec(), ..Doubts::none(Some(epoch)) };
+    let mut doubts = stored.clone().unwrap_or_else(fresh);
+    doubts.epoch = doubts.epoch.and(Some(epoch));
     doubts.trees.retain(|tree| !is_cleared(*tree));
     doubts.failed.extend(failed.filter(|tree| !doubts.failed.contains(tree)));
     doubts.failed.retain(|tree| doubts.trees.contains(tree));
@@ -141,7 +170,7 @@ async fn record(
         doubts.write(&mut txn).await?;
         txn.commit().await.sql()?.wait().await.sql()?;
     }
-    Ok(!doubts.trees.is_empty())
+    Ok(doubts.trees)
 }
 
 /// The unique ones come first, since writes wait for them. Also says whether any index [`may_be_suspect`].
@@ -268,6 +297,10 @@ fn words(text: &str) -> impl Iterator<Item = String> {
 }
 
 async fn mend(cx: &mut Context, index: Oid) -> Result<()> {
+    let catalog = newest_catalog(cx).await?;
+    let Some((table, _)) = catalog.index(index) else { return Ok(()) };
+    cx.catalog = catalog.clone();
+    cx.take_settings_for_rules(table);
     if !verify::finds_fault_in(cx, index).await? {
         return Ok(());
     }

@@ -10,6 +10,7 @@ use ledgerline_planner::{RuleUse, has_rights_of, role_for_rules};
 use ledgerline_value::{Result, bail};
 
 use super::Interrupt;
+use super::login::stored_settings;
 use super::settings::table;
 use crate::Context;
 
@@ -21,6 +22,26 @@ impl Context {
         work: impl AsyncFnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
         self.as_owner(role_for_rules(self.plan_env(), table, RuleUse::Maintenance), work).await
+    }
+
+    /// Gives a session of the node's own the stored settings that shape the values of `table`'s rules, as
+    /// its owner's sessions have them. The search path is taken only as a subscription takes it.
+    pub(crate) fn take_settings_for_rules(&mut self, table: &Relation) {
+        let catalog = self.catalog.clone();
+        let Some(owner) = catalog.role(table.owner) else { return };
+        let role = role_for_rules(self.plan_env(), table, RuleUse::Maintenance);
+        let takes_path = has_rights_of(&catalog, catalog.database().owner, role);
+        for (name, value) in stored_settings(catalog.database(), owner) {
+            if table::shapes_values(name)
+                && (takes_path || !name.eq_ignore_ascii_case("search_path"))
+            {
+                // A login goes on too if a stored value is no longer accepted.
+                self.session.settings.set(name, Some(value), false).ok();
+            }
+        }
+        self.session.settings.finish_login();
+        self.apply_settings();
+        self.resolve_path();
     }
 
     /// Call before following any of `target`'s rules. A client's session keeps its own role, but a

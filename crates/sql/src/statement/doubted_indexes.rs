@@ -59,7 +59,7 @@ pub(super) fn candidates(catalog: &Catalog, locks: &[(Oid, LockMode)]) -> Vec<Ca
 impl Context {
     async fn doubts_in(&mut self, snapshot: &Snapshot) -> Result<Doubts> {
         let node = Arc::clone(&self.session.node);
-        let mut doubts = Doubts::none(snapshot.batch().epoch());
+        let mut doubts = Doubts::none(None);
         if self.txn.epoch().is_some() && self.txn.epoch() == *node.indexes.clean_term.lock() {
             return Ok(doubts);
         }
