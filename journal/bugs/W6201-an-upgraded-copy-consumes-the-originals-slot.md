@@ -11,7 +11,8 @@ They ran. The original never got the row that the copy took, and its subscriptio
 B12's entry says so, but the guide, the changelog and the known issues do not.
 
 ## Fix
-None yet. Keep such a copy from reaching the source, or rehearse on a restore.
+None was tried. The volume of 0.2.0 has no trace of its site, so its first start on this release reads the same there in the original and in the copy.
+Stopping every subscription at the upgrade would stop the original's too. Keep such a copy from reaching the source, or rehearse on a restore.
 
 ## Test
 `checks/known-bugs/W6201-an-upgraded-copy-consumes-the-originals-slot.py`, which is expected to fail.
