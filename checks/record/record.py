@@ -17,7 +17,7 @@ import strikes
 from events import Log
 from fleet import Fleet, until
 from network import enter_own_namespaces
-from workload import canceller, crowd, databases, ddl, family, listener, marker, owner, reader, stream, transfers, turns
+from workload import canceller, crowd, databases, ddl, definitions, family, listener, marker, owner, reader, stream, transfers, turns
 from workload.client import Client, Run
 from workload.schema import fetch
 
@@ -36,6 +36,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--owners", type=int, default=4)
     parser.add_argument("--crowd", type=int, default=3)
     parser.add_argument("--families", type=int, default=3)
+    parser.add_argument("--definitions", type=int, default=0, help="clients that change definitions and read them back on every node")
     parser.add_argument("--persist", action="store_true", help="owners go on from a savepoint after an error of resources")
     parser.add_argument("--keys", type=int, default=1500, help="for each owner and table")
     parser.add_argument("--big", type=float, default=0.25, help="the share of owners' transactions that are large")
@@ -71,6 +72,7 @@ def team(args: argparse.Namespace, run: Run, dbs: list[str]) -> list[Client]:
         *(reader.Reader(f"long-{node}", run, node, hold=10) for node in dbs),
         *(family.Family(f"family{i}", run, "family") for i in range(args.families)),
         *(crowd.Crowd(f"crowd{i}", run) for i in range(args.crowd)),
+        *(definitions.Definitions(f"defs{i}", run, dbs) for i in range(args.definitions)),
         marker.Marker("marker", run),
         listener.Listener("listener", run),
         ddl.Ddl("ddl", run),
@@ -125,6 +127,8 @@ def main() -> None:
         f.start(*f.all)
         assert until(lambda: f.status()["writable"], 60), f.tool("status")
         databases.create(f.dsns["writer"], args.without)
+        for i in range(args.definitions):
+            databases.execute(f.dsns["writer"], *definitions.schema(f"defs{i}"))
         dsns = f.dsns | {"family": f.dsns["writer"] + " dbname=family", "mirror": f.dsns["db-1"] + " dbname=mirror"}
         run = Run(args.out, args.seed, dsns, args.keys, args.big, args.persist)
         for number, client in enumerate(team(args, run, f.dbs)):

@@ -2,6 +2,7 @@
 
 import random
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -17,8 +18,9 @@ PLAIN = """kill-writer pause-writer term-writer switchover cut-writer cut-writer
     thin-commit zone zone-and-node maze kill-all reboot-all empty-disk old-disk meta slow-link no-dial double-failover damage""".split()
 DISKS = "power-all power-zone power-thin power-in-recovery fail-disk fail-all-disks hang-disk hang-quorum fill-disk fill-quorum".split()
 ETCD = "etcd-member etcd-member-and-writer writer-without-etcd etcd-restart".split()
-GROUPS = {"plain": PLAIN, "disks": DISKS, "etcd": ETCD, "none": []}
-ALL = PLAIN + DISKS + ETCD + "empty-meta old-meta group-away power-in-repair rebuild archive-full archive-hung".split()
+SEATS = "zone-for-good drain declare-lost flap pile".split()
+GROUPS = {"plain": PLAIN, "disks": DISKS, "etcd": ETCD, "seats": SEATS, "none": []}
+ALL = PLAIN + DISKS + ETCD + SEATS + "empty-etcd old-etcd empty-meta old-meta group-away power-in-repair rebuild archive-full archive-hung".split()
 # These are healed as soon as they have struck.
 BRIEF = """switchover no-quorum kill-all reboot-all empty-disk old-disk power-all power-in-recovery fail-all-disks power-in-repair rebuild
     power-thin""".split()
@@ -34,7 +36,9 @@ HARMLESS = "cut-replica", "kill-replica", "pause-replica", "etcd-member"
 NEED_HEALTH = dict.fromkeys(
     "kill-all reboot-all empty-disk old-disk damage empty-meta old-meta power-all power-in-recovery fail-all-disks power-thin".split(), 5
 )
-NEED_HEALTH |= {"power-in-repair": 8, "rebuild": 8}
+NEED_HEALTH |= {"power-in-repair": 8, "rebuild": 8} | dict.fromkeys(["zone-for-good", "declare-lost", "empty-etcd", "old-etcd"], 20)
+# These harm no disk, so any number of them may overlap.
+GENTLE = "kill-writer pause-writer term-writer kill-replica kill-stores thin-commit zone cut-writer cut-writer-and-replica maze meta".split()
 
 
 class Strike:
@@ -53,7 +57,7 @@ class Strike:
         holds = name in SURVIVABLE and self.r.random() < hold and f.healthy()  # on top of an unfinished repair, commits may rightly wait
         f.log.put("begin", name=name, writer=self.writer, wall=time.strftime("%T"))
         if name not in NEED_HEALTH or until(f.healthy, NEED_HEALTH[name]):
-            getattr(self, name.replace("-", "_"))()
+            self.strike()
             if name in BRIEF:
                 return
         self.wait(0.3, 4)
@@ -63,6 +67,9 @@ class Strike:
             start = now()
             if self.demand(self.commits, 25):
                 f.log.put("survived", name=name, start=start)
+
+    def strike(self) -> None:
+        getattr(self, self.name.replace("-", "_"))()
 
     def demand(self, test: Callable[[], object], seconds: float) -> bool:
         if not (met := until(test, seconds)):
@@ -161,6 +168,60 @@ class Strike:
         self.kill_or_pause(*self.r.choice([self.f.stores[:6], self.f.stores[6:]]))
         self.wait(6, 14)
 
+    # Changes of voters, with nine or more storage nodes
+
+    def interrupt(self) -> None:
+        Strike(self.r.choice(GENTLE), self.f, self.r).strike()
+
+    def zone_for_good(self) -> None:
+        """Commits must resume without a zone and a node, and again after the next failover."""
+        f = self.f
+        time.sleep(6)  # a node that has just returned can leave a tie
+        lost = [*self.in_zone, self.r.choice([n for n in f.stores if n not in self.in_zone])]
+        f.cut([self.writer], self.r.sample([n for n in f.stores if n not in lost], self.r.randint(0, 2)))
+        self.wait(0, 0.5)
+        f.kill(self.writer, *lost)
+        f.mend()
+        for n in set(lost) & set(f.stores):
+            f.empty_disk(n)
+        f.start(*f.dbs)
+        if self.demand(self.commits, 60):
+            self.wait(0, 2)
+            f.kill(f.writer() or self.writer)
+            self.demand(self.commits, 60)
+
+    def drain(self) -> None:
+        self.f.tool("drain", "--no-wait", self.some[0])
+        self.wait(0, 2)
+        self.interrupt()
+        self.wait(0.5, 4)
+        self.f.heal()
+        self.wait(0, 3)
+        self.demand(lambda: self.f.tool("drain", "--cancel", self.some[0]).returncode == 0, 45)
+
+    def declare_lost(self) -> None:
+        f, lost = self.f, self.one_or_two()
+        f.kill(*lost, *self.perhaps_writer(0.5))
+        for n in lost:
+            f.empty_disk(n)
+        self.wait(0, 3)
+        f.log.put("declared", code=f.tool("declare-lost", *lost).returncode)
+        self.perhaps_kill_writer_after(0, 1)
+
+    def flap(self) -> None:
+        """Nodes come and go about as fast as they are replaced."""
+        for _ in range(4):
+            self.kill_or_pause(*self.r.sample(self.some[:4], 2))
+            self.perhaps_kill_writer_after(2.5, 4)
+            self.f.heal()
+            self.wait(0, 0.6)
+
+    def pile(self) -> None:
+        for _ in range(self.r.randint(3, 6)):
+            self.interrupt()
+            self.wait(0, 2)
+            self.f.start(*self.r.sample(self.f.all, len(self.f.all) // 2))
+
     # The network
 
     def cut_off(self, *these: str) -> None:
@@ -232,13 +293,38 @@ class Strike:
         self.kill_or_pause(*self.f.metas, *self.perhaps_writer(0.3))
 
     def empty_meta(self) -> None:
+        self.empty_store(self.f.status()["epoch"])
+
+    empty_etcd = empty_meta
+
+    def empty_store(self, epoch: int) -> None:
         """The writer must put the metadata back."""
         f = self.f
-        epoch = f.status()["epoch"]
-        f.kill("meta")
-        f.empty_disk("meta")
-        f.start("meta")
+        f.kill(*f.metas)
+        for n in f.metas:
+            f.empty_disk(n)
+        f.start(*f.metas)
         self.demand(lambda: (f.status().get("epoch") or 0) > epoch + 9999 and f.healthy(), 30)
+
+    def old_etcd(self) -> None:
+        """Every member is put back to before a failover or a repair. The store is then emptied, as the runbook says."""
+        f = self.f
+        f.kill(*f.metas)
+        for n in f.metas:
+            shutil.copytree(f.data_dir(n), f.root / f"old-{n}")
+        f.start(*f.metas)
+        f.kill(*self.r.choice([[self.writer], self.some[:1], [self.writer, self.some[0]]]))
+        self.wait(4, 8)
+        f.heal()
+        self.demand(f.healthy, 60)
+        epoch = f.status()["epoch"]
+        f.kill(*f.metas)
+        for n in f.metas:
+            f.old_disk(n)
+        f.start(*f.metas)
+        self.wait(3, 10)
+        self.demand(self.commits, 25)
+        self.empty_store(epoch)
 
     def old_meta(self) -> None:
         """It is put back to a copy from before a failover, which may rightly leave the volume closed."""

@@ -47,7 +47,8 @@ class Ddl(Client):
                 ["ALTER TABLE heap DROP CONSTRAINT IF EXISTS heap_pkey, ADD PRIMARY KEY (k)"],
             ]
         )
-        statements += [f"DROP INDEX {name}" for (name,) in self.query("SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid")]
+        invalid = self.query("SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid")
+        statements += [f"DROP INDEX {name}" for (name,) in invalid if "." not in name]  # another schema's may be being built
         for sql in statements:
             e: Event = dict(sql=sql, start=now(), outcome="ok")
             try:
