@@ -1,8 +1,8 @@
 //! One connection's presence in the engine.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -38,6 +38,8 @@ struct Connection {
     seniority: Mutex<Option<Seniority>>,
     /// When its last request to a replica arrived, in nanoseconds.
     arrived: AtomicU64,
+    /// Whether the wait to admit that request was given up, as at a timeout.
+    is_unadmitted: AtomicBool,
     /// The counters that it has been shown on a replica, and so ahead of their positions.
     counters_seen_ahead: Mutex<FxHashSet<u64>>,
 }
@@ -60,6 +62,7 @@ impl Client {
         Self(Arc::new(Connection {
             seniority: Mutex::default(),
             arrived: AtomicU64::new(0),
+            is_unadmitted: AtomicBool::new(false),
             counters_seen_ahead: Mutex::default(),
             engine,
             owner,
@@ -93,9 +96,15 @@ impl Client {
         self.0.arrived.store(now.as_nanos(), Relaxed);
         async move {
             if !self.engine().is_writer() {
+                self.0.is_unadmitted.store(true, Relaxed);
                 self.engine().await_freshness(now, longer).await;
+                self.0.is_unadmitted.store(false, Relaxed);
             }
         }
+    }
+
+    pub(crate) fn is_unadmitted(&self) -> bool {
+        self.0.is_unadmitted.load(Relaxed)
     }
 
     #[inline]

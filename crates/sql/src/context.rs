@@ -166,13 +166,19 @@ impl Context {
         self.snapshot_with_catalog().await.map(drop)
     }
 
+    /// A statement's deadline has no timer while it is compiled, so this wait has a limit of its own.
+    #[inline]
+    pub(crate) async fn outwait_failover(&mut self) -> Result<()> {
+        self.txn.outwait_failover(self.session.settings.statement_timeout).await.sql()
+    }
+
     /// Takes a statement's snapshot, and brings `catalog` and `path` into line with it.
     pub(crate) async fn snapshot_with_catalog(&mut self) -> Result<Snapshot> {
         let generation = self.catalog.generation();
         if !std::mem::replace(&mut self.session.has_queried, true) && !self.exec.read_only {
             self.txn.use_seniority().await.sql()?;
         }
-        self.txn.outwait_failover().await.sql()?;
+        self.outwait_failover().await?;
         let snapshot = self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
         if self.catalog.generation() != generation {
             self.resolve_path();
@@ -195,7 +201,7 @@ impl Context {
             // A foreign key's action reads the newest rows under a lock, which guards no function's reads.
             Some(snapshot) => Some(self.txn.for_unguarded_reads(snapshot).sql()?),
             None => {
-                self.txn.outwait_failover().await.sql()?;
+                self.outwait_failover().await?;
                 Some(self.txn.statement().sql()?)
             }
         };

@@ -181,7 +181,7 @@ impl Scalar {
     pub async fn eval(&self, cx: &mut Context, inputs: &[Value]) -> Result<Value> {
         cx.rely_on(&self.definitions);
         if self.needs_snapshot {
-            cx.txn.outwait_failover().await.sql()?;
+            cx.outwait_failover().await?;
         }
         let mut state = Scalar::start(cx, self.needs_snapshot)?;
         let backend = cx.session.backend.clone();
@@ -211,7 +211,7 @@ impl Scalar {
     ) -> Result<Vec<Value>> {
         let needs_snapshot = all.iter().any(|scalar| scalar.needs_snapshot);
         if needs_snapshot {
-            cx.txn.outwait_failover().await.sql()?;
+            cx.outwait_failover().await?;
         }
         let mut state = Scalar::start(cx, needs_snapshot)?;
         let backend = cx.session.backend.clone();

@@ -26,6 +26,7 @@ mod trees;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use conflicts::FixedSnapshot;
 use ledgerline_log::prefetch::WorkingSet;
@@ -279,14 +280,18 @@ impl Transaction {
     }
 
     /// Call before a statement that comes in the middle of a request, as a routine's do. If the transaction
-    /// keeps a snapshot on a replica that is falling behind, this waits for the writer as a request would.
+    /// keeps a snapshot on a replica that is falling behind, this waits for the writer as a request would,
+    /// and for no longer than `limit`. A request that has given up its wait does not begin another.
     #[inline]
-    pub async fn outwait_failover(&mut self) -> Result<()> {
+    pub async fn outwait_failover(&mut self, limit: Option<Duration>) -> Result<()> {
         if self.writer.is_none()
             && self.keeps_snapshot()
             && self.client.engine().is_falling_behind()
+            && !self.client.is_unadmitted()
         {
             let wait = self.client.admit_requests_waiting(crate::FAILOVER_WAIT);
+            let limit = limit.unwrap_or(2 * crate::FAILOVER_WAIT);
+            let wait = self.client.engine().host.timeout(limit, wait);
             Box::pin(self.client.unless_cancelled(wait)).await?;
         }
         Ok(())

@@ -245,7 +245,7 @@ async fn a_snapshot_on_a_late_replica_waits_for_the_writer_and_reads_nothing_mea
     writer.raw().await.query("INSERT INTO t VALUES (2)").await;
     writer.volume.leave_unanswered(&replica.engine);
     let fail_over = async {
-        assert!(hasty.query("TABLE t").await.starts_with("ERROR 57"));
+        assert_eq!(hasty.query("TABLE t").await, "ERROR 57014, ready E");
         writer.volume.promote(&replica.engine);
     };
     let (answer, ()) = tokio::join!(report.query("TABLE t"), fail_over);

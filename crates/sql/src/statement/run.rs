@@ -167,7 +167,7 @@ impl Plan {
                 Box::pin(self.confirm_readable_in(cx, pinned)).await?;
             }
             if state.snapshot.is_none() {
-                cx.txn.outwait_failover().await.sql()?;
+                cx.outwait_failover().await?;
                 let snapshot = cx.txn.statement().sql()?;
                 state.snapshot = Some(match cx.catalog.is_current(&snapshot) {
                     true => snapshot,
