@@ -279,8 +279,17 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
             &statement.comment,
         );
     }
-    let item =
-        cx.look_up(|cx| target::find(cx, statement.objtype(), required(&statement.object)?))?;
+    let found =
+        cx.look_up(|cx| target::find(cx, statement.objtype(), required(&statement.object)?));
+    // Such a type is no object of its own in the catalog, so nothing could hold its comment.
+    refuse(
+        statement.objtype() == ObjectType::ObjectType
+            && found
+                .as_ref()
+                .is_err_and(|error| error.state == ledgerline_value::state::WRONG_OBJECT_TYPE),
+        "a comment on a built-in type or a relation's row type",
+    )?;
+    let item = found?;
     target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
     let comment = Some(statement.comment.clone()).filter(|comment| !comment.is_empty());
     let catalog = cx.catalog.clone();
