@@ -32,21 +32,56 @@ impl Drawn {
 
 /// Where a sequence is now, whatever the snapshot. `None` if it has been dropped.
 pub(crate) async fn position(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
+    read_position(cx, oid, false).await
+}
+
+/// The same for a client to see, which may be ahead of the last value that was drawn.
+pub(crate) async fn shown_position(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
+    read_position(cx, oid, true).await
+}
+
+async fn read_position(cx: &mut Context, oid: Oid, is_shown: bool) -> Result<Option<Counter>> {
     let mut missing = None;
     loop {
         let relation = cx.catalog.newest_relation(&mut cx.txn, oid).await?;
         let Some(sequence) = relation.as_ref().and_then(|it| it.sequence()) else {
             return Ok(None);
         };
+        if cx.txn.keeps_snapshot() {
+            confirm_not_restarted(cx, oid, sequence).await?;
+        }
         // `ALTER SEQUENCE` replaces the counter, and may commit at any moment. So one that is missing
         // was never used only if the sequence still names it afterwards.
         if missing.replace(sequence.counter) == Some(sequence.counter) {
             return Ok(Some(first_position(sequence)));
         }
-        if let Some(position) = cx.txn.read_counter(sequence.counter).await.sql()? {
+        let position = match is_shown {
+            true => cx.txn.show_counter(sequence.counter).await,
+            false => cx.txn.read_counter(sequence.counter).await,
+        };
+        if let Some(position) = position.sql()? {
             return Ok(Some(position));
         }
     }
+}
+
+/// Fails with 40001 if the sequence was restarted with a table whose earlier rows the snapshot still has.
+/// A dump would hold those rows, and a sequence that gives their ids again.
+async fn confirm_not_restarted(cx: &mut Context, oid: Oid, now: &Sequence) -> Result<()> {
+    let catalog = cx.catalog.clone();
+    let seen = catalog.relation(oid).and_then(|it| it.sequence());
+    let Some((table, _)) = seen.filter(|it| it.counter != now.counter).and_then(|it| it.owned_by)
+    else {
+        return Ok(());
+    };
+    let tree = |it: &Relation| it.table().map(|table| table.tree);
+    for old in catalog.partition_tree(table) {
+        let new = catalog.newest_relation(&mut cx.txn, old.oid).await?;
+        if new.is_some_and(|new| tree(&new) != tree(old)) {
+            return Err(altered_concurrently());
+        }
+    }
+    Ok(())
 }
 
 /// Locks a sequence against `ALTER` and `DROP`, and returns its definition as of then.

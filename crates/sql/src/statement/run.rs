@@ -167,11 +167,15 @@ impl Plan {
                 Box::pin(self.confirm_readable_in(cx, pinned)).await?;
             }
             if state.snapshot.is_none() {
+                cx.txn.outwait_failover().await.sql()?;
                 let snapshot = cx.txn.statement().sql()?;
                 state.snapshot = Some(match cx.catalog.is_current(&snapshot) {
                     true => snapshot,
                     false => Box::pin(cx.snapshot_with_catalog()).await?,
                 });
+            }
+            if let Some(snapshot) = state.snapshot.as_ref().filter(|_| !self.doubtable.is_empty()) {
+                Box::pin(cx.avoid_doubted(&self.doubtable, snapshot)).await?;
             }
         }
         if cx.relied_on().is_some() && self.is_current(cx) {
@@ -203,6 +207,10 @@ impl Plan {
 
     #[inline]
     pub(crate) async fn lock_tables(&self, cx: &mut Context) -> Result<()> {
+        if !self.doubtable.is_empty() {
+            let only_deletes = self.modifies == Some("DELETE") && self.writes.is_empty();
+            Box::pin(cx.wait_for_doubted(&self.doubtable, only_deletes)).await?;
+        }
         for &(oid, mode) in &self.locks {
             cx.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()?;
         }
