@@ -222,6 +222,7 @@ impl Catalog {
     ) -> Result<()> {
         let is_new = |is: &Arc<crate::Function>| {
             names.contains(&*is.name)
+                && !self.is_temporary(is.schema)
                 && earlier
                     .function(is.oid)
                     .is_none_or(|was| (was.schema, &was.name) != (is.schema, &is.name))
