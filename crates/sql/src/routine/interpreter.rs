@@ -72,8 +72,8 @@ pub struct Frame<'a> {
     is_statement_trigger: bool,
     /// What the running step has converted to domains.
     pub untested: Vec<Untested>,
-    /// Whether the running step has run a statement or a volatile call, and so may have waited for a migration.
-    may_have_waited: bool,
+    /// Whether the last step ran a statement or a volatile call, and so may have waited for a migration.
+    pub may_have_waited: bool,
 }
 
 /// An open block that has an `EXCEPTION` section.
@@ -154,20 +154,21 @@ impl<'a> Frame<'a> {
         loop {
             ran.add(at);
             let step = &routine.program.steps[at];
+            // An expression reads labels and finds functions in the catalog at hand, and runs no query.
+            if std::mem::take(&mut self.may_have_waited)
+                && cx.session.has_queried
+                && cx.catalog.is_overtaken(&mut cx.txn)
+                && let Err(error) = Box::pin(cx.refresh_catalog()).await
+            {
+                at = self.catch(cx, in_body(error, routine.title.clone()))?;
+                continue;
+            }
             let mut flow = match self.step_now(cx, &step.op) {
                 Some(flow) => flow,
                 None => self.step(cx, &step.op).await,
             };
             if !self.untested.is_empty() {
                 flow = Box::pin(self.test_domains(cx)).await.and(flow);
-            }
-            // An expression reads labels and finds functions in the catalog at hand, and runs no query.
-            if std::mem::take(&mut self.may_have_waited)
-                && matches!(flow, Ok(Flow::Next | Flow::Jump(_)))
-                && cx.session.has_queried
-                && cx.catalog.is_overtaken(&mut cx.txn)
-            {
-                flow = Box::pin(cx.refresh_catalog()).await.and(flow);
             }
             at = match flow {
                 Ok(Flow::Next) => at + 1,
@@ -341,7 +342,10 @@ impl<'a> Frame<'a> {
                 self.test_domains(cx).await?;
                 self.return_next(item)?;
             }
-            Op::ReturnQuery(query) => self.return_query(cx, query).await?,
+            Op::ReturnQuery(query) => {
+                self.may_have_waited = true;
+                self.return_query(cx, query).await?
+            }
             Op::ReturnFirst(query) => return self.return_first(cx, query).await.map(Flow::Return),
             Op::ReturnVoid(query) => return self.return_void(cx, query).await.map(Flow::Return),
             Op::Raise(raise) => self.raise(cx, raise).await?,

@@ -240,6 +240,8 @@ impl Frame<'_> {
     ) -> Result<bool> {
         let mut iterating = self.take_open(cx, at)?;
         iterating.is_loop |= !fetch;
+        self.may_have_waited |=
+            matches!(iterating.items, Items::Rows { .. } | Items::Unstarted(..));
         let found = self.next_item(cx, &mut iterating, targets, fetch).await;
         // A cursor stays open for the handler of an error.
         self.iterations[at] = Some(iterating);

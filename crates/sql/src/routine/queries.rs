@@ -63,6 +63,7 @@ fn is_bare_write(node: &NodeEnum) -> bool {
 impl Frame<'_> {
     /// Starts a statement in `self.stream`, and reads up to `first` of its rows ahead.
     pub async fn open(&mut self, cx: &mut Context, query: &Query, first: usize) -> Result<()> {
+        self.may_have_waited = true;
         match query {
             Query::Static(fragment) => self.open_static(cx, fragment, first).await,
             Query::Dynamic { text, using } => {
