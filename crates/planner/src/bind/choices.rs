@@ -51,7 +51,7 @@ pub struct Choices {
     pub reads: Vec<Read>,
     /// The names of the columns that each star stands for.
     pub stars: BTreeMap<Location, Vec<String>>,
-    /// The outputs that have the name of a column that a star stands for, in a scalar subquery.
+    /// The names of the outputs that a scalar subquery's star names, or would if the SQL were not stored.
     pub names_by_star: BTreeMap<Location, String>,
     /// What the columns of the relations and functions in `FROM` are, whatever their ids.
     origins: BTreeMap<ColId, Read>,

@@ -283,12 +283,7 @@ impl Binder<'_> {
                     let value = self.expr_in(place, node)?;
                     let mut name = target.name.clone();
                     if name.is_empty() {
-                        name = naming::bound_name(node, &self.subquery_names).to_owned();
-                        if let Some(choices) = self.choices()
-                            && name != naming::output_name(node)
-                        {
-                            choices.names_by_star.insert(target.location, name.clone());
-                        }
+                        name = self.implied_name(node, target.location);
                     }
                     outputs.push((name, value));
                 }
@@ -296,6 +291,20 @@ impl Binder<'_> {
             check_width("target lists", outputs.len())?;
         }
         Ok(outputs)
+    }
+
+    /// The name of an output that has no alias.
+    fn implied_name(&mut self, value: &Node, location: super::Location) -> String {
+        let (bound, written) =
+            (naming::bound_name(value, &self.subquery_names), naming::output_name(value));
+        // In stored SQL a star gives no name, as when it was stored. Newer SQL has an alias.
+        let name = if self.stored_uses.is_some() { written } else { bound }.to_owned();
+        if bound != written
+            && let Some(choices) = self.choices()
+        {
+            choices.names_by_star.insert(location, name.clone());
+        }
+        name
     }
 
     /// Returns the output that a clause's item names, by its number or its name.

@@ -34,12 +34,7 @@ impl Binder<'_> {
                 (SubqueryTest::Exists, Type::Bool)
             }
             (SubLinkType::ExprSublink, [(name, only)]) => {
-                // In stored SQL a star gives no name, as when it was stored. Newer SQL has an alias.
-                if self.stored_uses.is_none() {
-                    self.subquery_names.insert(link.location, name.clone());
-                } else {
-                    self.subquery_names.remove(&link.location);
-                }
+                self.subquery_names.insert(link.location, name.clone());
                 typmod = only.typmod;
                 (SubqueryTest::Scalar, only.ty.clone())
             }

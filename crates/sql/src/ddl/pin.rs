@@ -106,7 +106,7 @@ impl Pinner<'_> {
                     self.pin_call(call, chosen)?;
                 }
             }
-            // In stored SQL a subquery's star gives no name.
+            // A subquery's star gives a name in a statement, and none in stored SQL.
             NodeEnum::ResTarget(output) => {
                 if let Some(name) = self.choices.names_by_star.get(&output.location) {
                     output.name.clone_from(name);

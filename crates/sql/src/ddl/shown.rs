@@ -28,15 +28,18 @@ impl Context {
 
     /// Returns the statements of a `RETURN …` or `BEGIN ATOMIC` body.
     pub(crate) fn shown_body<'f>(&self, function: &'f Function) -> Cow<'f, str> {
-        let with_casts = || -> Result<Vec<String>> {
-            let statements = bind_body(self, function)?.into_iter();
-            statements
-                .map(|(node, choices)| deparse(&pin_for_dump(self, &node, &choices)?))
-                .collect()
-        };
         let may_need_casts = function.bound.iter().any(|it| may_lack_casts(self, &it.uses));
-        match may_need_casts.then(with_casts) {
-            Some(Ok(statements)) => statements.join(";\n ").into(),
+        let pinned = || -> Result<Option<Vec<String>>> {
+            let statements = bind_body(self, function)?;
+            let needs_aliases = statements.iter().any(|(_, it)| !it.names_by_star.is_empty());
+            let texts = statements
+                .iter()
+                .map(|(node, choices)| deparse(&pin_for_dump(self, node, choices)?));
+            (may_need_casts || needs_aliases).then(|| texts.collect()).transpose()
+        };
+        let may_need_aliases = function.bound.is_some() && may_lack_aliases(&function.body);
+        match (may_need_casts || may_need_aliases).then(pinned) {
+            Some(Ok(Some(statements))) => statements.join(";\n ").into(),
             _ => function.body.as_str().into(),
         }
     }
@@ -44,9 +47,8 @@ impl Context {
 
 /// A text that no longer binds is shown as it is stored, so that its owner can mend it.
 fn show(cx: &Context, holder: Oid, stored: &StoredSql, mode: Mode, namer: &Namer) -> String {
-    let cast = may_lack_casts(cx, &stored.uses).then(|| with_casts(cx, holder, stored, mode));
-    let cast = cast.and_then(Result::ok);
-    let stored = cast.as_ref().unwrap_or(stored);
+    let pinned = pinned(cx, holder, stored, mode).ok().flatten();
+    let stored = pinned.as_ref().unwrap_or(stored);
     let shown = stored.translated(mode, &Namer::qualifying(&namer.catalog), namer);
     let shown = shown.and_then(|sql| with_extension_schemas(sql, stored, mode, namer));
     shown.unwrap_or_else(|_| stored.sql.clone())
@@ -86,9 +88,24 @@ fn may_lack_casts(cx: &Context, uses: &[Oid]) -> bool {
     })
 }
 
-fn with_casts(cx: &Context, holder: Oid, stored: &StoredSql, mode: Mode) -> Result<StoredSql> {
+/// Whether a text may have a subquery with a star, which would name its output once the text is restored.
+fn may_lack_aliases(sql: &str) -> bool {
+    ["(SELECT ", "(WITH "]
+        .into_iter()
+        .any(|start| sql.split_once(start).is_some_and(|(_, rest)| rest.contains('*')))
+}
+
+/// The text with the casts and aliases that it lacks. `None` if it is known to lack none.
+fn pinned(cx: &Context, holder: Oid, stored: &StoredSql, mode: Mode) -> Result<Option<StoredSql>> {
+    let may_need_casts = may_lack_casts(cx, &stored.uses);
+    if !may_need_casts && !may_lack_aliases(&stored.sql) {
+        return Ok(None);
+    }
     let all = texts(required(&cx.catalog.object(holder)).copied()?);
     let (choices, _) = bind_text(cx, required(&all.iter().find(|it| it.stored == stored))?)?;
+    if !may_need_casts && choices.names_by_star.is_empty() {
+        return Ok(None);
+    }
     let sql = match mode {
         Mode::Expression => {
             let node = pin_for_dump(cx, required(&parse_expression(&stored.sql)?.node)?, &choices)?;
@@ -96,5 +113,5 @@ fn with_casts(cx: &Context, holder: Oid, stored: &StoredSql, mode: Mode) -> Resu
         }
         _ => deparse(&pin_for_dump(cx, &required(&parse(&stored.sql)?.pop())?.node, &choices)?)?,
     };
-    Ok(StoredSql { sql, ..stored.clone() })
+    Ok(Some(StoredSql { sql, ..stored.clone() }))
 }
