@@ -10,7 +10,7 @@ The binder drops `COLLATE`, in `planner/src/bind/expr.rs`, so the two keys are e
 
 ## Fix
 In the clauses that read grouping sets, `COLLATE` is kept as a cast that changes no value, as other such casts are there. It is equal only to one for the same collation.
-A query that groups by sets of `upper(a COLLATE "C")` and reads `upper(a)` now fails with `42803`, as in PostgreSQL. So does a stored view of that form.
+A query whose clauses match only without it is still accepted (W6800).
 
 Of 3,465 generated queries that PostgreSQL 15 accepts, 910 differed before and 190 do now. For 83 of those the answer is PostgreSQL 18's. In the 24 others that were read, an output could be computed from either of two keys.
 Ledgerline takes the key as it is written. PostgreSQL first moves casts beneath a `COLLATE`, and drops one that changes nothing, and so may take the other.

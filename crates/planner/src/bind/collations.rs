@@ -5,7 +5,7 @@
 
 use ledgerline_catalog::{Catalog, Collation, Object, Relation};
 use ledgerline_value::stack::with_stack;
-use ledgerline_value::{Category, Type};
+use ledgerline_value::{Category, Result, Type, state};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Binder, Found, Location};
@@ -31,6 +31,38 @@ fn is_collatable(ty: &Type) -> bool {
 impl Binder<'_> {
     pub(super) fn is_collated(&mut self, expr: &Expr) -> bool {
         self.choices().is_some_and(|it| it.collates.contains_key(&expr.location))
+    }
+
+    /// Binds a query with grouping sets. If its clauses match only without their `COLLATE`s, it is bound
+    /// again without those. PostgreSQL rejects such a query, but stored SQL and its dumps may have one.
+    pub(super) fn dropping_collates_if_needed<T>(
+        &mut self,
+        bind: impl Fn(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let (kept, nesting, failing) = (self.kept_collates, self.nesting, self.failing.len());
+        let Found { tables, views, writes, .. } = &self.found;
+        let (tables, views, writes) = (tables.len(), views.len(), writes.len());
+        let error = match bind(self) {
+            Err(error) => error,
+            bound => return bound,
+        };
+        let mismatches =
+            [state::GROUPING_ERROR, state::INVALID_COLUMN_REFERENCE, state::AMBIGUOUS_COLUMN];
+        // A literal cannot become a parameter twice. The statement does without a shared plan.
+        if self.kept_collates == kept
+            || !mismatches.contains(&error.state)
+            || !self.found.parameterized.is_empty()
+        {
+            return Err(error);
+        }
+        (self.kept_collates, self.nesting) = (None, nesting);
+        self.failing.truncate(failing);
+        self.found.tables.truncate(tables);
+        self.found.views.truncate(views);
+        self.found.writes.truncate(writes);
+        let bound = bind(self);
+        self.kept_collates = kept;
+        bound.or(Err(error))
     }
 
     /// Call before an expression takes another location, since its `COLLATE` is found by that.

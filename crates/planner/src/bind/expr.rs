@@ -511,9 +511,11 @@ impl Binder<'_> {
         // A grouping set may have `a` and not `a COLLATE "C"`, so there the two must differ.
         let is_of_sets = self.levels.last().is_some_and(|level| level.keeps_casts)
             || self.is_read_from_sets(&arg);
-        let Some(collation) = collation.filter(|_| is_of_sets && arg.ty != Type::Unknown) else {
+        let collation = collation.filter(|_| is_of_sets && arg.ty != Type::Unknown);
+        let (Some(collation), Some(kept)) = (collation, &mut self.kept_collates) else {
             return Ok(arg);
         };
+        *kept += 1;
         let cast = Kind::Cast(Cast::to_collation(&arg.ty, collation.oid()));
         let (ty, typmod, location) = (arg.ty.clone(), arg.typmod, arg.location);
         Ok(Expr::new(cast, vec![arg], ty).with_typmod(typmod).at(location))

@@ -120,6 +120,8 @@ pub struct Binder<'a> {
     keeps_casts: bool,
     /// Whether a `COLLATE` has been dropped, so that two expressions may only seem to be alike.
     dropped_collate: bool,
+    /// How many `COLLATE`s have been kept for grouping sets. `None` while even those are dropped.
+    kept_collates: Option<usize>,
     parameterizing: Parameterization<'a>,
     /// How many expressions enclose this point, and the divisions in them that cannot succeed.
     expression_depth: usize,
@@ -226,6 +228,7 @@ impl<'a> Binder<'a> {
             stored_uses: None,
             keeps_casts: false,
             dropped_collate: false,
+            kept_collates: Some(0),
             parameterizing: Parameterization::default(),
             expression_depth: 0,
             failing: Vec::new(),

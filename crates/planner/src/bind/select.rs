@@ -117,11 +117,17 @@ impl Binder<'_> {
         if select.into_clause.is_some() {
             bail!(SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
         }
-        self.in_level(|binder| {
-            binder.with(select.with_clause.as_ref())?;
-            binder.level().locking.requests = lock_requests(select, lock);
-            Ok((binder.clauses(select)?, binder.level().is_staged))
-        })
+        let bind = |binder: &mut Self| {
+            binder.in_level(|binder| {
+                binder.with(select.with_clause.as_ref())?;
+                binder.level().locking.requests = lock_requests(select, lock);
+                Ok((binder.clauses(select)?, binder.level().is_staged))
+            })
+        };
+        match each!(select.group_clause, GroupingSet).next() {
+            Some(_) => self.dropping_collates_if_needed(bind),
+            None => bind(self),
+        }
     }
 
     fn clauses(&mut self, select: &SelectStmt) -> Result<Query> {

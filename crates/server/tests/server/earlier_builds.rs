@@ -383,6 +383,43 @@ async fn a_stored_subquerys_star_gives_it_no_name() {
 }
 
 #[tokio::test]
+async fn a_stored_subquery_that_has_no_name_is_shown_with_none() {
+    let query = "SELECT to_jsonb(s)::text AS json FROM (SELECT (SELECT * FROM fee) AS other) s";
+    let schema = format!(
+        "CREATE TABLE fee AS SELECT 7 AS cents; CREATE VIEW v AS {query};
+         CREATE FUNCTION f() RETURNS text BEGIN ATOMIC {query}; END"
+    );
+    let node = rewritten((" AS other", ""), &schema).await;
+    let (client, unnamed) = (node.client().await, r#"{"?column?": 7}"#);
+    assert_eq!(ask(&client, &ask(&client, "SELECT pg_get_viewdef('v')").await).await, unnamed);
+    ask(&client, &ask(&client, "SELECT pg_get_functiondef('f'::regproc)").await).await;
+    assert_eq!(ask(&client, "SELECT f()").await, unnamed);
+}
+
+#[tokio::test]
+async fn stored_grouping_sets_may_match_a_key_without_its_collate() {
+    for query in [
+        r#"SELECT lower(a) FROM t GROUP BY ROLLUP (lower(a) COLLATE "C")"#,
+        r#"SELECT a FROM t GROUP BY ROLLUP (a COLLATE "C") HAVING grouping(a) >= 0"#,
+        r#"SELECT DISTINCT a FROM t GROUP BY ROLLUP (a) ORDER BY a COLLATE "C""#,
+        r#"WITH w AS (TABLE t) SELECT lower(a) FROM w WHERE a <> 'y' GROUP BY ROLLUP (lower(a) COLLATE "C")"#,
+    ] {
+        let node = Node::writer();
+        let client = node.client().await;
+        ask(
+            &client,
+            &format!("CREATE TABLE t AS SELECT 'x'::text AS a; CREATE VIEW v (a) AS {query}"),
+        )
+        .await;
+        for source in ["v".to_owned(), format!("({query})")] {
+            let listed = format!("SELECT array_agg(a ORDER BY a)::text FROM {source} s (a)");
+            assert_eq!(ask(&client, &listed).await, "{x,NULL}", "{query}");
+        }
+        assert_eq!(problems(&node, "v").await, [""; 0]);
+    }
+}
+
+#[tokio::test]
 async fn a_bound_body_keeps_the_columns_that_a_system_relation_had() {
     for (relation, columns) in [
         (
