@@ -10,7 +10,7 @@ What is not supported should get `0A000`.
 `enum_or_domain` in `sql/src/ddl/target.rs` gives that error for every type that is no object of its own in the catalog.
 
 ## Fix
-None yet. Comment on the table.
+`COMMENT ON TYPE` refuses such a type with `0A000`. Storing its comment would change the catalog's format.
 
 ## Test
-`checks/known-bugs/W6401-a-comment-on-a-tables-row-type-gets-42809.py`, which is expected to fail.
+`a-comment-on-a-relations-row-type-is-not-supported` in `crates/sql/tests/schedules/refusals.txt`.
