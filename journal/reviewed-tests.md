@@ -15,6 +15,7 @@
 | N167 | W580's expected failure plays eight timings | Sound, and stricter: a fix must hold on all eight. |
 | N167 | Power is cut until a journal is torn | Sound. The first twelve timings are checked as before, and it fails if sixty tear none. |
 | N167 | The scrubber's bits are flipped one at a time | Stricter: eight mends where one sufficed, and no bad layer. It no longer tries several flips in one column. |
+| N130 | Three tests of the way back's sequences, in `import_edges.rs` and `import_finish.rs`, set `default_transaction_read_only = off` before they insert | As strict. Their schemas, arriving rows and expected values are the same, and the insert still runs the trigger that moves the sequences. `BEGIN READ WRITE` alone is now refused on purpose, and `a_superuser_who_asks_for_read_write_commits_nothing_that_the_move_lacks` demands that. They try an operator's `setval` only with two arguments, and so miss W6600. |
 
 ## Changes to the outside check
 | Case | Verdict |
