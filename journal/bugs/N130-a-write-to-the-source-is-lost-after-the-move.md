@@ -15,7 +15,7 @@ A superuser's client could still ask for `READ WRITE`, as some drivers do unaske
 It refuses only while the database has both the limit and the setting, so opening the source as 0.2.0 printed it still works. The printed statement drops the triggers, and a later import passes over any that are left.
 `ALLOW_CONNECTIONS false` would have shut out the way back and the operator.
 
-**Costs.** The pause makes a trigger for each table, and ends the source's autovacuum workers. The closed source has the schema `ledgerline_closed`.
+**Costs.** The pause makes a trigger for each table, in a transaction each, and ends the source's autovacuum workers. The closed source has the schema `ledgerline_closed`.
 
 **One part remains.** With `--way-back`, a superuser's session that has run `SET default_transaction_read_only = off` can write, since the operator returns in such a session.
 Nor does anything in PostgreSQL bind a superuser's DDL, or one who sets `session_replication_role`.

@@ -9,7 +9,8 @@ After `--finish`, the restore of `pg_dump --table` or `--schema` in one transact
 The triggers of N130's fix, from `install` in `import/guard.rs`, are dumped with their tables, and their function is not.
 
 ## Fix
-None yet. Dump the whole database, or let the restore pass over errors.
+None, and nothing was tried. `pg_dump` prints every trigger of a table but the internal ones, which only a write to the catalog could make. Without the triggers the commits of N130 and W6109 are lost, which is worse.
+The guide says to dump the whole database, or to drop their schema first.
 
 ## Test
 `checks/known-bugs/W6604-a-tables-dump-from-the-closed-source-does-not-restore.py`, which is expected to fail.

@@ -10,7 +10,8 @@ With 400 tables and smaller limits, an interrupted `--finish` left them too. The
 N130's fix, in `import/guard.rs`, takes one lock for each table to make the triggers, and two to drop them. `install` begins by dropping any that are left, and its `53200` is retried until the pause's limit.
 
 ## Fix
-None yet. Drop the triggers table by table, or raise `max_locks_per_transaction`.
+The command makes and drops each trigger in a transaction of its own (`one_by_one` in `import/guard.rs`), and drops them only once the source is open.
+The printed statement is one transaction, so with so many tables it still opens the source, warns, and leaves the triggers. They stop no write, and a later pause replaces them.
 
 ## Test
-`checks/known-bugs/W6605-finish-cannot-be-repeated-on-a-source-with-many-tables.py`, which is expected to fail.
+`finish_drops_more_triggers_than_the_source_has_locks`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.

@@ -10,7 +10,7 @@ Otherwise its pause took seconds. The guide no longer says to stop such clients.
 `install` in `import/guard.rs` locks all tables in one transaction, in the catalog's order, and starts again after each `40P01`.
 
 ## Fix
-None yet. Stop superusers' clients first.
+Each trigger is made in a transaction of its own, so the command holds no table while it waits for another.
 
 ## Test
-`checks/known-bugs/W6606-finish-deadlocks-with-superusers-clients.py`, which is expected to fail.
+`the_pause_holds_no_table_while_it_waits_for_another_and_leaves_no_wait_behind`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.

@@ -10,7 +10,7 @@ An insert into another table waited until that transaction had ended.
 `execute_unless_interrupted` in `import/sides.rs` drops its connection without a cancel. The backend that makes N130's triggers goes on waiting, with the locks that it has.
 
 ## Fix
-None yet. End that backend with `pg_terminate_backend`.
+Each trigger is made in a transaction of its own, which waits a second at most for its lock. Only a command that is still running tries again, and the backend stops once the source is open.
 
 ## Test
-`checks/known-bugs/W6607-an-interrupted-finish-leaves-the-sources-tables-locked.py`, which is expected to fail.
+`the_pause_holds_no_table_while_it_waits_for_another_and_leaves_no_wait_behind`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.

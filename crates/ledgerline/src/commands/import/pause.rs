@@ -38,7 +38,10 @@ impl Pause {
         let pause = Pause { id, limit, was_read_only: read_only == "t", has_moved: false };
         let undo = pause.undo(&alter_database(source).await?);
         let first = if has_way_back { sequences::catch_up() + "; " } else { String::new() };
-        say!("Stopping the source's writes. To undo that: BEGIN READ WRITE; {first}{undo}; COMMIT");
+        let last = guard::removal();
+        say!(
+            "Stopping the source's writes. To undo that: BEGIN READ WRITE; {first}{undo}; {last}; COMMIT"
+        );
         Ok(pause)
     }
 
@@ -48,11 +51,14 @@ impl Pause {
             false => "RESET default_transaction_read_only",
         };
         format!(
-            "{alter} {setting}; {alter} CONNECTION LIMIT {}; {}; {}",
+            "{alter} {setting}; {alter} CONNECTION LIMIT {}; {}",
             self.limit,
-            sequences::stop_following(),
-            guard::removal()
+            sequences::stop_following()
         )
+    }
+
+    fn was_closed(&self) -> bool {
+        self.limit == 0 && self.was_read_only
     }
 
     /// Returns once the source has no session that could write, and Ledgerline has all its commits.
@@ -92,7 +98,9 @@ impl Pause {
                 .map(|_| undo.clone())
                 .unwrap_or_default())
         };
-        Record::change(import, open).await
+        Record::change(import, open).await?;
+        guard::remove(&mut import.source, self.was_closed()).await;
+        Ok(())
     }
 }
 
@@ -108,6 +116,7 @@ pub async fn settle(import: &mut Import) -> anyhow::Result<bool> {
         };
         Record::change(import, open).await?;
         say!("An unfinished --finish had closed the source. It takes writes again.");
+        guard::remove(&mut import.source, pause.was_closed()).await;
     }
     Ok(pause.has_moved)
 }

@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use ledgerline_source::{ConnInfo, Connection, Mode};
 use ledgerline_testbed::{Cluster, Postgres, connect, query, succeed, until};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
@@ -320,4 +321,60 @@ async fn a_table_that_the_source_empties_during_the_comparison_is_compared_again
     let (printed, ()) = tokio::join!(succeed(&mut finish), empty);
     assert!(printed.contains("compared again"), "{printed}");
     assert_eq!(query(&ours, "TABLE t").await.unwrap(), "2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_pause_holds_no_table_while_it_waits_for_another_and_leaves_no_wait_behind() {
+    let (cluster, postgres, _) = servers().await;
+    let schema = "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY);
+        CREATE TABLE c (id int PRIMARY KEY)";
+    on_source(&postgres, schema).await;
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let watcher = connect(&postgres.create_database("other").await).await.unwrap();
+    // The pause does not end a sender's transaction.
+    let info = ConnInfo::parse(&postgres.dsn).unwrap();
+    let mut sender = Connection::open(&info, Mode::Replication).await.unwrap();
+    sender.execute("BEGIN; DELETE FROM public.b").await.unwrap();
+    let mut child = start_finish(&cluster, &postgres, "default");
+    let locks = "FROM pg_locks WHERE mode = 'ShareRowExclusiveLock'";
+    until_true(&watcher, &format!("SELECT count(*) = 1 AND NOT bool_or(granted) {locks}")).await;
+    send(&child, Signal::INT);
+    until("the command ends", async || child.try_wait().unwrap()).await;
+    until_true(&watcher, &format!("SELECT count(*) = 0 {locks}")).await;
+    on_source(&postgres, "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)").await;
+    sender.execute("ROLLBACK").await.unwrap();
+    succeed(&mut import(&cluster, &postgres, "--finish")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finish_drops_more_triggers_than_the_source_has_locks() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let settings = [
+        "wal_level=logical",
+        "max_locks_per_transaction=10",
+        "max_connections=20",
+        "shared_buffers=16MB",
+    ];
+    let postgres = Postgres::start_with(&cluster.site, &settings).await;
+    let schema = "CREATE SEQUENCE s; DO $$ BEGIN FOR n IN 0..19 LOOP
+        EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY)', n); END LOOP; END $$";
+    on_source(&postgres, schema).await;
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    // These stand for what an earlier pause has left on as many tables.
+    let left = "CREATE SCHEMA ledgerline_closed;
+        CREATE FUNCTION ledgerline_closed.refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END';
+        DO $$ BEGIN FOR n IN 1..1200 LOOP
+            EXECUTE format('CREATE TRIGGER left%s BEFORE INSERT ON t%s EXECUTE FUNCTION ledgerline_closed.refuse();
+                ALTER TABLE t%2$s DISABLE TRIGGER left%1$s', n, n % 20);
+        END LOOP; END $$";
+    on_source(&postgres, left).await;
+    let at_once = "DROP SCHEMA ledgerline_closed CASCADE";
+    let refusal = query(&connect(&postgres.dsn).await.unwrap(), at_once).await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "53200");
+    // It refuses its value within the pause.
+    let ours = cluster.writer().await;
+    query(&ours, "ALTER SEQUENCE s MINVALUE 2 START 2 RESTART").await.unwrap();
+    let printed = failure(import(&cluster, &postgres, "--finish")).await;
+    assert!(printed.contains("out of bounds") && printed.contains("writes again"), "{printed}");
+    assert_eq!(on_source(&postgres, "SELECT count(*) FROM pg_trigger").await, "0");
 }
