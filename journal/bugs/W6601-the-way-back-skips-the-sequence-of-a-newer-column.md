@@ -9,7 +9,7 @@ While PostgreSQL followed, both sides added a `bigserial` column to a table with
 Numbering the old rows drew from the new sequence. `set_sequences` in `import/sequences.sql` takes any sequence that is newer than the move and shows a value for one that an operator has set. W6107's fix left this.
 
 ## Fix
-None yet. Set such a sequence before the opening.
+Under the rule of [W6600](W6600-the-way-back-overrides-an-operators-setval.md), a sequence never passes for set if it is newer than the move, or if a column that draws from it has been added or altered since.
 
 ## Test
-`checks/known-bugs/W6601-the-way-back-skips-the-sequence-of-a-newer-column.py`, which is expected to fail.
+`the_way_back_gives_no_id_twice_whatever_has_moved_a_sequence`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

@@ -1,74 +1,91 @@
 -- What the source needs to move its sequences past the rows that the way back has brought.
 -- It cannot do that as they arrive, since its subscriber's transactions are read-only like all others.
+--
+-- A sequence moves only forward, past every value that it would meet in a row that is newer than the move.
+-- A value may be a reserved one, if it was a stray or lies beyond where an operator has set the sequence.
+-- Such a value counts only if newer rows have half of the sequence's values up to it.
+
+-- Its `last_value`. Reading that by the sequence's name could run a view that had taken its place.
+CREATE FUNCTION ledgerline_way_back.place_of(seqrelid oid) RETURNS bigint
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce(pg_sequence_last_value(seqrelid), setval(seqrelid, nextval(seqrelid), false))
+$$;
 
 -- A sequence is logged ahead of its value, and a crash would put it there. This logs the value itself.
 DO $$ BEGIN PERFORM setval(seqrelid, pg_sequence_last_value(seqrelid)) FROM ledgerline_way_back.columns(); END $$;
 
--- Until the first insert, a sequence that shows another value has been set by an operator, and is left alone.
--- One that shows none may be newer than the move, or have been restarted by a TRUNCATE of the way back.
 -- State is kept in no table, as the source may publish all its tables to a server that lacks these.
 CREATE MATERIALIZED VIEW ledgerline_way_back.left_at AS
-    SELECT seqrelid, pg_sequence_last_value(seqrelid) AS latest
+    SELECT seqrelid, ledgerline_way_back.place_of(seqrelid) AS left_place,
+        pg_sequence_last_value(seqrelid) IS NOT NULL AS was_called
     FROM ledgerline_way_back.columns() GROUP BY seqrelid;
+
+-- The values of a column's newer rows that a sequence would give from `upcoming` on: all, or the farthest that is no stray.
+CREATE FUNCTION ledgerline_way_back.values_ahead(
+    s pg_sequence, upcoming numeric, leaf regclass, attname name, atttypid oid, moved xid, wants_all bool)
+RETURNS SETOF bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    name text := leaf;
+    rises bool := s.seqincrement > 0;
+    is_same bool;
+BEGIN
+    IF upcoming NOT BETWEEN s.seqmin AND s.seqmax THEN
+        RETURN;
+    END IF;
+    -- A view or a type that had just taken its place would run its owner's code as a superuser.
+    EXECUTE format('LOCK %s IN ACCESS SHARE MODE', name);
+    EXECUTE format('SELECT pg_typeof((NULL::%s).%I)::oid = $1', name, attname) INTO is_same USING atttypid;
+    IF NOT is_same OR name::regclass <> leaf THEN
+        RAISE serialization_failure;
+    END IF;
+    RETURN QUERY EXECUTE format(
+        'SELECT t.%1$I::bigint FROM %2$s AS t
+         WHERE t.%1$I BETWEEN $1 AND $2 AND age(t.xmin) <= age($3) AND (t.%1$I::numeric - $4) %% $5 = 0 '
+        || CASE WHEN wants_all THEN '' ELSE
+            'AND t.%1$I::numeric NOT IN (SELECT value FROM ledgerline_way_back.strays WHERE seqrelid = $6)
+             ORDER BY t.%1$I %3$s LIMIT 1' END,
+        attname, name, CASE WHEN rises THEN 'DESC' END)
+    USING CASE WHEN rises THEN upcoming::bigint ELSE s.seqmin END, CASE WHEN rises THEN s.seqmax ELSE upcoming::bigint END,
+        moved, upcoming, s.seqincrement, s.seqrelid;
+END $$;
 
 CREATE FUNCTION ledgerline_way_back.set_sequences() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     moved xid := (SELECT xmin FROM pg_namespace WHERE nspname = 'ledgerline_way_back');
     s record;
-    c record;
-    is_same bool;
+    place bigint;
+    is_called bool;
+    is_set bool;
+    upcoming numeric;
     drawn bigint;
-    renewed numeric[];
 BEGIN
-    FOR s IN SELECT * FROM pg_sequence LEFT JOIN ledgerline_way_back.left_at USING (seqrelid) JOIN (
-        SELECT seqrelid, array_agg(leaf) AS leaves, array_agg(attname) AS names, array_agg(atttypid) AS types
-        FROM ledgerline_way_back.columns() WHERE has_rows GROUP BY seqrelid) AS uses USING (seqrelid)
+    FOR s IN SELECT *, q AS whole FROM pg_sequence q LEFT JOIN ledgerline_way_back.left_at USING (seqrelid) JOIN (
+        SELECT seqrelid, bool_or(NOT relispartition AND age(a.xmin) <= age(moved)) AS is_migrated,
+            array_agg(leaf) FILTER (WHERE has_rows) AS leaves, array_agg(c.attname) FILTER (WHERE has_rows) AS names,
+            array_agg(c.atttypid) FILTER (WHERE has_rows) AS types
+        FROM ledgerline_way_back.columns() c JOIN pg_class t ON t.oid = leaf
+        JOIN pg_attribute a ON attrelid = leaf AND a.attname = c.attname GROUP BY seqrelid) AS uses USING (seqrelid)
     LOOP
-        CONTINUE WHEN pg_sequence_last_value(s.seqrelid) IS DISTINCT FROM s.latest
-            AND pg_sequence_last_value(s.seqrelid) IS NOT NULL
+        place := ledgerline_way_back.place_of(s.seqrelid);
+        is_called := pg_sequence_last_value(s.seqrelid) IS NOT NULL;
+        upcoming := place::numeric + CASE WHEN is_called THEN s.seqincrement ELSE 0 END;
+        -- An operator has set one that has moved, unless a TRUNCATE, a migration or an insert can have moved it.
+        is_set := coalesce((place, is_called) <> (s.left_place, s.was_called), false)
+            AND (is_called OR place <> s.seqstart) AND NOT s.is_migrated
             AND pg_sequence_last_value('ledgerline_way_back.written') IS NULL;
-        s.latest := pg_sequence_last_value(s.seqrelid);
-        renewed := '{}';
-        FOR c IN SELECT *, leaf::regclass::text AS name
-            FROM unnest(s.leaves, s.names, s.types) AS u (leaf, attname, atttypid)
-        LOOP
-            -- A view or a type that had just taken its place would run its owner's code as a superuser.
-            EXECUTE format('LOCK %s IN ACCESS SHARE MODE', c.name);
-            EXECUTE format('SELECT pg_typeof((NULL::%s).%I)::oid = $1', c.name, c.attname)
-                INTO is_same USING c.atttypid;
-            IF NOT is_same OR c.name::regclass <> c.leaf THEN
-                RAISE serialization_failure;
-            END IF;
-            LOOP
-                -- Only a newer row counts, and only with a value that the sequence could have given.
-                EXECUTE format(
-                    'SELECT %1$I FROM %2$s WHERE %1$I BETWEEN $1 AND $2 AND age(xmin) <= age($3)
-                         AND coalesce((%1$I::numeric - $4) %% $5, 0) = 0
-                         AND %1$I::numeric NOT IN (SELECT value FROM ledgerline_way_back.strays WHERE seqrelid = $6)
-                     ORDER BY 1 %3$s LIMIT 1',
-                    c.attname, c.name, CASE WHEN s.seqincrement > 0 THEN 'DESC' END)
-                INTO drawn USING
-                    CASE WHEN s.seqincrement > 0 THEN coalesce(s.latest, s.seqmin) ELSE s.seqmin END,
-                    CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE coalesce(s.latest, s.seqmax) END,
-                    moved, s.latest, s.seqincrement, s.seqrelid;
-                EXIT WHEN drawn IS NULL OR s.latest IS NOT NULL;
-                -- One that was restarted shows no value, wherever it stands, until it is drawn from.
-                s.latest := nextval(s.seqrelid);
-            END LOOP;
-            s.latest := coalesce(setval(s.seqrelid, drawn), s.latest);
-            EXECUTE format(
-                'SELECT $1 || ARRAY(SELECT value FROM ledgerline_way_back.strays WHERE seqrelid = $2 AND EXISTS (
-                     SELECT FROM %2$s AS t WHERE age(t.xmin) <= age($3)
-                         AND t.%1$I = CASE WHEN strays.value BETWEEN $4 AND $5 THEN strays.value::bigint END))',
-                c.attname, c.name)
-            INTO renewed USING renewed, s.seqrelid, moved, s.seqmin, s.seqmax;
-        END LOOP;
-        -- Strays' values were drawn again as far as newer rows have half of the sequence's next values.
+        IF NOT is_set THEN
+            SELECT value INTO drawn FROM unnest(s.leaves, s.names, s.types) AS c (leaf, attname, atttypid),
+                ledgerline_way_back.values_ahead(s.whole, upcoming, leaf, attname, atttypid, moved, false) AS value
+            ORDER BY value::numeric * s.seqincrement DESC LIMIT 1;
+            upcoming := coalesce(setval(s.seqrelid, drawn)::numeric + s.seqincrement, upcoming);
+            CONTINUE WHEN NOT EXISTS (SELECT FROM ledgerline_way_back.strays WHERE seqrelid = s.seqrelid);
+        END IF;
         SELECT value INTO drawn FROM (
-            SELECT value, steps, dense_rank() OVER (ORDER BY steps) AS taken FROM unnest(renewed) AS value,
-                LATERAL (SELECT (value - coalesce(s.latest, s.seqstart)) / s.seqincrement) AS ahead (steps)
-            WHERE steps >= 1 AND steps = trunc(steps)
+            SELECT value, steps, dense_rank() OVER (ORDER BY steps) AS taken
+            FROM unnest(s.leaves, s.names, s.types) AS c (leaf, attname, atttypid),
+                ledgerline_way_back.values_ahead(s.whole, upcoming, leaf, attname, atttypid, moved, true) AS value,
+                LATERAL (SELECT (value - upcoming) / s.seqincrement + 1) AS ahead (steps)
         ) AS newer WHERE steps <= 2 * taken ORDER BY steps DESC LIMIT 1;
         PERFORM setval(s.seqrelid, drawn);
     END LOOP;
