@@ -10,7 +10,7 @@ Found by a model testing the mends of imports.
 W6103's fix, `plan_server_settings` in `import/database.rs`, takes every name with a dot that `pg_settings` lacks for a custom setting.
 
 ## Fix
-None yet. Take the line out of the file.
+The server's settings of `pg_stat_statements` are passed over. Ledgerline knows one other library's, those of `plpgsql`, and it rightly refuses another `variable_conflict`.
 
 ## Test
-`checks/known-bugs/W6602-an-unused-line-of-the-sources-settings-stops-an-import.py`, which is expected to fail.
+`no_setting_of_the_sources_changes_the_meaning_of_statements_in_a_database_in_use`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

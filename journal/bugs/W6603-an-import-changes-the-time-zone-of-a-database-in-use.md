@@ -10,7 +10,8 @@ The clients' `'03/04/2027'` then became 3 April in place of 4 March, and their m
 W6103's fix, `plan_server_settings` in `import/database.rs`, stores the server's settings whether or not the database has relations. `harms_to` looks only at its owner, rights and limit.
 
 ## Fix
-None yet. Import into a new database, or first store the present values for this one.
+If Ledgerline's database has relations, `--check` and the import refuse each setting that would change a statement's meaning there. That also holds for those that the source has stored for its database, which 0.2.0 copied in silence.
+Leaving them out was dropped, as the source's clients would then meet W6103.
 
 ## Test
-`checks/known-bugs/W6603-an-import-changes-the-time-zone-of-a-database-in-use.py`, which is expected to fail.
+`no_setting_of_the_sources_changes_the_meaning_of_statements_in_a_database_in_use`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.

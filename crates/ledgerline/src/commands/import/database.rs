@@ -1,6 +1,6 @@
 //! What a dump leaves out of the database itself: its owner, grants, limit, comment and settings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
 use ledgerline_value::builtin::quote_ident;
@@ -76,11 +76,18 @@ impl Database {
 
 pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> anyhow::Result<()> {
     let (theirs, ours) = (Database::read(source).await?, Database::read(target).await?);
+    let settings = Settings::read(source, target).await?;
     if target.exists(RELATIONS).await? {
+        let name = &ours.name;
         script.problems.extend(theirs.harms_to(&ours).iter().map(|harm| {
             format!(
-                "{harm} database {}, which is not empty; import into a new one, or make the two alike",
-                ours.name
+                "{harm} database {name}, which is not empty; import into a new one, or make the two alike"
+            )
+        }));
+        script.problems.extend(settings.changes_of_meaning().map(|(setting, value)| {
+            format!(
+                "{setting} = {value}: it would apply to database {name}, which is not empty; \
+                 import into a new one, or make the two alike with ALTER DATABASE"
             )
         }));
     }
@@ -102,19 +109,17 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
     }
     script.comment(&database, &theirs.comment);
 
-    plan_server_settings(source, target, &database, script).await?;
+    for [setting, value] in settings.theirs.values() {
+        script.store_setting(&database, setting, value);
+    }
     let operator = target.value("SELECT current_user").await?;
-    // What `ALTER ROLE ALL` has set comes first, as the database's own values override it.
     let sql = format!(
         "SELECT rolname, option_name, option_value
-         FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole, pg_options_to_table(setconfig)
-         WHERE setdatabase = (SELECT oid FROM {CURRENT}) OR setdatabase = 0 AND setrole = 0
-         ORDER BY setdatabase"
+         FROM pg_db_role_setting JOIN pg_roles r ON r.oid = setrole, pg_options_to_table(setconfig)
+         WHERE setdatabase = (SELECT oid FROM {CURRENT})"
     );
     for [role, setting, value] in source.query(&sql).await? {
-        if role.is_empty() {
-            script.store_setting(&database, &setting, &value);
-        } else if role != operator {
+        if role != operator {
             let holder = format!("ROLE {} IN {database}", quote_ident(&role));
             script.store_setting(&holder, &setting, &value);
         }
@@ -122,33 +127,57 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
     Ok(())
 }
 
-/// Stores for the database what the source's server has set, unless Ledgerline's database has its own value.
-async fn plan_server_settings(
-    source: &mut Side,
-    target: &mut Side,
-    database: &str,
-    script: &mut Script,
-) -> anyhow::Result<()> {
-    // This session's own values hide some from `pg_settings`, which also lacks the custom ones.
-    let sql = "SELECT DISTINCT ON (name) name, setting, name !~ '[.]' OR name IN (SELECT lower(name) FROM pg_settings)
-        FROM (SELECT lower(name), setting, seqno FROM pg_file_settings WHERE error IS NULL
-            UNION ALL SELECT lower(name), setting, NULL FROM pg_settings WHERE source = 'command line'
-        ) AS given (name, setting, place) ORDER BY name, place DESC NULLS FIRST";
-    let stored = format!(
-        "SELECT lower(option_name) FROM pg_db_role_setting, pg_options_to_table(setconfig)
-         WHERE setdatabase = (SELECT oid FROM {CURRENT}) AND setrole = 0"
-    );
-    let stored = target.column(&stored).await?;
-    for [name, value, is_built_in] in source.query(sql).await? {
-        let matters = match MEANINGFUL_SETTINGS.iter().find(|(known, _)| *known == name) {
-            Some((_, defaults)) => !defaults.contains(&&*value.to_lowercase()),
-            None => is_built_in == "f",
-        };
-        if matters && !stored.contains(&name) {
-            script.store_setting(database, &name, &value);
-        }
+/// The settings for all of a database's roles, by their names in lower case.
+struct Settings {
+    /// What Ledgerline's database is to store, each with its name as the source spells it.
+    theirs: BTreeMap<String, [String; 2]>,
+    /// What it has stored already.
+    ours: BTreeMap<String, String>,
+}
+
+impl Settings {
+    async fn read(source: &mut Side, target: &mut Side) -> anyhow::Result<Settings> {
+        // What `ALTER ROLE ALL` has set comes first, as the database's own values override it.
+        let stored = format!(
+            "SELECT option_name, option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
+             WHERE setdatabase IN (0, (SELECT oid FROM {CURRENT})) AND setrole = 0 ORDER BY setdatabase"
+        );
+        let ours = target.query(&stored).await?.into_iter();
+        let ours: BTreeMap<_, _> = ours.map(|[name, value]| (name.to_lowercase(), value)).collect();
+        // This session's own values hide some from `pg_settings`, which also lacks the custom ones.
+        // Those of a library that is not loaded look custom, and Ledgerline has its own `pg_stat_statements`.
+        let servers = "SELECT DISTINCT ON (name) name, setting
+            FROM (SELECT lower(name), setting, seqno FROM pg_file_settings WHERE error IS NULL
+                UNION ALL SELECT lower(name), setting, NULL FROM pg_settings WHERE source = 'command line'
+            ) AS given (name, setting, place)
+            WHERE name !~ '^pg_stat_statements[.]'
+                AND name NOT IN (SELECT lower(name) FROM pg_settings WHERE name ~ '[.]')
+            ORDER BY name, place DESC NULLS FIRST";
+        let mut given = source.query(servers).await?;
+        given
+            .retain(|[name, value]| !ours.contains_key(name) && changes_meaning(name, value, None));
+        given.extend(source.query(&stored).await?);
+        let theirs = given.into_iter().map(|[name, value]| (name.to_lowercase(), [name, value]));
+        Ok(Settings { theirs: theirs.collect(), ours })
     }
-    Ok(())
+
+    /// Those by which the statements of the database's present clients would store or answer something else.
+    fn changes_of_meaning(&self) -> impl Iterator<Item = (&String, &String)> {
+        let theirs = self.theirs.iter().map(|(name, [_, value])| (name, value));
+        theirs.filter(|(name, value)| changes_meaning(name, value, self.ours.get(*name)))
+    }
+}
+
+/// Whether `value` makes a statement mean something else than `former` does, or than Ledgerline's default.
+fn changes_meaning(name: &str, value: &str, former: Option<&String>) -> bool {
+    let Some((_, defaults)) = MEANINGFUL_SETTINGS.iter().find(|(known, _)| *known == name) else {
+        return name.contains('.') && former.is_none_or(|it| it != value);
+    };
+    let is_default = |value: &str| defaults.contains(&&*value.to_lowercase());
+    match former.filter(|it| !is_default(it)) {
+        Some(former) => !former.eq_ignore_ascii_case(value),
+        None => !is_default(value),
+    }
 }
 
 async fn plan_grants(source: &mut Side, database: &str, script: &mut Script) -> anyhow::Result<()> {

@@ -151,3 +151,87 @@ async fn a_replication_connection_that_outlasts_the_pause_writes_nothing() {
         assert_eq!(refusal.state.as_str(), "25006");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_setting_of_the_sources_changes_the_meaning_of_statements_in_a_database_in_use() {
+    let (cluster, postgres, [ours, theirs]) = servers().await;
+    for sql in [
+        "ALTER SYSTEM SET TimeZone = 'Asia/Tokyo'",
+        "ALTER SYSTEM SET bytea_output = escape",
+        "ALTER DATABASE ledgerline SET bytea_output = hex",
+        "ALTER DATABASE ledgerline SET DateStyle = 'ISO, DMY'",
+        // Its library is not loaded.
+        "SET pg_stat_statements.max = 10000",
+        "ALTER SYSTEM SET pg_stat_statements.max = 10000",
+    ] {
+        query(&theirs, sql).await.unwrap();
+    }
+    query(&ours, "CREATE TABLE charges (day date)").await.unwrap();
+    for flags in ["--check", ""] {
+        let printed = failure(import(&cluster, &postgres, flags)).await;
+        for part in ["timezone = Asia/Tokyo", "datestyle = ISO, DMY", "2 problems"] {
+            assert!(printed.contains(part), "{part}: {printed}");
+        }
+    }
+    let choose = "ALTER DATABASE ledgerline SET TimeZone = 'UTC';
+        ALTER DATABASE ledgerline SET DateStyle = 'ISO, DMY'";
+    query(&ours, choose).await.unwrap();
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    assert_eq!(query(&cluster.writer().await, "SHOW TimeZone").await.unwrap(), "UTC");
+}
+
+/// Crosses where a sequence stood at the move, what then moved it on the source, and its direction.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_way_back_gives_no_id_twice_whatever_has_moved_a_sequence() {
+    // In these, `{t}` is the table, `{s}` its sequence, and `{-}` the sign of its direction.
+    const AT_THE_MOVE: [&str; 3] =
+        ["", "SELECT setval('{s}', {-}3)", "SELECT setval('{s}', {-}3, false)"];
+    const SPARSE: &str = "INSERT INTO {t} VALUES ({-}70), ({-}90)";
+    const DENSE: &str = "INSERT INTO {t} SELECT {-}n FROM generate_series(4, 90) n";
+    const RESERVED: &str = "INSERT INTO {t} VALUES ({-}90), ({-}2147483647)";
+    const AFTER_IT: [[&str; 2]; 10] = [
+        ["", SPARSE],
+        ["TRUNCATE {t} RESTART IDENTITY", SPARSE],
+        ["ALTER TABLE {t} ADD more int DEFAULT nextval('{s}')", SPARSE],
+        [
+            "ALTER TABLE {t} DROP id; CREATE SEQUENCE {s} INCREMENT {-}1;
+             ALTER TABLE {t} ADD id int DEFAULT nextval('{s}')",
+            SPARSE,
+        ],
+        ["SELECT setval('{s}', {-}20)", DENSE],
+        ["ALTER SEQUENCE {s} RESTART {-}20", DENSE],
+        [RESERVED, "SELECT setval('{s}', {-}90)"],
+        [RESERVED, "SELECT setval('{s}', {-}91, false)"],
+        [RESERVED, "ALTER SEQUENCE {s} RESTART {-}91"],
+        [SPARSE, "SELECT setval('{s}', {-}89)"],
+    ];
+    let (cluster, postgres, _) = servers().await;
+    let (mut schema, mut arrive, mut draws) = (String::new(), String::new(), Vec::new());
+    for sign in ["", "-"] {
+        for (first, later) in AT_THE_MOVE.iter().flat_map(|it| AFTER_IT.map(|later| (it, later))) {
+            let table = format!("t{}", draws.len());
+            let fill = |sql: &str| {
+                sql.replace("{s}", "{t}_seq").replace("{t}", &table).replace("{-}", sign) + ";"
+            };
+            schema += &fill(
+                "CREATE SEQUENCE {s} AS int INCREMENT {-}1; CREATE TABLE {t} (id int DEFAULT nextval('{s}'));
+                 ALTER SEQUENCE {s} OWNED BY {t}.id; ALTER TABLE {t} REPLICA IDENTITY FULL;
+                 INSERT INTO {t} VALUES (0)",
+            );
+            schema += &fill(first);
+            arrive += &fill(&later.join(";"));
+            draws.push((fill("SELECT {-}nextval('{s}')"), first, later));
+        }
+    }
+    on_source(&postgres, &schema).await;
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let printed = succeed(&mut import(&cluster, &postgres, "--finish --way-back")).await;
+    let as_subscriber = "BEGIN READ WRITE; SET session_replication_role = replica";
+    on_source(&postgres, &format!("{as_subscriber}; {arrive} COMMIT")).await;
+    let undo = printed.lines().find_map(|it| it.split_once("To undo that: ")).unwrap().1;
+    on_source(&postgres, undo).await;
+    let theirs = connect(&postgres.dsn).await.unwrap();
+    for (draw, first, later) in draws {
+        assert_eq!(query(&theirs, &draw).await.unwrap(), "91", "{draw} {first} {later:?}");
+    }
+}
