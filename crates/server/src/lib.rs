@@ -88,6 +88,7 @@ impl Server {
         node.site.get_or_init(|| config.site.clone());
         if config.superuser_password_overrides {
             node.archive_superuser.get_or_init(|| config.superuser.name.clone());
+            node.catalogs.hide_temporaries();
         }
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;
         let shared = Arc::new(Shared {
@@ -296,8 +297,9 @@ impl Shared {
         loop {
             pause = if self.node.engine.role() != Role::Writer {
                 BOOTSTRAP_POLL
-            } else if let Err(error) =
-                definitions.step(&self.node).await.and(indexes.step(&self.node, report).await)
+            } else if let Err(error) = (indexes.carry_on(&self.node).await)
+                .and(definitions.step(&self.node).await)
+                .and(indexes.step(&self.node, report).await)
             {
                 tracing::debug!(%error, "what an earlier release stored could not be mended yet");
                 LONGEST_PAUSE.min(pause * 2)
