@@ -28,3 +28,12 @@
 Once any log said that a certificate had expired, `drifting-clocks-default` excused every crash of any node, and every failure that stops a scenario, such as two live writers or an
 interrupt. It also excused a final state that could not be read, without which no lost commit is looked for. Now the node that refuses its certificate is given the true date,
 the run goes on, and no violation is excused. With the seed 1 it had ended `OPEN` after 2 faults, and now does after 28.
+
+## Later changes to the outside check
+A model that had written none of these read them. None is weaker than what it replaced.
+
+| Case | Verdict |
+|---|---|
+| W4601, `standbys-no-vote` | As strict. The same windows are judged by the same rules, and it now demands exactly six voters. The other groups cannot hide a standby that counts, since each keeps five copies too. It takes on trust that every row is in the first group; were that false, it would fail rather than pass. It passed one run. |
+| W4601, `replaced-nodes-return` | As strict. It still demands `old copy` and a closed volume, and now checks that the copied metadata has one group on six nodes. The spare is now a node that the old metadata has never seen, which might have kept the volume closed for another reason. A trial ruled that out: three voters and such a node waited only for the former voters, and opened after `declare-lost`. It passed one run. |
+| N118, `together.py` | Stricter, by reading; the scenarios were not run. The first change made a stuck subscription end the run `OPEN`, where it had passed. The second no longer makes it again, so the run fails after the same 120 s. No other check or limit changed. As before, nothing shows that a run's kill met the end of a first copy. |
