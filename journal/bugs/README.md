@@ -41,6 +41,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W621: a copy with the original's inode number passed for a move](W621-copy-with-the-same-inode-number.md) | Mended |
 | [W622: a journal with a garbled time of birth passed for a copy](W622-garbled-birth-passed-for-a-copy.md) | Mended |
 | [N102: An unmounted disk counts as a lost one](N102-unmounted-disk-counts-as-lost.md) | **Partly open** |
+| [W3100: A restore of only the changed files is not noticed](W3100-restore-of-changed-files-is-not-noticed.md) | **Partly open** |
 
 ## Old or cloned metadata
 | Bug | Status |
@@ -119,15 +120,15 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [O109: after step 2 of `MetadataLost`, the alert pages for ever, and a writer refuses to hand over](O109-metadatalost-pages-for-ever.md) | Mended |
 | [O113: with `--etcd`, `rebuild-metadata` asks for `--lost` and then refuses it](O113-rebuild-without-a-file-cannot-name-a-lost-disk.md) | Mended |
 | [W3801: An emptied store and stopped storage nodes wait for each other](W3801-an-emptied-store-and-stopped-nodes-wait-for-each-other.md) | Mended |
-| [W5201: a writer with three copies makes the store an old copy](W5201-a-writer-with-three-copies-makes-the-store-an-old-copy.md) | **Open** |
-| [W5202: a commit that fits in free pages is refused](W5202-a-commit-that-fits-in-free-pages-is-refused.md) | **Open** |
-| [W5203: large commits together outrun their groups](W5203-large-commits-together-outrun-their-groups.md) | **Open** |
+| [W5201: a writer with three copies makes the store an old copy](W5201-a-writer-with-three-copies-makes-the-store-an-old-copy.md) | **Partly open** |
+| [W5202: a commit that fits in free pages is refused](W5202-a-commit-that-fits-in-free-pages-is-refused.md) | Mended |
+| [W5203: large commits together outrun their groups](W5203-large-commits-together-outrun-their-groups.md) | Mended |
 
 ## Names, copies and boots
 | Bug | Status |
 |---|---|
 | [D10: the last boot's tasks wrote beside the next boot](D10-old-boot-wrote-beside-the-new.md) | Mended |
-| [O1, O1b, O1c, O2: a copy of a cluster erased or took over the original](O1-copy-erases-the-original.md) | Mended |
+| [O1, O1b, O1c, O2: a copy of a cluster erased or took over the original](O1-copy-erases-the-original.md) | **Partly open** |
 | [O5 and O5b: a node worked by path, so a late mount had it delete its real disk](O5-node-worked-by-path.md) | Mended |
 | [W254: a folder could be taken for a copy of itself](W254-folder-taken-for-a-copy-of-itself.md) | Mended |
 | [W471: two kinds of copied folder passed for a move](W471-two-copies-passed-for-moves.md) | Mended |
@@ -157,11 +158,11 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W331: a pool kept a connection to a former writer](W331-pool-kept-a-connection-to-a-former-writer.md) | Mended |
 | [W367: a takeover for repair overlooked the witnesses of a rebuild](W367-takeover-for-repair-after-a-rebuild.md) | Mended |
 | [Two clients held one advisory lock after a switchover](advisory-lock-from-a-former-writer.md) | Mended |
-| [A5: a session on a replica sees a sequence go back at a switchover](A5-sequence-goes-back-on-a-replica.md) | **Open** |
+| [A5: a session on a replica sees a sequence go back at a switchover](A5-sequence-goes-back-on-a-replica.md) | Mended |
 | [A8: a failover from a paused writer aborts every busy long snapshot on the replicas with `57P03`](A8-failover-ends-a-replicas-snapshot.md) | Mended |
 | [D101: after etcd's machines hang and are reset, nodes wait for ever in a TLS handshake, and there is no failover](D101-a-handshake-with-etcd-never-ends.md) | Mended |
 | [D102: after `systemctl reload haproxy`, open connections stay on a silent writer](D102-after-a-reload-haproxy-leaves-clients-on-a-silent-writer.md) | Mended |
-| [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | **Open** |
+| [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | Mended |
 | [D104: an etcd member that becomes a cluster of its own in a term that nodes know is believed, and there is no failover](D104-a-stray-etcd-member-in-a-known-term-is-believed.md) | Mended |
 | [D105: the documented change of authority stops all traffic through the shipped HAProxy](D105-a-change-of-authority-stops-all-traffic-through-haproxy.md) | Mended |
 | [F1: one INSERT of 25 MB deposes a writer whose link is slow](F1-insert-on-a-slow-link-deposes-the-writer.md) | Mended |
@@ -180,6 +181,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W2405: a relay that cannot reach its lane is kept, and every commit takes 0.8 s](W2405-relay-that-cannot-reach-its-lane-is-kept.md) | Mended |
 | [W5100: a late replica ignores a revocation](W5100-a-late-replica-ignores-a-revocation.md) | Mended |
 | [W5101: two sessions hold one advisory lock](W5101-two-sessions-hold-one-advisory-lock.md) | Mended |
+| [W6000: a failover ends a report that is one request](W6000-a-failover-ends-a-report-that-is-one-request.md) | Mended |
+| [W7000: a late replica overlooks `statement_timeout`](W7000-a-late-replica-overlooks-the-statement-timeout.md) | Mended |
 
 ## Damage, condemned disks and repair
 | Bug | Status |
@@ -201,7 +204,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W281, W282, W283: the rescue of removed files spoiled a folder that was put back, missed the small files, and filled the disk](W281-W283-rescue-of-removed-files.md) | Mended |
 | [W284: a condemned disk was erased on the word of a copy that had since been lost](W284-erased-on-a-stale-answer.md) | Mended |
 | [W285: damage that is found on a full disk is forgotten by a restart](W285-damage-forgotten-on-a-full-disk.md) | Mended |
-| [W365: layers with the last copy of a commit were erased for their room](W365-last-copy-erased-for-room.md) | Mended |
+| [W365: layers with the last copy of a commit were erased for their room](W365-last-copy-erased-for-room.md) | **Partly open** |
 | [W366: a former disk's files were erased on the word of old metadata](W366-former-disk-erased-on-the-word-of-old-metadata.md) | Mended |
 | [W368: layers were erased though nobody had been asked about their groups](W368-layers-of-segments-that-the-older-orders-lack.md) | Mended |
 | [W3101: A disk with a ruined journal was erased with no alarm](W3101-ruined-journal-is-erased-with-no-alarm.md) | **Partly open** |
@@ -210,16 +213,17 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [J7: a storage node that is out of descriptors when it is first told to archive panics](J7-first-backup-order-without-descriptors-kills-the-node.md) | Mended |
 | [N114: A reboot under a live writer stops commits until `vouch`: a regression](N114-a-reboot-under-a-live-writer-stops-commits-until-vouch-a-regression.md) | **Open** |
 | [N115: A tie after a zone and a node needs an operator: a regression from 0.1.0](N115-tie-after-a-zone-and-a-node.md) | **Open** |
-| [N153: A writer halts on a damaged tree](N153-a-writer-halts-on-a-damaged-tree.md) | **Open** |
+| [N153: A writer halts on a damaged tree](N153-a-writer-halts-on-a-damaged-tree.md) | **Partly open** |
 | [W2400: a storage node on a slow link fetches the same slices again and again, and commits that need it wait](W2400-node-on-a-slow-link-drowns-in-its-own-pulls.md) | Mended |
 | [W2404: an urgent repair stays with a source on a slow link, though a fast one has the data](W2404-urgent-repair-stays-with-a-slow-source.md) | Mended |
 | [W4014: a node waits on after its damaged files are moved](W4014-a-node-waits-on-after-its-damaged-files-are-moved.md) | Mended |
+| [W6003: a voter that answers but gets no log is never replaced](W6003-a-voter-that-gets-no-log-is-never-replaced.md) | Mended |
 
 ## Room on disks and in journals
 | Bug | Status |
 |---|---|
 | [D1: one hot page under an old snapshot exhausted every copy's memory](D1-hot-page-exhausted-memory.md) | Mended |
-| [D4: a commit that fitted only some journals stopped the volume for good](D4-batch-larger-than-a-journal.md) | Mended |
+| [D4: a commit that fitted only some journals stopped the volume for good](D4-batch-larger-than-a-journal.md) | **Partly open** |
 | [D6: a node with its reserve free could not catch up, because eight copies shared that room](D6-copies-filled-the-disk.md) | Mended |
 | [D7, D8: free pages were not erased, so an empty database could refuse every write](D7-D8-free-pages-never-erased.md) | Mended |
 | [D9: a node that caught up while commits waited for it could fill its journal for good](D9-pulled-slices-pinned-the-journal.md) | Mended |
@@ -241,12 +245,13 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W540: the room of scattered deleted rows waits until the disk is nearly full](W540-deleted-rows-wait-for-a-nearly-full-disk.md) | Mended |
 | [W541: the reserve did not cover rewriting the segments](W541-the-reserve-did-not-cover-rewriting.md) | Mended |
 | [W542: a segment that shared its file was reserved for twice](W542-a-segment-was-reserved-for-twice.md) | Mended |
-| [W580: the room of scattered deleted rows waits on a node that is never idle](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) | **Open** |
+| [W580: the room of scattered deleted rows waits on a node that is never idle](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) | Mended |
 | [J2: standbys keep their room while a write that would fit without them is refused](J2-standbys-keep-their-room-while-a-write-is-refused.md) | Mended |
 | [J5: nearly full storage refuses a lone DROP TABLE or TRUNCATE of a table with many partitions](J5-nearly-full-storage-refuses-drop-and-truncate.md) | Mended |
 | [J6: on nearly full disks, a table that is dropped under a snapshot does not give its room back](J6-table-dropped-under-a-snapshot-keeps-its-room.md) | Mended |
 | [W4901: inserts eat the reserve while standbys cannot be dropped](W4901-inserts-eat-the-reserve-while-standbys-cannot-be-dropped.md) | Mended |
 | [W4902: a hopeless write drops every standby](W4902-a-hopeless-write-drops-every-standby.md) | Mended |
+| [W6002: a nearly full voter is never replaced, so the loss of a zone stops payments](W6002-a-nearly-full-voter-is-never-replaced.md) | Mended |
 
 ## Trees, large commits and old snapshots
 | Bug | Status |
@@ -324,7 +329,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1405: write skew when a function is replaced](W1405-write-skew-when-a-function-is-replaced.md) | Mended |
 | [W2750: write skew when a domain or an enum is altered](W2750-write-skew-when-a-type-is-altered.md) | Mended |
 | [W3300: a serializable reader uses a function's new default beside old rows](W3300-a-serializable-reader-uses-a-new-default.md) | Mended |
-| [W3301: write skew when a call gains an overload](W3301-write-skew-when-a-call-gains-an-overload.md) | **Open** |
+| [W3301: write skew when a call gains an overload](W3301-write-skew-when-a-call-gains-an-overload.md) | Mended |
+| [W6803: a temporary function fails another session's commit](W6803-a-temporary-function-fails-another-sessions-commit.md) | Mended |
 
 ## Foreign keys and triggers
 | Bug | Status |
@@ -419,7 +425,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [S9: once its table gains a column, a writable view's dump is refused by PostgreSQL, or restores as read-only](S9-dump-of-a-writable-view-does-not-restore.md) | Mended |
 | [S14: renaming a table's column makes working views fail with `42501` or `55000`](S14-renamed-column-breaks-views.md) | Mended |
 | [S20: `ALTER TYPE … ADD ATTRIBUTE` fails with `23514` under `CHECK (p IS NOT NULL)`](S20-new-field-fails-an-old-check.md) | Mended |
-| [S34: a routine that runs beside a migration stores a dropped field's value in the field that took its name](S34-held-row-keeps-a-replaced-field.md) | **Partly open** |
+| [S34: a routine that runs beside a migration stores a dropped field's value in the field that took its name](S34-held-row-keeps-a-replaced-field.md) | Mended |
 | [W1311: privilege functions answer for the wrong kind](W1311-privilege-functions-answer-for-the-wrong-kind.md) | Mended |
 | [W1312: a table function cannot return whole rows](W1312-a-table-function-cannot-return-whole-rows.md) | Mended |
 | [W2102: a generated name can be a constraint trigger's](W2102-a-chosen-name-collides-with-a-constraint-trigger.md) | Mended |
@@ -427,7 +433,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W2501: the upgrade turns a stored row cast round](W2501-upgrade-turns-a-stored-row-cast-round.md) | Mended |
 | [W2504: `verify` passes an upgraded view whose dump fails](W2504-verify-passes-an-upgraded-view-whose-dump-fails.md) | **Partly open** |
 | [W2800: `ALTER TYPE` retyped only the first of several fields](W2800-only-the-first-field-is-retyped.md) | Mended |
-| [W2850: the upgrade outdates indexes on mended functions](W2850-upgrade-outdates-indexes-on-mended-functions.md) | **Partly open** |
+| [W2850: the upgrade outdates indexes on mended functions](W2850-upgrade-outdates-indexes-on-mended-functions.md) | Mended |
 | [W2851: a stored body fails after the upgrade](W2851-stored-body-fails-after-the-upgrade.md) | Mended |
 | [W3200: a partial index's key ran on rows that its predicate excludes](W3200-a-key-runs-on-rows-that-its-predicate-excludes.md) | Mended |
 | [W3201: an index on a function of `taxid` was never searched](W3201-an-index-on-a-tax-id-is-never-searched.md) | Mended |
@@ -463,7 +469,21 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W5001: an UPDATE cannot read back a label that it wrote out](W5001-an-update-cannot-read-back-a-label-that-it-wrote-out.md) | Mended |
 | [W5002: RENAME VALUE never ends beside overlapping transactions](W5002-renaming-a-label-never-ends-beside-overlapping-transactions.md) | Mended |
 | [W5003: a waiting detach makes an older writer the victim of a deadlock](W5003-a-waiting-detach-makes-an-older-writer-a-deadlock-victim.md) | Mended |
-| [W5400: a new label stops payments behind a staging table](W5400-a-new-label-stops-payments-behind-a-staging-table.md) | **Open** |
+| [W5400: a new label stops payments behind a staging table](W5400-a-new-label-stops-payments-behind-a-staging-table.md) | Mended |
+| [B7: the upgrade from 0.1.0 breaks definitions over `information_schema.routines` and `pg_subscription`](B7-upgrade-breaks-definitions-over-system-views.md) | Mended |
+| [W6111: a replica's dump has old rows and a restarted sequence](W6111-a-replicas-dump-has-old-rows-and-a-restarted-sequence.md) | Mended |
+| [W6200: a node of 0.2.0 misses the rows of an index that a new writer has rebuilt](W6200-an-old-node-misses-rows-of-a-rebuilt-index.md) | **Open** |
+| [W6202: the upgrade's step for text search leaves stored queries behind](W6202-the-upgrades-step-leaves-saved-searches-behind.md) | **Open** |
+| [W6203: `verify` tells the operator to set a generated column again, which nothing can do](W6203-a-generated-column-cannot-be-set-again.md) | Mended |
+| [W6400: an old node's dump has a private option](W6400-an-old-nodes-dump-has-a-private-option.md) | Mended |
+| [W6401: a comment on a table's row type gets 42809](W6401-a-comment-on-a-tables-row-type-gets-42809.md) | Mended |
+| [W6500: a sound unique index closes its table after the upgrade](W6500-a-sound-unique-index-closes-its-table-after-the-upgrade.md) | Mended |
+| [W6501: a restart rebuilds an index in another time zone](W6501-a-restart-rebuilds-an-index-in-another-time-zone.md) | Mended |
+| [W6502: a `TRUNCATE` elsewhere fails a report on sequences](W6502-a-truncate-elsewhere-fails-a-report-on-sequences.md) | Mended |
+| [W6503: a replica's dump has old rows and a sequence that was set back](W6503-a-replicas-dump-has-old-rows-and-a-sequence-set-back.md) | Mended |
+| [W6504: two quick failovers put indexes in doubt on a volume that was never upgraded](W6504-two-quick-failovers-doubt-a-volume-that-was-never-upgraded.md) | Mended |
+| [W6505: a foreign key deadlocks with the upgrade's rebuild](W6505-a-foreign-key-deadlocks-with-the-upgrades-rebuild.md) | Mended |
+| [W6802: a dump renames an old starred subquery](W6802-a-dump-renames-an-old-starred-subquery.md) | Mended |
 
 ## Volatile calls, and functions that write
 | Bug | Status |
@@ -493,6 +513,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W706: calls that PostgreSQL repeats or spares](W706-calls-that-postgresql-repeats-or-spares.md) | Allowed |
 | [W740: `FOR KEY SHARE` showed a sort key from before its wait](W740-for-key-share-showed-a-sort-key-from-before-its-wait.md) | Mended |
 | [W741: a filter on a stable output did not narrow a subquery's locks](W741-a-filter-on-a-stable-output-did-not-narrow-a-lock.md) | Allowed |
+| [W2903: `EXISTS` or a volatile call guards no key or call](W2903-exists-or-a-volatile-call-guards-no-key-or-call.md) | **Partly open** |
 
 ## Grouping
 | Bug | Status |
@@ -512,7 +533,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W554: a negated test or a correlated subquery was read from a key that PostgreSQL does not read](W554-a-negation-or-a-subquery-was-read-from-its-key.md) | Mended |
 | [W641: `DISTINCT ON` kept several rows for a key beside a grouped set](W641-distinct-on-beside-a-grouped-set.md) | Mended |
 | [W742: a whole row under `GROUP BY` was taken for its columns](W742-a-whole-row-under-group-by.md) | **Partly open** |
-| [W5103: grouping sets merge keys that differ by `COLLATE`](W5103-grouping-sets-merge-keys-that-differ-by-collate.md) | **Open** |
+| [W5103: grouping sets merge keys that differ by `COLLATE`](W5103-grouping-sets-merge-keys-that-differ-by-collate.md) | Mended |
+| [W6800: a stored rollup with COLLATE stops working](W6800-a-stored-rollup-with-collate-stops-working.md) | Mended |
 
 ## Queries, types and values
 | Bug | Status |
@@ -573,7 +595,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z8: `age(a, b)` is refused in a generated column or an index with `42P17`](Z8-age-of-two-timestamps-is-not-immutable.md) | Mended |
 | [W3902: the search path passes over a schema](W3902-the-search-path-passes-over-a-schema.md) | Mended |
 | [W4803: a mark after a hyphen hides the next word](W4803-a-mark-after-a-hyphen-hides-the-next-word.md) | Mended |
-| [W5200: a bound body gives a starred subquery no name](W5200-a-bound-body-gives-a-starred-subquery-no-name.md) | **Open** |
+| [W5200: a bound body gives a starred subquery no name](W5200-a-bound-body-gives-a-starred-subquery-no-name.md) | Mended |
 
 ## Routines and cursors
 | Bug | Status |
@@ -605,6 +627,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W619: a cursor that is left open over a write is refused after DDL](W619-an-unstarted-cursor-is-refused-after-ddl.md) | **Open** |
 | [W631: three errors of cursors and routines differ from PostgreSQL's](W631-three-errors-of-cursors-and-routines-differ.md) | Mended |
 | [W672: an element that was assigned from no row became null by itself](W672-an-element-was-assigned-from-no-row.md) | Mended |
+| [W6001: a running routine keeps an enum's old labels](W6001-a-running-routine-keeps-an-enums-old-labels.md) | Mended |
+| [W6801: a loop or a handler keeps an enum's old labels](W6801-a-loop-or-a-handler-keeps-an-enums-old-labels.md) | Mended |
 
 ## Portals, pipelines and the wire
 | Bug | Status |
@@ -748,6 +772,27 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [D106: a switchover ends `SubscriptionFailing` for a subscription that is still stopped](D106-a-switchover-ends-the-alert-for-a-stopped-subscription.md) | Mended |
 | [W3800: A slot's consumer stays on a former writer](W3800-a-slots-consumer-stays-on-a-former-writer.md) | Mended |
 | [W4802: the way back ignores a refilled partitioned table](W4802-the-way-back-ignores-a-refilled-partitioned-table.md) | Mended |
+| [W6100: `--finish` misses a migration during the schema's copy](W6100-finish-misses-a-migration-during-the-schemas-copy.md) | Mended |
+| [W6101: `--finish` misses a change that follows a shared one](W6101-finish-misses-a-change-that-follows-a-shared-one.md) | Mended |
+| [W6102: an import from `C.UTF-8` changes the case of letters](W6102-import-from-c-utf8-changes-the-case-of-letters.md) | Mended |
+| [W6103: `import` leaves the server's settings behind](W6103-import-leaves-the-servers-settings-behind.md) | Mended |
+| [W6104: `--finish` misses an aggregate, a view's default and a domain's type](W6104-finish-misses-an-aggregate-a-views-default-and-a-domains-type.md) | Mended |
+| [W6105: the way back skips sequences after the source has crashed](W6105-the-way-back-skips-sequences-after-the-source-crashed.md) | Mended |
+| [W6106: the way back skips a sequence that `TRUNCATE` restarted](W6106-the-way-back-skips-a-sequence-that-truncate-restarted.md) | Mended |
+| [W6107: the way back skips the sequence of a newer table](W6107-the-way-back-skips-the-sequence-of-a-newer-table.md) | Mended |
+| [W6108: `--finish` misses a superuser's default `REVOKE`](W6108-finish-misses-a-superusers-default-revoke.md) | Mended |
+| [W6109: a replication connection writes to the source after the move](W6109-a-replication-connection-writes-to-the-source-after-the-move.md) | Mended |
+| [W6110: the way back drops the rows of a newer partition](W6110-the-way-back-drops-the-rows-of-a-newer-partition.md) | Mended |
+| [W6201: a copy of 0.2.0's disks, on which the upgrade is rehearsed, consumes the original's slot](W6201-an-upgraded-copy-consumes-the-originals-slot.md) | **Open** |
+| [W6600: the way back overrides an operator's `setval`](W6600-the-way-back-overrides-an-operators-setval.md) | Mended |
+| [W6601: the way back skips the sequence of a newer column](W6601-the-way-back-skips-the-sequence-of-a-newer-column.md) | Mended |
+| [W6602: an unused line of the source's settings stops an import](W6602-an-unused-line-of-the-sources-settings-stops-an-import.md) | Mended |
+| [W6603: an import changes the time zone of a database in use](W6603-an-import-changes-the-time-zone-of-a-database-in-use.md) | Mended |
+| [W6604: a table's dump from the closed source does not restore](W6604-a-tables-dump-from-the-closed-source-does-not-restore.md) | **Open** |
+| [W6605: `--finish` cannot be repeated on a source with many tables](W6605-finish-cannot-be-repeated-on-a-source-with-many-tables.md) | Mended |
+| [W6606: `--finish` deadlocks with superusers' clients](W6606-finish-deadlocks-with-superusers-clients.md) | Mended |
+| [W6607: an interrupted `--finish` leaves the source's tables locked](W6607-an-interrupted-finish-leaves-the-sources-tables-locked.md) | Mended |
+| [W6900: the way back cannot open a source with many tables](W6900-the-way-back-cannot-open-a-source-with-many-tables.md) | **Open** |
 
 ## Backups
 | Bug | Status |
@@ -774,7 +819,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N134: A restore can expire under itself](N134-a-restore-expires-under-itself.md) | Mended |
 | [W1205: a restore that is run again records the volume on the reports of disks that are gone](W1205-a-restore-trusts-the-reports-of-emptied-disks.md) | Mended |
 | [W1207: a restored superuser's new password has the old one's expiry](W1207-a-restored-superusers-new-password-has-expired.md) | Mended |
-| [W1208: a read-only restore shows slots as `reserved`, and the original's temporary tables](W1208-a-read-only-restore-shows-live-slots-and-temporary-tables.md) | **Partly open** |
+| [W1208: a read-only restore shows slots as `reserved`, and the original's temporary tables](W1208-a-read-only-restore-shows-live-slots-and-temporary-tables.md) | Mended |
 | [W1209: a restored volume has fewer groups than the original](W1209-a-restored-volume-has-fewer-groups.md) | Mended |
 | [W1501: a copy of a running site stops the original's backup](W1501-copy-of-a-running-site-stops-its-backup.md) | Mended |
 | [W1502: a new authority and a later move split the backup](W1502-new-authority-and-a-later-move-split-the-backup.md) | Mended |
@@ -794,8 +839,13 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W3802: The archive's veto does not ask nodes that start late](W3802-the-veto-does-not-ask-nodes-that-start-late.md) | Mended |
 | [W4011: replacing a lost archive stops the rolling restart](W4011-replacing-a-lost-archive-stops-the-rolling-restart.md) | Mended |
 | [W4900: a reboot after a late mount keeps the volume closed](W4900-a-reboot-after-a-late-mount-keeps-the-volume-closed.md) | Mended |
-| [W5300: leftovers from before an upgrade lift the veto](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) | **Open** |
-| [W5301: leftovers from before an upgrade are archived to](W5301-leftovers-from-before-an-upgrade-are-archived-to.md) | **Open** |
+| [W5300: leftovers from before an upgrade lift the veto](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) | Mended |
+| [W5301: leftovers from before an upgrade are archived to](W5301-leftovers-from-before-an-upgrade-are-archived-to.md) | Mended |
+| [W5500: without a record, a mount cannot be told from its mount point](W5500-a-mount-cannot-be-told-from-its-mount-point.md) | **Open** |
+| [W5900: a node that archives outgrows its memory](W5900-an-archiving-node-outgrows-its-memory.md) | **Open** |
+| [W6300: an older copy of the archive is refused for good](W6300-an-older-copy-of-the-archive-is-refused-for-good.md) | Mended |
+| [W6301: a crash before the first record disowns the archive](W6301-a-crash-before-the-first-record-disowns-the-archive.md) | Mended |
+| [W6302: a crash as the archive takes over keeps the mount point in use](W6302-a-crash-as-the-archive-takes-over-keeps-the-mount-point.md) | Mended |
 
 ## Partitions
 | Bug | Status |
@@ -889,7 +939,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [U58: no alert fired while inserts were refused for lack of room](U58-no-alert-while-inserts-are-refused.md) | Mended |
 | [U60: a killed command left a node that no command could find](U60-node-that-no-command-could-find.md) | Mended |
 | [U61: `status --json` could not say that it did not know](U61-status-could-not-say-unknown.md) | Mended |
-| [U63: the forecast of the wait after the loss of a zone and a node ignores slow links](U63-forecast-ignores-the-links.md) | Mended, but not for shared links |
+| [U63: the forecast of the wait after the loss of a zone and a node ignores slow links](U63-forecast-ignores-the-links.md) | Mended |
 | [U66: `bench` failed if a failover came while it created its tables](U66-bench-creates-its-tables-twice.md) | Mended |
 | [O111, W1203: a renewal in a partial copy lost the authority or the hosts](O111-W1203-a-renewal-trusted-what-was-missing.md) | Mended |
 | [W1206: `ledgerline psql` went to another server](W1206-psql-went-to-another-server.md) | Mended |
@@ -901,7 +951,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1210: with a restored cluster's file, `status` and `psql` take the old cluster's writer for their own](W1210-status-and-psql-take-the-old-clusters-writer-for-their-own.md) | Mended |
 | [W2505: `verify` stops at a partition with two owners](W2505-verify-stops-at-a-partition-with-two-owners.md) | Mended |
 | [W2650: `drain` was refused just after another drain was cancelled](W2650-drain-refused-just-after-a-cancel.md) | Mended |
-| [N109: `status` and alerts understate trouble](N109-a-takeover-forgets-the-archives-lag.md) | **Open** |
+| [N109: `status` and alerts understate trouble](N109-a-takeover-forgets-the-archives-lag.md) | Mended |
 | [N156: `verify` passes damage that it does not look at:](N156-verify-passes-a-row-that-breaks-a-check.md) | **Open** |
 | [O103: `remove` says that a silent database node is removed, and it comes back as the writer](O103-removed-node-comes-back-as-the-writer.md) | Mended |
 | [O104: `verify --table` says that a partitioned table "is not a table"](O104-verify-refuses-a-partitioned-table.md) | Mended |
@@ -941,10 +991,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 ## Open, with no attempt yet
 | Bug | Status |
 |---|---|
-| [B7: the upgrade from 0.1.0 breaks definitions over `information_schema.routines` and `pg_subscription`](B7-upgrade-breaks-definitions-over-system-views.md) | **Open** |
 | [N110: One certificate is the whole cluster, and cannot be revoked](N110-a-replaced-certificate-still-opens-the-cluster.md) | **Open** |
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
 | [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |
-| [W2903: `EXISTS` or a volatile call guards no key or call](W2903-exists-or-a-volatile-call-guards-no-key-or-call.md) | **Open** |
-| [W3100: A restore of only the changed files is not noticed](W3100-restore-of-changed-files-is-not-noticed.md) | **Open** |
