@@ -12,7 +12,7 @@ in `crates/engine/src/transaction/counters.rs`, `read_counter` shows a replica t
 ## Fix
 A writer that gives its unused steps back now keeps, in a second row, the value that it had logged ahead and the number of steps to it. Replicas go on showing that value.
 The next writer draws from the exact position, so nothing is skipped, and logs at least as far ahead in the commit that removes the row.
-A session that has read a sequence on a replica goes on seeing the value that is logged ahead if its node becomes the writer, until it sets the sequence itself.
+A session that has read a sequence on a replica goes on seeing the value that is logged ahead if its node becomes the writer, until it draws from the sequence or sets it.
 
 Not giving the steps back would have been simpler, but a switchover would then skip values. Showing replicas a lower bound would let a dump from a replica repeat ids.
 

@@ -21,7 +21,7 @@ The merge leaves one layer, so the rule cannot hold again until more log has com
 A first attempt kept the reserve's threshold, which is 1/2048 of the segment. It failed, since removing a fifth of a segment of 13 MB left a layer of only 3 kB.
 The simulator filled 24 volumes, with 1 to 32 groups and rows of 200 or 1,000 bytes, and deleted scattered rows. An insert of 250 kB then stayed refused in four with that attempt, and in none with the fix.
 
-[W580](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) is the same on a node that is never idle.
+[W580](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) is what remains.
 
 ## Cost
 The node cannot tell deletions from other records. With tight room, each pause in the writes may therefore have it rewrite a segment that has gained only 1/4096 of its size, or 1/32768 when

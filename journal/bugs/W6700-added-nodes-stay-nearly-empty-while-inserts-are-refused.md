@@ -11,7 +11,7 @@ Loads went on getting `53100`, and so did some payments. Four groups did the sam
 from which the node has already taken the merge of its largest segment. Seats of empty groups then make the counts even.
 
 ## Fix
-None yet. Add larger disks, or more nodes.
+The room for the merge counts only as far as the node does not yet hold a segment of that size. And evening out needs no margin if the node will have more room with the seat than the voter has now.
 
 ## Test
-`checks/known-bugs/W6700-added-nodes-stay-nearly-empty-while-inserts-are-refused.py`, which is expected to fail.
+`a_node_of_the_same_size_takes_its_share_of_nearly_full_disks`, in `crates/sim/tests/scenarios/room.rs`.

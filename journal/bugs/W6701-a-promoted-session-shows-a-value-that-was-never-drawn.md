@@ -10,7 +10,8 @@ A session read `pg_sequences` on a replica, which then became the writer. After 
 Only the client's own `setval` ends that, even once the sequence has passed all that the client saw. No document says so.
 
 ## Fix
-None yet. Reconnect, or use `currval` or `RETURNING`.
+A session sees the exact position again once it has drawn from the sequence, and after `DISCARD SEQUENCES` or `DISCARD ALL`. One that only reads still sees the value that is logged ahead, or it would see the sequence go back
+([A5](A5-sequence-goes-back-on-a-replica.md)). `docs/sql-differences.md` says so.
 
 ## Test
-`checks/known-bugs/W6701-a-promoted-session-shows-a-value-that-was-never-drawn.py`, which is expected to fail.
+`a_client_of_a_replica_never_sees_a_counter_go_back_unless_it_is_set`, in `crates/engine/tests/engine/durability.rs`.

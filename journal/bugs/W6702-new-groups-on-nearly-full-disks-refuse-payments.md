@@ -11,7 +11,8 @@ Before W6002's fix writes stayed refused altogether.
 `Leader::room` is the least of all groups, empty ones too. So each new stripe stops all inserts until repair has moved its seats.
 
 ## Fix
-None yet. Try again, or drain the nearly full nodes.
+New groups go to nodes with two journals of usable room, in each zone that has two such nodes. Nor does a node without that room take an empty seat to end a tie.
+The tie then stays, which is the lesser harm: it matters only once a zone and that node are lost.
 
 ## Test
-`checks/known-bugs/W6702-new-groups-on-nearly-full-disks-refuse-payments.py`, which is expected to fail.
+`new_groups_keep_away_from_nearly_full_nodes`, in `crates/sim/tests/scenarios/room.rs`.

@@ -11,7 +11,7 @@ None was refused without the load, or before W580's fix. Nor was any with four o
 By reading: `Room::estimate` keeps room for one merge, and credits only those under way. Replaced files that are not yet removed then leave nothing spare, at times on three nodes at once.
 
 ## Fix
-None yet. Do not retry the load.
+The fix of [W580](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) is undone, so a refusal no longer causes a merge. Stopping after one merge that freed nothing would still have let that one refuse payments.
 
 ## Test
-`checks/known-bugs/W6703-a-refused-load-has-payments-refused-on-half-empty-disks.py`, which is expected to fail.
+`a_refused_load_makes_no_busy_node_rewrite_its_segments`, in `crates/sim/tests/scenarios/room.rs`.

@@ -103,6 +103,11 @@ impl Client {
         self.engine().check_fresh(Instant::from_nanos(self.0.arrived.load(Relaxed)))
     }
 
+    /// For a connection that begins a new session.
+    pub fn forget_counters(&self) {
+        self.0.counters_seen_ahead.lock().clear();
+    }
+
     pub(crate) fn counters_seen_ahead(&self) -> &Mutex<FxHashSet<u64>> {
         &self.0.counters_seen_ahead
     }

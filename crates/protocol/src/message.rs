@@ -407,9 +407,6 @@ pub struct CatchUp {
     /// Limits this node's copying of files for wants that are not urgent.
     pub bytes_per_second: u64,
     pub wants: Vec<Want>,
-    /// The bytes of a write that has lacked room. A node without them is sent this even if it is not behind.
-    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub lacked_room: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -254,19 +254,20 @@ impl Repair {
                 let standby = [Some(index), next.sibling(members, index)]
                     .into_iter()
                     .find_map(|at| Some((at?, members[at?].standby?)));
+                let evens_out = |it| may_go && placer.load(voter.node) >= placer.load(it) + 2;
+                let fits = |it| {
+                    room.fits_seat(it, id) || evens_out(it) && room.is_roomier(it, voter.node, id)
+                };
                 // A standby has nothing to copy, but only the emptiest node evens out the load.
                 let successor = (standby.map(|(_, it)| it.node))
                     .filter(|&node| {
                         usable(node) && (must_go || is_crowded_out && !room.is_crowded(node))
                     })
+                    .or_else(|| placer.successor_that(next, members, index, fits))
+                    // A tie may end on a node that is only not nearly full, and a lost seat go to any.
                     .or_else(|| {
-                        placer.successor_that(next, members, index, |it| room.fits_seat(it, id))
-                    })
-                    // A tie must end, and a lost seat be filled, even on a node with little room.
-                    .or_else(|| {
-                        (must_go || ends_tie)
-                            .then(|| placer.successor(next, members, index))
-                            .flatten()
+                        let will_do = |it| must_go || ends_tie && roster.has_room_to_spare(it);
+                        placer.successor_that(next, members, index, will_do)
                     })
                     .or_else(|| {
                         needed.then(|| last_resort.successor(next, members, index)).flatten()

@@ -395,6 +395,13 @@ impl Roster {
         }
     }
 
+    /// Whether its disk is far enough from refusing writes to be given an empty segment.
+    pub fn has_room_to_spare(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|Contact { health, .. }| {
+            !health.short_of_room && health.usable_bytes / 2 >= health.journal_bytes
+        })
+    }
+
     /// Returns the size of the smallest journal that any node has reported, or `u64::MAX` while
     /// none has.
     pub fn smallest_journal(&self) -> u64 {

@@ -8,9 +8,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use ledgerline_host::Instant;
 use parking_lot::Mutex;
 
 use crate::format::parity::StripeShape;
@@ -24,8 +22,6 @@ pub const USABLE_SHARE_FOR_MERGES: u64 = 8;
 const SPARE_SHARE_FOR_REMOVED: u64 = 8;
 /// The journal does not grow into the last blocks of the disk, which needs them to free itself.
 const BLOCKS_LEFT_FREE: u64 = 16;
-/// The leader repeats far more often than this that room is lacking, for as long as it is.
-const LACKING_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Room {
@@ -47,8 +43,6 @@ struct Ledger {
     /// There is one for each [`Reservation`].
     entries: BTreeMap<u64, Entry>,
     next_entry: u64,
-    /// The bytes of a write that has lacked room, and when the leader last told of it.
-    lacked: Option<(u64, Instant)>,
 }
 
 /// What the installed layers take.
@@ -204,17 +198,6 @@ impl Room {
 
     pub fn note_layers(&self, layers: LayerSizes) {
         self.ledger.lock().layers = layers;
-    }
-
-    pub fn note_lacked(&self, now: Instant, bytes: u64) {
-        self.ledger.lock().lacked = Some((bytes, now));
-    }
-
-    /// Says whether the writer is refusing a write that is larger than what is spare, and that merges could make room for.
-    pub fn is_lacking(&self, now: Instant) -> bool {
-        let Some((bytes, at)) = self.ledger.lock().lacked else { return false };
-        let missing = bytes.checked_sub(self.spare_bytes());
-        now.since(at) < LACKING_FOR && missing.is_some_and(|it| it < self.layers().file_bytes)
     }
 
     pub fn journaled(&self) -> u64 {

@@ -144,6 +144,7 @@ impl Transaction {
         if !handle.has_room() {
             Box::pin(self.client.unless_cancelled(handle.admit())).await??;
         }
+        self.client.counters_seen_ahead().lock().remove(&id);
         let mut shard = handle.sequences.shard(id).lock();
         let returned = returned.map_or(0, |it| it.steps);
         let sequence = shard.entry(id).or_insert(Sequence {
@@ -197,7 +198,7 @@ impl Transaction {
     }
 
     /// Reads a counter for a client to see. It goes back only if it is set, so a client that has seen it on
-    /// a replica goes on seeing what was logged ahead when its node becomes the writer.
+    /// a replica goes on seeing what was logged ahead when its node becomes the writer, until it steps or sets it.
     pub async fn show_counter(&mut self, id: u64) -> Result<Option<Counter>> {
         if self.writer.is_none() {
             self.client.counters_seen_ahead().lock().insert(id);

@@ -354,6 +354,17 @@ async fn a_client_of_a_replica_never_sees_a_counter_go_back_unless_it_is_set() {
 
     volume.promote(&replica);
     assert_eq!((shown(&reader).await, shown(&replica.connect(0)).await), (seen, drawn));
+    let other = volume.replica();
+    let drawer = other.connect(0);
+    assert_eq!(shown(&drawer).await, seen);
+    volume.promote(&other);
+    let mut transaction = drawer.begin(Isolation::ReadCommitted);
+    drawn += 1;
+    assert_eq!(transaction.next_counter(9, step).await, Ok(Some(drawn)));
+    transaction.rollback().wait().await.unwrap();
+    assert_eq!(shown(&drawer).await, drawn);
+
+    volume.promote(&replica);
     let (other, mut transaction) = (volume.replica(), begin(&replica));
     transaction.set_counter(9, Counter { last: drawn, called: true }).await.unwrap();
     transaction.rollback().wait().await.unwrap();

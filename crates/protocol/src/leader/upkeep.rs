@@ -141,7 +141,7 @@ impl Leader {
     pub(super) fn ask_to_catch_up(&mut self, now: Instant) {
         // A segment that lacks only the last moment's slices is about to have them.
         let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
-        let mut wants = catch_up::wants(now, self.facts(), newer, older);
+        let wants = catch_up::wants(now, self.facts(), newer, older);
         self.judge_progress(now, &wants);
         self.ferry(now, &wants);
         let longest_wait = match &mut self.phase {
@@ -149,13 +149,7 @@ impl Leader {
             Phase::Recovering(_) => Duration::ZERO,
         };
         let bytes_per_second = self.budget.adjust(longest_wait, !wants.is_empty());
-        for node in self.nodes_that_lack_room(now) {
-            wants.entry(node).or_default();
-        }
-        let lacked_room = self.lacked_room.bytes(now);
-        let ask = |(node, wants)| {
-            (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants, lacked_room }))
-        };
+        let ask = |(node, wants)| (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants }));
         self.send_each(now, wants.into_iter().map(ask).collect());
     }
 
@@ -265,9 +259,8 @@ impl Leader {
         if self.is_open()
             && may_change_voters
             && (lacks_room || lacks_witnesses || capacity(&next) < self.wanted_capacity)
-            && placement::add_stripes(&mut next, 1, |node| {
-                self.repair.is_usable(now, &self.roster, node) && !usurpers.contains(&node)
-            })
+            && let homes = self.homes_for_new_groups(now, &next, &usurpers)
+            && placement::add_stripes(&mut next, 1, |node| homes.contains(&node))
         {
             tracing::info!(groups = next.groups.len(), "the volume gains groups");
         }
@@ -275,6 +268,29 @@ impl Leader {
             next.version += 1;
         }
         next
+    }
+
+    /// The usable nodes, less those with little room in a zone that has enough others. Room is judged by the
+    /// fullest group, so one new group on such nodes would have every write refused.
+    fn homes_for_new_groups(
+        &self,
+        now: Instant,
+        layout: &Layout,
+        usurpers: &BTreeSet<NodeId>,
+    ) -> BTreeSet<NodeId> {
+        let mut by_zone = BTreeMap::<&str, Vec<NodeId>>::new();
+        for (&id, node) in &layout.nodes {
+            if self.repair.is_usable(now, &self.roster, id) && !usurpers.contains(&id) {
+                by_zone.entry(&node.zone).or_default().push(id);
+            }
+        }
+        let has_room = |&node: &NodeId| self.roster.has_room_to_spare(node);
+        for nodes in by_zone.values_mut() {
+            if nodes.iter().copied().filter(has_room).count() >= COPIES_PER_ZONE {
+                nodes.retain(has_room);
+            }
+        }
+        by_zone.into_values().flatten().collect()
     }
 
     /// The pages that the recorded groups have room for, beyond the highest written in this epoch

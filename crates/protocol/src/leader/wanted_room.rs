@@ -1,7 +1,7 @@
 //! The room that writes have lacked of late.
 //!
 //! A write may be larger than what the disks have spare, and no node can see that by itself. So the leader
-//! counts that much as taken, and drops standbys for it. It also tells the nodes, which fold what has been deleted.
+//! counts that much as taken, and drops standbys for it. It also moves seats from the nodes that lack it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,12 +43,6 @@ impl Leader {
     /// The same for a write that the standbys' room need not be enough for.
     pub fn handle_lacked_room(&mut self, now: Instant, bytes: u64) {
         self.lacked_room.raise(now, bytes);
-    }
-
-    pub(super) fn nodes_that_lack_room(&self, now: Instant) -> impl Iterator<Item = NodeId> {
-        let lacked = self.lacked_room.bytes(now);
-        let nodes = self.state.layout.nodes.keys().copied().take_while(move |_| lacked > 0);
-        nodes.filter(move |&node| self.spare_bytes(now, node).is_some_and(|spare| spare <= lacked))
     }
 
     /// Returns the least room for growth on a node that has a standby, or is still removing one's files.

@@ -83,8 +83,20 @@ impl<'a> SpareRoom<'a> {
 
     /// Whether the node could take a seat of the group, and merge it, and still have room for the log.
     pub fn fits_seat(&self, node: NodeId, group: GroupId) -> bool {
-        let needed = self.kept_free(node).saturating_add(2 * self.sizes[group.index()]);
-        self.health(node).journal_bytes == 0 || !self.is_crowded(node) && self.left(node) > needed
+        self.health(node).journal_bytes == 0
+            || !self.is_crowded(node) && self.left_with_seat(node, group) > self.kept_free(node)
+    }
+
+    /// Whether the node would have more room with the seat than `voter` has with it, and not be nearly full.
+    pub fn is_roomier(&self, node: NodeId, voter: NodeId, group: GroupId) -> bool {
+        self.left_with_seat(node, group) > self.left(voter).max(self.health(node).journal_bytes)
+    }
+
+    /// A node's usable bytes already leave out the merge of its largest segment.
+    fn left_with_seat(&self, node: NodeId, group: GroupId) -> u64 {
+        let size = self.sizes[group.index()];
+        let for_merge = size.saturating_sub(self.health(node).live_bytes);
+        self.left(node).saturating_sub(size + for_merge)
     }
 
     /// Whether writes that need this node are being refused.

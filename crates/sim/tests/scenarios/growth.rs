@@ -94,7 +94,7 @@ fn new_trees_that_outrun_the_groups_are_refused_and_only_after_rows_are() {
         let tree = new_tree(stage).await;
         stage.named("meta").kill();
         for first in (0..).step_by(40) {
-            if insert(stage, tree, first..first + 40, 1000).await.is_err() {
+            if answer(stage, insert(stage, tree, first..first + 40, 1000)).await.is_err() {
                 break;
             }
         }

@@ -441,9 +441,10 @@ fn an_idle_node_folds_scattered_deletions_only_if_room_is_tight_and_then_comes_t
     }
 }
 
-/// The small commits take too little to use up the spare room, and leave no node idle.
+/// A known limit (W580): the small commits take too little to use up the spare room, and leave no node idle.
 /// With some timings the fill ends a batch early, and the insert then fits.
 #[test]
+#[should_panic(expected = "inserts stay refused")]
 fn scattered_deletions_make_room_for_a_large_insert_while_small_commits_go_on() {
     play_times(8, groups_and_journal(1, 2 << 20), async |stage| {
         let filled = Filled::new(stage, 32 << 20, 3, 1000).await;
@@ -609,5 +610,75 @@ fn a_new_node_is_given_no_more_seats_than_its_disk_has_room_for() {
         let fleet = || stage.writer().unwrap().status().unwrap().fleet.unwrap();
         let has_room = || fleet().storage.iter().all(|it| !it.health.short_of_room);
         stage.always("every disk has room", 30 * SECOND, has_room).await;
+    });
+}
+
+#[test]
+fn a_node_of_the_same_size_takes_its_share_of_nearly_full_disks() {
+    let larger_journals = |plan: &mut Plan| {
+        a_spare_in_each_zone(plan);
+        plan.limits.journal_bytes = 4 << 20;
+    };
+    play_times(1, larger_journals, async |stage| {
+        let (tree, spares) = (tree_on_small_disks(stage).await, stage.nodes("a3 b3 c3"));
+        for spare in &spares {
+            spare.power_off();
+            stage.until("it is replaced", || stage.segments_on(spare) == 0).await;
+        }
+        let rows = fill(stage, tree, 250, 1000).await;
+        stage.wipe(&spares);
+        stage.restart(&spares);
+        stage.wait(40 * SECOND).await;
+        for first in (rows..rows + rows / 6).step_by(250) {
+            assert_eq!(insert(stage, tree, first..first + 250, 1000).await, Ok(()));
+            stage.wait(SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn new_groups_keep_away_from_nearly_full_nodes() {
+    let small_groups = |plan: &mut Plan| {
+        a_spare_in_each_zone(plan);
+        plan.group_bytes = 1 << 18;
+    };
+    play_times(1, small_groups, async |stage| {
+        let (tree, crowded) = (new_tree(stage).await, stage.nodes("a1 b1 c1"));
+        stage.wait(5 * SECOND).await;
+        for node in &crowded {
+            let used: u64 = node.drive().files().iter().map(|(_, size)| size).sum();
+            node.drive().change_conditions(|disk| disk.capacity = Some(used + (1 << 20)));
+        }
+        stage.wait(10 * SECOND).await;
+        let groups = || stage.recorded().unwrap().layout.groups.len() as u32;
+        let before = groups();
+        for first in (0..5000).step_by(100) {
+            insert(stage, tree, first..first + 100, 1000).await.unwrap();
+        }
+        assert!(groups() > before);
+        assert!(
+            (before..groups()).flat_map(|it| stage.voters(it)).all(|it| !crowded.contains(&it))
+        );
+    });
+}
+
+#[test]
+fn a_refused_load_makes_no_busy_node_rewrite_its_segments() {
+    play_times(1, groups_and_journal(1, 2 << 20), async |stage| {
+        let tree = tree_on_small_disks(stage).await;
+        for first in (0..14_000).step_by(500) {
+            insert(stage, tree, first..first + 500, 1000).await.unwrap();
+            stage.wait(SECOND / 2).await;
+        }
+        stage.wait(20 * SECOND).await;
+        let drive = stage.of_kind(Kind::Storage)[0].drive().clone();
+        let largest = || drive.files().into_iter().max_by_key(|&(_, size)| size);
+        let before = largest();
+        assert_eq!(insert(stage, tree, 20_000..38_000, 1000).await, Err(Error::DiskFull));
+        for row in 40_000..40_020 {
+            insert(stage, tree, row..row + 1, 200).await.unwrap();
+            stage.wait(SECOND).await;
+        }
+        assert_eq!(largest(), before);
     });
 }

@@ -353,11 +353,13 @@ impl Session {
                 session.settings.set_roles(session.login_role, role, false)?;
                 self.cx.apply_settings();
                 self.cx.exec.drawn = Default::default();
+                self.cx.txn.client().forget_counters();
                 self.cx.session.moments.forget();
                 "DISCARD ALL"
             }
             DiscardMode::DiscardSequences => {
                 self.cx.exec.drawn = Default::default();
+                self.cx.txn.client().forget_counters();
                 "DISCARD SEQUENCES"
             }
             DiscardMode::DiscardTemp => "DISCARD TEMP",

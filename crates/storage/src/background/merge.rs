@@ -175,10 +175,7 @@ async fn merge_some(
     let unfolded_bytes = store.identity.journal_bytes / UNFOLDED_SHARE / stacks.len().max(1) as u64;
     let planner = Planner::new(&stacks, store.needed(), store.identity.id.0, limits, spare_bytes)
         .folding_above(is_on_reserve.then_some(unfolded_bytes))
-        .at_leisure(is_quiet && store.room.fits_longest_merge())
-        .for_refused_write(
-            store.room.is_lacking(store.host.now()) && store.room.fits_longest_merge(),
-        );
+        .at_leisure(is_quiet && store.room.fits_longest_merge());
 
     let mut short = Vec::new();
     for (segment, stack) in stacks {

@@ -65,7 +65,7 @@ pub enum Reason {
     Space,
     /// Deletions live on the disk's reserve, and their records must be folded to give it back.
     Reserve,
-    /// The records may remove many rows, and a write lacks room, or room is tight and no log comes.
+    /// Room is tight, no log comes, and the records may remove many rows.
     Rows,
 }
 
@@ -142,19 +142,6 @@ impl<'a> Planner<'a> {
     /// For a node that gets no log, and has room for its longest merge.
     pub fn at_leisure(self, is_at_leisure: bool) -> Self {
         Self { is_at_leisure, ..self }
-    }
-
-    /// Once a write has lacked room, room is tight however much is spare, and worth a merge however busy the node is.
-    pub fn for_refused_write(self, is_refused: bool) -> Self {
-        match is_refused {
-            true => Self {
-                is_tight: true,
-                is_at_leisure: true,
-                freed_share: FREED_SHARE_WHEN_SHORT,
-                ..self
-            },
-            false => self,
-        }
     }
 
     /// Returns what is worth merging in one segment now. The inputs are sound, end after

@@ -346,10 +346,6 @@ impl StorageNode {
 
     fn catch_up(&mut self, catch_up: CatchUp) {
         self.store.copy_bytes_per_second.store(catch_up.bytes_per_second, Relaxed);
-        if catch_up.lacked_room > 0 {
-            self.store.room.note_lacked(self.store.host.now(), catch_up.lacked_room);
-            self.store.stacks_changed.notify_one();
-        }
         for (rank, want) in catch_up.wants.into_iter().enumerate() {
             match self.store.segment(want.group) {
                 _ if !self.admitted || self.hard_state.history.is_annulled(want.upto) => {}

@@ -365,11 +365,7 @@ impl Leader {
         let wants = groups().map(want).collect();
         self.send(
             node,
-            RequestBody::CatchUp(CatchUp {
-                bytes_per_second: self.copy_budget,
-                wants,
-                lacked_room: 0,
-            }),
+            RequestBody::CatchUp(CatchUp { bytes_per_second: self.copy_budget, wants }),
         );
     }
 
