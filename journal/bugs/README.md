@@ -183,6 +183,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W5101: two sessions hold one advisory lock](W5101-two-sessions-hold-one-advisory-lock.md) | Mended |
 | [W6000: a failover ends a report that is one request](W6000-a-failover-ends-a-report-that-is-one-request.md) | Mended |
 | [W7000: a late replica overlooks `statement_timeout`](W7000-a-late-replica-overlooks-the-statement-timeout.md) | Mended |
+| [W6701: a promoted session shows a value that was never drawn](W6701-a-promoted-session-shows-a-value-that-was-never-drawn.md) | Mended |
 
 ## Damage, condemned disks and repair
 | Bug | Status |
@@ -245,13 +246,16 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W540: the room of scattered deleted rows waits until the disk is nearly full](W540-deleted-rows-wait-for-a-nearly-full-disk.md) | Mended |
 | [W541: the reserve did not cover rewriting the segments](W541-the-reserve-did-not-cover-rewriting.md) | Mended |
 | [W542: a segment that shared its file was reserved for twice](W542-a-segment-was-reserved-for-twice.md) | Mended |
-| [W580: the room of scattered deleted rows waits on a node that is never idle](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) | Mended |
+| [W580: the room of scattered deleted rows waits on a node that is never idle](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) | **Open** |
 | [J2: standbys keep their room while a write that would fit without them is refused](J2-standbys-keep-their-room-while-a-write-is-refused.md) | Mended |
 | [J5: nearly full storage refuses a lone DROP TABLE or TRUNCATE of a table with many partitions](J5-nearly-full-storage-refuses-drop-and-truncate.md) | Mended |
 | [J6: on nearly full disks, a table that is dropped under a snapshot does not give its room back](J6-table-dropped-under-a-snapshot-keeps-its-room.md) | Mended |
 | [W4901: inserts eat the reserve while standbys cannot be dropped](W4901-inserts-eat-the-reserve-while-standbys-cannot-be-dropped.md) | Mended |
 | [W4902: a hopeless write drops every standby](W4902-a-hopeless-write-drops-every-standby.md) | Mended |
 | [W6002: a nearly full voter is never replaced, so the loss of a zone stops payments](W6002-a-nearly-full-voter-is-never-replaced.md) | Mended |
+| [W6700: added nodes stay nearly empty while inserts are refused](W6700-added-nodes-stay-nearly-empty-while-inserts-are-refused.md) | Mended |
+| [W6702: new groups on nearly full disks have payments refused](W6702-new-groups-on-nearly-full-disks-refuse-payments.md) | Mended |
+| [W6703: a refused load has payments refused on half empty disks](W6703-a-refused-load-has-payments-refused-on-half-empty-disks.md) | Mended |
 
 ## Trees, large commits and old snapshots
 | Bug | Status |
@@ -412,7 +416,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [S31: a dump called another overload](S31-a-dump-called-another-overload.md) | Mended |
 | [W1300: a default's literal was read anew as its column's next type](W1300-a-literal-was-read-as-the-next-type.md) | Mended |
 | [W1301: a `ROW` under `coalesce` still moved to other fields](W1301-a-wrapped-row-moved-to-other-fields.md) | Mended |
-| [W1302, W1304, W1305, W1306, W1307, W1308: what five fixes broke](W1302-W1304-W1305-W1306-W1307-W1308-what-five-fixes-broke.md) | **Partly open** |
+| [W1302, W1304, W1305, W1306, W1307, W1308: what five fixes broke](W1302-W1304-W1305-W1306-W1307-W1308-what-five-fixes-broke.md) | Mended |
 | [W1303, W1309, W1310: other ways into M105, C111 and M117](W1303-W1309-W1310-three-more-doors.md) | Mended |
 | [M101: an insert confirms three rows and keeps one, if its function's `DROP … CASCADE` rewrites a partition](M101-functions-ddl-loses-the-rows-of-its-write.md) | Mended |
 | [M104: a `MERGE` succeeds, and a cascade deletes the row that it inserted](M104-cascade-takes-the-row-that-its-statement-wrote.md) | Mended |
