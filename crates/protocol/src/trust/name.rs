@@ -205,8 +205,11 @@ impl Folder {
             self.before.journal.zip(self.now.journal).is_some_and(|(was, is)| was.disk == is.disk);
         let noted = surroundings.and_then(|it| it.born).filter(|_| is_same_disk);
         let is_written_since = |it: FileTimes| noted.is_some_and(|noted| it.written > noted);
+        // A power cut may garble the birth of a file that was just synced, so one outside the disk's life is ignored.
+        let disk_born = identity.and_then(|it| it.born);
         let is_written_again = |it: FileTimes| {
-            it.born.is_some_and(|born| it.written - born > LONGEST_FIRST_WRITE_NANOS)
+            let born = it.born.filter(|&born| disk_born.is_some_and(|disk| disk <= born));
+            born.is_some_and(|born| it.written - born > LONGEST_FIRST_WRITE_NANOS)
         };
         identity.is_some_and(is_written_since)
             || manifest.is_some_and(|it| is_written_since(it) && is_written_again(it))

@@ -383,17 +383,18 @@ fn a_manifest_that_was_written_over_shows_a_copy_until_that_is_noted() {
         generation: None,
     });
     let now = Surroundings { journal, ..Surroundings::default() };
-    for (case, noted, written, is_copy) in [
-        ("the node wrote it", 10, 100, false),
-        ("the node was slow", 10, 103, false),
-        ("a restore wrote it", 10, 200, true),
-        ("a start has noted that", 300, 200, false),
+    for (case, noted, born, written, is_copy) in [
+        ("the node wrote it", 10, 100, 100, false),
+        ("the node was slow", 10, 100, 103, false),
+        ("a restore wrote it", 10, 100, 200, true),
+        ("a power cut garbled its birth", 10, -500, 100, false),
+        ("a start has noted that", 300, 100, 200, false),
     ] {
         let times = name::Times {
             identity: times(0, 0),
             surroundings: times(noted, noted),
             journal: times(0, written),
-            manifest: times(100, written),
+            manifest: times(born, written),
         };
         let folder = Folder { origin: None, before: now.clone(), now: now.clone(), times };
         assert_eq!(folder.is_newly_copied(), is_copy, "{case}");
