@@ -640,7 +640,7 @@ fn a_node_of_the_same_size_takes_its_share_of_nearly_full_disks() {
 fn new_groups_keep_away_from_nearly_full_nodes() {
     let small_groups = |plan: &mut Plan| {
         a_spare_in_each_zone(plan);
-        plan.group_bytes = 1 << 18;
+        plan.group_bytes = 1 << 16;
     };
     play_times(1, small_groups, async |stage| {
         let (tree, crowded) = (new_tree(stage).await, stage.nodes("a1 b1 c1"));
@@ -652,13 +652,15 @@ fn new_groups_keep_away_from_nearly_full_nodes() {
         stage.wait(10 * SECOND).await;
         let groups = || stage.recorded().unwrap().layout.groups.len() as u32;
         let before = groups();
-        for first in (0..5000).step_by(100) {
-            insert(stage, tree, first..first + 100, 1000).await.unwrap();
-        }
+        let load = async {
+            for first in (0..400).step_by(20) {
+                insert(stage, tree, first..first + 20, 1000).await.unwrap();
+            }
+        };
+        let keep_away =
+            || (before..groups()).flat_map(|it| stage.voters(it)).all(|it| !crowded.contains(&it));
+        futures::join!(load, stage.always("new groups keep away", 5 * SECOND, keep_away));
         assert!(groups() > before);
-        assert!(
-            (before..groups()).flat_map(|it| stage.voters(it)).all(|it| !crowded.contains(&it))
-        );
     });
 }
 
