@@ -9,7 +9,7 @@ After an upgrade from 0.2.0, a search missed its row and a unique index admitted
 Since the fix of W6501, `take_settings_for_rules` in `sql/src/session/identity.rs` gives the comparison the owner's settings. The sound index then differs, and is rebuilt in that zone.
 
 ## Fix
-None yet. Run `REINDEX` with the clients' settings.
+An index is left alone if it is right under the database's stored settings, the owner's, or none. So it is read up to three times before a rebuild.
 
 ## Test
-`checks/known-bugs/W7201-the-owners-time-zone-spoils-a-sound-index.py`, which is expected to fail.
+`a_sound_index_that_rests_on_settings_stays_unique_and_takes_writes` in `crates/server/tests/server/earlier_indexes.rs`.

@@ -9,7 +9,7 @@ On the writer, another session truncated a table during a `REPEATABLE READ` tran
 Since the fix of W6502, `position_beside_rows` in `sql/src/sequence.rs` takes the position logged in the snapshot whenever the table has another tree.
 
 ## Fix
-None yet. Use `currval`.
+Only a transaction that cannot write gets the snapshot's position. A read-only one can still see the value that was logged ahead.
 
 ## Test
-`checks/known-bugs/W7202-a-snapshot-does-not-see-its-own-setval.py`, which is expected to fail.
+`a_snapshot_that_writes_sees_its_own_setval_after_anothers_truncate` in `crates/server/tests/server/dumps.rs`.
