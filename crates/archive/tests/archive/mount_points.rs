@@ -182,6 +182,16 @@ fn no_leftovers_count_if_the_record_began_with_the_mount() {
 }
 
 #[test]
+fn the_mount_is_continued_beside_leftovers_that_have_a_term_and_end_early() {
+    let is_chosen =
+        |case: &Case| case.after[0] == Mounted && case.has_earlier_leftovers_with_a_term();
+    for_each(is_chosen, async |case, site| {
+        assert!(site.write(Mounted).await, "the archive is disowned: {case:?}");
+        assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
+    });
+}
+
+#[test]
 fn an_archive_that_is_mounted_late_takes_over_from_an_empty_mount_point_for_good() {
     let is_chosen = |case: &Case| case.after[0] == Bare && case.was_only_ever_in(Mounted);
     for_each(is_chosen, async |case, site| {
