@@ -132,6 +132,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [O5 and O5b: a node worked by path, so a late mount had it delete its real disk](O5-node-worked-by-path.md) | Mended |
 | [W254: a folder could be taken for a copy of itself](W254-folder-taken-for-a-copy-of-itself.md) | Mended |
 | [W471: two kinds of copied folder passed for a move](W471-two-copies-passed-for-moves.md) | Mended |
+| [W7100: a manifest's garbled birth passes for a copy](W7100-a-manifests-garbled-birth-passes-for-a-copy.md) | Mended |
 
 ## Failover, hand-over and fresh reads
 | Bug | Status |
@@ -488,6 +489,11 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6504: two quick failovers put indexes in doubt on a volume that was never upgraded](W6504-two-quick-failovers-doubt-a-volume-that-was-never-upgraded.md) | Mended |
 | [W6505: a foreign key deadlocks with the upgrade's rebuild](W6505-a-foreign-key-deadlocks-with-the-upgrades-rebuild.md) | Mended |
 | [W6802: a dump renames an old starred subquery](W6802-a-dump-renames-an-old-starred-subquery.md) | Mended |
+| [W7200: an index whose rebuild fails admits duplicates](W7200-an-index-whose-rebuild-fails-admits-duplicates.md) | **Partly open** |
+| [W7201: the owner's time zone spoils a sound index](W7201-the-owners-time-zone-spoils-a-sound-index.md) | Mended |
+| [W7202: a snapshot does not see its own `setval`](W7202-a-snapshot-does-not-see-its-own-setval.md) | Mended |
+| [W7203: a volume that went back to 0.2.0 keeps outdated indexes](W7203-a-volume-that-went-back-to-0-2-0-keeps-outdated-indexes.md) | **Open** |
+| [W7204: a replica's dump restarts a sequence that no table owns](W7204-a-replicas-dump-restarts-a-sequence-that-no-table-owns.md) | **Open** |
 
 ## Volatile calls, and functions that write
 | Bug | Status |
@@ -797,6 +803,10 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6606: `--finish` deadlocks with superusers' clients](W6606-finish-deadlocks-with-superusers-clients.md) | Mended |
 | [W6607: an interrupted `--finish` leaves the source's tables locked](W6607-an-interrupted-finish-leaves-the-sources-tables-locked.md) | Mended |
 | [W6900: the way back cannot open a source with many tables](W6900-the-way-back-cannot-open-a-source-with-many-tables.md) | **Open** |
+| [W7300: overlapping transactions starve `--finish`](W7300-overlapping-transactions-starve-finish.md) | **Open** |
+| [W7301: a refused client's `nextval` passes for a setting](W7301-a-refused-clients-nextval-passes-for-a-setting.md) | **Open** |
+| [W7302: a column's grant annuls an operator's `setval`](W7302-a-columns-grant-annuls-an-operators-setval.md) | **Open** |
+| [W7303: an aborted import leaves its triggers](W7303-an-aborted-import-leaves-its-triggers.md) | **Open** |
 
 ## Backups
 | Bug | Status |
@@ -850,6 +860,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6300: an older copy of the archive is refused for good](W6300-an-older-copy-of-the-archive-is-refused-for-good.md) | Mended |
 | [W6301: a crash before the first record disowns the archive](W6301-a-crash-before-the-first-record-disowns-the-archive.md) | Mended |
 | [W6302: a crash as the archive takes over keeps the mount point in use](W6302-a-crash-as-the-archive-takes-over-keeps-the-mount-point.md) | Mended |
+| [W7101: the wait passes before the writer tries the new archive](W7101-the-wait-passes-before-the-writer-tries-the-new-archive.md) | **Open** |
 
 ## Partitions
 | Bug | Status |
