@@ -13,10 +13,12 @@ Found by a model testing what the deployment assumes.
 ## Fix
 The replicas' backend remembers each client's address, and moves it only when its replica is marked down, which closes its connections too.
 
-A client that has fallen back to the writer has its further connections sent there too, for as long as it has one there.
+## What is open
+A session that fell back to the writer is still parted from its later connections once a replica returns. HAProxy could only end such sessions then, or keep all of that client's reads on the writer for as long as its pool lives.
+`checks/known-bugs/D103-a-cancel-through-haproxy-reaches-another-replica.py` shows it, and is expected to fail.
 
-## Cost
-A pool whose connections overlap keeps its reads on the writer after a replica has returned, until HAProxy is reloaded or the writer changes. The other way was to end such sessions when a replica returns, and a dump with them.
+Keeping a client that had fallen back on the writer, for as long as it had a connection there, mended the cancels. But the outside check's `one-address` then found the address for reads leading to the writer while both replicas served.
+That sends a pool's reports to the writer for good, which is worse, so it was undone.
 
 ## Test
-`readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_replaced` and `a_reader_that_fell_back_to_the_writer_stays_there_until_its_last_connection_ends`, in `crates/ledgerline/tests/cluster/haproxy.rs`.
+`readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_replaced`, in `crates/ledgerline/tests/cluster/haproxy.rs`.

@@ -163,7 +163,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [A8: a failover from a paused writer aborts every busy long snapshot on the replicas with `57P03`](A8-failover-ends-a-replicas-snapshot.md) | Mended |
 | [D101: after etcd's machines hang and are reset, nodes wait for ever in a TLS handshake, and there is no failover](D101-a-handshake-with-etcd-never-ends.md) | Mended |
 | [D102: after `systemctl reload haproxy`, open connections stay on a silent writer](D102-after-a-reload-haproxy-leaves-clients-on-a-silent-writer.md) | Mended |
-| [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | Mended |
+| [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | **Partly open** |
 | [D104: an etcd member that becomes a cluster of its own in a term that nodes know is believed, and there is no failover](D104-a-stray-etcd-member-in-a-known-term-is-believed.md) | Mended |
 | [D105: the documented change of authority stops all traffic through the shipped HAProxy](D105-a-change-of-authority-stops-all-traffic-through-haproxy.md) | Mended |
 | [F1: one INSERT of 25 MB deposes a writer whose link is slow](F1-insert-on-a-slow-link-deposes-the-writer.md) | Mended |

@@ -135,27 +135,3 @@ async fn readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_
     rustix::process::kill_process(pid, Signal::USR1).unwrap();
     until("the proxy lets the client go", async || worker.is_closed().then_some(())).await;
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_reader_that_fell_back_to_the_writer_stays_there_until_its_last_connection_ends() {
-    let cluster = Cluster::up("--replicas 2 --storage-nodes 6 --groups 8").await;
-    let status = cluster.until_healthy().await;
-    let proxy = Proxy::start(&cluster, &status);
-    let replicas = Vec::from_iter(status.with_role("replica").iter().map(|node| &*node.name));
-    let on_replica = "SELECT pg_is_in_recovery()";
-    cluster.kill(&replicas).await;
-    let report = session_where(&proxy.reads, on_replica, "f").await;
-    cluster.start(&replicas).await;
-    cluster.until_healthy().await;
-    // Long enough for the proxy's next check.
-    _ = query(&report, "SELECT pg_sleep(0.5)").await;
-    let worker = session_where(&proxy.reads, "SELECT 1", "1").await;
-    if query(&worker, on_replica).await.is_ok_and(|it| it != "f") {
-        until("a client moves only with all its connections", async || {
-            report.is_closed().then_some(())
-        })
-        .await;
-    }
-    drop((report, worker));
-    session_where(&proxy.reads, on_replica, "t").await;
-}
