@@ -17,7 +17,7 @@ At first statements went on using these indexes, so a duplicate could enter befo
   The rebuild lets foreign keys' checks through. At first it did not, and under load a parent's `DELETE` held it up for the whole 30 s.
 - The record names its epoch, and holds only until a writer of another epoch has written a batch without carrying it on. Release 0.2.0 ignores it, so its terms put every suspect in doubt.
   An ordinary failover carries it on, and costs no wait. On a volume that this release has made it holds for good.
-- If the rebuild of a unique index finds duplicates, its table takes only `DELETE` (`55000`) until the index is rebuilt or dropped. After any other failure the writer only warns (W6500).
+- If the rebuild of a unique index finds duplicates, or a row that its function refuses (W7200), its table takes only `DELETE` (`55000`) until the index is rebuilt or dropped. After any other failure the writer only warns (W6500).
 
 | Dropped | Why |
 |---|---|

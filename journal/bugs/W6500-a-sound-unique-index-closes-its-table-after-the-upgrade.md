@@ -10,7 +10,7 @@ The same came of a function that reads a custom setting, or that the table's own
 `mend` in `sql/src/ddl/outdated_indexes.rs` runs in `Session::in_background`, which has none of the database's or roles' settings. `IndexUpkeep::step` records any lasting error of the comparison as a failed rebuild.
 
 ## Fix
-The comparison has the settings that are stored for the database and the table's owner, as a subscription has. Only duplicates close a table now.
+The comparison has the settings that are stored for the database and the table's owner, as a subscription has. Only duplicates, and rows that the function refuses (W7200), close a table now.
 After any other lasting error, or eight passing ones, the writer warns, the index is used as before, and `verify` must judge it.
 
 ## Test
