@@ -66,9 +66,11 @@ async fn read_position(cx: &mut Context, oid: Oid, is_shown: bool) -> Result<Opt
 /// has the earlier rows, it is no earlier than then. Otherwise a dump could give those rows' ids again.
 pub(crate) async fn position_beside_rows(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
     let Some(now) = shown_position(cx, oid).await? else { return Ok(None) };
+    // One that can write may itself have set the sequence, and is no dump.
+    let is_report =
+        cx.txn.keeps_snapshot() && (cx.exec.read_only || cx.txn.check_writable().is_err());
     let catalog = cx.catalog.clone();
-    let seen =
-        catalog.relation(oid).and_then(|it| it.sequence()).filter(|_| cx.txn.keeps_snapshot());
+    let seen = catalog.relation(oid).and_then(|it| it.sequence()).filter(|_| is_report);
     let Some((seen, (table, _))) = seen.and_then(|it| Some((it, it.owned_by?))) else {
         return Ok(Some(now));
     };

@@ -240,3 +240,14 @@ async fn a_node_that_serves_an_archive_lists_no_temporary_object() {
     assert_eq!(ask(&archive.client().await, left).await, "0\n0");
     assert!(dump("pg_dump", &[], &archive.dsn()).await.contains("kept_pkey"));
 }
+
+#[tokio::test]
+async fn a_snapshot_that_writes_sees_its_own_setval_after_anothers_truncate() {
+    let node = Node::writer();
+    let (writer, other) = (node.client().await, node.client().await);
+    ask(&writer, "CREATE TABLE t (id serial); SELECT setval('t_id_seq', 100)").await;
+    ask(&writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t_id_seq").await;
+    ask(&other, "TRUNCATE t").await;
+    let set = "SELECT setval('t_id_seq', 7); SELECT last_value FROM t_id_seq";
+    assert_eq!(ask(&writer, set).await, "7\n7");
+}
