@@ -18,7 +18,7 @@ pub struct Doubts {
     /// `None` on a volume that this release has made, which no earlier one writes. It then holds for good.
     pub epoch: Option<Epoch>,
     pub trees: Vec<u64>,
-    /// Those of `trees` whose tables have duplicates.
+    /// Those of `trees` whose tables have duplicates, or rows that the index now refuses.
     pub failed: Vec<u64>,
 }
 

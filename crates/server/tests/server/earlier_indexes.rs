@@ -117,13 +117,19 @@ async fn a_volume_that_this_release_has_made_is_never_in_doubt() {
 
 #[tokio::test]
 async fn a_sound_index_that_rests_on_settings_stays_unique_and_takes_writes() {
-    // The first is stored for the database, and only a client has the second.
     for (stored, own, part) in [
-        ("TimeZone = 'Asia/Tokyo'", "TimeZone = 'Asia/Tokyo'", "0"),
-        ("app.other = 0", "app.year = 0", "current_setting('app.year')::int"),
+        ("DATABASE ledgerline SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'Asia/Tokyo'", "0"),
+        ("DATABASE ledgerline SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'UTC'", "0"),
+        ("ROLE admin SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'Asia/Tokyo'", "0"),
+        ("ROLE admin SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'UTC'", "0"),
+        (
+            "DATABASE ledgerline SET app.other = 0",
+            "app.year = 0",
+            "current_setting('app.year')::int",
+        ),
     ] {
         let schema = format!(
-            "ALTER DATABASE ledgerline SET {stored}; SET {own};
+            "ALTER {stored}; SET {own};
              CREATE FUNCTION due(n int) RETURNS timestamptz IMMUTABLE LANGUAGE plpgsql
                  AS $$ BEGIN RETURN make_timestamptz(n + {part}, 1, 1, 0, 0, 0); END $$;
              CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE UNIQUE INDEX ON t (due(n))"
@@ -151,4 +157,15 @@ async fn a_unique_index_that_cannot_be_rebuilt_admits_nothing_until_it_is_mended
     ask(&node.client().await, "REINDEX INDEX t_due_idx").await;
     assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (3)").await), "23505");
     ask(&client, "INSERT INTO t VALUES (10)").await;
+}
+
+#[tokio::test]
+async fn nor_does_one_whose_function_now_refuses_a_row() {
+    let schema = format!(
+        "{DUE}; CREATE TABLE t (n int); INSERT INTO t VALUES (0), (1);
+         CREATE UNIQUE INDEX ON t (due(10 / (n + 1)))"
+    );
+    let node = rewritten((" + 1", ""), &schema).await;
+    let client = node.client().await;
+    assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (1)").await), "55000");
 }

@@ -20,7 +20,7 @@ use ledgerline_value::{Result, SqlError, Type, state};
 use super::dependency::Item;
 use super::stored_sql::takes_whole_row;
 use super::{attempt, maintenance, meaning};
-use crate::session::{Session, SharedState};
+use crate::session::{Session, SharedState, StoredFor};
 use crate::{Context, verify};
 
 /// Release 0.2.0 erased the nested fields that the JSON lacks, and misread an offset such as `+0100`.
@@ -106,8 +106,8 @@ impl IndexUpkeep {
                 if self.is_compared || !left.contains(&tree.0) {
                     continue;
                 }
-                let mut has_duplicates = false;
-                match mend(&mut Session::in_background(node, *database).cx, *oid).await {
+                let mut has_bad_rows = false;
+                match mend(node, *database, *oid).await {
                     Ok(()) => {}
                     Err(error) if meaning::is_passing(&error) && self.failed_steps < ATTEMPTS => {
                         outcome = Err(error);
@@ -117,11 +117,11 @@ impl IndexUpkeep {
                     // close the table of a sound index.
                     Err(error) => {
                         report(name, &error);
-                        has_duplicates = error.state == state::UNIQUE_VIOLATION;
+                        has_bad_rows = is_fault_of_rows(&error);
                     }
                 }
-                let is_cleared = |it| it == tree.0 && !has_duplicates;
-                left = record(node, epoch, doubted, is_cleared, has_duplicates.then_some(tree.0))
+                let is_cleared = |it| it == tree.0 && !has_bad_rows;
+                left = record(node, epoch, doubted, is_cleared, has_bad_rows.then_some(tree.0))
                     .await?;
             }
             self.failed_steps += u32::from(outcome.is_err());
@@ -296,17 +296,41 @@ fn words(text: &str) -> impl Iterator<Item = String> {
     text.split(|it: char| !it.is_alphanumeric() && it != '_').map(str::to_lowercase)
 }
 
-async fn mend(cx: &mut Context, index: Oid) -> Result<()> {
-    let catalog = newest_catalog(cx).await?;
-    let Some((table, _)) = catalog.index(index) else { return Ok(()) };
-    cx.catalog = catalog.clone();
-    cx.take_settings_for_rules(table);
-    if !verify::finds_fault_in(cx, index).await? {
-        return Ok(());
+/// A function that is declared immutable may still read a setting, and nothing says which its writers had.
+/// So an index is left alone if it is right under any of the likely ones.
+async fn mend(node: &Arc<SharedState>, database: DatabaseId, index: Oid) -> Result<()> {
+    let mut sessions = Vec::new();
+    for whose in [StoredFor::Database, StoredFor::Owner, StoredFor::Nobody] {
+        let mut session = Session::in_background(node, database);
+        let cx = &mut session.cx;
+        let catalog = newest_catalog(cx).await?;
+        let Some((table, _)) = catalog.index(index) else { return Ok(()) };
+        cx.catalog = catalog.clone();
+        cx.take_settings_for_rules(table, whose);
+        match verify::finds_fault_in(cx, index).await {
+            Ok(false) => return Ok(()),
+            Err(error) if meaning::is_passing(&error) => return Err(error),
+            _ => cx.roll_back(),
+        }
+        sessions.push(session);
     }
-    cx.begin();
-    attempt::run(cx, &index, |cx, &index| Box::pin(rebuild(cx, index))).await?;
-    cx.commit().await
+    let mut outcome = Ok(());
+    for mut session in sessions.into_iter().take(2) {
+        let cx = &mut session.cx;
+        cx.begin();
+        outcome = attempt::run(cx, &index, |cx, &index| Box::pin(rebuild(cx, index))).await;
+        match &outcome {
+            Ok(()) => return cx.commit().await,
+            Err(error) if meaning::is_passing(error) || is_fault_of_rows(error) => break,
+            Err(_) => cx.roll_back(),
+        }
+    }
+    outcome
+}
+
+/// Whether the rebuild met duplicates, or a row that the index's function refuses.
+fn is_fault_of_rows(error: &SqlError) -> bool {
+    error.state == state::UNIQUE_VIOLATION || error.state.as_str().starts_with("22")
 }
 
 async fn rebuild(cx: &mut Context, index: Oid) -> Result<()> {

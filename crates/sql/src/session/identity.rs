@@ -14,6 +14,14 @@ use super::login::stored_settings;
 use super::settings::table;
 use crate::Context;
 
+/// Whose stored settings a session takes. An owner's include the database's.
+#[derive(Clone, Copy)]
+pub(crate) enum StoredFor {
+    Nobody,
+    Database,
+    Owner,
+}
+
 impl Context {
     /// [`Context::as_owner`] for work that follows a table's rules, which in a partition may be others' too.
     pub(crate) async fn as_owner_of_rules<T>(
@@ -24,14 +32,19 @@ impl Context {
         self.as_owner(role_for_rules(self.plan_env(), table, RuleUse::Maintenance), work).await
     }
 
-    /// Gives a session of the node's own the stored settings that shape the values of `table`'s rules, as
-    /// its owner's sessions have them. The search path is taken only as a subscription takes it.
-    pub(crate) fn take_settings_for_rules(&mut self, table: &Relation) {
+    /// Gives a session of the node's own the stored settings that shape the values of `table`'s rules.
+    /// The search path is taken only as a subscription takes it.
+    pub(crate) fn take_settings_for_rules(&mut self, table: &Relation, whose: StoredFor) {
         let catalog = self.catalog.clone();
         let Some(owner) = catalog.role(table.owner) else { return };
         let role = role_for_rules(self.plan_env(), table, RuleUse::Maintenance);
         let takes_path = has_rights_of(&catalog, catalog.database().owner, role);
-        for (name, value) in stored_settings(catalog.database(), owner) {
+        let stored: Vec<_> = match whose {
+            StoredFor::Nobody => Vec::new(),
+            StoredFor::Database => catalog.database().settings.iter().collect(),
+            StoredFor::Owner => stored_settings(catalog.database(), owner).collect(),
+        };
+        for (name, value) in stored {
             if table::shapes_values(name)
                 && (takes_path || !name.eq_ignore_ascii_case("search_path"))
             {

@@ -40,6 +40,7 @@ pub use backend::{Backend, Interrupt, SUPERUSER_RESERVED_CONNECTIONS, SharedStat
 use clearance::Reveals;
 pub(crate) use exported::Export;
 pub(crate) use functions::functions;
+pub(crate) use identity::StoredFor;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::panics::Panic;
 use ledgerline_value::{SqlError, datetime, state as code};

@@ -124,7 +124,9 @@ impl Context {
                     OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "unique index \"{name}\" could not be rebuilt after the upgrade"
                 );
-                return Err(error.with_hint("Delete the duplicates and REINDEX it, or drop it."));
+                return Err(error.with_hint(
+                    "Delete the rows that `ledgerline verify` names and REINDEX it, or drop it.",
+                ));
             }
             let message =
                 format!("unique index \"{name}\" is still being checked after the upgrade");
