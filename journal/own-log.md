@@ -44,7 +44,7 @@ all log counts, against 256 MB, and a load can then end itself.
 
 **Not covered.** A replica is not told of loads, and counts them against its own snapshots, as does a replica that has taken over, for the log before that.
 
-**Tests.** `crates/ledgerline/tests/cluster/loads.rs` has one test for each rule and one for the bound. Those in `protocol/src/retention.rs` check the arithmetic.
+**Tests.** `crates/ledgerline/tests/cluster/loads.rs` has one test for each rule and one for the bound. Those in `protocol/src/reads/retention.rs` check the arithmetic.
 
 **What each rule gains.** With neither, all three tests get `72000`. With only the count, the pass beside other commits still does.
 With both, and the limit at 32 MB, the statements above succeed, and so does `pg_restore -j 4` of a Farepath with three million payments; a payment that is then sent twice is posted once.

@@ -1,7 +1,7 @@
 # Who owns a slot's pending move
 
 **Decision.** The move that `pg_logical_slot_get_changes` or `pg_replication_slot_advance` asks for belongs to the queries that are giving out
-its rows. It is *due* when they have all ended. Commits store what is due, and a client's errors and rollbacks forget it (`session/replication/moves.rs`).
+its rows. It is *due* when they have all ended. Commits store what is due, and a client's errors and rollbacks forget it (`replication/moves.rs`).
 
 Moves used to be the session's. So any statement stored them and any rollback forgot them, whoever had made them: W2000, W2001, W2200, W2201 and W2204.
 

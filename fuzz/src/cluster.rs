@@ -105,7 +105,7 @@ impl Cluster {
             },
             fan_out: self.fan_out,
             last_resort: false,
-            snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,
+            snapshot_log_bytes: ledgerline_protocol::reads::retention::DEFAULT_LIMIT_BYTES,
             repair: RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() },
         };
         let volume = Volume::new(host.clone(), meta, config);

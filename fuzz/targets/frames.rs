@@ -11,7 +11,7 @@ use bytes::Bytes;
 use ledgerline_fuzz::cluster::{Cluster, Way};
 use ledgerline_fuzz::edit::Edit;
 use ledgerline_protocol::codec::decode;
-use ledgerline_protocol::feed::Notice;
+use ledgerline_protocol::reads::feed::{Notice};
 use ledgerline_protocol::message::{Reply, ReplyBody, Request, RequestBody};
 use ledgerline_volume::FanOut;
 use libfuzzer_sys::fuzz_target;

@@ -7,7 +7,7 @@ Found by a model testing a record of clients under faults.
 **Shows:** Three of six storage nodes pause for 14 s, and the timeout is 1.5 s. A small insert ends after 1.5 s. An update of 200,000 rows, a value of 6 MB, a `CREATE TABLE AS` and a `CREATE INDEX CONCURRENTLY` each end only when storage returns, after 13 to 14 s. 3 of 3. **Control:** the small insert alone.
 
 ## Cause
-`Writer::wait_for_durable` in `crates/engine/src/commit/writer.rs` heeds no cancel, and its callers in `commit/ahead.rs` and `order_spill` in `transaction/trees.rs` do not wrap it in `unless_cancelled`. `next_transaction` in `crates/sql/src/ddl/concurrently.rs` waits for its ticket without `interruptible`.
+`Writer::wait_for_durable` in `crates/engine/src/commit/writer.rs` heeds no cancel, and its callers in `commit/ahead.rs` and `order_spill` in `transaction/trees.rs` do not wrap it in `unless_cancelled`. `next_transaction` in `crates/sql/src/ddl/index/concurrently.rs` waits for its ticket without `interruptible`.
 
 ## Fix
 Each wait for storage or for the applier that a transaction makes before it is ordered goes through `unless_cancelled`: steps of new pages, spills, new trees, counters and admission.

@@ -10,7 +10,7 @@ Found by a model testing backups.
 `Subscription::is_restored_in` (`catalog/src/subscription.rs`) compares cluster ids, which a copy keeps.
 
 ## Fix
-A subscription also stores its site, by which the archive knows a copy too (`sql/src/session/subscriber/site.rs`). At another site it counts as restored: it does not run,
+A subscription also stores its site, by which the archive knows a copy too (`sql/src/replication/subscriber/site.rs`). At another site it counts as restored: it does not run,
 `DROP SUBSCRIPTION` leaves the slot, and `import` refuses. `CREATE`, `ENABLE` and each start of the worker store the site, so a cluster may change its keys and later move.
 The site has a key of its own, which 0.2.0 ignores.
 

@@ -11,7 +11,7 @@ Found by a model testing backups.
 
 ## Fix
 Nothing stored says which release bound a body, but each was valid when it was made. So a new writer binds those that name a changed relation, in every database.
-One that is no longer valid, and is so again over a subquery with the relation's earlier columns and types, is stored with that subquery (`sql/src/ddl/system_shapes.rs`). Its dump then restores too.
+One that is no longer valid, and is so again over a subquery with the relation's earlier columns and types, is stored with that subquery (`sql/src/ddl/upgrades/system_shapes.rs`). Its dump then restores too.
 
 The system relations of 0.1.0, 0.2.0 and this release were compared for kin. There is one more: `pg_stat_subscription_stats` has gained a column since 0.2.0.
 

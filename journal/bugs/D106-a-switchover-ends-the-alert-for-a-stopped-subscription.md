@@ -8,7 +8,7 @@ Found by a model testing what the deployment assumes.
 **Control:** no switchover. The metric stays 1.
 
 ## Cause
-`Launcher::run` in crates/sql/src/session/subscriber/launcher.rs counts failures that this process remembers. The disabling is stored, but not its reason, and a new writer never runs a disabled subscription.
+`Launcher::run` in crates/sql/src/replication/subscriber/launcher.rs counts failures that this process remembers. The disabling is stored, but not its reason, and a new writer never runs a disabled subscription.
 
 ## Fix
 The commit that disables a subscription stores the error beside its position, under a key that 0.2.0 does not read. Enabling or dropping it erases that. The alert no longer goes by instance.

@@ -7,10 +7,10 @@ Found by a model testing recovery and repair.
 **Shows:** store-a1 misses some log while it cannot open connections to other storage nodes. It shows as "catching up" past both graces. Zone c is killed. Expected: a standby or a spare takes its seats in seconds. Got: no commit in 45 s (4 of 4), while `status` counts four copies of every group and shows a repair at 0 MB/s. Likewise if the node that cannot dial is the one chosen as a learner: it was kept for all of 40 s while two other spares stood by (1 of 1). **Control:** store-a1 is killed outright, and commits resume.
 
 ## Cause
-`crates/protocol/src/repair.rs`, `plan_groups`, judges voters and learners only by `Roster::condition`, which is `Up` for whoever answers the leader. Nothing looks at whether a segment makes progress, and `leader/ferry.rs` did not help.
+`crates/protocol/src/fleet/repair.rs`, `plan_groups`, judges voters and learners only by `Roster::condition`, which is `Up` for whoever answers the leader. Nothing looks at whether a segment makes progress, and `leader/ferry.rs` did not help.
 
 ## Fix
-A node is *stuck* if it has been told its sources, and for 5 s has neither advanced a segment nor copied a byte (`protocol/src/progress.rs`). Its segments that are behind then count as away.
+A node is *stuck* if it has been told its sources, and for 5 s has neither advanced a segment nor copied a byte (`protocol/src/fleet/progress.rs`). Its segments that are behind then count as away.
 So `status` leaves them out, and repair replaces them: at once if commits need that, and otherwise after the usual grace. A stuck learner or standby makes way if another node can try.
 The patience doubles with each verdict, and grows with the size of a copy that is being read back. The writer also carries slices to a stuck voter that commits wait for.
 

@@ -7,7 +7,7 @@ Found by a model testing recovery and repair.
 **Shows:** one open writer, and `lock_timeout = '1s'`. Expected `55P03` from each, as in PostgreSQL. Got: each waits until `statement_timeout` (2 of 2). The index statements honour only a timeout under 500 ms, and the detach not even 300 ms. **Control:** without `CONCURRENTLY`.
 
 ## Cause
-`crates/sql/src/ddl/concurrently.rs`: `outwait_lockers` cuts the wait into pieces of at most `LONGEST_WAIT`, each with a new timeout, and `lock_partition` polls.
+`crates/sql/src/ddl/index/concurrently.rs`: `outwait_lockers` cuts the wait into pieces of at most `LONGEST_WAIT`, each with a new timeout, and `lock_partition` polls.
 
 ## Fix
 As T105. The timeout applies to each transaction that is waited for, as in PostgreSQL.

@@ -7,7 +7,7 @@ Found by a model testing partitions.
 **Shows:** `ALTER id TYPE bigint USING id + 100, ALTER refunds TYPE bigint USING refunds + 100` gets `23503` (2 of 2). Changing both to `text` gets `42804` (2 of 2). **Control:** a table without partitions.
 
 ## Cause
-`crates/sql/src/ddl/retype.rs`, `recheck_foreign_keys`, runs after each partition, before the others and the parent have changed.
+`crates/sql/src/ddl/table/retype.rs`, `recheck_foreign_keys`, runs after each partition, before the others and the parent have changed.
 
 ## Fix
 `set_types` changes the whole tree of partitions first, and tests the foreign keys afterwards.

@@ -7,7 +7,7 @@ Found by a model testing storage nodes.
 **Shows:** Nine disks of 200 MB hold a table of 100 MB. An `INSERT` of 40 MB gets `53100` six times in 24 s, while 21 to 26 of the 36 standbys stay, and `status` says healthy. 2 of 2. **Control:** no standbys; the same insert succeeds at once on the same disks.
 
 ## Cause
-`SpareRoom::evicts` (`crates/protocol/src/standby/room.rs`) acts only at a fixed margin of two journals and a sixteenth. `Leader::room` (`leader/status.rs`) does not count the standbys' bytes as room, and a refusal in `commit/room.rs` is never told to the leader. So any commit larger than the margin is refused first. By reading, the default `zone-out` does the same while a zone is out.
+`SpareRoom::evicts` (`crates/protocol/src/fleet/standby/room.rs`) acts only at a fixed margin of two journals and a sixteenth. `Leader::room` (`leader/status.rs`) does not count the standbys' bytes as room, and a refusal in `commit/room.rs` is never told to the leader. So any commit larger than the margin is refused first. By reading, the default `zone-out` does the same while a zone is out.
 
 ## Fix
 A write that lacks room tells the leader how much it needs, and standbys must leave that free for 30 s. The write waits while a node that lacks the room has a standby, or is removing one.

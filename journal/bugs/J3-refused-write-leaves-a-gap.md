@@ -13,4 +13,4 @@ That start goes by `snapshot_log_mb` alone, and loads do not count against it on
 way only by R21's own rule, which now also sees disks that refuse for lack of room while they show free space.
 
 ## Test
-`a_full_disk_gives_up_none_of_the_archives_log` in `crates/protocol/src/retention.rs`.
+`a_full_disk_gives_up_none_of_the_archives_log` in `crates/protocol/src/reads/retention.rs`.

@@ -7,7 +7,7 @@ Found by a model testing the paths of writes and of DDL.
 **Shows:** change `fee numeric(8,2) GENERATED ALWAYS AS (fare / 3)` to `numeric(12,4)`. The old value stays, as in PostgreSQL, and is reported as `generated` (3 of 3). **Control:** the same scale.
 
 ## Cause
-ddl/retype.rs casts the stored value, and crates/sql/src/verify computes it again. Documenting it may be enough.
+ddl/table/retype.rs casts the stored value, and crates/sql/src/verify computes it again. Documenting it may be enough.
 
 ## Fix
 `verify` passes a number or a time that is exactly its expression's value rounded to fewer digits. Computing the column anew was dropped, since PostgreSQL keeps the old values.

@@ -12,7 +12,7 @@ exec/modify/row.rs: `propagate` computes the old entry again, and `remove_entry`
 ## Fix
 If an index calls a user's function or casts to a domain, a write confirms that the entry which it computes for the old row is there, and is that row's.
 If it is not, or the expression fails, the write finds the row's entry by reading the index, and remembers the entries of the rows around it for the rest of the
-statement (exec/modify/old_entry.rs). A row that the predicate now leaves out is looked for under its key all the same, unless that calls a routine. A GIN search passes over a term whose row is gone.
+statement (exec/modify/index/old_entry.rs). A row that the predicate now leaves out is looked for under its key all the same, unless that calls a routine. A GIN search passes over a term whose row is gone.
 
 This costs such an index a look-up for each changed row. Until `REINDEX`, a statement that changes an outdated row reads the whole index.
 Rebuilding in `RENAME VALUE` and `CREATE OR REPLACE FUNCTION` was dropped: they would lock tables and fail where PostgreSQL's do not, and nothing tells what a body calls.

@@ -12,7 +12,7 @@ Stored SQL is text, which DDL rewrites by spelling, and nothing looked at the re
 PostgreSQL 15's key words, and our parser is a later version's, which also reserves `system_user`.
 
 ## Fix
-`sql/src/ddl/meaning.rs` runs after the texts have been rewritten. It binds each text that the statement may have touched twice: the
+`sql/src/ddl/definition/meaning.rs` runs after the texts have been rewritten. It binds each text that the statement may have touched twice: the
 old one in the old catalog, and the new one in the new. Both must take the same fields, and their literals must name the same objects. An
 expression must also read the same columns, and a query must have outputs of the same types. Otherwise the DDL is refused with `0A000`,
 where PostgreSQL would follow the change. A text that was broken before does not stand in the way.
@@ -20,7 +20,7 @@ where PostgreSQL would follow the change. A text that was broken before does not
 `system_user` is now quoted, also by `quote_ident` and `format`, whose results this parser must read.
 
 `ROW(new.*)` in a trigger's condition took in a column that was added later, and did not keep one from being dropped. Such a star is
-now written out when any expression is stored (`expand_stars` in `ddl/pin.rs`). Where one stays, as in `(new).*` or in a trigger that an
+now written out when any expression is stored (`expand_stars` in `ddl/definition/pin.rs`). Where one stays, as in `(new).*` or in a trigger that an
 earlier build stored, the guard counts each of its fields as read, and so refuses to add or drop one.
 
 ## Cost

@@ -8,7 +8,7 @@ star, and after a restore showed the new column to its readers. `(t.*).*` grew i
 The star was allowed to grow, since the reader of a view cuts extra outputs off. A refresh and a dump do not.
 
 ## Fix
-When such a view is made, the columns' names are written in place of the star (`without_stars` in `sql/src/ddl/view_rows.rs`). Under any
+When such a view is made, the columns' names are written in place of the star (`without_stars` in `sql/src/ddl/definition/view_rows.rs`). Under any
 other star that would grow, `ADD COLUMN` is refused with `0A000` by [the guard](M12-ddl-changed-what-stored-sql-means.md).
 
 ## Cost

@@ -12,7 +12,7 @@ A view's column references lose their schemas when it is stored, so that a table
 ## Fix
 The binder reports an ambiguous qualifier with `42P09`. For SQL that will be stored, it also records which mention of a
 relation each qualified reference meant (`sql/src/bind/choices.rs`). A relation that its name alone does not tell from
-something else gets an alias, such as `payment_1`, and so do the references to it (`sql/src/ddl/pin.rs`).
+something else gets an alias, such as `payment_1`, and so do the references to it (`sql/src/ddl/definition/pin.rs`).
 
 Behind that stands a guard for all stored SQL. The text is bound again as its readers will bind it, and the statement is
 refused with `0A000` unless every relation, column and call means what it meant. A view that was made earlier keeps its

@@ -13,7 +13,7 @@ A function's parameter has the table's saved type, so a check could not pass it 
 old type. And expressions that were only examined were bound with the current role's right to call them.
 
 ## Fix
-`sql/src/ddl/retype.rs` changes all of a statement's columns at once, with one rewrite. Each `USING` so reads the old row, as in PostgreSQL.
+`sql/src/ddl/table/retype.rs` changes all of a statement's columns at once, with one rewrite. Each `USING` so reads the old row, as in PostgreSQL.
 Checks on the whole row are set aside until the table is saved, and are then bound and tested. Keys are added before checks and foreign keys,
 those of new columns included. A table with deferred checks of its own cannot be altered at all, so any that remain hold values of the other
 table's types, and that refusal is gone. Examining an expression needs no `EXECUTE`.

@@ -16,7 +16,7 @@ a written cast. The last two findings had small causes of their own: the printer
 `COPY` took an empty line for one empty field.
 
 ## Fix
-The binder records what it chose at each location (`sql/src/bind/choices.rs`), and `sql/src/ddl/pin.rs` writes that into the
+The binder records what it chose at each location (`sql/src/bind/choices.rs`), and `sql/src/ddl/definition/pin.rs` writes that into the
 tree before it becomes text. A call of a user's function gets that function's schema, and each argument that was converted
 gets its cast, as in PostgreSQL's own definitions. A string that was read as a relation gets `::regclass`. Local times are
 respelled by location too, which ends the refusal of one spelling that is a time in one place and a string in another.

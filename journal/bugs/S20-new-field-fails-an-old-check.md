@@ -7,7 +7,7 @@ Found by a model testing the newer SQL features.
 **Shows:** a table has one row and that check on a composite column. PostgreSQL adds the field (2 of 2). **Control:** no check.
 
 ## Cause
-crates/sql/src/ddl/rewrite.rs, `copy_rows`, tests the checks of each converted column again. Documenting it may be enough.
+crates/sql/src/ddl/table/rewrite.rs, `copy_rows`, tests the checks of each converted column again. Documenting it may be enough.
 
 ## Fix
 The copy that follows a change of fields tests no check, since PostgreSQL makes none. An old row may then break its check, as it does there, and `verify` says so.

@@ -9,7 +9,7 @@ A view called `fee(amount)`, whose parameter is a domain, on a `numeric`. Once `
 The cast to a domain or a row type is not stored, since an explicit one cuts a long string short where the call must fail. Only the text's `uses` kept other overloads out. A dump lacks those, and a renamed function is among them.
 
 ## Fix
-Every definition is now shown through `ddl/shown.rs`. If it calls an overloaded function with such a parameter, it is bound as stored, and shown with all its casts, as PostgreSQL shows it. The guard of stored SQL compares the functions that a text calls, so the rename is refused.
+Every definition is now shown through `ddl/definition/shown.rs`. If it calls an overloaded function with such a parameter, it is bound as stored, and shown with all its casts, as PostgreSQL shows it. The guard of stored SQL compares the functions that a text calls, so the rename is refused.
 
 Storing the casts was the other option. It would have changed what `char(3)` domains accept, and would have left the definitions that 0.2.0 stored as they were.
 

@@ -7,7 +7,7 @@ Found by a model testing the newer SQL features.
 **Shows:** make `SELECT * FROM t` views with and without `CHECK OPTION`, add a column to `t`, and restore `pg_dump`'s output in PostgreSQL. One view is missing, and the other gives `55000` to a write (2 of 2). A view with a list of column names beside `*` or `ORDER BY` needs no change of its table for this. **Control:** no new column.
 
 ## Cause
-crates/sql/src/ddl/view.rs, `follow_changes` and `with_names`, put subqueries in the stored text.
+crates/sql/src/ddl/view/mod.rs, `follow_changes` and `with_names`, put subqueries in the stored text.
 
 ## Fix
 A star is written out when its table gains or renames a column, as for [S14](S14-renamed-column-breaks-views.md). A list of names becomes the outputs' own names, with stars

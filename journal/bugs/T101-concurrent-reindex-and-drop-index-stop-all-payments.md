@@ -7,7 +7,7 @@ Found by a model testing a ledger's transactions.
 **Shows:** A transaction on the writer has read `payments`, and stays open. `REINDEX INDEX CONCURRENTLY`, `DROP INDEX CONCURRENTLY` or `ALTER INDEX … RENAME` is run. Expected: an `INSERT` and a `SELECT` by key go on, as on PostgreSQL. Got: both wait until the report ends. 3 of 3 for each statement. No document says so. **Control:** the report has ended before.
 
 ## Cause
-Each queues for `ACCESS EXCLUSIVE` without a limit, and everyone queues behind that. `take_over_tree` in `crates/sql/src/ddl/concurrently.rs` does so for the swap. `ddl/drop.rs` runs the concurrent drop as a plain one, and `ddl/rename.rs` locks the table too.
+Each queues for `ACCESS EXCLUSIVE` without a limit, and everyone queues behind that. `take_over_tree` in `crates/sql/src/ddl/index/concurrently.rs` does so for the swap. `ddl/drop.rs` runs the concurrent drop as a plain one, and `ddl/rename.rs` locks the table too.
 
 ## Fix
 Neither asks for the table any more. A drop hides the index from reads, [outwaits](T105-concurrent-index-build-stops-payments-half-of-the-time.md) the table's users, and removes it. Statements may still be writing

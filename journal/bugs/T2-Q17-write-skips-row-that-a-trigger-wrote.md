@@ -16,7 +16,7 @@ turned the error off.
 
 ## Fix
 
-The flags are gone. A running statement keeps the stamps of its own writes (`exec/authorship.rs`). Just before
+The flags are gone. A running statement keeps the stamps of its own writes (`exec/write/authorship.rs`). Just before
 every update and delete it asks the engine for the first write of the row since its snapshot. If that stamp is
 one of its own it skips the row, and otherwise it fails with 27000. `MERGE` does the same. A write that a
 later change forgets to note gives an error, and not a silent skip.

@@ -14,7 +14,7 @@ The lock of an upsert, or of an update with a `BEFORE` trigger, goes by the assi
 generated schedules lose their allowance for that difference.
 
 Other updates, and `MERGE`, compute the new row from the snapshot's first, and ask for the stronger lock at once if a key would
-change (`sql/src/exec/key_change.rs`, U12). No lock is ever freed. Only the assignments to keys are needed for that, and they may have
+change (`sql/src/exec/write/key_change.rs`, U12). No lock is ever freed. Only the assignments to keys are needed for that, and they may have
 subqueries and stable functions, which give the same value twice. Other assignments and checks that call out are skipped.
 
 A key that comes from a volatile function still keeps the weaker lock while it waits, and can deadlock where PostgreSQL does not. PostgreSQL

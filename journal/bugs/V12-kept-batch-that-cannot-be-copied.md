@@ -14,7 +14,7 @@ up only when the source stopped answering.
 ## Fix
 
 If no short group gains a slice for five seconds, recovery fences afresh, and for two seconds takes no report from the nodes
-that have the end of one short group (`protocol/src/stall.rs`). The rules for a cut are untouched: to them those nodes are
+that have the end of one short group (`protocol/src/recovery/stall.rs`). The rules for a cut are untouched: to them those nodes are
 merely slow. If the other reports do not suffice, all are taken again and the copying goes on. Nothing is tried for a batch
 that some node knows to be durable, or if fewer than four other voters answer.
 

@@ -7,7 +7,7 @@ Found by a model testing a record of clients under faults.
 **Shows:** Four cuts from the store took 9, 14, 24 and over 35 s. 2 of 2. A `last_resort` writer stayed 5.5, 10.5 and 20.4 s (1 of 1). By the code it reaches ten minutes, with no repair meanwhile. **Control:** the node is restarted in between: 8 or 9 s each.
 
 ## Cause
-`Succession::poll` in `crates/protocol/src/succession.rs` doubles `evidence` against a successor that fails, but does not reset it after one that worked.
+`Succession::poll` in `crates/protocol/src/recovery/succession.rs` doubles `evidence` against a successor that fails, but does not reset it after one that worked.
 
 ## Fix
 The wait goes back to five seconds once another writer is seen to commit five seconds after this node stepped down, or hands the epoch back.

@@ -5,12 +5,12 @@ After `ADD COLUMN`, a view with `c.*` and `GROUP BY c.id` was dumped over a subq
 So it did after a column that such a view reads had been renamed.
 
 ## Cause
-A view is kept as text, and `ddl/view.rs` hides a table's changes by putting a subquery in the table's place. PostgreSQL knows no primary
+A view is kept as text, and `ddl/view/mod.rs` hides a table's changes by putting a subquery in the table's place. PostgreSQL knows no primary
 key of a subquery.
 
 ## Fix
 A view that rests on a primary key is stored with its stars written out, so a new column seldom needs hiding. If one does, or a column is
-renamed, the table gets a list of aliases in place of the subquery (`ddl/view_groups.rs`).
+renamed, the table gets a list of aliases in place of the subquery (`ddl/definition/view_groups.rs`).
 
 ## Cost
 A view that is restored from such a text has aliases by position, so dropping any of the table's columns is refused while it exists.

@@ -7,7 +7,7 @@ Found by a model testing isolation and locks.
 **Shows:** a batch has inserted a payment and stays open. A label is added. Another insert waits until its `lock_timeout`. PostgreSQL locks no table. Deletes of the tables' parents wait too. `ADD ATTRIBUTE` also stops readers (once). **Control:** another enum.
 
 ## Cause
-`alter` in `crates/sql/src/ddl/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102.
+`alter` in `crates/sql/src/ddl/types/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102.
 
 ## Fix
 `ADD VALUE`, `RENAME VALUE` and changes to a composite type outwait older transactions before they ask for their tables, as a concurrent detach does (G2). They still hold those until they commit.

@@ -7,7 +7,7 @@ Found by a model testing isolation and locks.
 **Shows:** `ALTER TABLE parent SET (fillfactor = 50)` succeeds, where PostgreSQL gives `22023`. The dump restores into Ledgerline, but not into PostgreSQL. **Control:** the option is set on the partition.
 
 ## Cause
-the check of storage parameters in `crates/sql/src/ddl/table.rs` (line 88) does not ask whether the table is partitioned.
+the check of storage parameters in `crates/sql/src/ddl/table/mod.rs` (line 88) does not ask whether the table is partitioned.
 
 ## Fix
 `ALTER TABLE` refuses it, and the catalog shows no option of a partitioned table, so those already stored leave the dump. `CREATE TABLE` still accepts one, without effect, since the dumps of 0.2.0 have them.

@@ -21,7 +21,7 @@ Each fix looked at new definitions, in their plainest spelling. A new refusal or
 A sort key gets its argument's cast. The file `hosts` is back, for a folder without the certificate, and a renewal that knows no hosts at all is refused. `verify` names the three kinds of definition. The key of a JSON aggregate keeps its type. The trigger's test walks the bound condition, and not its text.
 
 For W1306, `Catalog::may_hold_json_of_ids` picks out the indexes that pass such an id to a user's function, in a database where some function speaks of JSON. Queries never read them, since
-the catalog does not say which release wrote an entry. Each new writer compares them with their tables in the background, and rebuilds those that differ (ddl/outdated_indexes.rs).
+the catalog does not say which release wrote an entry. Each new writer compares them with their tables in the background, and rebuilds those that differ (ddl/upgrades/outdated_indexes.rs).
 That costs such an index its use for searches, and its table a reading at each takeover. Writes wait for the rebuild of a unique one, as in [W2850](W2850-upgrade-outdates-indexes-on-mended-functions.md).
 Holding logins back until then was dropped, since any user's function could then keep everyone out.
 

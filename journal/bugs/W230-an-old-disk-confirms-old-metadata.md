@@ -13,7 +13,7 @@ After an unseen restart of the store, recovery wants a fourth reply, since that 
 W231 came with the fix of [W211](W211-three-intact-disks-waited-for-a-fourth.md), which was undone.
 
 While the layout is in doubt, a disk that is known to be old does not count among the four replies, and one doubtful disk is discounted too
-(`unconfirmed` in `crates/protocol/src/recovery.rs`).
+(`unconfirmed` in `crates/protocol/src/recovery/mod.rs`).
 
 ## Cost
 After an unseen restart of the store, recovery waits for another node or for `vouch` in two more cases: three sound disks and any number of old

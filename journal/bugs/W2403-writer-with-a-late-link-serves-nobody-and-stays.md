@@ -7,7 +7,7 @@ Found by a model testing recovery and repair on slow links.
 **Shows:** Packets reach the writer 850 ms late. Expected: the replica takes over. Got: both nodes refuse every login for all of 40 s, and `status` says unavailable (3 of 3). At 700 ms the replica did take over (1 of 1). In one run with an open session that went on committing, `/writer` began to answer 503 at 300 ms, and logins failed from 550 ms, with no failover. **Control:** those packets are dropped, and the replica takes over. **In 0.2.0:** Yes (1 of 1).
 
 ## Cause
-`Rounds::confirm` in `crates/protocol/src/lease.rs` gives no lease once a round takes longer than `LEASE`. But `Leader::appends` in `leader/sending.rs` sets `hears_you` by when a reply last came, however old it was. So no storage node is deaf, and `Suspicion::should_claim` in `failover.rs` has no ground against a stuck leader that all nodes hear.
+`Rounds::confirm` in `crates/protocol/src/reads/lease.rs` gives no lease once a round takes longer than `LEASE`. But `Leader::appends` in `leader/sending.rs` sets `hears_you` by when a reply last came, however old it was. So no storage node is deaf, and `Suspicion::should_claim` in `failover.rs` has no ground against a stuck leader that all nodes hear.
 
 ## Fix
 While its leases come late, the writer times its links with echoes, which touch no disk. If one has taken over 250 ms for 2 s, the writer's stall notice to that node says so.

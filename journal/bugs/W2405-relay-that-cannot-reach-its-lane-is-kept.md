@@ -7,7 +7,7 @@ Found by a model testing recovery and repair on slow links.
 **Shows:** With zone c out, zone a's storage nodes cannot dial each other. The writer reaches them all. Commits go from about 10 ms to 820, and stay there (2 of 2). A cut of one node alone did the same, for two of the zone's four (one run). **Control:** the same faults with `fan_out = "direct"`: 7 to 13 ms. **In 0.2.0:** Yes (1 of 1).
 
 ## Cause
-`Relays::handle_relayed` in `crates/protocol/src/relay.rs` takes the relay's own reply as proof that it works. `Leader::ship_new` in `leader/sending.rs` ignores `should_bypass`, and `ship_late` heeds it only from the second resend. Each of those two waits grows with `mean_wait`, to `MOST_PATIENCE`.
+`Relays::handle_relayed` in `crates/protocol/src/commit/relay.rs` takes the relay's own reply as proof that it works. `Leader::ship_new` in `leader/sending.rs` ignores `should_bypass`, and `ship_late` heeds it only from the second resend. Each of those two waits grows with `mean_wait`, to `MOST_PATIENCE`.
 
 ## Fix
 A node that its relay has twice failed to bring a slice is sent its slices directly for 10 s, up to 50 nodes at a time. A relay that brings back only its own answers, while others of its lane answer directly, is replaced.

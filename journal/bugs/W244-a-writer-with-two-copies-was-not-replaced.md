@@ -10,7 +10,7 @@ took over, as none reached four copies, and a repair that is under way is not in
 
 ## Fix
 A replica takes over from a stuck holder if fewer than three of the voters that answer it hear the holder, and it could repair the group without an operator
-(`protocol/src/failover.rs`). The holder may have a third copy that the replica does not reach. So a node whose own recovery was cut short does not use this rule until an epoch has opened.
+(`protocol/src/recovery/failover.rs`). The holder may have a third copy that the replica does not reach. So a node whose own recovery was cut short does not use this rule until an epoch has opened.
 
 ## Cost
 If the holder and its replicas each reach a different third copy, a repair can be interrupted once for each database node.

@@ -6,7 +6,7 @@ Found by a model testing backups and upgrades.
 An update that began after the rename had committed was streamed with the old label, which stopped a PostgreSQL subscriber. Arrays, domains, composites and partitions do the same.
 
 ## Cause
-The fix of W1201 (`alter` in `sql/src/ddl/enums.rs`) waits only for those who hold a table's lock. A later write still takes the labels from its snapshot's catalog.
+The fix of W1201 (`alter` in `sql/src/ddl/types/enums.rs`) waits only for those who hold a table's lock. A later write still takes the labels from its snapshot's catalog.
 
 ## Fix
 A write gets `40001` if a label among its table's columns has been renamed since its snapshot, and a slot takes that table's changes. The test is in

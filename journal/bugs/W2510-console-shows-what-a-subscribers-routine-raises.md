@@ -6,7 +6,7 @@ Found by a model testing backups and upgrades.
 A card number was in the log, and in the events of `status`.
 
 ## Cause
-`for_log` (`sql/src/session/subscriber/launcher.rs`) logs the message of any error whose code is that of a passing fault, whoever raised it.
+`for_log` (`sql/src/replication/subscriber/launcher.rs`) logs the message of any error whose code is that of a passing fault, whoever raised it.
 
 ## Fix
 A message that a routine wrote is not logged, whatever its code. It stays in `last_error`.

@@ -12,7 +12,7 @@ same three copies. The holder had checked the restarted disk, or already had its
 ## Fix
 Before a claim on either ground, the node asks the whole fleet who answers (`volume/src/reach.rs`). It claims only if it has no doubt of the store, every
 group has three answering voters whose present boots are recorded as checked or vouched for, and some group that lacks its fourth copy has a disk for it
-(`could_repair_unaided` in `protocol/src/failover.rs`). Otherwise the holder stays, as it did before those fixes. This only withholds claims, and the
+(`could_repair_unaided` in `protocol/src/recovery/failover.rs`). Otherwise the holder stays, as it did before those fixes. This only withholds claims, and the
 rules of recovery are untouched.
 
 ## Cost

@@ -10,7 +10,7 @@ Only a table's lock guards a type. A cast, or a routine's variable, locks nothin
 
 ## Fix
 The binder lists the types and functions of all that it binds, and a plan or an expression keeps that list. A serializable transaction gathers the lists of what it compiles or runs,
-with the types of routines' variables and of parameters. Its commit counts them as reads of the catalog (`session/unguarded.rs`).
+with the types of routines' variables and of parameters. Its commit counts them as reads of the catalog (`session/transaction/unguarded.rs`).
 Compiling counts too, since a literal that an enum refused tells as much as one that it took. The kin were composite types, and the row types of tables that it did not lock.
 Counting every type as read was dropped: it would fail every serializable writer that is open across any `ALTER TYPE`.
 

@@ -12,7 +12,7 @@ fewer. Here neither reached four voters. What the replica had over the writer wa
 ## Fix
 While the holder is stuck, a replica asks every node of the layout whether it hears the holder, and not only the voters. It takes over if a
 group has fewer than four voters that do, and a node which could take one of its empty seats answers the replica and does not hear the holder
-(`protocol/src/failover.rs`).
+(`protocol/src/recovery/failover.rs`).
 
 It does not if any such group has a newcomer in the recorded layout, unless that one is known not to hear the holder either. So a repair that is
 under way is never interrupted, however long it takes, and two nodes that each reach a spare of their own do not oust each other. A holder that has

@@ -7,7 +7,7 @@ After a switchover, the new writer's first batch held a captured commit. `pg_rec
 was refused, at every retry, as "not in this volume's history". Nothing had been put back. The commit's end, which a PostgreSQL subscriber names, is accepted.
 
 ## Cause
-That commit starts at the position of the LSN just before the first batch. `check_start` in `crates/sql/src/session/replication/start.rs` asks about
+That commit starts at the position of the LSN just before the first batch. `check_start` in `crates/sql/src/replication/start.rs` asks about
 `start - 1` and `start - 2` only, and `History::is_skipped` is true of both.
 
 ## Fix

@@ -7,7 +7,7 @@ Unique indexes of 0.2.0 admit duplicates long after the upgrade, if their functi
 or the JSON of an `xid8` through a second function. `verify` names them. W2850's entry admits only the aggregate.
 
 ## Cause
-`changed_words` in `sql/src/ddl/outdated_indexes.rs` follows only functions' bodies and types. `may_hold_json_of_ids` in `catalog/src/store.rs` reads only the functions that the index itself calls.
+`changed_words` in `sql/src/ddl/upgrades/outdated_indexes.rs` follows only functions' bodies and types. `may_hold_json_of_ids` in `catalog/src/store.rs` reads only the functions that the index itself calls.
 
 ## Fix
 The walk follows views, aggregates' steps, parameters' defaults, domains and tables' columns too. If the database has such an id anywhere, whatever makes JSON counts as changed.

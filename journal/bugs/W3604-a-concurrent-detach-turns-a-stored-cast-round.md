@@ -7,7 +7,7 @@ After `DETACH PARTITION … CONCURRENTLY` of a partition whose columns are in an
 It came with W2501's fix. 0.2.0 swaps them even before the detach (I3).
 
 ## Cause
-`run` in `sql/src/ddl/partition/detach.rs` notes the former ancestors on a fresh draft. It then adds the bound's check to its older `relation`, which lacks the note.
+`run` in `sql/src/ddl/table/partition/detach.rs` notes the former ancestors on a fresh draft. It then adds the bound's check to its older `relation`, which lacks the note.
 
 ## Fix
 The check is added to the table as it is after the note.

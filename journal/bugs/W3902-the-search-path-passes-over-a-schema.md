@@ -8,7 +8,7 @@ Both inserts went to `public.pay`, where PostgreSQL puts each in its tenant's ta
 0.2.0 has it too.
 
 ## Cause
-`split_names` in `sql/src/session/settings/table.rs` does not cut names to 63 bytes as the parser does, and ends an unquoted name only at a comma or a space.
+`split_names` in `sql/src/settings/table.rs` does not cut names to 63 bytes as the parser does, and ends an unquoted name only at a comma or a space.
 
 ## Fix
 Any white space ends a name, and `cut_name` cuts it. The names in `regclass` and its kin were not cut either, and now are.

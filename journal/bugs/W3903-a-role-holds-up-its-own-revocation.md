@@ -9,7 +9,7 @@ docs/sql-differences.md does say that DDL waits for open DDL on the same object.
 0.2.0 has it too.
 
 ## Cause
-Settings, attributes and memberships are one `Role` object. `alter_settings` in `sql/src/ddl/role.rs` saves it, and so holds the claim that `claims_for` in `catalog/src/conflicts.rs` gives every change to it.
+Settings, attributes and memberships are one `Role` object. `alter_settings` in `sql/src/ddl/rights/role.rs` saves it, and so holds the claim that `claims_for` in `catalog/src/conflicts.rs` gives every change to it.
 
 ## Fix
 None. Three cures were weighed, and none was built.

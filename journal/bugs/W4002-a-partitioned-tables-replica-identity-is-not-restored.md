@@ -7,7 +7,7 @@ A partitioned table with `REPLICA IDENTITY USING INDEX` does not restore, so `pg
 The dump sets the identity before it attaches the partitions' indexes.
 
 ## Cause
-`identity_index` in `sql/src/ddl/publication.rs` demands a valid index, which PostgreSQL does not.
+`identity_index` in `sql/src/ddl/replication/publication.rs` demands a valid index, which PostgreSQL does not.
 
 ## Fix
 A partitioned table's index need not be valid to be its replica identity.

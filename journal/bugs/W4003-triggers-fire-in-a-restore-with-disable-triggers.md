@@ -7,7 +7,7 @@ Found by a model testing dumps and the runbook.
 It reports a `0A000` and goes on. No document lists that refusal. Children that are loaded before their parents are left out as well.
 
 ## Cause
-`sql/src/ddl/alter.rs` refuses `AtDisableTrigAll` on a table with foreign keys, so its users' triggers stay on.
+`sql/src/ddl/table/alter.rs` refuses `AtDisableTrigAll` on a table with foreign keys, so its users' triggers stay on.
 
 ## Fix
 `DISABLE TRIGGER ALL` works as in PostgreSQL. It needs a superuser if the table has keys, and lists them in

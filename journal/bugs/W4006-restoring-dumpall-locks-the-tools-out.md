@@ -7,7 +7,7 @@ Loading `pg_dumpall` into a new cluster stops before any table, and locks `ledge
 PostgreSQL would change the password too, but here every new cluster has another one, and no document warns of it.
 
 ## Cause
-The dump's `ALTER ROLE ledgerline … PASSWORD` (`sql/src/ddl/role.rs`) sets the old cluster's verifier, while the tools read the new secrets folder.
+The dump's `ALTER ROLE ledgerline … PASSWORD` (`sql/src/ddl/rights/role.rs`) sets the old cluster's verifier, while the tools read the new secrets folder.
 
 ## Fix
 The first superuser keeps the cluster's password, as it does when a backup is restored. An `ALTER ROLE` that gives it another

@@ -7,7 +7,7 @@ A `BEGIN ATOMIC` routine that writes to a view through its `INSTEAD OF` trigger 
 A dump creates triggers after routines.
 
 ## Cause
-`bind` in `sql/src/ddl/bound_body.rs` plans the write, and so demands a writable view at once. PostgreSQL does so only at the call.
+`bind` in `sql/src/ddl/definition/bound_body.rs` plans the write, and so demands a writable view at once. PostgreSQL does so only at the call.
 
 ## Fix
 A body that is only being stored or examined binds a write to the view that it names, and goes no deeper. Each run finds the

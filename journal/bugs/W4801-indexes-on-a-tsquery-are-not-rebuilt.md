@@ -6,7 +6,7 @@ Found by a model testing the mends of SQL and drivers.
 After an upgrade from 0.2.0, unique indexes on `to_tsquery` and three of its kin admitted a second "счёт". A partial index with one in its predicate lacked a row. `verify` names them. It came with the fix of S38.
 
 ## Cause
-`CHANGED_BUILTINS` in `sql/src/ddl/outdated_indexes.rs` has only the functions that make vectors.
+`CHANGED_BUILTINS` in `sql/src/ddl/upgrades/outdated_indexes.rs` has only the functions that make vectors.
 
 ## Fix
 The list has every function that makes lexemes.

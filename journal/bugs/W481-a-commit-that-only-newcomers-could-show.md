@@ -10,7 +10,7 @@ When the store is in doubt, recovery waits until four seats have been heard, eac
 made from the voters' segments alone. A newcomer could hold recovery up by naming a later layout or durable point, and its slices counted for nothing.
 
 ## Fix
-When the store is in doubt, the cut is made from the newcomers' slices too (`Sources` in `protocol/src/cut.rs`). They still have no vote. A report has only what is within a segment's complete point,
+When the store is in doubt, the cut is made from the newcomers' slices too (`Sources` in `protocol/src/recovery/cut.rs`). They still have no vote. A report has only what is within a segment's complete point,
 and any whole batch may be kept, so this is safe with current metadata as well. The cut is copied to four voters before it is recorded, as always.
 
 ## Cost

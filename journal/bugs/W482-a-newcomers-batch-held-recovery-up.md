@@ -5,7 +5,7 @@ It was found by reading the fix for [W481](W481-a-commit-that-only-newcomers-cou
 that nobody was told of and that the voters cannot take, as when their journals are too small. Recovery fenced afresh every five seconds, and made the same cut each time. Before W481 it opened.
 
 ## Cause
-When a cut does not get copied, recovery for a while takes no report from the nodes that have the batch (`protocol/src/stall.rs`). It left out voters only, but a cut made in doubt is made of the newcomers' slices too.
+When a cut does not get copied, recovery for a while takes no report from the nodes that have the batch (`protocol/src/recovery/stall.rs`). It left out voters only, but a cut made in doubt is made of the newcomers' slices too.
 
 ## Fix
 It leaves out every node whose slices would make that cut again. To the rules such a newcomer is just slow to reply, so its seat is not among the four that must be heard, and no acknowledged commit can be dropped.

@@ -7,7 +7,7 @@ A partition of a referenced table was detached between `DISABLE TRIGGER ALL` and
 It came with the mend that lets `DISABLE TRIGGER ALL` stop foreign keys. PostgreSQL also enforces a key again once its column changes type, and asks the root, not the partition, whether a row that moves between partitions cascades.
 
 ## Cause
-`disable_keys`, in `sql/src/ddl/alter.rs`, notes the key on each partition, and only `ENABLE TRIGGER ALL` clears that. `DETACH PARTITION` does not.
+`disable_keys`, in `sql/src/ddl/table/alter.rs`, notes the key on each partition, and only `ENABLE TRIGGER ALL` clears that. `DETACH PARTITION` does not.
 
 ## Fix
 A detach forgets the disabled keys that no longer concern the table. A key whose column is retyped still stays disabled, where PostgreSQL enables it; `verify` names it.

@@ -7,7 +7,7 @@ In a new `BEGIN ATOMIC` body, `to_jsonb` of a row with an unnamed `(SELECT * FRO
 The fix of W4800 took back this part of W3204's.
 
 ## Cause
-`planner/src/bind/subquery.rs` gives a star no name in any stored SQL, and only `sql/src/ddl/view.rs` writes such a star out.
+`planner/src/bind/subquery.rs` gives a star no name in any stored SQL, and only `sql/src/ddl/view/mod.rs` writes such a star out.
 
 ## Fix
 `pin`, which all SQL passes before it is stored, writes such a name out as the output's alias. A body that is already stored keeps its meaning.

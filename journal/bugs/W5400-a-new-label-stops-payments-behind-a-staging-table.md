@@ -8,7 +8,7 @@ Found by a model retesting the mends of enums and failover.
 The first fix of W1103 ended this, and the fix of W5000 brought it back.
 
 ## Cause
-`alter` in `crates/sql/src/ddl/enums.rs` took the tables with `lock_when_free`. Then `cx.save` waited for the claim on the type, with the tables in hand.
+`alter` in `crates/sql/src/ddl/types/enums.rs` took the tables with `lock_when_free`. Then `cx.save` waited for the claim on the type, with the tables in hand.
 
 ## Fix
 The claims that saving the type will need are gathered together with the tables, so the statement waits for the batch with nothing in hand.

@@ -10,10 +10,10 @@ If a segment does not fit there at all, the copy is begun again every 3 s, and t
 
 ## Cause
 `Leader::room` needs room on four voters of each group, so it counts that disk once a zone is out. But `Roster::condition` calls it `Up` until it refuses a write, which the leader's refusals prevent.
-So `plan_groups`, in `crates/protocol/src/repair.rs`, never moves its seats. `is_usable` and `Placer` ignore room too.
+So `plan_groups`, in `crates/protocol/src/fleet/repair.rs`, never moves its seats. `is_usable` and `Placer` ignore room too.
 
 ## Fix
-Repair now goes by the same estimate of room as standbys do (`protocol/src/standby/room.rs`). Once a group lacks four voters with room, each voter that is nearly full gives its seat to a node of its zone that has room for it.
+Repair now goes by the same estimate of room as standbys do (`protocol/src/fleet/standby/room.rs`). Once a group lacks four voters with room, each voter that is nearly full gives its seat to a node of its zone that has room for it.
 Evening out the load gives no seat to a node without that room. A lost seat goes to a node with room if there is one, and else to any, as before. Seats change by R8 whatever the reason.
 
 ## Cost

@@ -7,7 +7,7 @@ One database node was upgraded and became the writer. A search for a Russian wor
 After going back, as the guide allows, the writer found none either, and a unique index on a function of `make_timestamptz` admitted a duplicate.
 
 ## Cause
-`rebuild_outdated_indexes` in `sql/src/ddl/outdated_indexes.rs` runs at each takeover, while other nodes may still run 0.2.0 and compute the old keys. W2850's fix brought it.
+`rebuild_outdated_indexes` in `sql/src/ddl/upgrades/outdated_indexes.rs` runs at each takeover, while other nodes may still run 0.2.0 and compute the old keys. W2850's fix brought it.
 Only that entry says that going back needs a `REINDEX`: neither the changelog nor the guide does.
 
 ## Fix

@@ -7,7 +7,7 @@ A stopped cluster of 0.2.0 was copied by the guide's four steps, and the copy wa
 They ran. The original never got the row that the copy took, and its subscription stopped for good.
 
 ## Cause
-`is_restored` in `sql/src/session/subscriber/site.rs` takes a subscription without a stored site for its own, and 0.2.0 stored none.
+`is_restored` in `sql/src/replication/subscriber/site.rs` takes a subscription without a stored site for its own, and 0.2.0 stored none.
 B12's entry says so, but the guide, the changelog and the known issues do not.
 
 ## Fix

@@ -7,7 +7,7 @@ After the upgrade, `verify` named a generated column of 0.2.0 that has a time in
 `SET DEFAULT` got `42601`, and `SET EXPRESSION` got `0A000`.
 
 ## Cause
-`sql/src/ddl/meaning.rs` gives one remedy for defaults and for generated columns.
+`sql/src/ddl/definition/meaning.rs` gives one remedy for defaults and for generated columns.
 
 ## Fix
 For a generated column the line now says to drop it and add it again.

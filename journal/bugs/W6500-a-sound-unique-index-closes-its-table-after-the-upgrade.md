@@ -7,7 +7,7 @@ After an upgrade from 0.2.0, every `INSERT` and `UPDATE` of a table got `55000`,
 The same came of a function that reads a custom setting, or that the table's owner may not execute.
 
 ## Cause
-`mend` in `sql/src/ddl/outdated_indexes.rs` runs in `Session::in_background`, which has none of the database's or roles' settings. `IndexUpkeep::step` records any lasting error of the comparison as a failed rebuild.
+`mend` in `sql/src/ddl/upgrades/outdated_indexes.rs` runs in `Session::in_background`, which has none of the database's or roles' settings. `IndexUpkeep::step` records any lasting error of the comparison as a failed rebuild.
 
 ## Fix
 The comparison has the settings that are stored for the database and the table's owner, as a subscription has. Only duplicates, and rows that the function refuses (W7200), close a table now.

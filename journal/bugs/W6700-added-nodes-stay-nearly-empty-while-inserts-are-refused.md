@@ -7,7 +7,7 @@ Six disks of 120 MB were nearly full with three groups, and each zone gained a n
 Loads went on getting `53100`, and so did some payments. Four groups did the same, and eight recovered. Before W6002's fix three and four recovered too, and they do with larger new disks.
 
 ## Cause
-`plan_groups` evens out the load only where `SpareRoom::fits_seat` (`protocol/src/standby/room.rs`) holds. That wants two journals and twice the segment out of `usable_bytes`,
+`plan_groups` evens out the load only where `SpareRoom::fits_seat` (`protocol/src/fleet/standby/room.rs`) holds. That wants two journals and twice the segment out of `usable_bytes`,
 from which the node has already taken the merge of its largest segment. Seats of empty groups then make the counts even.
 
 ## Fix

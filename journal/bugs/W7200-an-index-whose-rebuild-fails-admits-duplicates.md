@@ -6,7 +6,7 @@ Found by a model testing the mends of outdated indexes and shown sequences.
 After an upgrade from 0.2.0, a search missed its row and a unique index admitted a duplicate. The index was outdated, and the writer could not compute it: a superuser's table needed the `search_path` of a database that another role owns. The same came of an owner who may not execute the function, and of one row that the mended `make_timestamptz` refuses.
 
 ## Cause
-`IndexUpkeep::step` in `sql/src/ddl/outdated_indexes.rs` clears an index after any error but a duplicate. Before the fix of W6500 the table was closed instead.
+`IndexUpkeep::step` in `sql/src/ddl/upgrades/outdated_indexes.rs` clears an index after any error but a duplicate. Before the fix of W6500 the table was closed instead.
 
 ## Fix
 In part. A row that the index's function refuses closes the table, as a duplicate does. A rebuild that fails with the database's settings is tried with the owner's.

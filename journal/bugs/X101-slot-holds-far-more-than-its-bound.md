@@ -9,7 +9,7 @@ Once by hand, with the default bound, an enum of 3,000 labels and six nodes on o
 **Control:** without the slot each copy stores 32 MB. So it does with the slot and a column of `text`.
 
 ## Cause
-every block and every overflow run stores its tables' descriptions again, and `commit_length` in `crates/engine/src/changes/format.rs` counts only the changes. `change_bytes_after`, and so `enforce` in `crates/sql/src/session/replication/upkeep.rs` and its gauge, go by that count.
+every block and every overflow run stores its tables' descriptions again, and `commit_length` in `crates/engine/src/changes/format.rs` counts only the changes. `change_bytes_after`, and so `enforce` in `crates/sql/src/replication/upkeep.rs` and its gauge, go by that count.
 A description (`describe_if_captured` in `crates/catalog/src/description.rs`) has all of an enum's labels once for each column, and each added column's default. By reading, one of 256 kB is stored again for **each row**, as `Transaction::record` then ends a run at every change.
 
 ## Fix

@@ -8,7 +8,7 @@ Found by a model testing limits and large inputs.
 **Control:** `SELECT` of that row fails with `53200`. So does `pgoutput`, though only after 810 to 834 MB.
 
 ## Cause
-`row` and `literal` in `crates/sql/src/session/replication/test_decoding.rs` call `wire::to_text` outside `interruptible`, and bound no line. `exec/modify/violation.rs` also writes each whole value for "Failing row contains": with 60 such columns it ran 3 s past its timeout.
+`row` and `literal` in `crates/sql/src/replication/test_decoding.rs` call `wire::to_text` outside `interruptible`, and bound no line. `exec/modify/violation.rs` also writes each whole value for "Failing row contains": with 60 such columns it ran 3 s past its timeout.
 
 ## Fix
 The decoder calls either plugin under `pure`, with a checkpoint and a bound of 1 GB after each value, and a large batch counts against the budget until it is sent.

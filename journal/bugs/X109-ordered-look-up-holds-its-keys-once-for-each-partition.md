@@ -9,10 +9,10 @@ Without the order there is no growth, but every id is sought in every partition:
 **Control:** on a table that is not partitioned it takes 0.06 s and 11 MB.
 
 ## Cause
-`ScanningPartitions::start` in `crates/sql/src/exec/partitions.rs` opens all leaves for a merge. For each, `key_prefixes` in `exec/scan.rs` encodes and keeps the whole array, and charges nothing.
+`ScanningPartitions::start` in `crates/sql/src/exec/scan/partitions.rs` opens all leaves for a merge. For each, `key_prefixes` in `exec/scan/mod.rs` encodes and keeps the whole array, and charges nothing.
 
 ## Fix
-The keys are encoded once, under `metered`, and all leaves read that one list (`exec/key_prefixes.rs`). The list of a plain table is charged too, and pruning has checkpoints.
+The keys are encoded once, under `metered`, and all leaves read that one list (`exec/scan/key_prefixes.rs`). The list of a plain table is charged too, and pruning has checkpoints.
 Each key is still sought in each partition that pruning keeps, as in PostgreSQL.
 
 ## Test

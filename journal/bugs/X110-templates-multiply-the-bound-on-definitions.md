@@ -8,7 +8,7 @@ Found by a model testing limits and large inputs.
 **Control:** with copies of `template0` it takes 2 MB.
 
 ## Cause
-`Growth::check` in `crates/catalog/src/size.rs` counts one database, and `copy` in `crates/sql/src/ddl/database/template.rs` does not ask it. `newest_catalogs` in `session/databases.rs` loads every catalog, and none is evicted. `largest_tables` in `session/monitor/overview.rs` calls it too.
+`Growth::check` in `crates/catalog/src/size.rs` counts one database, and `copy` in `crates/sql/src/ddl/database/template.rs` does not ask it. `newest_catalogs` in `session/databases.rs` loads every catalog, and none is evicted. `largest_tables` in `monitor/overview.rs` calls it too.
 
 ## Fix
 All databases together may have 512 MB of definitions, checked under the header's lock at each commit of DDL. With one bound of 256 MB, whoever filled one

@@ -9,7 +9,7 @@ Two concurrent `CREATE OR REPLACE VIEW` can also store a cycle, which one sessio
 **Control:** with two reads in the inner view, both succeed.
 
 ## Cause
-replacing a view, in `crates/sql/src/ddl/view.rs`, does not check that the views above it still bind, and `reads_view` sees only its own catalog. `follow_changes` in `ddl/stored_sql.rs` later binds them for another's DDL, and passes the error on.
+replacing a view, in `crates/sql/src/ddl/view/mod.rs`, does not check that the views above it still bind, and `reads_view` sees only its own catalog. `follow_changes` in `ddl/definition/stored_sql.rs` later binds them for another's DDL, and passes the error on.
 
 ## Fix
 An error of a limit now counts as a fault of the text, and not of the moment. So such a view is broken like any other: it stops no DDL, and `verify` names it.

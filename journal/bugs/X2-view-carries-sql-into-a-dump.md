@@ -10,7 +10,7 @@ Definitions are stored as the text that the parser's library writes for their tr
 windows, of named arguments or of a join's `USING` alias, and nothing checked what it wrote.
 
 ## Fix
-`sql/src/ddl/deparse.rs` quotes those names in the tree first. It then parses the text again, and refuses the statement
+`sql/src/ddl/definition/deparse.rs` quotes those names in the tree first. It then parses the text again, and refuses the statement
 with `0A000` unless that is one statement with the same tree. So any other fault of the library is a refusal too, and
 never another meaning.
 

@@ -18,4 +18,4 @@ The two limits.
 
 ## Test
 `large_inputs::searches_of_one_long_list_in_another_end_or_can_be_stopped`, and
-`a_cancel_does_not_wait_for_the_thread_that_sorts` in `exec/sorter.rs`.
+`a_cancel_does_not_wait_for_the_thread_that_sorts` in `exec/spill/sorter.rs`.

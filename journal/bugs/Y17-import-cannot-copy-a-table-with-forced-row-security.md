@@ -7,7 +7,7 @@ Found by a model testing rights.
 **Shows:** this is L9 with two more triggers. Besides `FORCE ROW LEVEL SECURITY`, a table whose owner has given up `INSERT`, or has no `USAGE` on its schema, passes `--check` and gets none of its rows. 3 of 3. **Control:** the tables without those settings.
 
 ## Cause
-`copy_table` in crates/sql/src/session/subscriber/first_copy.rs runs a plain `COPY FROM` as the owner. The stream applies no policy.
+`copy_table` in crates/sql/src/replication/subscriber/first_copy.rs runs a plain `COPY FROM` as the owner. The stream applies no policy.
 
 ## Fix
 That of [L9](L9-import-cannot-copy-a-table-with-forced-row-security.md).

@@ -7,7 +7,7 @@ Found by a model testing rights.
 **Shows:** a `CREATEROLE` role grants `contractors` to `clerk`. The restore prints "GRANTED BY another role is not supported" between the usual "already exists" errors, and goes on. `clerk` then sees the rows that a restrictive policy on `contractors` had hidden. The same kind of dump restores its memberships into PostgreSQL. 3 of 3. **Control:** the superuser grants it.
 
 ## Cause
-`grant` in crates/sql/src/ddl/role.rs refuses another grantor even to a superuser, while `add_member` records one.
+`grant` in crates/sql/src/ddl/rights/role.rs refuses another grantor even to a superuser, while `add_member` records one.
 
 ## Fix
 A superuser may name any grantor. Others get `42501`.

@@ -7,7 +7,7 @@ Found by a model testing rights.
 **Shows:** tables lie in a closed schema, and `app` has rights on views of them and on the sequences. Its inserts get `42501`, "permission denied for schema". So does reading a view or a policy with a `regclass` literal. PostgreSQL allows all. 3 of 3. Views with `regtype`, `regproc` and `regprocedure` literals fail alike. **Control:** `USAGE` on the schema.
 
 ## Cause
-definitions are stored as text (crates/sql/src/ddl/stored_sql.rs). The name inside such a literal, as in `nextval('closed.a_id_seq')`, is evidently looked up again with the current role's rights. Other names in stored text are not.
+definitions are stored as text (crates/sql/src/ddl/definition/stored_sql.rs). The name inside such a literal, as in `nextval('closed.a_id_seq')`, is evidently looked up again with the current role's rights. Other names in stored text are not.
 
 ## Fix
 A `reg` literal in stored SQL is read without the test of `USAGE`, like every other name there. Its author was tested when it was stored.

@@ -7,7 +7,7 @@ Found by a model testing the planner and values.
 **Shows:** after `BEGIN; ALTER TABLE t …; SELECT pg_current_xact_id()`, looking up the transaction's locks through `transactionid = pg_current_xact_id()::xid` gives no row. PostgreSQL gives `AccessExclusiveLock` (3 of 3). The table's lock itself is listed, and joins to `pg_class`. **Control:** the look-up is by `pid`.
 
 ## Cause
-crates/sql/src/session/monitor/locks.rs declares `transactionid` as always null.
+crates/sql/src/monitor/locks.rs declares `transactionid` as always null.
 
 ## Fix
 `pg_locks` has a `transactionid` row for each session that has an id. `backend_xid` in `pg_stat_activity` was always null too, and has the same id.

@@ -11,7 +11,7 @@ with `--control`. The causes are from reading the code.
 ### W1101 WRONG: write skew under SERIALIZABLE, when a key has no partition yet
 **Promise:** P99. **Needs:** a rollback to a savepoint, beside a new partition. PostgreSQL 15 has this hole too, but P99 has no such exception, and scans here close it.
 **Shows:** A updates account 15 by key, finds none, rolls back to its savepoint and parks the credit. B adds the partition, and opens the account with all that is parked. Both commit: the balance is 0, and 500 stay parked. A caught "no partition" error of an `INSERT` does the same, and so does `ATTACH` (once each). **Control:** the partition exists.
-**Cause:** `ScanningPartitions::start` in `crates/sql/src/exec/partitions.rs` notes a read of the parent's own tree. `leaf_with_key` there, and `route` in `exec/modify/row.rs`, do not. Only the table's lock kept their answer true, and the rollback frees it. **Script:** `W1101-write-skew-when-a-key-has-no-partition-yet.py`
+**Cause:** `ScanningPartitions::start` in `crates/sql/src/exec/scan/partitions.rs` notes a read of the parent's own tree. `leaf_with_key` there, and `route` in `exec/modify/row.rs`, do not. Only the table's lock kept their answer true, and the rollback frees it. **Script:** `W1101-write-skew-when-a-key-has-no-partition-yet.py`
 
 ### W1107 WRONG: write skew under SERIALIZABLE, when a check that refused a row is dropped
 **Promise:** P99. **Needs:** a caught error, beside a migration that also moves rows. It was not compared with PostgreSQL, which probably allows it.
@@ -21,7 +21,7 @@ with `--control`. The causes are from reading the code.
 ### W1103 HANG: ALTER TYPE … ADD VALUE stops all writers of the enum's tables behind one open transaction
 **Promise:** P126; sql-differences § DDL, "Waits". No page mentions this lock. **Needs:** plain use.
 **Shows:** a batch has inserted a payment and stays open. A label is added. Another insert waits until its `lock_timeout`. PostgreSQL locks no table. Deletes of the tables' parents wait too. `ADD ATTRIBUTE` also stops readers (once). **Control:** another enum.
-**Cause:** `alter` in `crates/sql/src/ddl/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102.
+**Cause:** `alter` in `crates/sql/src/ddl/types/enums.rs` queues for `Exclusive` on each table that stores the type. That is deliberate: it keeps an old plan from meeting a new label, as in W1102.
 
 ### W1102 PROMISE: after an enum gains a label, an older snapshot gets XX001 on sound data
 **Promise:** P98. **Needs:** plain use at `REPEATABLE READ`, beside a migration.
@@ -36,12 +36,12 @@ with `--control`. The causes are from reading the code.
 ### W1105 PROMISE: a nested partition that was detached concurrently accepts rows beyond its ancestors' bounds
 **Promise:** partitions: "as in PostgreSQL 15". **Needs:** an operator's step.
 **Shows:** a month of euros takes a row in dollars. PostgreSQL gives `23514`. **Control:** a wrong month.
-**Cause:** `run` in `crates/sql/src/ddl/partition/detach.rs` calls `bound_as_condition` for one level only. **Script:** `W1105-detached-nested-partition-accepts-rows-beyond-its-ancestors-bounds.py`
+**Cause:** `run` in `crates/sql/src/ddl/table/partition/detach.rs` calls `bound_as_condition` for one level only. **Script:** `W1105-detached-nested-partition-accepts-rows-beyond-its-ancestors-bounds.py`
 
 ### W1106 PROMISE: a partitioned table takes fillfactor, and PostgreSQL then refuses its dump
 **Promise:** P126, P163. **Needs:** an operator's step.
 **Shows:** `ALTER TABLE parent SET (fillfactor = 50)` succeeds, where PostgreSQL gives `22023`. The dump restores into Ledgerline, but not into PostgreSQL. **Control:** the option is set on the partition.
-**Cause:** the check of storage parameters in `crates/sql/src/ddl/table.rs` (line 88) does not ask whether the table is partitioned. **Script:** `W1106-dump-of-a-partitioned-table-with-fillfactor-is-refused-by-postgresql.py`
+**Cause:** the check of storage parameters in `crates/sql/src/ddl/table/mod.rs` (line 88) does not ask whether the table is partitioned. **Script:** `W1106-dump-of-a-partitioned-table-with-fillfactor-is-refused-by-postgresql.py`
 
 ## What held
 - **Load:** 71,890 acknowledged commits at all three levels, with cascades, triggers that increment, moving rows, savepoints, forced workers and 230 rewrites and rebuilds, with `spill_bytes` of 60,000 or a cache of 4 MB. The writer was killed or paused 17 times, and storage nodes 9 times. No commit was lost, no refused one was stored, and 5,962 audits were right. The disks were in memory, so this says nothing of power cuts. A first run is left out: its workload broke its own invariant.

@@ -25,7 +25,7 @@ Checks and generated columns change too, and a unique index on such a cast admit
 **Promise:** The stream has what was committed. **Needs:** A `REPEATABLE READ` transaction that is open during `RENAME VALUE`, and writes afterwards.
 **Shows** (3 of 3): An update that began after the rename had committed was streamed with the old label, which stopped a PostgreSQL subscriber. Arrays, domains, composites and partitions do the same.
 **Control:** PostgreSQL 15 publishes. **In 0.2.0:** Yes.
-**Cause:** The fix of W1201 (`alter` in `sql/src/ddl/enums.rs`) waits only for those who hold a table's lock. A later write still takes the labels from its snapshot's catalog.
+**Cause:** The fix of W1201 (`alter` in `sql/src/ddl/types/enums.rs`) waits only for those who hold a table's lock. A later write still takes the labels from its snapshot's catalog.
 
 ### W2506 LOSS of the backup: an archive that is put back leaves no backup, and no warning
 **Promise:** P202, P339. P186 excepts an archive from which something else deletes. **Needs:** The archive's mount or bucket fails over to a copy that is seconds old.
@@ -67,7 +67,7 @@ Checks and generated columns change too, and a unique index on such a cast admit
 **Promise:** P292, P314. **Needs:** A routine on the subscriber that quotes a value, with a code such as `40001`.
 **Shows** (2 of 2): A card number was in the log, and in the events of `status`.
 **Control:** the default code. **In 0.2.0:** Yes.
-**Cause:** `for_log` (`sql/src/session/subscriber/launcher.rs`) logs the message of any error whose code is that of a passing fault, whoever raised it.
+**Cause:** `for_log` (`sql/src/replication/subscriber/launcher.rs`) logs the message of any error whose code is that of a passing fault, whoever raised it.
 
 ## What was tried for each fix
 S3 was the loopback server of `backups_rig.py`. The finders' scripts for B3, B4, B5, B9, B13, J1, J3, W1200 and W1206 all pass.

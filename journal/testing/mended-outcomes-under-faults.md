@@ -19,11 +19,11 @@ Cause: `in_order_of` in `planner/src/bind/partition_rows.rs`: `field.column.is_s
 
 ## W2203: DDL that is run again sees its first run's lastval()
 Wrongly stored; kin of L16. Stores 502 where PostgreSQL stores 1. `random()` after `setseed` differs likewise. Needs concurrent DDL.
-Control: no new label. 0.2.0 has it. Cause: `retry_from` in `session/transaction.rs` restores neither `exec.drawn` nor the seed.
+Control: no new label. 0.2.0 has it. Cause: `retry_from` in `session/transaction/mod.rs` restores neither `exec.drawn` nor the seed.
 
 ## W2204: ROLLBACK TO forgets the move of a portal that survives it
 Duplicates; kin of W2001, but the call runs to its end and its block commits. Not in 0.2.0 or PostgreSQL. Control: RELEASE.
-Cause: `undo_innermost` in `session/transaction.rs` clears all moves. As in W2200, moves belong to the session and not to their portal.
+Cause: `undo_innermost` in `session/transaction/mod.rs` clears all moves. As in W2200, moves belong to the session and not to their portal.
 
 # What held
 - The original scripts, once each: A1 A3 A6 A7 C101 C103 C106 G5 L16 T102 I4 B3 B4 B5 B9 B13 J1 J3 (18 of 18).

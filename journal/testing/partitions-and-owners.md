@@ -12,7 +12,7 @@ The finds that were mended at once have tests and entries in `../bugs`, and no s
 | W1403 | Leak | `ALTER COLUMN … TYPE`, a computed bound and `ALTER TABLE ONLY … DROP DEFAULT` each get a tenant's function run as a superuser | Yes | Mended |
 | W1404 | Wrong | Write skew when a domain's check that refused a row is dropped | Yes | Mended with W1107 |
 | W1405 | Wrong | Write skew when a function is replaced. A call locks nothing, and the catalog's reads are not noted. PostgreSQL allows it too | Yes | Open |
-| W1406 | Error | A partition key that casts to a domain with a user's function gives `XX000` for every row. `key` in `ddl/partition/definition.rs` looks only for direct calls | Yes | Open |
+| W1406 | Error | A partition key that casts to a domain with a user's function gives `XX000` for every row. `key` in `ddl/table/partition/definition.rs` looks only for direct calls | Yes | Open |
 
 ## What an upgrade still changes
 A stored cast of a whole row to a type with the same fields in another order now goes by name, even if the type is unrelated. A view's answer

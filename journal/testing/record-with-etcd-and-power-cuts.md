@@ -16,7 +16,7 @@ The scripts need root. The recorder's extensions are in `record/`.
 ### W1000 PROMISE: each automatic hand-over doubles the node's next wait, even if it succeeded
 **Promise:** a writer without the store "hands over in about ten seconds" (P74); a `last_resort` one after 5 s (P97). **Needs:** an ordinary fault, repeated within 20 minutes.
 **Shows:** Four cuts from the store took 9, 14, 24 and over 35 s. 2 of 2. A `last_resort` writer stayed 5.5, 10.5 and 20.4 s (1 of 1). By the code it reaches ten minutes, with no repair meanwhile. **Control:** the node is restarted in between: 8 or 9 s each.
-**Cause:** `Succession::poll` in `crates/protocol/src/succession.rs` doubles `evidence` against a successor that fails, but does not reset it after one that worked. **Script:** `W1000-each-hand-over-doubles-the-next-wait.py`
+**Cause:** `Succession::poll` in `crates/protocol/src/recovery/succession.rs` doubles `evidence` against a successor that fails, but does not reset it after one that worked. **Script:** `W1000-each-hand-over-doubles-the-next-wait.py`
 
 ### W1001 PROMISE: after a failover takes a `DROP DATABASE` back, any error in that database ends its session on the former writer
 **Promise:** an unacknowledged transaction is "wholly absent" (P3, P6, P142). **Needs:** a rare mixture. It was a lead of record.md.

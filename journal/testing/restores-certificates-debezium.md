@@ -5,7 +5,7 @@ Eleven finds. None loses a commit from a volume. Each script begins with its id;
 ### W1200 SECURITY: the console and the log show whole rows from a subscription's error
 **Promise:** P292, P313 (`last_error` is for superusers), P314. **Needs:** plain use: any row that stops a subscription or an import.
 **Shows:** a check refuses a replicated row. Its card number is in `/api/status`, for a holder of `console-token` alone, and in the node's log (2 of 2). **Control:** a client inserts the same row.
-**Cause:** `Launcher::start` (`sql/src/session/subscriber/launcher.rs`) reports `spell_out(&error)`, with DETAIL and CONTEXT. `run_subscriptions` (`server/src/lib.rs`) logs that as a warning, and `Recent::on_event` (`ledgerline/src/node/logging.rs`) keeps every field but `statement`.
+**Cause:** `Launcher::start` (`sql/src/replication/subscriber/launcher.rs`) reports `spell_out(&error)`, with DETAIL and CONTEXT. `run_subscriptions` (`server/src/lib.rs`) logs that as a warning, and `Recent::on_event` (`ledgerline/src/node/logging.rs`) keeps every field but `statement`.
 
 ### W1206 WRONG: `ledgerline psql` runs its statements on another server if `PGSERVICE` is set
 **Promise:** docs/cli.md, "A SQL prompt on the writer"; P297. **Needs:** plain use, from a shell that is set up for the old PostgreSQL.
@@ -15,7 +15,7 @@ Eleven finds. None loses a commit from a volume. Each script begins with its id;
 ### W1202 PROMISE: `import` on a restored copy claims the original's slot, and its advice then drops it
 **Promise:** P212, P227. **Needs:** an operator's step: a rehearsal on a clone during an import.
 **Shows:** `import` on the clone fails with "keeps trying until you use --abort". `--abort` there waits, and at the original's next switchover drops the source's slot. The original's subscription stops for good with `42704`, so all must be copied again (2 of 2). **Control:** `--abort` alone, which is refused.
-**Cause:** `Import::subscribe` (`ledgerline/src/commands/import/mod.rs`) always runs `ALTER SUBSCRIPTION … ENABLE`. `alter` (`sql/src/ddl/subscription.rs`) takes that for the operator's word that no other cluster reads the slot, and stores the new cluster's id.
+**Cause:** `Import::subscribe` (`ledgerline/src/commands/import/mod.rs`) always runs `ALTER SUBSCRIPTION … ENABLE`. `alter` (`sql/src/ddl/replication/subscription.rs`) takes that for the operator's word that no other cluster reads the slot, and stores the new cluster's id.
 
 ### W1201 WRONG: an update that waited across `RENAME VALUE` is streamed with a label that the row never had
 **Promise:** P218, P221. **Needs:** plain use: a rename of an enum's label beside a statement that waits or runs long.

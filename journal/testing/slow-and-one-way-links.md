@@ -6,12 +6,12 @@ The scripts need root, and W2401 and W2403 need `/dev/net/tun` too, with which `
 ### W2403 HANG: a writer whose link has a long delay refuses every login, and a sound replica never takes over
 **Promise:** if the writer cannot commit, a replica that would end the stall takes over (P54, P43). **Needs:** an ordinary fault (delay on the writer's link).
 **Shows:** Packets reach the writer 850 ms late. Expected: the replica takes over. Got: both nodes refuse every login for all of 40 s, and `status` says unavailable (3 of 3). At 700 ms the replica did take over (1 of 1). In one run with an open session that went on committing, `/writer` began to answer 503 at 300 ms, and logins failed from 550 ms, with no failover. **Control:** those packets are dropped, and the replica takes over. **In 0.2.0:** Yes (1 of 1).
-**Cause:** `Rounds::confirm` in `crates/protocol/src/lease.rs` gives no lease once a round takes longer than `LEASE`. But `Leader::appends` in `leader/sending.rs` sets `hears_you` by when a reply last came, however old it was. So no storage node is deaf, and `Suspicion::should_claim` in `failover.rs` has no ground against a stuck leader that all nodes hear. **Script:** `W2403-writer-with-a-late-link-serves-nobody-and-stays.py`
+**Cause:** `Rounds::confirm` in `crates/protocol/src/reads/lease.rs` gives no lease once a round takes longer than `LEASE`. But `Leader::appends` in `leader/sending.rs` sets `hears_you` by when a reply last came, however old it was. So no storage node is deaf, and `Suspicion::should_claim` in `failover.rs` has no ground against a stuck leader that all nodes hear. **Script:** `W2403-writer-with-a-late-link-serves-nobody-and-stays.py`
 
 ### W2402 HANG: after one burst of writes, a replica on a slow link goes on refusing reads
 **Promise:** a replica stays within a second when healthy, and one that falls far behind rejoins at the head (P4, P90). **Needs:** a slow link, and plain use.
 **Shows:** A replica that receives 20 Mbit/s keeps up with a load of a fifth of that. A burst of 14 MB should hold it up for about 7 s. Got: it still refuses reads after 50 s, having received about 130 MB where another replica needed about 42 (4 of 4; 4 of 5 with a burst of 8 MB). **Control:** no burst. **In 0.2.0:** Yes (3 of 4, with 8 MB).
-**Cause:** `Freshness::poll_rewind` in `crates/protocol/src/freshness.rs` takes 200 ms with nothing applied for a lost message, with no backoff. `Feed::handle_probe` in `feed.rs` then sets the cursor back to `applied`, though all since is still queued on the connection. The replica applies nothing while it reads those repeats, so it asks again. **Script:** `W2402-replica-on-a-slow-link-never-recovers-from-a-burst.py`
+**Cause:** `Freshness::poll_rewind` in `crates/protocol/src/reads/freshness.rs` takes 200 ms with nothing applied for a lost message, with no backoff. `Feed::handle_probe` in `feed.rs` then sets the cursor back to `applied`, though all since is still queued on the connection. The replica applies nothing while it reads those repeats, so it asks again. **Script:** `W2402-replica-on-a-slow-link-never-recovers-from-a-burst.py`
 
 ### W2400 HANG: a storage node on a slow link fetches the same slices again and again, and commits that need it wait
 **Promise:** a slow or returning node fills its holes from its peers, and commits go on without a zone (P58, P57). **Needs:** a restart on a slow link, and then the loss of a zone.
@@ -21,12 +21,12 @@ The scripts need root, and W2401 and W2403 need `/dev/net/tun` too, with which `
 ### W2401 HANG: nobody takes over from a dead writer while storage's answers take over 0.6 s
 **Promise:** a replica takes over by itself, and recovery waits only for lack of copies (P43, P47). **Needs:** a long delay between zones, and the loss of the writer.
 **Shows:** Packets from two zones' storage reach the database nodes 650 ms late. An open session still commits. The writer is killed and started again. Expected: a slow recovery. Got: nobody claims in 40 s, and `status` says that recovery waits for 3 of 6 copies, though all six answer (2 of 2). **Control:** 200 ms. **In 0.2.0:** Yes (1 of 1).
-**Cause:** `Follower::watch` in `crates/volume/src/following.rs` drops answers after `INQUIRY_TIMEOUT`, and `Suspicion::answer` in `crates/protocol/src/failover.rs` counts `ANSWER_LIFE` from the question. Both are a fixed 600 ms, so a later answer never counts. W577 is the like for the metadata store. **Script:** `W2401-no-failover-when-storage-answers-late.py`
+**Cause:** `Follower::watch` in `crates/volume/src/following.rs` drops answers after `INQUIRY_TIMEOUT`, and `Suspicion::answer` in `crates/protocol/src/recovery/failover.rs` counts `ANSWER_LIFE` from the question. Both are a fixed 600 ms, so a later answer never counts. W577 is the like for the metadata store. **Script:** `W2401-no-failover-when-storage-answers-late.py`
 
 ### W2405 PROMISE: a relay that cannot reach its lane is kept, and every commit takes 0.8 s
 **Promise:** the writer routes around a slow or dead relay in tens of milliseconds (P60, P11). **Needs:** relays, a zone out, and a cut among another zone's storage nodes.
 **Shows:** With zone c out, zone a's storage nodes cannot dial each other. The writer reaches them all. Commits go from about 10 ms to 820, and stay there (2 of 2). A cut of one node alone did the same, for two of the zone's four (one run). **Control:** the same faults with `fan_out = "direct"`: 7 to 13 ms. **In 0.2.0:** Yes (1 of 1).
-**Cause:** `Relays::handle_relayed` in `crates/protocol/src/relay.rs` takes the relay's own reply as proof that it works. `Leader::ship_new` in `leader/sending.rs` ignores `should_bypass`, and `ship_late` heeds it only from the second resend. Each of those two waits grows with `mean_wait`, to `MOST_PATIENCE`. **Script:** `W2405-relay-that-cannot-reach-its-lane-is-kept.py`
+**Cause:** `Relays::handle_relayed` in `crates/protocol/src/commit/relay.rs` takes the relay's own reply as proof that it works. `Leader::ship_new` in `leader/sending.rs` ignores `should_bypass`, and `ship_late` heeds it only from the second resend. Each of those two waits grows with `mean_wait`, to `MOST_PATIENCE`. **Script:** `W2405-relay-that-cannot-reach-its-lane-is-kept.py`
 
 ### W2404 PROMISE: an urgent repair stays with a source on a slow link, though a fast one has the data
 **Promise:** after a zone and a node, groups with three copies are repaired at full speed (P62). **Needs:** the loss of a zone and a node, with slow links out of another zone.

@@ -8,16 +8,15 @@ use bytes::Bytes;
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{Epoch, Lsn, PageId, Record};
-use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::commit::batching::Batch;
+use ledgerline_protocol::commit::relay::FanOut;
+use ledgerline_protocol::fleet::placement;
 use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::message::{
     Ack, AssignmentId, Boot, Progress, Reply, ReplyBody, Report, Request, RequestBody,
 };
 use ledgerline_protocol::metadata::{Registration, VolumeState};
-use ledgerline_protocol::relay::FanOut;
-use ledgerline_protocol::{
-    BootNumber, Geometry, JournalPosition, NodeId, SegmentId, codec, placement,
-};
+use ledgerline_protocol::{BootNumber, Geometry, JournalPosition, NodeId, SegmentId, codec};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

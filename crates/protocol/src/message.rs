@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::archiving::{ArchiveOrder, ArchiveOutcome};
 use crate::codec::{Encoding, Message};
-use crate::confirmation::Echo;
-use crate::doubt::Continuity;
-use crate::failover::StallNotice;
-use crate::rollback::Revision;
+use crate::reads::confirmation::Echo;
+use crate::recovery::failover::StallNotice;
+use crate::trust::doubt::Continuity;
+use crate::trust::rollback::Revision;
 use crate::{
     BootNumber, DurablePoint, Generation, Geometry, History, JournalPosition, NodeId, SegmentId,
     View,

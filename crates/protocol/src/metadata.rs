@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::archiving::veto::ArchiveEnd;
 use crate::codec::decode_only_if_sound;
-use crate::cut::Tear;
-use crate::rebuild::Evidence;
-use crate::rollback::{LostCommits, OldMetadata};
+use crate::recovery::cut::Tear;
+use crate::recovery::rebuild::Evidence;
 use crate::trust::generation::{Voters, changes_voters};
 use crate::trust::name::{Applicant, MachineId};
+use crate::trust::rollback::{LostCommits, OldMetadata};
 use crate::{BootNumber, DurablePoint, Generation, History, JournalPosition, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";

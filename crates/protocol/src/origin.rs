@@ -16,10 +16,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_log::{GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::fleet::placement;
 use crate::history::Cut;
 use crate::layout::WRITE_QUORUM;
 use crate::metadata::{Claimant, Mark, Registration, VolumeState};
-use crate::{DurablePoint, Geometry, History, NodeId, placement};
+use crate::{DurablePoint, Geometry, History, NodeId};
 
 /// The key of the [`RestorePlan`], which is there only until the volume has opened.
 pub const RESTORE_KEY: &str = "restore";

@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::archiving::Survey;
 use crate::archiving::veto::ArchiveEnd;
-use crate::cut::Tear;
 use crate::layout::Segment;
 use crate::message::Health;
-use crate::rollback::OldMetadata;
+use crate::recovery::cut::Tear;
+use crate::trust::rollback::OldMetadata;
 use crate::{BootNumber, Layout, NodeId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,10 +98,10 @@ pub struct ReplicaStatus {
     pub lag: Duration,
     #[serde(default)]
     pub last_resort: bool,
-    /// See [`crate::feed::Probe::unfit`].
+    /// See [`crate::reads::feed::Probe::unfit`].
     #[serde(default)]
     pub unfit: bool,
-    /// See [`crate::feed::Probe::is_cold`].
+    /// See [`crate::reads::feed::Probe::is_cold`].
     #[serde(default)]
     pub is_cold: bool,
 }

@@ -8,7 +8,7 @@ use ledgerline_engine::Engine;
 use ledgerline_host::{Disk, Host, Metrics};
 use ledgerline_log::port::Compute;
 use ledgerline_meta::{Patience, Store, Versioned, embedded};
-use ledgerline_protocol::creation::USUAL_GROUP_BYTES;
+use ledgerline_protocol::fleet::creation::USUAL_GROUP_BYTES;
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::trust::name;
 use ledgerline_simhost::{Fate, Machine, MachineId, Process, Processor, Sim};
@@ -399,7 +399,7 @@ impl World {
             snapshot_log_bytes: (self.plan.archive.and_then(|it| it.little_held_bytes))
                 .unwrap_or(self.plan.snapshot_log_bytes),
             archive_share_of_room: (self.plan.archive.and_then(|it| it.little_held_bytes))
-                .map_or(ledgerline_protocol::retention::ARCHIVE_SHARE_OF_ROOM, |_| 0.0),
+                .map_or(ledgerline_protocol::reads::retention::ARCHIVE_SHARE_OF_ROOM, |_| 0.0),
         };
         let host = process.host();
         let volume = Volume::new(host.clone(), self.store_for(node, &host), config);

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use ledgerline_log::PAGE_SIZE;
-use ledgerline_protocol::creation::USUAL_GROUP_BYTES;
+use ledgerline_protocol::fleet::creation::USUAL_GROUP_BYTES;
 use ledgerline_protocol::history::KEPT_CUTS;
 use ledgerline_simhost::{Rng, Scheduling};
 use ledgerline_storage::Limits;
@@ -135,7 +135,7 @@ impl Plan {
             group_bytes: USUAL_GROUP_BYTES,
             fan_out: FanOut::Auto,
             repair: RepairPolicy::default(),
-            snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,
+            snapshot_log_bytes: ledgerline_protocol::reads::retention::DEFAULT_LIMIT_BYTES,
             kept_cuts: KEPT_CUTS,
             limits: Limits::tiny(),
             uneven_journals: false,

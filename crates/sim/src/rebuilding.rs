@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use ledgerline_log::Lsn;
-use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, check_fleet, rebuild};
+use ledgerline_protocol::recovery::rebuild::{LostNode, Unsafe, Witness, check_fleet, rebuild};
 use ledgerline_storage::Inspection;
 use ledgerline_volume::admin;
 use tracing::Level;

@@ -4,13 +4,15 @@ mod context;
 mod copy;
 mod ddl;
 mod exec;
+mod monitor;
+mod notify;
 mod parallel;
 mod pg_catalog;
-mod progress;
+pub(crate) mod replication;
 mod routine;
-mod scalar;
 mod sequence;
 pub mod session;
+pub mod settings;
 mod statement;
 mod statistics;
 mod system_object;
@@ -18,8 +20,8 @@ mod system_object;
 pub mod testing;
 mod verify;
 
-pub use ddl::outdated_indexes::IndexUpkeep;
-pub use ddl::system_shapes::DefinitionUpkeep;
+pub use crate::ddl::upgrades::outdated_indexes::IndexUpkeep;
+pub use crate::ddl::upgrades::system_shapes::DefinitionUpkeep;
 pub use ledgerline_planner::ResultColumn;
 pub use pg_catalog::catalog as system_catalog;
 

@@ -18,7 +18,7 @@ use ledgerline_protocol::history::{Cut, View};
 use ledgerline_protocol::layout::READ_QUORUM;
 use ledgerline_protocol::message::Progress;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
-use ledgerline_protocol::rollback::LostCommits;
+use ledgerline_protocol::trust::rollback::LostCommits;
 use ledgerline_protocol::{History, Layout, NodeId};
 
 use crate::canvass::Canvass;

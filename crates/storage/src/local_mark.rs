@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use ledgerline_host::{Disk, Host, Memo};
-use ledgerline_protocol::doubt::{Continuity, LocalMark, Reach};
 use ledgerline_protocol::trust::disk::{Memory, REVOKED, first_mark};
+use ledgerline_protocol::trust::doubt::{Continuity, LocalMark, Reach};
 use ledgerline_protocol::{BootNumber, NodeId, codec};
 
 use crate::Config;

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use ledgerline_meta::{self as meta, Put, Store};
 use ledgerline_protocol::archiving::veto::ArchiveEnd;
-use ledgerline_protocol::cut::Tear;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
-use ledgerline_protocol::rebuild::{self, Rebuilt};
-pub use ledgerline_protocol::rebuild::{Grounds, LostNode, Witness, check_fleet};
-use ledgerline_protocol::rollback::LostCommits;
+use ledgerline_protocol::recovery::cut::Tear;
+use ledgerline_protocol::recovery::rebuild;
+use ledgerline_protocol::recovery::rebuild::Rebuilt;
+pub use ledgerline_protocol::recovery::rebuild::{Grounds, LostNode, Witness, check_fleet};
+use ledgerline_protocol::trust::rollback::LostCommits;
 
 use crate::volume_key;
 

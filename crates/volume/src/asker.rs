@@ -5,10 +5,10 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use ledgerline_host::{BadFrames, Host, Instant, Link};
-use ledgerline_protocol::asking::Asking;
-use ledgerline_protocol::confirmation::Answer;
-use ledgerline_protocol::demand::Turn;
-use ledgerline_protocol::feed::Call;
+use ledgerline_protocol::reads::asking::Asking;
+use ledgerline_protocol::reads::confirmation::Answer;
+use ledgerline_protocol::reads::demand::Turn;
+use ledgerline_protocol::reads::feed::Call;
 use ledgerline_protocol::{Layout, codec};
 use parking_lot::{Mutex, MutexGuard};
 

@@ -9,8 +9,9 @@ use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::origin::RESTORE_KEY;
-use ledgerline_protocol::rollback::{OldMetadata, Revision};
-use ledgerline_protocol::{DurablePoint, Generation, History, Layout, NodeId, failover};
+use ledgerline_protocol::recovery::failover;
+use ledgerline_protocol::trust::rollback::{OldMetadata, Revision};
+use ledgerline_protocol::{DurablePoint, Generation, History, Layout, NodeId};
 
 use crate::failed_writes::Write;
 use crate::node::VolumeNode;

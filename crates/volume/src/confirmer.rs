@@ -9,9 +9,9 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use ledgerline_host::{BadFrames, Counter, Host, Instant, Link};
 use ledgerline_log::Lsn;
-use ledgerline_protocol::confirmation::{Answer, Confirmations, Panel, Question};
-use ledgerline_protocol::demand::Turn;
-use ledgerline_protocol::lease::LEASE;
+use ledgerline_protocol::reads::confirmation::{Answer, Confirmations, Panel, Question};
+use ledgerline_protocol::reads::demand::Turn;
+use ledgerline_protocol::reads::lease::LEASE;
 use ledgerline_protocol::{Layout, codec};
 use parking_lot::{Mutex, MutexGuard};
 

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use ledgerline_host::{Counter, Host, Link, MAX_MESSAGE_BYTES};
 use ledgerline_log::Lsn;
 use ledgerline_protocol::codec;
-use ledgerline_protocol::feed::{Call, MAX_NEIGHBOURS, Notice};
 use ledgerline_protocol::message::Shipment;
+use ledgerline_protocol::reads::feed::{Call, MAX_NEIGHBOURS, Notice};
 use parking_lot::Mutex;
 
 /// Bounds the feed that is waiting to be applied. What does not fit is asked for again.

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_meta as meta;
-use ledgerline_protocol::confirmation::Answer;
-use ledgerline_protocol::failover::{StallNotice, Suspicion};
-use ledgerline_protocol::feed::{Call, Map, MapVersion, Notice, Probe, ReplicaLocation};
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
-use ledgerline_protocol::rollback::{OldMetadata, Revision};
+use ledgerline_protocol::reads::confirmation::Answer;
+use ledgerline_protocol::reads::feed::{Call, Map, MapVersion, Notice, Probe, ReplicaLocation};
+use ledgerline_protocol::recovery::failover::{StallNotice, Suspicion};
 use ledgerline_protocol::trust::dispute::{Dispute, Ruling, Sides};
+use ledgerline_protocol::trust::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{History, NodeId, codec};
 use tokio::sync::mpsc;
 

@@ -40,10 +40,10 @@ use std::time::Duration;
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::port::{Compute, Pages};
 use ledgerline_meta::Store;
-pub use ledgerline_protocol::creation::Creation;
-pub use ledgerline_protocol::relay::FanOut;
-pub use ledgerline_protocol::repair::RepairPolicy;
-pub use ledgerline_protocol::standby::StandbyPolicy;
+pub use ledgerline_protocol::commit::relay::FanOut;
+pub use ledgerline_protocol::fleet::creation::Creation;
+pub use ledgerline_protocol::fleet::repair::RepairPolicy;
+pub use ledgerline_protocol::fleet::standby::StandbyPolicy;
 pub use ledgerline_protocol::status;
 
 use crate::node::VolumeNode;

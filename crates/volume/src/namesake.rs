@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use ledgerline_meta as meta;
 use ledgerline_protocol::codec;
-use ledgerline_protocol::feed::{Call, Notice};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, DATABASE_PREFIX, DatabaseNode};
+use ledgerline_protocol::reads::feed::{Call, Notice};
 
 use crate::node::{META_RETRY, VolumeNode};
 use crate::reach::check_store;

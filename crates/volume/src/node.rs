@@ -8,10 +8,10 @@ use std::time::Duration;
 use ledgerline_host::{Backoff, BadFrames, Host, Instant, Link};
 use ledgerline_meta::Store;
 use ledgerline_protocol::codec;
-use ledgerline_protocol::feed::{Call, Notice, Probe};
 use ledgerline_protocol::layout::READ_QUORUM;
-use ledgerline_protocol::rollback::{OldMetadata, Revision};
+use ledgerline_protocol::reads::feed::{Call, Notice, Probe};
 use ledgerline_protocol::status::{NodeStatus, Role};
+use ledgerline_protocol::trust::rollback::{OldMetadata, Revision};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 

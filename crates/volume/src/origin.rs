@@ -13,7 +13,7 @@ use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::origin::{
     FETCHED_PREFIX, Fetched, Origin, RESTORE_KEY, RestorePlan, Standing,
 };
-use ledgerline_protocol::rollback::OldMetadata;
+use ledgerline_protocol::trust::rollback::OldMetadata;
 use ledgerline_protocol::{View, codec};
 
 use crate::claim::{Registrations, read_registrations};

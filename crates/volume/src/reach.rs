@@ -12,8 +12,8 @@ use ledgerline_meta::{self as meta, CALL_TIMEOUT, Unavailable};
 use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
-use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::status::Role;
+use ledgerline_protocol::trust::rollback::Revision;
 use ledgerline_protocol::{NodeId, codec};
 
 use crate::Config;

@@ -14,10 +14,10 @@ use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Instant, L
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{PageRequest, Pages, ReadError, Recipient};
 use ledgerline_log::{GroupId, Page, PageId, ReadPoint};
-use ledgerline_protocol::feed::{Map, MapVersion};
 use ledgerline_protocol::message::{Refusal, Reply, ReplyBody, Request, RequestBody};
+use ledgerline_protocol::reads::feed::{Map, MapVersion};
 use ledgerline_protocol::reads::{Fetched, Finished, Prober, Reads, Wanted};
-use ledgerline_protocol::rollback::Revision;
+use ledgerline_protocol::trust::rollback::Revision;
 use ledgerline_protocol::{NodeId, codec};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_meta::{self as meta, Put, Unavailable, Versioned};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
-use ledgerline_protocol::rollback::OldMetadata;
+use ledgerline_protocol::trust::rollback::OldMetadata;
 use tokio::sync::mpsc;
 
 use crate::claim::{ClaimId, read_registrations};

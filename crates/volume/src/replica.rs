@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use ledgerline_log::port::{Compute, Tails};
 use ledgerline_log::{Malformed, PageId, ReadPoint, Records, Slices};
-use ledgerline_protocol::confirmation::Answer;
-use ledgerline_protocol::freshness::Freshness;
 use ledgerline_protocol::message::Shipment;
-use ledgerline_protocol::retention::Retention;
-use ledgerline_protocol::succession::Succession;
+use ledgerline_protocol::reads::confirmation::Answer;
+use ledgerline_protocol::reads::freshness::Freshness;
+use ledgerline_protocol::reads::retention::Retention;
+use ledgerline_protocol::recovery::succession::Succession;
 
 use crate::listing;
 use crate::node::VolumeNode;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use ledgerline_meta::{self as meta, Put};
 use ledgerline_protocol::layout::{Members, READ_QUORUM};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
-use ledgerline_protocol::rollback::OldMetadata;
+use ledgerline_protocol::trust::rollback::OldMetadata;
 
 use crate::claim::Registrations;
 use crate::node::{META_RETRY, VolumeNode};
@@ -34,7 +34,7 @@ enum Error {
     OtherCluster,
 }
 
-/// Refills the emptied store with `state`, which [`ledgerline_protocol::rebuild::succeed`] made. It
+/// Refills the emptied store with `state`, which [`ledgerline_protocol::recovery::rebuild::succeed`] made. It
 /// goes on after the epoch has ended, since a store that is half filled lets no storage node start.
 /// Returns false if it had to refuse.
 pub async fn restore(node: &VolumeNode, state: VolumeState, registrations: Registrations) -> bool {

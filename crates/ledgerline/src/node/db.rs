@@ -17,7 +17,7 @@ use ledgerline_meta::Store;
 use ledgerline_protocol::history::KEPT_CUTS;
 use ledgerline_protocol::layout::COPIES;
 use ledgerline_protocol::origin::RESTORE_KEY;
-use ledgerline_protocol::retention;
+use ledgerline_protocol::reads::retention;
 use ledgerline_server::{self as server, Server, Superuser};
 use ledgerline_volume::status::Role;
 use ledgerline_volume::{self as volume, Creation, RepairPolicy, StandbyPolicy, Volume};

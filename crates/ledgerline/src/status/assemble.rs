@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledgerline_protocol::fleet::outlook;
 use ledgerline_protocol::metadata::Registration;
 use ledgerline_protocol::origin::Origin;
-use ledgerline_protocol::outlook;
 use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, StorageStatus};
 
 use super::observation::{Observation, Records};

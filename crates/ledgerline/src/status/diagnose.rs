@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM, WRITE_QUORUM};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
-use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
+use ledgerline_protocol::trust::rollback::{LostCommits, OldMetadata};
 use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason, StorageState, StorageStatus};
 
 use super::observation::Records;

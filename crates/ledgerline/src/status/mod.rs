@@ -16,7 +16,7 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use ledgerline_protocol::outlook::Outlook;
+use ledgerline_protocol::fleet::outlook::Outlook;
 use ledgerline_protocol::status::StandbyCount;
 use ledgerline_server::{Blocker, Overview, TableSize, TopStatement};
 use ledgerline_volume::status::{NodeStatus, Role};
@@ -253,7 +253,7 @@ pub struct Status {
     pub held_up_by: Option<ledgerline_protocol::status::Reason>,
     /// Set if the metadata store is known to be an old copy now.
     #[serde(skip)]
-    pub old_metadata: Option<ledgerline_protocol::rollback::OldMetadata>,
+    pub old_metadata: Option<ledgerline_protocol::trust::rollback::OldMetadata>,
     /// The disks as the leader knows them, whatever the store says. Absent if no leader answers.
     #[serde(skip)]
     pub disks: Option<Vec<ledgerline_protocol::status::StorageStatus>>,

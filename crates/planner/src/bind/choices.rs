@@ -1,6 +1,6 @@
 //! What the names and literals of SQL that will be stored meant, by where they were written.
 //!
-//! `ddl/pin.rs` writes these choices into the text, so that it means the same under another search
+//! `ddl/definition/pin.rs` writes these choices into the text, so that it means the same under another search
 //! path, in another time zone, and beside later overloads.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -17,11 +17,11 @@ use ledgerline_log::{Epoch, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest};
-use crate::cut::Reports;
 use crate::layout::{Members, READ_QUORUM};
 use crate::message::Report;
 use crate::metadata::Mark;
 use crate::recovery::Facts;
+use crate::recovery::cut::Reports;
 use crate::status::Reason;
 use crate::{BootNumber, History, NodeId};
 

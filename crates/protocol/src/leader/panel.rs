@@ -5,8 +5,8 @@ use ledgerline_log::GroupId;
 
 use super::Leader;
 use crate::NodeId;
-use crate::confirmation::{Panel, Panelist};
 use crate::layout::COPIES;
+use crate::reads::confirmation::{Panel, Panelist};
 
 impl Leader {
     /// The panel as of now. It may change with any reply or tick, and must be put to use before the

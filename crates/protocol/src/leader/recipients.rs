@@ -7,8 +7,8 @@ use ledgerline_host::Instant;
 use rustc_hash::FxHashMap;
 
 use crate::NodeId;
+use crate::commit::shipping::Parcels;
 use crate::layout::COPIES;
-use crate::shipping::Parcels;
 
 /// A batch is remembered for one to two times this. If small batches took another route than the large
 /// ones between them, they would overtake those, and nodes would see holes.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_host::{Backoff, Instant};
 
 use crate::NodeId;
-use crate::placement::scramble;
+use crate::fleet::placement::scramble;
 
 /// When one kind of request may next go to each node. `News` is whatever makes it worth asking a
 /// node again at once when it changes, such as whether the node answers anything else.

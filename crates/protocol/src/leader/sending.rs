@@ -8,12 +8,13 @@ use rustc_hash::FxHashSet;
 
 use super::{Action, Leader, Phase, is_due};
 use crate::archiving::Moment;
-use crate::failover::{self, STALL_NOTICE_EVERY, StallNotice};
+use crate::commit::relay::Frames;
+use crate::commit::shipping::{Late, Parcels};
+use crate::fleet::roster::JUST_NOW;
 use crate::message::{Append, Fence, Request, RequestBody};
 use crate::recovery::Facts;
-use crate::relay::Frames;
-use crate::roster::JUST_NOW;
-use crate::shipping::{Late, Parcels};
+use crate::recovery::failover;
+use crate::recovery::failover::{STALL_NOTICE_EVERY, StallNotice};
 use crate::{DurablePoint, NodeId, PointSet, codec};
 
 /// The interval between heartbeats. It renews the lease ten times over, and bounds how long a

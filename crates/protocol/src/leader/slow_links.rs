@@ -10,12 +10,13 @@ use ledgerline_host::Instant;
 
 use super::{Action, Leader, Phase, is_due};
 use crate::NodeId;
-use crate::confirmation::Echo;
-use crate::failover::{self, STALL_NOTICE_EVERY};
-use crate::lateness::{LONGEST_ROUND_TRIP, Lateness};
+use crate::commit::relay::Frames;
 use crate::layout::Member;
 use crate::message::RequestBody;
-use crate::relay::Frames;
+use crate::reads::confirmation::Echo;
+use crate::recovery::failover;
+use crate::recovery::failover::STALL_NOTICE_EVERY;
+use crate::recovery::lateness::{LONGEST_ROUND_TRIP, Lateness};
 
 /// A link counts as late once it has been so for this long, since a busy moment is not worth a failover.
 const LATE_FOR: Duration = Duration::from_secs(2);

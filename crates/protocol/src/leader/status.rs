@@ -10,9 +10,9 @@ use ledgerline_log::{GroupId, Lsn, PAGE_SIZE};
 
 use super::{Leader, Phase};
 use crate::NodeId;
+use crate::fleet::roster::{Condition, UP_WITHIN};
 use crate::layout::{Members, Segment, WRITE_QUORUM};
 use crate::message::Health;
-use crate::roster::{Condition, UP_WITHIN};
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
 use crate::trust::votes::Shortfall;
 

@@ -8,16 +8,17 @@ use ledgerline_host::Instant;
 use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Leader, Phase, is_due};
+use crate::commit::relay::Relays;
+use crate::fleet::roster::Condition;
+use crate::fleet::standby::room::{Evictions, SpareRoom};
+use crate::fleet::{catch_up, placement};
 use crate::history::{Cut, KEPT_FOR_ABSENT_VOTERS};
 use crate::layout::{COPIES_PER_ZONE, Member, Segment, WRITE_QUORUM};
 use crate::message::{CatchUp, RequestBody, Want};
 use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
-use crate::relay::Relays;
-use crate::roster::Condition;
-use crate::standby::room::{Evictions, SpareRoom};
 use crate::trust::generation::Witnesses;
-use crate::{DurablePoint, Geometry, History, Layout, NodeId, catch_up, placement};
+use crate::{DurablePoint, Geometry, History, Layout, NodeId};
 
 const REVIEW: Duration = Duration::from_millis(100);
 /// A segment counts as behind when it lacks what was durable this many reviews ago.

@@ -6,11 +6,11 @@ use std::collections::BTreeSet;
 use ledgerline_host::Instant;
 
 use super::{Leader, Phase};
-use crate::doubt::{OLD_DISKS, Trust};
+use crate::fleet::roster::{Condition, Contact};
 use crate::layout::{Member, Members, READ_QUORUM};
 use crate::metadata::VolumeState;
-use crate::roster::{Condition, Contact};
 use crate::status::{Blockage, Doubt, Reason};
+use crate::trust::doubt::{OLD_DISKS, Trust};
 use crate::trust::fence::Need;
 use crate::trust::generation::{
     Testimony, missing_witnesses, suffice_for_writer, voters, would_know_a_rival,

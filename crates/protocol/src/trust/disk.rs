@@ -7,10 +7,10 @@ use std::fmt;
 
 use ledgerline_log::Lsn;
 
-use crate::doubt::{LocalMark, Reach};
+use super::doubt::{LocalMark, Reach};
+use super::rollback::{LostCommits, OldMetadata, Revision};
 use crate::message::AssignmentId;
 use crate::metadata::{Registration, VolumeState};
-use crate::rollback::{LostCommits, OldMetadata, Revision};
 use crate::{BootNumber, History, JournalPosition, NodeId};
 
 #[derive(Clone, Copy, Debug)]

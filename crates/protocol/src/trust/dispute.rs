@@ -6,9 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::rollback::{OldMetadata, Revision};
 use crate::layout::{Members, READ_QUORUM, WRITE_QUORUM};
 use crate::metadata::{Registration, VolumeState};
-use crate::rollback::{OldMetadata, Revision};
 use crate::{History, NodeId};
 
 /// A node has a cut of a later epoch in the place of the store's last one, after which the store records

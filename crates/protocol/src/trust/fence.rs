@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_host::Instant;
 
 use super::votes::{Tally, trust};
+use crate::fleet::roster::{Condition, Roster};
 use crate::layout::WRITE_QUORUM;
 use crate::recovery::Recovery;
-use crate::roster::{Condition, Roster};
 use crate::{BootNumber, Layout, NodeId};
 
 #[derive(Clone, Debug, Default)]

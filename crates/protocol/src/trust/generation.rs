@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::doubt::OLD_DISKS;
+use super::doubt::OLD_DISKS;
 use crate::layout::{COPIES, READ_QUORUM, WRITE_QUORUM};
 use crate::{BootNumber, Layout, NodeId, View};
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 
-use crate::repair::URGENT_GRACE;
+use crate::fleet::repair::URGENT_GRACE;
 
 /// A successor replaces no silent voter sooner. Until it has, it needs four of every group, and one old
 /// disk cannot make up for them.

@@ -11,11 +11,11 @@
 
 use std::collections::BTreeMap;
 
+use super::doubt::Trust;
 use super::generation::{Voters, voters};
 use super::votes::Tally;
-use crate::doubt::Trust;
+use crate::fleet::roster::Roster;
 use crate::layout::{COPIES, WRITE_QUORUM};
-use crate::roster::Roster;
 use crate::{Layout, NodeId};
 
 #[derive(Clone, Debug, Default)]

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::doubt::{OLD_DISKS, Trust, replies_needed, replies_needed_with_copies};
 use super::generation::voters;
-use crate::cut::Reports;
-use crate::doubt::{OLD_DISKS, Trust, replies_needed, replies_needed_with_copies};
+use crate::fleet::roster::Roster;
 use crate::layout::{COPIES, Members, READ_QUORUM};
 use crate::message::Report;
-use crate::roster::Roster;
+use crate::recovery::cut::Reports;
 use crate::status::Doubt;
 use crate::{Layout, NodeId};
 

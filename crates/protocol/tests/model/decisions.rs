@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, GroupId};
+use ledgerline_protocol::commit::quorum::Quorum;
+use ledgerline_protocol::fleet::membership::Changes;
+use ledgerline_protocol::fleet::roster::{Roster, Verdict};
 use ledgerline_protocol::layout::{Member, Segment};
-use ledgerline_protocol::membership::Changes;
 use ledgerline_protocol::message::{Boot, Progress, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
-use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
-use ledgerline_protocol::roster::{Roster, Verdict};
 use ledgerline_protocol::{BootNumber, JournalPosition};
 use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, NodeId, SegmentId};
 

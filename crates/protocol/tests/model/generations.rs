@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use ledgerline_host::Instant;
 use ledgerline_protocol::BootNumber;
+use ledgerline_protocol::commit::quorum::Quorum;
+use ledgerline_protocol::fleet::roster::Roster;
 use ledgerline_protocol::layout::{COPIES, Member, READ_QUORUM, Segment, WRITE_QUORUM};
 use ledgerline_protocol::message::Report;
 use ledgerline_protocol::metadata::Mark;
-use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
-use ledgerline_protocol::roster::Roster;
 use ledgerline_protocol::trust::generation::{Testimony, Voters, Witnesses};
 use ledgerline_protocol::{Generation, Geometry, History, Layout, NodeId, SegmentId, View};
 use stateright::{Checker, HasDiscoveries, Model, Property};

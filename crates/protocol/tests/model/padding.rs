@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_host::Instant;
 use ledgerline_log::{BatchHeader, Epoch, Lsn};
+use ledgerline_protocol::commit::quorum::Quorum;
+use ledgerline_protocol::fleet::roster::Roster;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::layout::{COPIES, Member, Segment, WRITE_QUORUM};
 use ledgerline_protocol::message::{Boot, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
-use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
-use ledgerline_protocol::roster::Roster;
 use ledgerline_protocol::{
     BootNumber, Geometry, History, JournalPosition, Layout, NodeId, SegmentId,
 };

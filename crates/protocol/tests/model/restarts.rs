@@ -10,10 +10,10 @@ use ledgerline_host::Instant;
 use ledgerline_protocol::BootNumber;
 use ledgerline_protocol::JournalPosition;
 use ledgerline_protocol::NodeId;
-use ledgerline_protocol::doubt::{LocalMark, Reach, Trust};
+use ledgerline_protocol::fleet::roster::{Roster, Verdict};
 use ledgerline_protocol::message::Boot;
 use ledgerline_protocol::metadata::Mark;
-use ledgerline_protocol::roster::{Roster, Verdict};
+use ledgerline_protocol::trust::doubt::{LocalMark, Reach, Trust};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const NOW: Instant = Instant::from_nanos(0);

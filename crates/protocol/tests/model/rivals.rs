@@ -10,13 +10,13 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{Epoch, Lsn, PageId, Record};
-use ledgerline_protocol::batching::Batch;
-use ledgerline_protocol::doubt::Continuity;
+use ledgerline_protocol::commit::batching::Batch;
+use ledgerline_protocol::commit::relay::FanOut;
+use ledgerline_protocol::fleet::repair::RepairPolicy;
 use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::metadata::{Claimant, Registration, VolumeState};
-use ledgerline_protocol::relay::FanOut;
-use ledgerline_protocol::repair::RepairPolicy;
 use ledgerline_protocol::trust::disk::{Memory, REVOKED};
+use ledgerline_protocol::trust::doubt::Continuity;
 use ledgerline_protocol::{BootNumber, codec};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 

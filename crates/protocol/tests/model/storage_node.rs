@@ -1,12 +1,12 @@
 //! A storage node without I/O, for models that run whole leaders. Every batch is of the first group.
 
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn};
-use ledgerline_protocol::doubt::{Continuity, LocalMark, Reach};
 use ledgerline_protocol::message::{
     Ack, Assign, AssignmentId, Boot, Fence, Progress, Reply, ReplyBody, Report, Request,
     RequestBody, SegmentReport,
 };
 use ledgerline_protocol::trust::disk::{Memory, first_mark};
+use ledgerline_protocol::trust::doubt::{Continuity, LocalMark, Reach};
 use ledgerline_protocol::{BootNumber, Generation, History, JournalPosition, SegmentId, View};
 
 const WRITTEN: GroupId = GroupId(0);

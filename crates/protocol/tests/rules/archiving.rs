@@ -4,9 +4,9 @@ use ledgerline_log::Epoch;
 use ledgerline_log::port::Tails;
 use ledgerline_protocol::History;
 use ledgerline_protocol::archiving::{ArchiveOutcome, ArchiveTask, Archiving, Moment};
-use ledgerline_protocol::quorum::Quorum;
+use ledgerline_protocol::commit::quorum::Quorum;
+use ledgerline_protocol::fleet::roster::Roster;
 use ledgerline_protocol::recovery::Facts;
-use ledgerline_protocol::roster::Roster;
 
 use crate::{at, layout, registrations};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::catch_up::Budget;
+use ledgerline_protocol::fleet::catch_up::Budget;
 
 /// The megabytes a second after many periods, in which commits wait as `millis` says for that speed.
 fn settle(budget: &mut Budget, copying: bool, millis: impl Fn(u64) -> u64) -> u64 {

@@ -5,10 +5,10 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::NodeId;
-use ledgerline_protocol::asking::Asking;
-use ledgerline_protocol::confirmation::{Answer, Confirmations, Panel, Panelist, Question};
-use ledgerline_protocol::demand::Turn;
 use ledgerline_protocol::message::{Reply, ReplyBody};
+use ledgerline_protocol::reads::asking::Asking;
+use ledgerline_protocol::reads::confirmation::{Answer, Confirmations, Panel, Panelist, Question};
+use ledgerline_protocol::reads::demand::Turn;
 
 fn at(micros: u64) -> Instant {
     Instant::default() + Duration::from_micros(micros)

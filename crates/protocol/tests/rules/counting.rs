@@ -2,10 +2,10 @@
 
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
+use ledgerline_protocol::commit::quorum::Quorum;
+use ledgerline_protocol::fleet::membership::Changes;
 use ledgerline_protocol::layout::Segment;
-use ledgerline_protocol::membership::Changes;
 use ledgerline_protocol::message::Progress;
-use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::{Layout, NodeId};
 use proptest::prelude::*;
 

@@ -2,14 +2,14 @@
 
 use Fate::*;
 use ledgerline_log::{BatchHeader, Epoch, Lsn};
-use ledgerline_protocol::doubt::Continuity;
+use ledgerline_protocol::commit::quorum::Quorum;
+use ledgerline_protocol::fleet::roster::Roster;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Boot, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
-use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
-use ledgerline_protocol::roster::Roster;
 use ledgerline_protocol::status::{Blockage, Doubt, Reason};
+use ledgerline_protocol::trust::doubt::Continuity;
 use ledgerline_protocol::{BootNumber, History, JournalPosition, NodeId};
 
 use crate::{at, layout, lsn, registrations};

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_protocol::fleet::placement;
 use ledgerline_protocol::metadata::{Registration, VolumeState};
-use ledgerline_protocol::{BootNumber, Geometry, Layout, NodeId, placement};
+use ledgerline_protocol::{BootNumber, Geometry, Layout, NodeId};
 
 /// Node `i` is in zone `i % 3`.
 pub fn registrations(nodes: u64) -> BTreeMap<String, Registration> {

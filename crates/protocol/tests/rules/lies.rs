@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::codec::{decode_metadata as decode, encode_metadata as encode};
-use ledgerline_protocol::cut::{Reports, find_cut};
+use ledgerline_protocol::commit::relay::FanOut;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::message::{Ack, Boot, Reply, ReplyBody, Report};
 use ledgerline_protocol::metadata::{Mark, VolumeState};
-use ledgerline_protocol::relay::FanOut;
+use ledgerline_protocol::recovery::cut::{Reports, find_cut};
 use ledgerline_protocol::{BootNumber, History, JournalPosition, NodeId};
 
 use crate::fleet::new_volume;

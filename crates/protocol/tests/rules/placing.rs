@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::port::Tails;
 use ledgerline_log::{Lsn, PAGE_SIZE};
-use ledgerline_protocol::creation::Creation;
-use ledgerline_protocol::membership::Changes;
+use ledgerline_protocol::commit::quorum::Quorum;
+use ledgerline_protocol::fleet::creation::Creation;
+use ledgerline_protocol::fleet::membership::Changes;
+use ledgerline_protocol::fleet::placement;
+use ledgerline_protocol::fleet::placement::Placer;
+use ledgerline_protocol::fleet::repair::{Repair, RepairPolicy};
+use ledgerline_protocol::fleet::roster::Roster;
+use ledgerline_protocol::fleet::standby::room::{Evictions, SpareRoom};
 use ledgerline_protocol::message::Boot;
-use ledgerline_protocol::placement::{self, Placer};
-use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::Facts;
-use ledgerline_protocol::repair::{Repair, RepairPolicy};
-use ledgerline_protocol::roster::Roster;
-use ledgerline_protocol::standby::room::{Evictions, SpareRoom};
 use ledgerline_protocol::{BootNumber, Geometry, History, JournalPosition, Layout, NodeId};
 
 use crate::fleet::registrations;

@@ -9,8 +9,8 @@ use ledgerline_host::Instant;
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{PageRequest, ReadError, Recipient, Tails};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint};
-use ledgerline_protocol::feed::Map;
 use ledgerline_protocol::message::{ReadPage, Refusal};
+use ledgerline_protocol::reads::feed::Map;
 use ledgerline_protocol::reads::{
     Actions, Fetched, Finished, MAX_OUTSTANDING, Prober, Reads, Wanted,
 };

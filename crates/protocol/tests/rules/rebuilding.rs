@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::JournalPosition;
-use ledgerline_protocol::failover::could_repair_unaided;
+use ledgerline_protocol::fleet::placement;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
 use ledgerline_protocol::metadata::Registration;
-use ledgerline_protocol::rebuild::{
+use ledgerline_protocol::recovery::failover::could_repair_unaided;
+use ledgerline_protocol::recovery::rebuild::{
     Grounds, LostNode, Rebuilt, Unsafe, Witness, check_fleet, rebuild, rebuild_on,
 };
-use ledgerline_protocol::{BootNumber, DurablePoint, History, Layout, NodeId, placement};
+use ledgerline_protocol::{BootNumber, DurablePoint, History, Layout, NodeId};
 
 use crate::{layout, lsn, registrations};
 

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn};
-use ledgerline_protocol::cut::Tear;
+use ledgerline_protocol::commit::quorum::Quorum;
+use ledgerline_protocol::fleet::roster::{Roster, Verdict};
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Ack, Boot, Progress, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
-use ledgerline_protocol::quorum::Quorum;
+use ledgerline_protocol::recovery::cut::Tear;
 use ledgerline_protocol::recovery::{Facts, Recovery};
-use ledgerline_protocol::roster::{Roster, Verdict};
 use ledgerline_protocol::trust::votes::Shortfall;
 use ledgerline_protocol::{BootNumber, DurablePoint, History, JournalPosition, Layout, NodeId};
 

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, Lsn};
 use ledgerline_protocol::NodeId;
-use ledgerline_protocol::failover::Suspicion;
-use ledgerline_protocol::feed::{Feed, MapVersion, Notice, Probe, ReplicaLocation};
-use ledgerline_protocol::freshness::Freshness;
-use ledgerline_protocol::lease::Rounds;
 use ledgerline_protocol::message::Shipment;
+use ledgerline_protocol::reads::feed::{Feed, MapVersion, Notice, Probe, ReplicaLocation};
+use ledgerline_protocol::reads::freshness::Freshness;
+use ledgerline_protocol::reads::lease::Rounds;
+use ledgerline_protocol::recovery::failover::Suspicion;
 
 use crate::{at, layout};
 

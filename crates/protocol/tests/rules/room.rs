@@ -1,10 +1,10 @@
 //! What the leader takes storage's room to be.
 
 use ledgerline_log::Epoch;
+use ledgerline_protocol::commit::relay::FanOut;
 use ledgerline_protocol::leader::Leader;
 use ledgerline_protocol::message::{Ack, Boot, Health, Reply, ReplyBody};
 use ledgerline_protocol::metadata::VolumeState;
-use ledgerline_protocol::relay::FanOut;
 use ledgerline_protocol::{BootNumber, JournalPosition};
 use ledgerline_protocol::{History, NodeId};
 

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use ledgerline_host::MAX_MESSAGE_BYTES;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::History;
+use ledgerline_protocol::commit::relay::FanOut;
 use ledgerline_protocol::history::{Cut, KEPT_CUTS};
 use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::metadata::VolumeState;
-use ledgerline_protocol::relay::FanOut;
 
 use crate::{at, layout, registrations};
 

@@ -1,16 +1,16 @@
 //! The verdicts of a storage node that is starting, on its name (R16) and on its disk (R9), as tables.
 
 use ledgerline_log::{Epoch, Lsn};
-use ledgerline_protocol::doubt::{Continuity, LocalMark, Reach};
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::AssignmentId;
 use ledgerline_protocol::metadata::{Mark, Registration, VolumeState};
-use ledgerline_protocol::rebuild::{Account, Evidence};
-use ledgerline_protocol::rollback::{LostCommits, Revision};
+use ledgerline_protocol::recovery::rebuild::{Account, Evidence};
 use ledgerline_protocol::trust::disk::{self, Contents, Flaw, Found, Memory, REVOKED, first_mark};
+use ledgerline_protocol::trust::doubt::{Continuity, LocalMark, Reach};
 use ledgerline_protocol::trust::name::{
     self, Applicant, Folder, JournalBirth, MachineId, Namesake, Surroundings,
 };
+use ledgerline_protocol::trust::rollback::{LostCommits, Revision};
 use ledgerline_protocol::{BootNumber, JournalPosition};
 use ledgerline_protocol::{History, NodeId};
 
@@ -269,9 +269,9 @@ fn each_disk_gets_its_verdict() {
         let case = DiskCase::new();
         let seen = Revision { epoch: Epoch(3), ..case.revision };
         let stored = Revision::of(&case.volume.unwrap());
-        OldMetadata(ledgerline_protocol::rollback::OldMetadata { stored, seen })
+        OldMetadata(ledgerline_protocol::trust::rollback::OldMetadata { stored, seen })
     };
-    let from_before_the_volume = OldMetadata(ledgerline_protocol::rollback::OldMetadata {
+    let from_before_the_volume = OldMetadata(ledgerline_protocol::trust::rollback::OldMetadata {
         stored: Revision::default(),
         seen: DiskCase::new().revision,
     });

@@ -2,13 +2,14 @@
 
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::BootNumber;
+use ledgerline_protocol::commit::relay::FanOut;
+use ledgerline_protocol::fleet::placement;
 use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::message::{Ack, Boot, Reply, ReplyBody, Report, Request, RequestBody};
 use ledgerline_protocol::metadata::{Mark, VolumeState};
-use ledgerline_protocol::relay::FanOut;
 use ledgerline_protocol::status::Reason;
 use ledgerline_protocol::trust::generation::{Testimony, Voters, missing_witnesses, voters};
-use ledgerline_protocol::{Generation, History, NodeId, View, codec, placement};
+use ledgerline_protocol::{Generation, History, NodeId, View, codec};
 
 use crate::lies::state;
 use crate::{at, layout, registrations};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::rollback::Revision;
+use ledgerline_protocol::trust::rollback::Revision;
 use ledgerline_simhost::{DiskImage, Tampering};
 
 use super::harm::Loss;

@@ -15,7 +15,7 @@ use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Version;
 use ledgerline_protocol::layout::Segment;
 use ledgerline_protocol::metadata::{Registration, VolumeState};
-use ledgerline_protocol::rollback::Revision;
+use ledgerline_protocol::trust::rollback::Revision;
 use ledgerline_protocol::{Layout, NodeId};
 use ledgerline_simhost::MachineId;
 

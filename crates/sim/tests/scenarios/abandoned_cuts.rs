@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::message::{Request, RequestBody};
 use ledgerline_protocol::metadata::VOLUME_KEY;
-use ledgerline_protocol::rollback::Revision;
+use ledgerline_protocol::trust::rollback::Revision;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_simhost::DiskImage;

@@ -9,7 +9,7 @@ use ledgerline_host::Link;
 use ledgerline_log::Epoch;
 use ledgerline_log::port::ReadError;
 use ledgerline_protocol::codec;
-use ledgerline_protocol::feed::{Call, Notice, Probe};
+use ledgerline_protocol::reads::feed::{Call, Notice, Probe};
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::wire::Message;

@@ -2,7 +2,7 @@
 
 use ledgerline_log::GroupId;
 use ledgerline_protocol::message::RequestBody;
-use ledgerline_protocol::rebuild::{Grounds, Unsafe, Witness, rebuild_on};
+use ledgerline_protocol::recovery::rebuild::{Grounds, Unsafe, Witness, rebuild_on};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::rebuilding::lost_node;
 use ledgerline_sim::wire::Sent;

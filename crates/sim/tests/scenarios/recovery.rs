@@ -2,7 +2,7 @@
 
 use ledgerline_log::Epoch;
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
-use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, rebuild};
+use ledgerline_protocol::recovery::rebuild::{LostNode, Unsafe, Witness, rebuild};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Plan;

@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
-use ledgerline_protocol::feed::Notice;
 use ledgerline_protocol::layout::Layout;
 use ledgerline_protocol::message::ReplyBody;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
-use ledgerline_protocol::rollback::{LostCommits, Revision};
+use ledgerline_protocol::reads::feed::Notice;
+use ledgerline_protocol::trust::rollback::{LostCommits, Revision};
 use ledgerline_protocol::{BootNumber, codec};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::referee::metadata::Unsure;
@@ -937,7 +937,9 @@ fn a_node_that_registers_again_keeps_an_accepted_tear() {
     play(six_nodes, async |stage| {
         let (store, node) = (&*stage.bystander, stage.named("a1"));
         let (at, boot) = (stage.commit().await, registration(stage, &node).await.boot);
-        admin::accept_tear(store, ledgerline_protocol::cut::Tear { at, digest: 7 }).await.unwrap();
+        admin::accept_tear(store, ledgerline_protocol::recovery::cut::Tear { at, digest: 7 })
+            .await
+            .unwrap();
         // So that only the node writes its entry.
         stage.stop_steering();
         stage.power_off(&stage.of_kind(Kind::Database));

@@ -139,7 +139,7 @@ impl Chunks {
             for (key, value) in records(&done.output) {
                 writer.insert_encoded(cx, key, value).await?;
                 *line += 1;
-                crate::progress::count_copied(cx, *line);
+                crate::monitor::progress::count_copied(cx, *line);
             }
         }
         if !holds {

@@ -27,12 +27,13 @@ use self::decode::Decoder;
 use self::encode::{BINARY_SIGNATURE, Encoder};
 use self::options::{Format, Header, Options};
 use crate::Context;
-use crate::ddl::large_load;
+use crate::ddl::table::large_load;
 use crate::exec::ROWS_AHEAD;
 use crate::exec::modify::TableWriter;
-use crate::progress::{self, Task};
-use crate::scalar::Scalar;
+use crate::monitor::progress;
+use crate::monitor::progress::Task;
 use crate::session::{Output, Session, Stream, Tag, node_text};
+use crate::statement::scalar::Scalar;
 use crate::statement::{Plan, compile};
 
 pub(crate) async fn run(

@@ -5,8 +5,8 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, DefElem};
 
 use super::charset::Charset;
-use crate::session::settings::table::parse_bool;
 use crate::session::{node_text, option_text};
+use crate::settings::table::parse_bool;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {

@@ -87,12 +87,12 @@ impl Context {
         }
         if let Object::Relation(new) = &object {
             let old = self.catalog.relation(new.oid).map(|it| &**it);
-            super::constraint::require_distinct_names(old, new)?;
+            super::table::constraint::require_distinct_names(old, new)?;
         }
         for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
             self.take_claim(claim).await?;
         }
-        let reshaping = super::composite::Reshaping::prepare(self, &object)?;
+        let reshaping = super::types::composite::Reshaping::prepare(self, &object)?;
         // Another reference to the catalog would have it copied whole for each object.
         self.env.names = None;
         let saved = self.catalog.put(&mut self.txn, object, is_exempt).await;
@@ -323,7 +323,7 @@ impl Context {
         let in_schema = |other: &&Arc<Relation>| other.schema == table.schema;
         let taken = |name: &str| {
             let others = self.catalog.relations().filter(in_schema).map(|it| &**it);
-            let mut constraints = others.chain([table]).flat_map(super::constraint::names);
+            let mut constraints = others.chain([table]).flat_map(super::table::constraint::names);
             self.catalog.class_in(table.schema, name).is_some() || constraints.any(|c| c == name)
         };
         free_name(&table.name, &columns.join("_"), label, taken)

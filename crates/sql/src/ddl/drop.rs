@@ -10,12 +10,13 @@ use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of, triggers_mut};
+use super::definition::{stored_sql, view_rows};
 use super::dependency::{Edge, Item, Link, edges};
+use super::index::concurrently;
+use super::replication::publication;
 use super::syntax::{Name, each, parts, required};
-use super::{
-    concurrently, extension, index, partition, publication, rewrite, sequence, stored_sql, target,
-    view_rows,
-};
+use super::table::{partition, rewrite};
+use super::{extension, index, sequence, target};
 use crate::exec::modify::record_truncation;
 use crate::session::Severity;
 use crate::{Context, routine};
@@ -345,20 +346,25 @@ async fn remove(cx: &mut Context, item: Item) -> Result<()> {
     match item {
         Item::Database(_) | Item::Role(_) => Err(SqlError::unsupported("dropping a database")),
         Item::Schema(oid) => {
-            super::grant::forget_defaults(cx, |default| default.schema == Some(oid)).await?;
+            super::rights::grant::forget_defaults(cx, |default| default.schema == Some(oid))
+                .await?;
             publication::forget_member(cx, oid).await?;
             cx.erase(oid).await
         }
-        Item::DomainCheck(domain, check) => super::domain::drop_check(cx, domain, check).await,
+        Item::DomainCheck(domain, check) => {
+            super::types::domain::drop_check(cx, domain, check).await
+        }
         Item::Domain(oid) | Item::Enum(oid) | Item::Function(oid) | Item::Publication(oid) => {
             cx.erase(oid).await
         }
-        Item::Subscription(oid) => super::subscription::remove_if_slotless(cx, oid).await,
+        Item::Subscription(oid) => {
+            super::replication::subscription::remove_if_slotless(cx, oid).await
+        }
         Item::Relation(oid) => {
             // A statement may name a relation twice.
             let Some(relation) = cx.catalog.relation(oid).cloned() else { return Ok(()) };
             publication::forget_member(cx, oid).await?;
-            super::subscription::forget_table(cx, oid).await?;
+            super::replication::subscription::forget_table(cx, oid).await?;
             free_storage(cx, &relation).await?;
             if let Some(place) = relation.partition_of() {
                 partition::note_new_members(cx, place.parent).await?;
@@ -390,7 +396,7 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
         }
         Item::Check(_, oid) => table_mut(relation)?.checks.retain(|check| check.oid != oid),
         Item::ForeignKey(_, oid) => table_mut(relation)?.foreign_keys.retain(|key| key.oid != oid),
-        Item::Policy(_, oid) => _ = super::policy::remove(relation, oid)?,
+        Item::Policy(_, oid) => _ = super::rights::policy::remove(relation, oid)?,
         Item::Trigger(_, oid) => triggers_mut(relation)?.retain(|trigger| trigger.oid != oid),
         Item::Rule(_, oid) => table_mut(relation)?.rules.retain(|rule| rule.oid != oid),
         Item::Index(_, oid) => {

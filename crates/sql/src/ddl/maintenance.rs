@@ -7,8 +7,10 @@ use pg_query::protobuf::{LockStmt, ObjectType, ReindexObjectType, ReindexStmt, V
 
 use super::access::{column_of, table_mut, table_of};
 use super::dependency::Item;
+use super::index::concurrently;
 use super::syntax::{Name, each, flag_option, options, refuse, required, strings};
-use super::{concurrently, rewrite, target};
+use super::table::rewrite;
+use super::target;
 use crate::Context;
 use crate::exec::modify::build_index;
 
@@ -144,7 +146,7 @@ pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<(
     }
     let is_full =
         options(&statement.options)?.iter().any(|it| it.defname == "full" && flag_option(it));
-    if is_full { super::vacuum_full::run(cx, statement).await } else { Ok(()) }
+    if is_full { super::table::vacuum_full::run(cx, statement).await } else { Ok(()) }
 }
 
 /// Runs `REINDEX`. The rows are the primary key's index, so for that, or for a table, this copies

@@ -5,62 +5,29 @@
 //! and survives failover exactly as any other write does. `catalog/README.md` has the argument.
 
 mod access;
-mod access_list;
-mod aggregate;
-mod alter;
 mod attempt;
-pub(crate) mod bound_body;
-pub(crate) mod captured;
-mod column;
-mod composite;
-mod concurrently;
-mod constraint;
 mod database;
-mod deparse;
+pub(crate) mod definition;
 pub(crate) mod dependency;
-mod domain;
 mod drop;
-mod enums;
 pub(crate) mod extension;
 mod function;
-mod gin;
-mod grant;
 pub(crate) mod index;
-pub(crate) mod large_load;
 mod maintenance;
-mod materialized;
-pub(crate) mod meaning;
 pub(crate) mod nested;
 mod old_snapshot;
-pub(crate) mod outdated_indexes;
-mod owner;
-mod partition;
-mod pin;
-mod policy;
-mod publication;
 mod rename;
-mod retype;
-mod rewrite;
-mod role;
-mod rule;
+pub(crate) mod replication;
+pub(crate) mod rights;
 mod schema;
 mod sequence;
-mod shown;
-mod stored_sql;
-pub(crate) mod subscription;
 mod syntax;
-pub(crate) mod system_shapes;
-mod table;
+pub(crate) mod table;
 mod target;
 pub(crate) mod temporary;
-mod trigger;
-mod unlogged;
-pub(crate) mod upgrade;
-mod vacuum_full;
+pub(crate) mod types;
+pub(crate) mod upgrades;
 mod view;
-mod view_columns;
-mod view_groups;
-mod view_rows;
 
 use futures::future::BoxFuture;
 use ledgerline_value::{Result, SqlError, bail};
@@ -85,11 +52,11 @@ pub fn needs_own_transaction(cx: &Context, statement: &NodeEnum) -> Option<&'sta
         NodeEnum::ReindexStmt(it) if !it.params.is_empty() => Some("REINDEX CONCURRENTLY"),
         NodeEnum::DropStmt(drop) if drop.concurrent => Some("DROP INDEX CONCURRENTLY"),
         NodeEnum::AlterTableStmt(it)
-            if alter::partition_command(it).is_some_and(|it| it.1.concurrent) =>
+            if table::alter::partition_command(it).is_some_and(|it| it.1.concurrent) =>
         {
             Some("ALTER TABLE ... DETACH CONCURRENTLY")
         }
-        other => subscription::needs_own_transaction(cx, other),
+        other => replication::subscription::needs_own_transaction(cx, other),
     }
 }
 
@@ -118,7 +85,7 @@ pub fn execute<'a>(
                 cx.session.backend.move_to_slow_pool().await;
                 let request = Request { statement, arguments, tag: &tag };
                 let filled = attempt::run(cx, &request, attempt_change).await?;
-                captured::record_outdated_increments(cx).await?;
+                replication::captured::record_outdated_increments(cx).await?;
                 if let Some(rows) = filled {
                     let is_update = matches!(statement, NodeEnum::UpdateStmt(_));
                     return Ok(Tag::Counted(if is_update { "UPDATE" } else { "SELECT" }, rows));
@@ -159,7 +126,7 @@ async fn change(
     // One box for each arm keeps the largest statement's state off every caller's stack.
     let work: BoxFuture<Result<()>> = match statement {
         CreateTableAsStmt(create) if create.objtype() == ObjectType::ObjectMatview => {
-            return Box::pin(materialized::create(cx, create)).await;
+            return Box::pin(view::materialized::create(cx, create)).await;
         }
         CreateTableAsStmt(create) => {
             let into = required(&create.into)?;
@@ -184,52 +151,52 @@ async fn change(
             return Box::pin(update.run(cx)).await.map(Some);
         }
         CreateStmt(it) => Box::pin(table::create(cx, it)),
-        AlterTableStmt(it) => Box::pin(alter::alter(cx, it)),
+        AlterTableStmt(it) => Box::pin(table::alter::alter(cx, it)),
         CompositeTypeStmt(it) => Box::pin(table::create_type(cx, it)),
-        RefreshMatViewStmt(it) => Box::pin(materialized::refresh(cx, it)),
+        RefreshMatViewStmt(it) => Box::pin(view::materialized::refresh(cx, it)),
         IndexStmt(it) => Box::pin(index::create(cx, it)),
         ReindexStmt(it) => Box::pin(maintenance::reindex(cx, it)),
         ViewStmt(it) => Box::pin(view::create(cx, it)),
         CreateSeqStmt(it) => Box::pin(sequence::create(cx, it)),
         AlterSeqStmt(it) => Box::pin(sequence::alter(cx, it)),
-        CreateEnumStmt(it) => Box::pin(enums::create(cx, it)),
-        AlterEnumStmt(it) => Box::pin(enums::alter(cx, it)),
-        CreateDomainStmt(it) => Box::pin(domain::create(cx, it)),
-        AlterDomainStmt(it) => Box::pin(domain::alter(cx, it)),
+        CreateEnumStmt(it) => Box::pin(types::enums::create(cx, it)),
+        AlterEnumStmt(it) => Box::pin(types::enums::alter(cx, it)),
+        CreateDomainStmt(it) => Box::pin(types::domain::create(cx, it)),
+        AlterDomainStmt(it) => Box::pin(types::domain::alter(cx, it)),
         CreateFunctionStmt(it) => Box::pin(function::create(cx, it, None)),
         DefineStmt(it) if it.kind() == ObjectType::ObjectAggregate => {
-            Box::pin(aggregate::create(cx, it))
+            Box::pin(function::aggregate::create(cx, it))
         }
         AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
-        CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
-        CreatePolicyStmt(it) => Box::pin(policy::create(cx, it)),
-        AlterPolicyStmt(it) => Box::pin(policy::alter(cx, it)),
-        RuleStmt(it) => Box::pin(rule::create(cx, it)),
+        CreateTrigStmt(it) => Box::pin(table::trigger::create(cx, it)),
+        CreatePolicyStmt(it) => Box::pin(rights::policy::create(cx, it)),
+        AlterPolicyStmt(it) => Box::pin(rights::policy::alter(cx, it)),
+        RuleStmt(it) => Box::pin(table::rule::create(cx, it)),
         CreateSchemaStmt(it) => Box::pin(schema::create(cx, it)),
         DropStmt(it) => Box::pin(drop::drop(cx, it)),
         TruncateStmt(it) => Box::pin(drop::truncate(cx, it)),
         RenameStmt(it) => Box::pin(rename::rename(cx, it)),
         AlterObjectSchemaStmt(it) => Box::pin(rename::set_schema(cx, it)),
         CommentStmt(it) => Box::pin(rename::comment(cx, it)),
-        AlterOwnerStmt(it) => Box::pin(owner::alter(cx, it)),
-        ReassignOwnedStmt(it) => Box::pin(owner::reassign(cx, it)),
-        DropOwnedStmt(it) => Box::pin(owner::drop_owned(cx, it)),
-        GrantStmt(it) => Box::pin(grant::grant(cx, it)),
-        AlterDefaultPrivilegesStmt(it) => Box::pin(grant::alter_defaults(cx, it)),
-        CreateRoleStmt(it) => Box::pin(role::create(cx, it)),
-        AlterRoleStmt(it) => Box::pin(role::alter(cx, it)),
-        AlterRoleSetStmt(it) => Box::pin(role::alter_settings(cx, it)),
-        DropRoleStmt(it) => Box::pin(role::drop(cx, it)),
-        GrantRoleStmt(it) => Box::pin(role::grant(cx, it)),
+        AlterOwnerStmt(it) => Box::pin(rights::owner::alter(cx, it)),
+        ReassignOwnedStmt(it) => Box::pin(rights::owner::reassign(cx, it)),
+        DropOwnedStmt(it) => Box::pin(rights::owner::drop_owned(cx, it)),
+        GrantStmt(it) => Box::pin(rights::grant::grant(cx, it)),
+        AlterDefaultPrivilegesStmt(it) => Box::pin(rights::grant::alter_defaults(cx, it)),
+        CreateRoleStmt(it) => Box::pin(rights::role::create(cx, it)),
+        AlterRoleStmt(it) => Box::pin(rights::role::alter(cx, it)),
+        AlterRoleSetStmt(it) => Box::pin(rights::role::alter_settings(cx, it)),
+        DropRoleStmt(it) => Box::pin(rights::role::drop(cx, it)),
+        GrantRoleStmt(it) => Box::pin(rights::role::grant(cx, it)),
         CreatedbStmt(it) => Box::pin(database::create(cx, it)),
         DropdbStmt(it) => Box::pin(database::drop(cx, it)),
         AlterDatabaseStmt(it) => Box::pin(database::alter(cx, it)),
         AlterDatabaseSetStmt(it) => Box::pin(database::alter_settings(cx, it)),
-        CreatePublicationStmt(it) => Box::pin(publication::create(cx, it)),
-        AlterPublicationStmt(it) => Box::pin(publication::alter(cx, it)),
-        CreateSubscriptionStmt(it) => Box::pin(subscription::create(cx, it)),
-        AlterSubscriptionStmt(it) => Box::pin(subscription::alter(cx, it)),
-        DropSubscriptionStmt(it) => Box::pin(subscription::drop(cx, it)),
+        CreatePublicationStmt(it) => Box::pin(replication::publication::create(cx, it)),
+        AlterPublicationStmt(it) => Box::pin(replication::publication::alter(cx, it)),
+        CreateSubscriptionStmt(it) => Box::pin(replication::subscription::create(cx, it)),
+        AlterSubscriptionStmt(it) => Box::pin(replication::subscription::alter(cx, it)),
+        DropSubscriptionStmt(it) => Box::pin(replication::subscription::drop(cx, it)),
         CreateExtensionStmt(it) => Box::pin(extension::create(cx, it)),
         _ => return Err(SqlError::unsupported(tag)),
     };

@@ -11,13 +11,15 @@ use pg_query::protobuf::{
 };
 
 use super::access::{table_mut, table_of, triggers_mut};
+use super::definition::stored_sql;
 use super::dependency::Item;
+use super::replication::{publication, subscription};
+use super::rights::role;
 use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
-use super::{
-    domain, extension, function, partition, publication, role, schema, stored_sql, subscription,
-    target, view,
-};
+use super::table::partition;
+use super::types::domain;
+use super::{extension, function, schema, target, view};
 use crate::Context;
 
 /// Finds the object that a statement names. The grammar puts a relation's name in one field, and
@@ -137,7 +139,7 @@ fn rename_part(cx: &mut Context, relation: &mut Relation, part: Item, new: &str)
         return view::rename_outputs(cx, relation);
     }
     if let Item::Policy(_, oid) = part {
-        return super::policy::rename(relation, oid, new);
+        return super::rights::policy::rename(relation, oid, new);
     }
     let (noun, taken) = match part {
         Item::Trigger(..) => ("trigger", relation.triggers().iter().any(|t| t.name == new)),
@@ -258,13 +260,13 @@ async fn relocate(
         Item::Enum(oid) => {
             let old = EnumType::clone(required(&catalog.enum_type(oid))?);
             let Some((schema, name)) = place(old.schema, &old.name)? else { return Ok(()) };
-            super::enums::check_new_name(cx, schema, &name)?;
+            super::types::enums::check_new_name(cx, schema, &name)?;
             cx.save(EnumType { schema, name, ..old }).await
         }
         Item::Domain(oid) => {
             let old = domain::draft(cx, oid)?;
             let Some((schema, name)) = place(old.schema, &old.name)? else { return Ok(()) };
-            super::enums::check_new_name(cx, schema, &name)?;
+            super::types::enums::check_new_name(cx, schema, &name)?;
             cx.save(Domain { schema, name, ..old }).await
         }
         _ => bail!(WRONG_OBJECT_TYPE, "cannot change schema of {}", item.describe(&cx.namer())),

@@ -27,7 +27,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateSeqStmt) -> Resul
     }
     let options = options(&statement.options)?;
     let (mut sequence, _) = configure(cx, None, Type::Int8, &options)?;
-    sequence.unlogged = super::unlogged::is_declared(cx, target, schema)?;
+    sequence.unlogged = super::table::unlogged::is_declared(cx, target, schema)?;
     let mut relation = new_sequence(cx, schema, name.name, sequence)?;
     set_owning_column(cx, &mut relation, &options)?;
     cx.save(relation).await
@@ -263,7 +263,7 @@ async fn bind(
     cx.require_free(table.schema, &name)?;
     let sequence = Sequence { owned_by: Some((table.oid, id)), ..sequence };
     let mut relation = new_sequence(cx, table.schema, &name, sequence)?;
-    super::owner::give(&mut relation.owner, &mut relation.acl, table.owner);
+    super::rights::owner::give(&mut relation.owner, &mut relation.acl, table.owner);
     let name = quote_literal(&Namer::qualifying(&cx.catalog).qualified(table.schema, &name));
     let column = &mut table.columns[id];
     column.not_null = true;

@@ -5,7 +5,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{DefElem, Node, RangeVar, a_const};
 
 use crate::Context;
-use crate::session::settings;
+use crate::settings;
 
 /// Iterates over the nodes of one kind in a list.
 macro_rules! each {

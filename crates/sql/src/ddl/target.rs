@@ -7,9 +7,9 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, ObjectType, ObjectWithArgs};
 
 use super::access::{column_of, refuse_system_schema};
-use super::constraint;
 use super::dependency::Item;
 use super::syntax::{Name, each, parts, refuse, required, strings};
+use super::table::constraint;
 use crate::Context;
 
 /// Returns the keywords for a kind of object: `TABLE`, `FOREIGN TABLE`.
@@ -57,7 +57,7 @@ pub(super) fn find_or_miss(
         }
         ObjectDomconstraint => match &object.node {
             Some(NodeEnum::List(list)) if list.items.len() == 2 => {
-                super::domain::find_check(cx, &self::parts(&list.items[0]), &parts.concat())
+                super::types::domain::find_check(cx, &self::parts(&list.items[0]), &parts.concat())
             }
             _ => Err(SqlError::internal("a constraint without its domain")),
         },
@@ -113,11 +113,11 @@ pub(super) fn member(table: &Relation, kind: ObjectType, name: &str) -> Result<I
     match kind {
         ObjectType::ObjectColumn | ObjectType::ObjectAttribute => column(table, name),
         ObjectType::ObjectPolicy => {
-            Ok(Item::Policy(table.oid, super::policy::find(table, name)?.oid))
+            Ok(Item::Policy(table.oid, super::rights::policy::find(table, name)?.oid))
         }
         ObjectType::ObjectTabconstraint => constraint(table, name),
         ObjectType::ObjectRule => {
-            Ok(Item::Rule(table.oid, table.rules()[super::rule::position(table, name)?].oid))
+            Ok(Item::Rule(table.oid, table.rules()[super::table::rule::position(table, name)?].oid))
         }
         _ => {
             let trigger = table.triggers().iter().find(|trigger| trigger.name == name);
@@ -193,7 +193,7 @@ pub(super) async fn claim(cx: &mut Context, item: Item, mode: LockMode) -> Resul
     let catalog = cx.catalog.clone();
     match item {
         Item::Database(id) => cx.require_owner(&***required(&catalog.database_with(id))?),
-        Item::Role(oid) => super::role::require_control(cx, oid),
+        Item::Role(oid) => super::rights::role::require_control(cx, oid),
         Item::Schema(oid) => {
             let schema = *required(&catalog.schema(oid))?;
             refuse_system_schema(schema)?;

@@ -15,9 +15,11 @@ use ledgerline_log::Epoch;
 use ledgerline_value::{Result, bail};
 use rustc_hash::FxHashSet;
 
+use super::definition::meaning;
 use super::dependency::Item;
 use super::syntax::refuse;
-use super::{attempt, drop, meaning, rewrite};
+use super::table::rewrite;
+use super::{attempt, drop};
 use crate::Context;
 use crate::exec::modify::TableReader;
 use crate::session::{Interrupt, Session, SharedState};

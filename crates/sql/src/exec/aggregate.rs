@@ -16,7 +16,7 @@ use ledgerline_value::panics::pure;
 use ledgerline_value::{Accumulator, Body, Builtin, MAX_VALUE_BYTES, Result, Value};
 
 use super::key_table::KeyTable;
-use super::memory::Budget;
+use super::spill::memory::Budget;
 use super::user_aggregate::UserState;
 use super::{BATCH_ROWS, Feed, Gather, Operator, Reader, Run, Sorter, Source, sort, spill};
 

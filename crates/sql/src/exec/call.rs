@@ -8,7 +8,7 @@ use ledgerline_planner::plan::{Call, Callee};
 use ledgerline_value::{Result, Value};
 
 use super::key_table::KeyTable;
-use super::memory::Budget;
+use super::spill::memory::Budget;
 use super::{BATCH_ROWS, Operator, Reader, Run};
 
 /// Past this, further results are not kept. A function that only reads then runs again for a repeated

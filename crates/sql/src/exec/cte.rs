@@ -12,8 +12,8 @@ use ledgerline_planner::expr::{ColId, identical};
 use ledgerline_planner::plan::{StoredQuery, WritePlan};
 use ledgerline_value::{Result, SqlError, Value};
 
-use super::spool::{Position, Spool};
-use super::write_parts::WriteRows;
+use super::spill::spool::{Position, Spool};
+use super::write::write_parts::WriteRows;
 use super::{BATCH_ROWS, Operator, Run, RunState, Source};
 
 enum Body {

@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 
 use super::Run;
 use crate::Context;
-use crate::scalar::Scalar;
 use crate::session::Scope;
+use crate::statement::scalar::Scalar;
 
 /// Bounds a session's memory, as records come in any number of shapes.
 const MAX_CONVERSIONS: usize = 128;

@@ -12,7 +12,7 @@ use ledgerline_value::{Array, Builtin, Comparison, Result, Value, bail};
 use smallvec::SmallVec;
 
 use super::key_table::KeyTable;
-use super::memory::Budget;
+use super::spill::memory::Budget;
 use super::{BATCH_ROWS, Reader, Role, Run};
 use crate::routine;
 

@@ -15,7 +15,7 @@ use ledgerline_value::{Result, SqlError, Value};
 use rustc_hash::FxHashMap;
 
 use super::evaluate::Answer;
-use super::shared_join::SharedJoin;
+use super::join::shared_join::SharedJoin;
 use super::{BATCH_ROWS, Operator, Run, RunState, Source, aggregate};
 use crate::Context;
 use crate::context::TURN_ROWS;

@@ -16,48 +16,35 @@ macro_rules! eval {
 }
 
 mod aggregate;
-mod authorship;
 mod call;
 mod cte;
 pub(crate) mod domain;
 mod evaluate;
 mod expand;
-mod foresight;
 mod gather;
-mod gin;
-mod hashed_scan;
-mod increment;
 mod join;
-mod join_table;
-mod key_change;
-mod key_prefixes;
 mod key_table;
 mod lock;
-mod memory;
-mod merge;
 pub mod modify;
-mod partitions;
 mod pipe;
 mod recursive;
-mod row_file;
 mod scan;
-mod shared_join;
 mod sort;
-mod sorter;
 mod spill;
-mod spool;
-mod sweep;
 mod unfenced;
 mod user_aggregate;
 mod window;
 mod write;
-mod write_parts;
-mod write_view;
 
 use std::sync::Arc;
 use std::time::Instant;
 
-pub use foresight::ROWS_AHEAD;
+pub use self::scan::foresight::ROWS_AHEAD;
+pub use self::spill::memory::Budget;
+pub(crate) use self::spill::row_file::{Packer, RowFile, Unpacker};
+pub use self::spill::sorter::Sorter;
+pub use self::spill::spool::{Spool, SpoolReader};
+pub use self::write::write_parts::run_write_part;
 use futures::future::BoxFuture;
 pub use gather::Role;
 use gather::{Feed, Gather, Rest};
@@ -67,15 +54,10 @@ use ledgerline_engine::usage::Usage;
 use ledgerline_planner::plan::{Actual, Op, PlanNode};
 use ledgerline_value::{Result, Value};
 pub use lock::Locker;
-pub use memory::Budget;
-pub(crate) use row_file::{Packer, RowFile, Unpacker};
 use rustc_hash::FxHashMap;
 pub use scan::read_one;
-pub use sorter::Sorter;
 pub use spill::records;
-pub use spool::{Spool, SpoolReader};
 pub use write::{Scratch, finish_write, run_write};
-pub use write_parts::run_write_part;
 
 use crate::Context;
 use crate::exec::modify::AfterQueue;
@@ -109,14 +91,14 @@ pub struct RunState {
     stored: Vec<(usize, Arc<Spool>)>,
     ctes: Vec<cte::Started>,
     /// By [`ledgerline_planner::plan::HashedScan::id`].
-    hashed_scans: FxHashMap<usize, hashed_scan::Kept>,
+    hashed_scans: FxHashMap<usize, scan::hashed_scan::Kept>,
     /// By the id of each correlated subquery.
     last_runs: FxHashMap<usize, evaluate::LastRun>,
     /// By [`ledgerline_planner::plan::Call::lasting`].
     calls: Vec<(usize, Box<call::Kept>)>,
     /// Set while a key's new value is computed to choose a lock. The update then computes it again.
     is_forecasting: bool,
-    own_stamps: authorship::OwnStamps,
+    own_stamps: write::authorship::OwnStamps,
     /// The queue that all of a statement's writes share, while it is run in parts.
     pub after: Option<Box<AfterQueue>>,
     /// The foreign keys whose actions the statement may set off. Their checks keep their turns.
@@ -235,10 +217,12 @@ impl<'p> Source<'p> {
     fn open_with(node: &'p PlanNode, feed: Feed<'_>) -> Source<'p> {
         let mut source = ledgerline_value::stack::with_stack(|| match &node.op {
             Op::Scan(scan) => match &scan.partitions {
-                Some(plan) => Source::of(partitions::ScanningPartitions::new(scan, plan, feed)),
+                Some(plan) => {
+                    Source::of(scan::partitions::ScanningPartitions::new(scan, plan, feed))
+                }
                 None => Source::of(scan::Scanning::new(scan, feed)),
             },
-            Op::HashedScan(plan) => Source::of(hashed_scan::Searching::new(plan)),
+            Op::HashedScan(plan) => Source::of(scan::hashed_scan::Searching::new(plan)),
             Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
             Op::Cte(query) => Source::of(cte::CteRows::new(query)),

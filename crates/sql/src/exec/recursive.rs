@@ -7,7 +7,7 @@ use ledgerline_planner::plan::PlanNode;
 use ledgerline_value::{Result, SqlError};
 
 use super::key_table::KeyTable;
-use super::memory::Budget;
+use super::spill::memory::Budget;
 use super::{Operator, Run, RunState, Source, Spool, SpoolReader};
 
 impl RunState {

@@ -6,7 +6,7 @@ use ledgerline_value::Result;
 use ledgerline_value::key::{self, Order};
 
 use super::pipe::eval_bounds;
-use super::sorter::{Sorted, Sorter};
+use super::spill::sorter::{Sorted, Sorter};
 use super::{BATCH_ROWS, Operator, Reader, Run, Source, spill};
 
 pub(super) fn ascending(slots: impl IntoIterator<Item = usize>) -> Vec<SlotOrder> {

@@ -12,8 +12,8 @@ use ledgerline_value::key::Order;
 use ledgerline_value::panics::pure;
 use ledgerline_value::{Accumulator, Result, Value, bail, state};
 
-use super::memory::Budget;
 use super::pipe::{has_keys, keys_of};
+use super::spill::memory::Budget;
 use super::user_aggregate::UserState;
 use super::{BATCH_ROWS, Operator, Reader, Run, batch_rows};
 

@@ -9,9 +9,10 @@ use ledgerline_planner::expr::Expr;
 use ledgerline_value::{Result, SqlError, Value};
 
 use super::{Done, PIECE_BYTES, Span, Splitter, Work};
+use crate::Context;
 use crate::exec::modify::InUse;
 use crate::exec::{Run, RunState};
-use crate::{Context, progress};
+use crate::monitor::progress;
 
 /// What a [`Pass`] does with each entry.
 pub trait Visitor: Send + Sync + 'static {

@@ -15,7 +15,7 @@ use super::constraints::{Constraint, Kind, spelling};
 use super::info_functions::class_oid;
 use super::{constraints, routines};
 use crate::Context;
-use crate::session::settings::table::split_names;
+use crate::settings::table::split_names;
 use crate::system_object::function::{oid, text};
 use crate::system_object::{Function as Builtin, builtins};
 

@@ -29,7 +29,7 @@ fn address(defaults: &DefaultOids, item: Item) -> Address {
         Item::Database(id) => (PG_DATABASE, id.0, 0),
         Item::Role(oid) => (PG_AUTHID, oid, 0),
         Item::Publication(oid) => (super::publications::PG_PUBLICATION, oid, 0),
-        Item::Subscription(oid) => (crate::session::subscriber::PG_SUBSCRIPTION, oid, 0),
+        Item::Subscription(oid) => (crate::replication::subscriber::PG_SUBSCRIPTION, oid, 0),
         Item::Schema(oid) => (PG_NAMESPACE, oid, 0),
         Item::Enum(oid) | Item::Domain(oid) => (PG_TYPE, oid, 0),
         Item::Function(oid) => (PG_PROC, oid, 0),

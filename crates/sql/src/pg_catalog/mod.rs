@@ -60,11 +60,11 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         types::relations(),
     ];
     let of_node = [
-        crate::progress::relations(),
+        crate::monitor::progress::relations(),
         crate::session::relations(),
-        crate::session::replication::relations(),
+        crate::replication::relations(),
         crate::statistics::relations(),
-        crate::session::subscriber::relations(),
+        crate::replication::subscriber::relations(),
     ];
     let metered = of_catalog.into_iter().flatten().map(SystemRelation::metered);
     metered.chain(of_node.into_iter().flatten()).map(|relation| (relation.oid, relation)).collect()

@@ -384,7 +384,9 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
             Object::Database(it) => (PG_DATABASE, &it.comment),
             Object::Role(it) => (PG_AUTHID, &it.comment),
             Object::Publication(it) => (super::publications::PG_PUBLICATION, &it.comment),
-            Object::Subscription(it) => (crate::session::subscriber::PG_SUBSCRIPTION, &it.comment),
+            Object::Subscription(it) => {
+                (crate::replication::subscriber::PG_SUBSCRIPTION, &it.comment)
+            }
             Object::Schema(it) => (PG_NAMESPACE, &it.comment),
             Object::Function(it) => (PG_PROC, &it.comment),
             Object::Enum(it) => (PG_TYPE, &it.comment),

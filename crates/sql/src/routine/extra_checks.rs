@@ -4,7 +4,7 @@ use ledgerline_value::{Result, SqlError, error};
 
 use crate::Context;
 use crate::session::Severity;
-use crate::session::settings::ExtraCheck;
+use crate::settings::ExtraCheck;
 
 pub(super) fn is_on(cx: &Context, check: ExtraCheck) -> bool {
     let settings = &cx.session.settings;

@@ -20,8 +20,8 @@ use super::program::{Iteration, is_row};
 use super::row_types::{conform, fields_of, other_version, same_fields, shape_of};
 use super::trigger_rows::tagged_type;
 use crate::Context;
-use crate::scalar::Scalar;
 use crate::session::Scope;
+use crate::statement::scalar::Scalar;
 use crate::statement::{Plan, compile, compile_bound};
 
 /// Bounds the compilations kept for a fragment whose records keep changing shape.

@@ -39,7 +39,7 @@ use pg_query::protobuf::DoStmt;
 use self::compiled::Routine;
 use self::interpreter::Frame;
 use crate::Context;
-use crate::session::settings::ExtraCheck;
+use crate::settings::ExtraCheck;
 
 pub(crate) use self::interpreter::Buffers;
 pub(crate) use self::iterations::Callers;

@@ -13,7 +13,7 @@ use pg_query::protobuf::{CallStmt, Node};
 
 use super::{Callers, Invocation, invoke};
 use crate::Context;
-use crate::scalar::Scalar;
+use crate::statement::scalar::Scalar;
 
 pub struct ProcedureCall {
     pub procedure: Arc<Function>,

@@ -20,8 +20,8 @@ use super::program::{Into, Query, Target};
 use super::sets::ReturnedSet;
 use super::{ProcedureCall, extra_checks};
 use crate::Context;
-use crate::session::settings::ExtraCheck;
 use crate::session::{Stream, Tag, check_held_bytes, run_utility};
+use crate::settings::ExtraCheck;
 use crate::statement::{Arguments, Plan, compile};
 
 /// The text of an `EXECUTE`, with its `USING` values.

@@ -16,10 +16,10 @@ use ledgerline_value::interrupt::Watch;
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
-use super::exported::Exports;
-use super::notify;
 use super::outcome::Request;
+use super::transaction::exported::Exports;
 use crate::ddl::temporary::Tidying;
+use crate::notify;
 
 /// The last connections are kept for superusers, so that one can log in to end the others.
 pub const SUPERUSER_RESERVED_CONNECTIONS: usize = 3;
@@ -49,11 +49,11 @@ pub struct SharedState {
     pub(crate) indexes: crate::statement::KnownIndexes,
     pub(crate) samples: crate::statistics::Samples,
     pub(super) exports: Exports,
-    pub(super) slot_holders: super::replication::Holders,
-    pub(crate) subscribers: super::subscriber::Registry,
-    pub(super) open_ids: super::transaction_ids::OpenIds,
-    pub(super) notifications: notify::Queue,
-    pub(super) monitor: super::monitor::Monitor,
+    pub(crate) slot_holders: crate::replication::Holders,
+    pub(crate) subscribers: crate::replication::subscriber::Registry,
+    pub(crate) open_ids: super::transaction::transaction_ids::OpenIds,
+    pub(crate) notifications: notify::Queue,
+    pub(crate) monitor: crate::monitor::Monitor,
 }
 
 /// The side of a session that others can reach.
@@ -66,15 +66,15 @@ pub struct Backend {
     pub address: Option<SocketAddr>,
     pub started: i64,
     pub client: Client,
-    pub(super) activity: Mutex<Activity>,
-    pub(crate) progress: Mutex<Option<crate::progress::Progress>>,
+    pub(crate) activity: Mutex<Activity>,
+    pub(crate) progress: Mutex<Option<crate::monitor::progress::Progress>>,
     /// An [`Interrupt`], or 0.
     interrupt: Arc<AtomicU8>,
     /// When the running statement times out. A timeout is raised only under this lock, so that it
     /// cannot strike a later statement.
     pub(super) deadline: Mutex<Option<Instant>>,
     /// Interrupts are raised under this lock, which is taken after `deadline`.
-    pub(super) request: Mutex<Request>,
+    pub(crate) request: Mutex<Request>,
     /// Set when a request has run long, to make the connection check that its client is still
     /// there.
     doubts_client: AtomicBool,
@@ -86,11 +86,11 @@ pub struct Backend {
     /// A [`WaitEvent`], or 0.
     wait_event: AtomicU8,
     /// Woken on an interrupt, for waits that the engine does not know of.
-    pub(super) waker: AtomicWaker,
+    pub(crate) waker: AtomicWaker,
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Activity {
+pub(crate) struct Activity {
     pub role: Oid,
     pub database: DatabaseId,
     pub application: ApplicationName,
@@ -108,7 +108,7 @@ pub(super) struct Activity {
 /// A name may be made from rows, so others see the last one until those are durable (R2). They do
 /// not wait for that, as `pg_stat_activity` is most needed while storage has stopped.
 #[derive(Clone, Default)]
-pub(super) struct ApplicationName {
+pub(crate) struct ApplicationName {
     pub newest: String,
     ticket: Ticket,
     earlier: String,
@@ -219,7 +219,7 @@ impl SharedState {
     }
 
     /// Gives a session that has proved its role one of the `max_connections`, and shows it to others.
-    pub(super) fn admit(
+    pub(crate) fn admit(
         &self,
         backend: &Arc<Backend>,
         role: &Role,
@@ -259,13 +259,13 @@ impl SharedState {
         Backend::new(pid, address, self.engine.connect(pid))
     }
 
-    pub(super) fn forget(&self, pid: i32) {
+    pub(crate) fn forget(&self, pid: i32) {
         self.backends.lock().remove(&pid);
     }
 }
 
 impl Backend {
-    pub(super) fn new(pid: i32, address: Option<SocketAddr>, client: Client) -> Arc<Backend> {
+    pub(crate) fn new(pid: i32, address: Option<SocketAddr>, client: Client) -> Arc<Backend> {
         Arc::new(Backend {
             pid,
             secret: rand::random(),
@@ -290,7 +290,7 @@ impl Backend {
     }
 
     /// Only [`Backend::interrupt`] and its file may call this.
-    pub(super) fn raise(&self, why: Interrupt) {
+    pub(crate) fn raise(&self, why: Interrupt) {
         // In this order, so that whoever clears the reason also clears the engine's flag.
         self.client.cancel();
         self.interrupt.fetch_max(why as u8, Ordering::SeqCst);
@@ -333,7 +333,7 @@ impl Backend {
 
     /// Clears this interrupt if it is the one that has been raised, and says whether it was.
     #[inline]
-    pub(super) fn forget(&self, why: Interrupt) -> bool {
+    pub(crate) fn forget(&self, why: Interrupt) -> bool {
         let clear = |raised| (raised == why as u8).then_some(0);
         let was_raised =
             self.interrupt.fetch_update(Ordering::SeqCst, Ordering::SeqCst, clear).is_ok();
@@ -400,7 +400,7 @@ impl Backend {
         self.wait_event.store(event.map_or(0, |event| event as u8), Ordering::Relaxed);
     }
 
-    pub(super) fn wait_event(&self) -> Option<WaitEvent> {
+    pub(crate) fn wait_event(&self) -> Option<WaitEvent> {
         let shown = self.wait_event.load(Ordering::Relaxed);
         WaitEvent::ALL.into_iter().find(|event| *event as u8 == shown)
     }

@@ -76,7 +76,7 @@ impl Session {
 impl Context {
     /// Covers all that a value in this session may have been made from. Other sessions' replies do
     /// not wait for that, so they must not be able to see the value before this is ready.
-    pub(super) fn ticket_for_others(&mut self) -> Ticket {
+    pub(crate) fn ticket_for_others(&mut self) -> Ticket {
         let mut ticket = self.session.earlier_replies.clone();
         ticket.cover_durability_of(&self.session.owed.ticket);
         if self.session.in_transaction {

@@ -51,7 +51,7 @@ impl Session {
     }
 
     /// Moves it from the first database, before it has taken any lock.
-    pub(super) fn enter_database(&mut self, database: DatabaseId) {
+    pub(crate) fn enter_database(&mut self, database: DatabaseId) {
         let cx = &mut self.cx;
         cx.session.tally.database = database;
         (cx.catalogs, cx.catalog) = (cx.session.node.catalogs_of(database), Arc::default());

@@ -64,10 +64,10 @@ pub(crate) fn functions() -> Vec<Function> {
         Volatile "pg_export_snapshot" [()] -> Text = cx.export_snapshot()?;
     };
     all.extend(export.into_iter().map(Function::taking_snapshot));
-    all.extend(super::monitor::functions());
-    all.extend(super::notify::functions());
-    all.extend(super::replication::functions());
-    all.extend(super::transaction_ids::functions());
+    all.extend(crate::monitor::functions());
+    all.extend(crate::notify::functions());
+    all.extend(crate::replication::functions());
+    all.extend(super::transaction::transaction_ids::functions());
     all
 }
 

@@ -11,8 +11,8 @@ use ledgerline_value::{Result, bail};
 
 use super::Interrupt;
 use super::login::stored_settings;
-use super::settings::table;
 use crate::Context;
+use crate::settings::table;
 
 /// Whose stored settings a session takes. An owner's include the database's.
 #[derive(Clone, Copy)]
@@ -66,7 +66,7 @@ impl Context {
 
     /// Gives a subscription's worker another role, which the code that it runs cannot leave. No setting of
     /// the last role's stays behind.
-    pub(super) fn act_as(&mut self, role: Oid) -> Result<()> {
+    pub(crate) fn act_as(&mut self, role: Oid) -> Result<()> {
         if self.session.definer != Some(role) {
             self.session.settings.reset_all()?;
             // The database's owner chooses its path, and with that the functions that a name means.
@@ -141,7 +141,7 @@ impl Context {
     }
 
     /// Call as the session begins to act as a role of its present catalog.
-    pub(super) fn note_role_taken(&mut self, oid: Oid) {
+    pub(crate) fn note_role_taken(&mut self, oid: Oid) {
         if let Some(role) = self.catalog.role(oid) {
             self.session.roles_taken.entry(oid).or_insert(role.lap);
         }

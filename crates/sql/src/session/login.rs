@@ -9,9 +9,9 @@ use ledgerline_engine::Isolation;
 use ledgerline_value::{Result, bail, datetime};
 use ring::hmac;
 
-use super::settings::table::REPORTED;
 use super::{Block, Session, Severity, SharedState, State};
 use crate::Context;
+use crate::settings::table::REPORTED;
 
 #[derive(Default)]
 pub(super) struct Reported {
@@ -21,7 +21,7 @@ pub(super) struct Reported {
 }
 
 /// What a role's sessions in a database begin with. A later value overrides an earlier one.
-pub(super) fn stored_settings<'c>(
+pub(crate) fn stored_settings<'c>(
     database: &'c Database,
     role: &'c Role,
 ) -> impl Iterator<Item = &'c (String, String)> {
@@ -79,8 +79,8 @@ impl Session {
         let cx = &mut self.cx;
         cx.begin();
         cx.refresh_catalog().await?;
-        if crate::ddl::upgrade::is_needed(&cx.catalog) {
-            crate::ddl::upgrade::run(cx).await?;
+        if crate::ddl::upgrades::upgrade::is_needed(&cx.catalog) {
+            crate::ddl::upgrades::upgrade::run(cx).await?;
         }
         cx.commit().await?;
         cx.session.owed.ticket.wait().await.sql()
@@ -137,7 +137,7 @@ impl Session {
         let database = catalog.database();
         catalog.require(role.oid, &**database, Privileges::CONNECT)?;
         if cx.session.replication.takes_commands {
-            super::replication::require_right(&catalog, role.oid)?;
+            crate::replication::require_right(&catalog, role.oid)?;
         }
         cx.session.node.admit(&cx.session.backend, role, database)?;
 
@@ -157,7 +157,7 @@ impl Session {
         if settings.iter().any(|(name, _)| name.eq_ignore_ascii_case("transaction_isolation"))
             && cx.session.modes.isolation != cx.session.settings.default_modes.isolation
         {
-            return Err(super::settings::isolation_set_too_late());
+            return Err(crate::settings::isolation_set_too_late());
         }
         cx.commit().await?;
         // A lock from before this node became the writer keeps nobody out.

@@ -2,66 +2,56 @@
 //!
 //! crates/server/README.md argues that it keeps rule R2.
 
-mod backend;
-mod clearance;
-mod cursor;
-mod databases;
-mod exported;
-mod functions;
-mod identity;
-mod login;
-mod monitor;
-mod notice;
-mod notify;
-mod outcome;
-mod output;
-mod plan_cache;
-mod portal;
+pub(crate) mod backend;
+pub(crate) mod clearance;
+pub(crate) mod cursor;
+pub(crate) mod databases;
+pub(crate) mod functions;
+pub(crate) mod identity;
+pub(crate) mod login;
+pub(crate) mod notice;
+pub(crate) mod outcome;
+pub(crate) mod output;
+pub(crate) mod portal;
 mod refusal;
-pub(crate) mod replication;
-mod requests;
-mod run;
-mod set;
-pub mod settings;
-mod state;
-mod stream;
-pub(crate) mod subscriber;
-mod timeout;
-mod transaction;
-mod transaction_ids;
-mod unguarded;
+pub(crate) mod requests;
+pub(crate) mod run;
+pub(crate) mod state;
+pub(crate) mod stream;
+pub(crate) mod timeout;
+pub(crate) mod transaction;
 mod verbs;
-mod views;
+pub(crate) mod views;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use self::transaction::exported::Export;
+pub use self::transaction::transaction_ids::HorizonUpkeep;
+pub(crate) use self::transaction::transaction_ids::OpenId;
+pub(crate) use crate::monitor::TreeEvent;
+pub use crate::monitor::{Blocker, Overview, TableSize, TopStatement, Waiter};
+pub use crate::replication::SlotUpkeep;
+pub use crate::replication::subscriber::Launcher;
+pub(crate) use crate::settings::set::{node_text, option_text};
+pub(crate) use crate::statement::plan_cache::statement::Statement;
 pub use backend::{Backend, Interrupt, SUPERUSER_RESERVED_CONNECTIONS, SharedState};
 use clearance::Reveals;
-pub(crate) use exported::Export;
 pub(crate) use functions::functions;
 pub(crate) use identity::StoredFor;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::panics::Panic;
 use ledgerline_value::{SqlError, datetime, state as code};
-pub(crate) use monitor::TreeEvent;
-pub use monitor::{Blocker, Overview, TableSize, TopStatement, Waiter};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
 pub use output::{Clearance, Formats, Output, Tag};
-use plan_cache::statement::Statement;
 pub use refusal::Message;
 pub(crate) use refusal::is_refusal;
-pub use replication::SlotUpkeep;
 pub(crate) use run::run_utility;
-pub(crate) use set::{node_text, option_text};
 pub use state::{Scope, State};
 pub(crate) use stream::{Stream, check_held_bytes};
-pub use subscriber::Launcher;
 pub use transaction::Block;
 pub(crate) use transaction::Savepoint;
-pub use transaction_ids::HorizonUpkeep;
-pub(crate) use transaction_ids::OpenId;
 pub(crate) use views::relations;
 
 use crate::Context;
@@ -79,7 +69,7 @@ const MAX_PREFETCHED_STATEMENTS: usize = 4;
 /// rest belongs to the protocol, and is here.
 pub struct Session {
     pub(crate) cx: Context,
-    block: Block,
+    pub(crate) block: Block,
     refusals: refusal::Refusals,
     /// The client's open savepoints, outermost first.
     savepoints: Vec<transaction::NamedSavepoint>,
@@ -95,9 +85,9 @@ pub struct Session {
     /// therefore covers.
     revealed_catalog: u64,
     /// The statement at hand, which errors' positions point into.
-    text: Option<Arc<str>>,
+    pub(crate) text: Option<Arc<str>>,
     /// Whether a statement has begun since the last ReadyForQuery.
-    is_active: bool,
+    pub(crate) is_active: bool,
     /// What cut short this request's wait for the writer, on a replica.
     wait_ended_by: Option<Interrupt>,
     reported: login::Reported,
@@ -224,7 +214,7 @@ impl Session {
 
     /// The start of the statement at hand, for the log.
     pub fn statement_excerpt(&self) -> String {
-        monitor::for_log(self.text.as_deref().unwrap_or_default())
+        crate::monitor::for_log(self.text.as_deref().unwrap_or_default())
     }
 
     /// Handles a request's error: rolls back to the innermost savepoint, or the whole transaction,
@@ -270,7 +260,7 @@ impl Session {
     }
 
     #[inline]
-    fn start_request(&mut self) {
+    pub(crate) fn start_request(&mut self) {
         self.cx.env.statement_time = datetime::now();
     }
 

@@ -20,7 +20,7 @@ pub struct Notice {
 
 impl Severity {
     /// The least that a value of `client_min_messages` lets through.
-    pub(super) fn from_level(level: &str) -> Severity {
+    pub(crate) fn from_level(level: &str) -> Severity {
         match level {
             "error" => Severity::Info,
             "warning" => Severity::Warning,

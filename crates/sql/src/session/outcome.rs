@@ -25,7 +25,7 @@ const GRACE_AFTER_COMMIT: Duration = Duration::from_millis(100);
 const RETRY_CLASSES: [&str; 5] = ["40", "53", "57", "58", "72"];
 
 #[derive(Default)]
-pub(super) struct Request {
+pub(crate) struct Request {
     stage: Stage,
     /// The engine has a commit, and may already have given it its place.
     is_ordering: bool,
@@ -168,7 +168,7 @@ impl Backend {
 
     /// Whether the request has ordered a commit, or may have.
     #[inline]
-    pub(super) fn has_committed(&self) -> bool {
+    pub(crate) fn has_committed(&self) -> bool {
         let request = self.request.lock();
         request.is_ordering || request.stage >= Stage::Committed
     }
@@ -212,7 +212,7 @@ impl Backend {
     }
 }
 
-pub(super) fn unknown_outcome(cause: &SqlError) -> SqlError {
+pub(crate) fn unknown_outcome(cause: &SqlError) -> SqlError {
     let is_wrapped = cause.state == state::TRANSACTION_RESOLUTION_UNKNOWN;
     let detail = cause.detail.as_ref().filter(|_| is_wrapped).unwrap_or(&cause.message);
     error!(TRANSACTION_RESOLUTION_UNKNOWN, "the transaction may or may not have committed")

@@ -77,7 +77,7 @@ impl Formats {
         self.0.get(index).or(self.0.first()).is_some_and(|binary| *binary)
     }
 
-    pub(super) fn suits(&self, count: usize) -> bool {
+    pub(crate) fn suits(&self, count: usize) -> bool {
         self.0.len() <= 1 || self.0.len() == count
     }
 }
@@ -95,7 +95,7 @@ pub(crate) fn verb(command: Command) -> &'static str {
 }
 
 impl Tag {
-    pub(super) fn of(command: Command, count: u64) -> Tag {
+    pub(crate) fn of(command: Command, count: u64) -> Tag {
         match command {
             Command::Explain => Tag::Plain("EXPLAIN"),
             Command::Insert => Tag::Counted("INSERT 0", count),

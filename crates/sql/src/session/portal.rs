@@ -9,15 +9,15 @@ use ledgerline_planner::ResultColumn;
 use ledgerline_value::{Result, Value, bail, error};
 use rustc_hash::FxHashMap;
 
-use super::plan_cache::statement::Kind;
 use super::{Formats, Scope, Statement, Stream};
 use crate::Context;
+use crate::statement::plan_cache::statement::Kind;
 
 /// Bounds a connection's named portals, each of which may hold a snapshot and a query's memory.
 const MAX_PORTALS: usize = 1000;
 
 #[derive(Default)]
-pub(super) struct Portal {
+pub(crate) struct Portal {
     /// `None` once closed.
     pub statement: Option<Arc<Statement>>,
     pub params: Vec<Value>,
@@ -43,7 +43,7 @@ pub(super) struct Portal {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Progress {
+pub(crate) enum Progress {
     #[default]
     Ready,
     /// Its rows are in the stream.
@@ -54,7 +54,7 @@ pub(super) enum Progress {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Cursor {
+pub(crate) struct Cursor {
     pub hold: bool,
     pub scroll: bool,
     pub no_scroll: bool,
@@ -69,7 +69,7 @@ pub(super) struct Cursor {
 /// A session's portals. One is taken out while it runs, so that it can borrow the session, and is
 /// put back after.
 #[derive(Default)]
-pub(super) struct Portals {
+pub(crate) struct Portals {
     /// Stays allocated when closed, with its buffers.
     unnamed: Option<Box<Portal>>,
     named: FxHashMap<String, Box<Portal>>,

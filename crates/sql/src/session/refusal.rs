@@ -6,8 +6,8 @@
 
 use ledgerline_value::{Result, SqlError, bail, state};
 
-use super::plan_cache::statement::Kind;
 use super::{Block, Session, Statement, verbs};
+use crate::statement::plan_cache::statement::Kind;
 
 /// A client's message that says what is to be run.
 #[derive(Clone, Copy)]
@@ -18,7 +18,7 @@ pub enum Message<'a> {
 }
 
 #[derive(Default)]
-pub(super) struct Refusals {
+pub(crate) struct Refusals {
     /// Whether this request's latest transaction command, run or not, leaves a block open.
     pub wants_block: bool,
     /// The name under which this request would have prepared a statement that ends a block.

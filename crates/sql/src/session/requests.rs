@@ -13,19 +13,19 @@ use ledgerline_planner::ResultColumn;
 use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
 
-use super::monitor::Label;
-use super::plan_cache::statement::{Kind, ends_failure};
-use super::plan_cache::template::{Occurrence, Template};
 use super::portal::Progress;
 use super::timeout::Deadline;
 use super::{Block, Formats, Output, Session, Statement, Tag};
+use crate::monitor::Label;
+use crate::statement::plan_cache::statement::{Kind, ends_failure};
+use crate::statement::plan_cache::template::{Occurrence, Template};
 
 /// Bounds a connection's memory. Drivers keep a few hundred.
 const MAX_PREPARED: usize = 10_000;
 /// The unnamed portal is not worth a charge while its parameters take less than this.
 const FREE_PARAMETER_BYTES: usize = 64 << 10;
 
-pub(super) struct Prepared {
+pub(crate) struct Prepared {
     pub statement: Arc<Statement>,
     /// Whether it was made by `PREPARE`, and not by a Parse message.
     pub from_sql: bool,
@@ -254,7 +254,7 @@ impl Session {
         }
     }
 
-    pub(super) async fn compile(
+    pub(crate) async fn compile(
         &mut self,
         (text, range): (Arc<str>, Range<usize>),
         is_whole: bool,
@@ -299,7 +299,7 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn prepared(&self, name: &str) -> Result<&Arc<Statement>> {
+    pub(crate) fn prepared(&self, name: &str) -> Result<&Arc<Statement>> {
         match self.cx.session.prepared.get(name) {
             Some(prepared) => Ok(&prepared.statement),
             None if name.is_empty() => {
@@ -536,7 +536,7 @@ impl Session {
 
     /// Opens a transaction for the statement if none is open, unless the block has failed.
     #[inline]
-    pub(super) fn enter(&mut self, text: &Arc<str>, node: Option<&NodeEnum>) -> Result<()> {
+    pub(crate) fn enter(&mut self, text: &Arc<str>, node: Option<&NodeEnum>) -> Result<()> {
         if self.backend().has_committed() {
             self.backend().forget_put_off_timeout();
             if !belongs_to_commit(node) {

@@ -9,10 +9,10 @@ use ledgerline_value::{Coercion, NO_TYPMOD, Result, SqlError, Type, bail, error}
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DiscardMode, ExecuteStmt, ExplainStmt, PrepareStmt};
 
-use super::plan_cache::statement::{Kind, inner};
 use super::portal::{Portal, Progress};
 use super::{Formats, Output, Reveals, Session, Statement, Stream, Tag};
-use crate::scalar::Scalar;
+use crate::statement::plan_cache::statement::{Kind, inner};
+use crate::statement::scalar::Scalar;
 use crate::statement::{Arguments, explain, resolve_type};
 use crate::{Context, ddl, routine};
 
@@ -20,7 +20,7 @@ impl Session {
     /// Starts the portal's statement if it is new, and writes up to `max_rows` of its rows to
     /// `out`. With `describes`, as in the simple protocol, the columns' description is written
     /// first.
-    pub(super) async fn run(
+    pub(crate) async fn run(
         &mut self,
         portal: &mut Portal,
         max_rows: usize,
@@ -326,7 +326,7 @@ impl Session {
             .as_deref()
             .is_some_and(|told| Some(oids(told)) != statement.columns().map(oids))
         {
-            return Err(super::plan_cache::statement::changed_result_type());
+            return Err(crate::statement::plan_cache::statement::changed_result_type());
         }
         portal.statement = Some(statement);
         portal.params = params;
@@ -377,7 +377,9 @@ impl Session {
             return None;
         }
         let columns = match statement.node.as_deref()? {
-            NodeEnum::VariableShowStmt(show) => return Some(super::set::show_columns(&show.name)),
+            NodeEnum::VariableShowStmt(show) => {
+                return Some(crate::settings::set::show_columns(&show.name));
+            }
             NodeEnum::ExecuteStmt(execute) => self.prepared(&execute.name).ok()?.columns(),
             NodeEnum::ExplainStmt(request) => {
                 return Some(vec![explain::Options::of(request).ok()?.column()]);
@@ -452,7 +454,7 @@ pub(crate) fn run_utility<'a>(
         if let Some(name) = exclusive.filter(|_| !may_commit) {
             bail!(ACTIVE_SQL_TRANSACTION, "{name} cannot run inside a transaction block");
         }
-        super::monitor::log_nested_change_of_rights(cx, node);
+        crate::monitor::log_nested_change_of_rights(cx, node);
         let tag = ddl::execute(cx, node, arguments).await;
         cx.resolve_path();
         // As in PostgreSQL, the rest of a pipeline must neither undo it nor run in its transaction.

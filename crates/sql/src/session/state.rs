@@ -9,13 +9,13 @@ use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::notify::{Listener, Pending};
 use super::portal::Portals;
 use super::requests::Prepared;
-use super::settings::{Modes, Settings};
 use super::{Backend, Clearance, Notice, Severity, SharedState};
 use crate::Context;
+use crate::notify::{Listener, Pending};
 use crate::routine::Buffers;
+use crate::settings::{Modes, Settings};
 
 /// Bounds the notices that one statement can pile up before the client is sent any.
 const MAX_NOTICE_BYTES: usize = 16 << 20;
@@ -34,13 +34,13 @@ pub struct State {
     /// The lap of each role that it has acted as. It may return to any of them without looking it up.
     pub(super) roles_taken: FxHashMap<Oid, u32>,
     /// The roles that the log says it has taken.
-    pub(super) roles_logged: FxHashSet<Oid>,
-    pub(super) tally: super::monitor::Tally,
+    pub(crate) roles_logged: FxHashSet<Oid>,
+    pub(crate) tally: crate::monitor::Tally,
     /// The owner of the `SECURITY DEFINER` function that is running, or of the table whose code is.
     /// Change it only by [`Context::set_definer`].
-    pub(super) definer: Option<Oid>,
+    pub(crate) definer: Option<Oid>,
     /// Set inside [`Context::as_owner`], however many functions deep.
-    pub(super) restricted: bool,
+    pub(crate) restricted: bool,
     /// See [`Context::role_behind_key_action`].
     pub(super) behind_key_action: Option<Oid>,
     /// True between `BEGIN` and its end, and in a query string of several statements.
@@ -50,7 +50,7 @@ pub struct State {
     pub(super) notice_memory: Charge,
     /// The memory charged for what the transaction has added to the catalog.
     pub(crate) catalog_memory: Charge,
-    pub(super) in_transaction: bool,
+    pub(crate) in_transaction: bool,
     /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
     pub(crate) has_queried: bool,
     /// Whether the client has a savepoint open.
@@ -68,24 +68,24 @@ pub struct State {
     /// For the last commit whose reply the connection has taken, and may not have looked at yet.
     pub(super) handed_over: Ticket,
     /// What earlier replies have waited on, or still do while a pipelining client's requests run.
-    pub(super) earlier_replies: Ticket,
+    pub(crate) earlier_replies: Ticket,
     /// Whether the client's present statement may have changed more than rows, locks and sequences.
     pub(super) had_side_effects: bool,
     /// Whether `ON CONFLICT` has skipped a row in the client's present statement.
     pub(super) has_skipped_row: bool,
     /// Whether its node was the writer at the login or at the end of any request.
-    pub(super) has_seen_writer: bool,
+    pub(crate) has_seen_writer: bool,
     /// The version of `settings` that [`Context::apply_settings`] last put into effect.
-    pub(super) applied_settings: u64,
+    pub(crate) applied_settings: u64,
     /// A keyed hash of the role, the search path and the time zone.
     naming: u64,
-    pub(super) prepared: FxHashMap<String, Prepared>,
-    pub(super) portals: Portals,
+    pub(crate) prepared: FxHashMap<String, Prepared>,
+    pub(crate) portals: Portals,
     pub(crate) moments: ledgerline_planner::moment::Moments,
     /// What the transaction has asked of `LISTEN`, `UNLISTEN` and `NOTIFY`.
-    pub(super) pending_notify: Option<Box<Pending>>,
-    pub(super) listener: Option<Box<Listener>>,
-    pub(super) replication: super::replication::Replication,
+    pub(crate) pending_notify: Option<Box<Pending>>,
+    pub(crate) listener: Option<Box<Listener>>,
+    pub(crate) replication: crate::replication::Replication,
     /// Set once the session has made a temporary object.
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
     /// How many calls of routines are in progress. It is 0 in a client's own statement.
@@ -109,7 +109,7 @@ pub struct Scope {
 
 impl Scope {
     /// Whether it has the session's present settings, whatever has become of the catalog.
-    pub(super) fn names_as(&self, cx: &Context) -> bool {
+    pub(crate) fn names_as(&self, cx: &Context) -> bool {
         self.naming == cx.session.naming
     }
 }
@@ -157,7 +157,7 @@ impl Context {
 }
 
 impl State {
-    pub(super) fn new(node: Arc<SharedState>, backend: Arc<Backend>) -> State {
+    pub(crate) fn new(node: Arc<SharedState>, backend: Arc<Backend>) -> State {
         let settings = Settings::new(backend.client.account().charge());
         State {
             notice_memory: backend.client.account().charge(),

@@ -7,9 +7,9 @@ use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{Result, Value, error};
 
-use super::replication::Delivery;
 use crate::Context;
 use crate::exec::modify::InUse;
+use crate::replication::Delivery;
 use crate::statement::{Outcome, Plan, Portal, execute, execute_failing_late};
 
 /// Bounds a result that must be held whole: a set-returning function's, or a held cursor's.

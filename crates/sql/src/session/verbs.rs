@@ -2,7 +2,7 @@
 //!
 //! This is asked of requests that are refused, so it neither parses nor allocates.
 
-use super::plan_cache::shape::{continues_word, skip_blank, skip_quoted};
+use crate::statement::plan_cache::shape::{continues_word, skip_blank, skip_quoted};
 
 /// Whether a transaction block is open after the string has run. `None` if it leaves that as it was.
 pub(super) fn leaves_block_open(text: &str) -> Option<bool> {

@@ -3,9 +3,11 @@
 use ledgerline_catalog::predefined::READ_ALL_STATS;
 use ledgerline_value::{ObjectNames, Type, Value};
 
-use super::settings::table::{self, DEFINITIONS, Definition, Kind};
-use super::{Backend, monitor};
+use super::Backend;
 use crate::Context;
+use crate::monitor;
+use crate::settings::table;
+use crate::settings::table::{DEFINITIONS, Definition, Kind};
 use crate::system_object::{SystemRelation, row};
 
 pub(crate) fn relations() -> Vec<SystemRelation> {

@@ -1,5 +1,5 @@
 //! Keeping statements off the indexes that release 0.2.0 may have computed otherwise, until the writer
-//! has compared them with their tables (`ddl/outdated_indexes.rs`).
+//! has compared them with their tables (`ddl/upgrades/outdated_indexes.rs`).
 //!
 //! A query is planned without such an index. If it is unique, a write waits, since it would miss duplicates.
 
@@ -13,7 +13,7 @@ use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, error};
 
 use crate::Context;
-use crate::ddl::outdated_indexes::{REBUILD_LOCK, may_be_suspect, suspects};
+use crate::ddl::upgrades::outdated_indexes::{REBUILD_LOCK, may_be_suspect, suspects};
 
 const POLL: Duration = Duration::from_millis(10);
 /// No search for deadlocks sees this wait, and the rebuild may wait for one who waits for the waiter.

@@ -2,8 +2,10 @@
 
 mod doubted_indexes;
 pub(crate) mod explain;
+pub(crate) mod plan_cache;
 mod prefetch;
 mod run;
+pub(crate) mod scalar;
 mod tuning;
 
 use std::sync::Arc;

@@ -21,7 +21,7 @@ use self::report::{Kind, Problem};
 pub(crate) use self::steps::Carried;
 use self::steps::{Position, advance};
 use crate::Context;
-use crate::ddl::meaning::bad_definitions;
+use crate::ddl::definition::meaning::bad_definitions;
 use crate::system_object::{Function, builtins, row};
 
 /// How many rows or entries `ledgerline_verify` takes at a time, and the most that a step may.

@@ -13,9 +13,9 @@ use std::sync::Arc;
 
 use ledgerline_host::{Disk, File, Host};
 use ledgerline_log::Epoch;
-use ledgerline_protocol::doubt::Reach;
 use ledgerline_protocol::message::{Assign, Boot};
-use ledgerline_protocol::rollback::Revision;
+use ledgerline_protocol::trust::doubt::Reach;
+use ledgerline_protocol::trust::rollback::Revision;
 use ledgerline_protocol::{Generation, History, JournalPosition, codec};
 use serde::{Deserialize, Serialize};
 

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use ledgerline_host::{Inbox, Link};
-use ledgerline_protocol::confirmation::Echo;
 use ledgerline_protocol::message::{ReadPage, Reply, ReplyBody, Request, RequestBody};
+use ledgerline_protocol::reads::confirmation::Echo;
 use ledgerline_protocol::{BootNumber, View, codec};
 use parking_lot::Mutex;
 

@@ -8,11 +8,11 @@ use std::time::Duration;
 use ledgerline_host::Link;
 use ledgerline_log::{Epoch, Lsn, Slices};
 use ledgerline_protocol::archiving::{ArchiveOrder, ArchiveTask};
-use ledgerline_protocol::failover::STALL_NOTICE_LIFE;
 use ledgerline_protocol::message::{
     Append, Assign, CatchUp, Description, Progress, ReplyBody, Request, RequestBody,
 };
-use ledgerline_protocol::rollback::LostCommits;
+use ledgerline_protocol::recovery::failover::STALL_NOTICE_LIFE;
+use ledgerline_protocol::trust::rollback::LostCommits;
 use ledgerline_protocol::{DurablePoint, Generation, History};
 
 use super::intake::Taken;

@@ -20,8 +20,8 @@ use ledgerline_meta as meta;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState, boots_before,
 };
-use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use ledgerline_protocol::trust::disk::{Contents, Flaw, Found, Verdict};
+use ledgerline_protocol::trust::rollback::{LostCommits, OldMetadata};
 use ledgerline_protocol::trust::{disk, name};
 use ledgerline_protocol::{BootNumber, History, NodeId};
 use parking_lot::Mutex;

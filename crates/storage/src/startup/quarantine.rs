@@ -11,8 +11,8 @@ use ledgerline_host::{Backoff, Host};
 use ledgerline_meta as meta;
 use ledgerline_protocol::History;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
-use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use ledgerline_protocol::trust::dispute::{Dispute, Ruling, Sides};
+use ledgerline_protocol::trust::rollback::{LostCommits, OldMetadata};
 
 use crate::canvass::Canvass;
 

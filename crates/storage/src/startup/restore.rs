@@ -16,7 +16,7 @@ use ledgerline_host::Priority;
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::History;
-use ledgerline_protocol::assignment::Assignments;
+use ledgerline_protocol::fleet::assignment::Assignments;
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::origin::{
     FETCHED_PREFIX, Fetched, Origin, RESTORE_KEY, RestorePlan, Standing,

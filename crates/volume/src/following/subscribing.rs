@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use ledgerline_host::Link;
-use ledgerline_protocol::confirmation::Answer;
-use ledgerline_protocol::feed::Notice;
+use ledgerline_protocol::reads::confirmation::Answer;
+use ledgerline_protocol::reads::feed::Notice;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::port::{Load, Log, Room, Tails};
 use ledgerline_log::{Lsn, ReadPoint, Record};
-use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::commit::batching::Batch;
 use ledgerline_protocol::{Geometry, History};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;

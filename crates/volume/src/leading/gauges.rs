@@ -2,7 +2,7 @@
 
 use ledgerline_host::{Counter, Gauge, Histogram, Metrics, Stage};
 use ledgerline_log::Epoch;
-use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::commit::batching::Batch;
 use ledgerline_protocol::layout::COPIES;
 use ledgerline_protocol::status::{ArchiveStatus, FleetStatus, OldestSnapshot, ReplicaStatus};
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use ledgerline_host::{Instant, Link};
 use ledgerline_protocol::codec;
-use ledgerline_protocol::feed::{Notice, Probe};
-use ledgerline_protocol::lease::LEASE;
+use ledgerline_protocol::reads::feed::{Notice, Probe};
+use ledgerline_protocol::reads::lease::LEASE;
 use tokio::sync::oneshot;
 
 use super::{Flow, Input, LeaderDriver};

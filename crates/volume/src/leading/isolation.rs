@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::feed::Probe;
 use ledgerline_protocol::leader::TICK;
+use ledgerline_protocol::reads::feed::Probe;
 
 /// A writer that has heard from neither storage nor the metadata store for this long is about to
 /// have a successor, if any node can become one, and nobody will be able to tell it so.

@@ -1,7 +1,7 @@
 //! Which read points the writer has storage keep, and what they cost (R6).
 
 use ledgerline_host::Instant;
-use ledgerline_protocol::retention::Held;
+use ledgerline_protocol::reads::retention::Held;
 use ledgerline_protocol::status::OldestSnapshot;
 
 use super::LeaderDriver;

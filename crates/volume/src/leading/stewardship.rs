@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_protocol::layout::READ_QUORUM;
 use ledgerline_protocol::metadata::VolumeState;
-use ledgerline_protocol::rebuild;
+use ledgerline_protocol::recovery::rebuild;
 use tokio::sync::oneshot;
 
 use super::{Input, LeaderDriver};

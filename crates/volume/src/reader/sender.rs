@@ -13,9 +13,9 @@ use bytes::Bytes;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::page::KeyHash;
 use ledgerline_protocol::NodeId;
-use ledgerline_protocol::feed::Map;
 use ledgerline_protocol::message::{ReadPage, RequestBody};
 use ledgerline_protocol::reads::Actions;
+use ledgerline_protocol::reads::feed::Map;
 
 use super::{Reader, encode_request};
 

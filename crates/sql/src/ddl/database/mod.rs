@@ -23,7 +23,7 @@ use super::drop;
 use super::syntax::{apply_setting, required};
 use crate::Context;
 use crate::session::Interrupt;
-use crate::session::settings::table::SLOT_BOUND;
+use crate::settings::table::SLOT_BOUND;
 
 /// Every database's catalog holds all the databases, so memory grows with the square of this.
 const MAX_DATABASES: usize = 1000;

@@ -11,7 +11,7 @@ use ledgerline_engine::{Direction, TreeId};
 use ledgerline_value::{Result, error};
 
 use crate::Context;
-use crate::ddl::rewrite;
+use crate::ddl::table::rewrite;
 
 /// Nobody else may be in `template`.
 pub(super) async fn copy(cx: &mut Context, template: DatabaseId, new: DatabaseId) -> Result<()> {

@@ -17,7 +17,7 @@ use super::row::{
 };
 use super::{InUse, Writing, foreign_key, violation};
 use crate::Context;
-use crate::exec::foresight::foresee_insert;
+use crate::exec::scan::foresight::foresee_insert;
 use crate::exec::spill::append_record;
 use crate::exec::{BATCH_ROWS, Run, RunState};
 use crate::parallel::{Pass, Visit, Visitor};

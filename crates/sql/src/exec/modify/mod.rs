@@ -3,35 +3,30 @@
 
 mod after;
 mod arbiters;
-mod backfill;
-mod build;
 mod bulk;
 mod capture;
 mod deferred;
-mod entry_sums;
-mod faults;
 pub mod foreign_key;
-mod gin;
 mod in_use;
-mod old_entry;
+pub(crate) mod index;
 mod policy;
 mod replicated;
 mod row;
 mod violation;
 
+pub use self::index::backfill::Backfill;
+pub use self::index::build::{build_index, index_needs_session, move_rows, prefill_index};
+pub use self::index::entry_sums::EntrySums;
+pub use self::index::faults::Faults;
+pub use self::index::old_entry::EntriesByRow;
 pub use after::AfterQueue;
-pub use backfill::Backfill;
-pub use build::{build_index, index_needs_session, move_rows, prefill_index};
 pub use bulk::{
     RowEncoder, TableReader, TableWriter, confirm_unreferenced, spill_load, validate_foreign_key,
 };
 pub use capture::record_truncation;
 pub use deferred::{Deferred, DeferredMark};
-pub use entry_sums::EntrySums;
-pub use faults::Faults;
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
-pub use old_entry::EntriesByRow;
 pub use policy::{Checked, check_policies};
 pub use replicated::ReplicatedTable;
 pub use row::{

@@ -15,7 +15,7 @@ use super::row::{
     Entry, Writing, delete_row, index_entry, insert_row, prepare_row, route, update_row,
 };
 use crate::Context;
-use crate::exec::foresight::foresee_insert;
+use crate::exec::scan::foresight::foresee_insert;
 use crate::exec::{Run, RunState};
 
 /// A table's rules, compiled for the columns that the source sends. The caller holds the table's lock.

@@ -19,11 +19,12 @@ use ledgerline_value::{Result, SqlError, Value};
 use super::arbiters::Upsert;
 use super::capture::record_row;
 use super::foreign_key::{self, Obligation};
-use super::old_entry::{possible_entry, stored_entry};
-use super::{AfterQueue, Checked, check_policies, gin, violation};
+use super::index::gin;
+use super::index::old_entry::{possible_entry, stored_entry};
+use super::{AfterQueue, Checked, check_policies, violation};
 use crate::exec::Run;
-use crate::exec::authorship::Author;
-use crate::exec::foresight::foresee_dependents;
+use crate::exec::scan::foresight::foresee_dependents;
+use crate::exec::write::authorship::Author;
 use crate::routine;
 use crate::session::TreeEvent;
 

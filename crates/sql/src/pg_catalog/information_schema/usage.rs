@@ -8,7 +8,7 @@ use ledgerline_value::Result;
 use super::routines::{both_names, specific_name};
 use super::{expand, is_table_or_view, name, owns, table_name, view};
 use crate::Context;
-use crate::ddl::bound_body::columns_read;
+use crate::ddl::definition::bound_body::columns_read;
 use crate::pg_catalog::constraints::{self, Kind};
 use crate::system_object::relation::Row;
 use crate::system_object::{SystemRelation, row};

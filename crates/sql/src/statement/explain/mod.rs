@@ -22,7 +22,7 @@ use self::report::Report;
 use super::{Plan, compile_finding};
 use crate::Context;
 use crate::exec::{Run, Spool, add_cost};
-use crate::session::settings::table::DEFINITIONS;
+use crate::settings::table::DEFINITIONS;
 
 pub(super) struct Request {
     options: Options,

@@ -1,0 +1,262 @@
+//! Reaching a large fleet with a few messages, through nodes that relay for their lane.
+//!
+//! Nothing here bears on safety: a relay passes frames on unread, and cannot make an
+//! acknowledgment. A bad route costs time, and the writer then resends directly.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::Instant;
+use rustc_hash::FxHashMap;
+
+use crate::fleet::placement::scramble;
+use crate::fleet::roster::Roster;
+use crate::message::{Branch, Request, RequestBody};
+use crate::{Layout, NodeId, View, codec};
+
+/// The most nodes that [`FanOut::Auto`] sends to directly; see `journal/fan-out.md`.
+pub(crate) const DIRECT_UP_TO_NODES: usize = 24;
+/// The most nodes that one relay sends to itself. A larger lane is shared among several relays, and a
+/// share that is still larger gets a second level of them, for what goes to many of its nodes.
+const FLAT_UP_TO_NODES: usize = 20;
+/// Bounds a lane's relays. With this many, a batch costs the writer no more messages than a fleet
+/// that it sends to directly.
+const MAX_RELAYS_PER_LANE: usize = 3;
+/// The duty passes round this many nodes of a branch, so that their connections stay warm.
+const CANDIDATES: usize = 3;
+/// A node that its relays have brought nothing from for this long is tried directly as well.
+const REACHED_WITHIN: Duration = Duration::from_millis(300);
+/// To a leader that is slow to read, every node looks unreached. Were all then sent to directly,
+/// their answers would keep it so. Nodes therefore take turns, about this many at a time.
+const BYPASSED_AT_ONCE: usize = 50;
+const BYPASS_TURN: Duration = Duration::from_millis(250);
+/// For how long a node's slices are sent directly, once its relays have failed to bring them.
+const DETOUR_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FanOut {
+    #[default]
+    Auto,
+    /// As `Auto`, with another bound on the nodes that are sent to directly.
+    RelaysAbove(usize),
+    Direct,
+    Relays,
+}
+
+impl FanOut {
+    /// Whether so many nodes are better reached through relays.
+    pub fn relays_to(self, nodes: usize) -> bool {
+        match self {
+            Self::Auto => nodes > DIRECT_UP_TO_NODES,
+            Self::RelaysAbove(most) => nodes > most,
+            Self::Direct => false,
+            Self::Relays => true,
+        }
+    }
+}
+
+/// An encoded request for each of some nodes.
+pub type Frames = FxHashMap<NodeId, Bytes>;
+
+/// Nodes that are reached through one of their own number.
+#[derive(Clone, Debug)]
+struct Tree {
+    nodes: Vec<NodeId>,
+    /// Indexes of subtrees that share `nodes` out, or none if the relay sends to each node itself.
+    subtrees: Vec<usize>,
+    parent: Option<usize>,
+    relay: NodeId,
+    turn: usize,
+    /// Since when nothing has come back through the relay, although something went out.
+    waiting_since: Option<Instant>,
+    /// The same for the other nodes alone. The relay's own answers do not show that it reaches them.
+    unproven_since: Option<Instant>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Relays {
+    trees: Vec<Tree>,
+    /// The smallest tree that holds each node, and when the node last answered through it.
+    leaves: FxHashMap<NodeId, (usize, Instant)>,
+    /// The nodes whose slices are sent directly, and since when. There are at most [`BYPASSED_AT_ONCE`].
+    detours: BTreeMap<NodeId, Instant>,
+}
+
+impl Relays {
+    /// Arranges the fleet into trees of relays, or returns `None` if it is better sent to directly.
+    pub fn plan(now: Instant, fan_out: FanOut, layout: &Layout) -> Option<Self> {
+        if !fan_out.relays_to(layout.nodes.len()) {
+            return None;
+        }
+        let mut lanes: BTreeMap<(&str, u8), Vec<NodeId>> = BTreeMap::new();
+        for (&id, node) in &layout.nodes {
+            lanes.entry((&node.zone, node.lane)).or_default().push(id);
+        }
+        let mut relays = Self::default();
+        for nodes in lanes.values().flat_map(|lane| shares(lane)) {
+            let root = relays.add(now, nodes, None);
+            if nodes.len() > FLAT_UP_TO_NODES {
+                // Reversed, so that the lane's relay is not also a branch's.
+                for chunk in nodes.chunks(nodes.len().isqrt() + 1) {
+                    let subtree = relays.add(
+                        now,
+                        &chunk.iter().rev().copied().collect::<Vec<_>>(),
+                        Some(root),
+                    );
+                    relays.trees[root].subtrees.push(subtree);
+                }
+            }
+        }
+        Some(relays)
+    }
+
+    fn add(&mut self, now: Instant, nodes: &[NodeId], parent: Option<usize>) -> usize {
+        let index = self.trees.len();
+        self.leaves.extend(nodes.iter().map(|&node| (node, (index, now))));
+        let (nodes, relay) = (nodes.to_vec(), nodes[0]);
+        self.trees.push(Tree {
+            nodes,
+            subtrees: Vec::new(),
+            parent,
+            relay,
+            turn: 0,
+            waiting_since: None,
+            unproven_since: None,
+        });
+        index
+    }
+
+    /// Notes that a reply of `node` came back through its relays, so they work.
+    pub fn handle_relayed(&mut self, now: Instant, node: NodeId) {
+        let Some((leaf, reached)) = self.leaves.get_mut(&node) else { return };
+        *reached = now;
+        let mut next = Some(*leaf);
+        while let Some(index) = next {
+            let tree = &mut self.trees[index];
+            tree.waiting_since = None;
+            if tree.relay != node {
+                tree.unproven_since = None;
+            }
+            next = tree.parent;
+        }
+    }
+
+    /// Notes that slices have failed to reach `node`. If its route is to blame, the next go by the other.
+    pub fn change_route(&mut self, now: Instant, node: NodeId, patience: Duration) {
+        let is_reached = self.leaves.get(&node).is_some_and(|it| now.since(it.1) < patience);
+        match self.detours.get(&node) {
+            Some(&since) if is_reached && now.since(since) > patience => {
+                self.detours.remove(&node);
+            }
+            None if self.is_behind_its_relay(node, patience)
+                && self.detours.len() < BYPASSED_AT_ONCE =>
+            {
+                self.detours.insert(node, now);
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether one of the node's relays has answered for `patience` without it. To a leader that is slow
+    /// to read, they are late together, and sending to each directly would only slow it more.
+    fn is_behind_its_relay(&self, node: NodeId, patience: Duration) -> bool {
+        let Some(&(leaf, reached)) = self.leaves.get(&node) else { return false };
+        std::iter::successors(Some(leaf), |&index| self.trees[index].parent)
+            .any(|index| self.leaves[&self.trees[index].relay].1.since(reached) > patience)
+    }
+
+    /// The nodes whose slices are to be sent directly.
+    pub fn detoured(&self) -> impl Iterator<Item = NodeId> {
+        self.detours.keys().copied()
+    }
+
+    /// Replaces each relay that has brought nothing back for `patience`, or nothing of others who answer.
+    pub fn replace_slow(&mut self, now: Instant, patience: Duration, roster: &Roster) {
+        self.detours.retain(|_, since| now.since(*since) < DETOUR_FOR);
+        for tree in &mut self.trees {
+            let is_heard =
+                |&node: &NodeId| node != tree.relay && roster.has_just_answered(now, node);
+            let is_cut_off = tree.unproven_since.is_some_and(|since| {
+                now.since(since) > REACHED_WITHIN + patience && tree.nodes.iter().any(is_heard)
+            });
+            if is_cut_off || tree.waiting_since.is_some_and(|since| now.since(since) > patience) {
+                let others = tree
+                    .nodes
+                    .iter()
+                    .filter(|&&node| node != tree.relay && roster.answers(now, node));
+                let candidates: Vec<NodeId> = others.take(CANDIDATES - 1).copied().collect();
+                tree.turn += 1;
+                (tree.waiting_since, tree.unproven_since) = (None, None);
+                // With no node of the tree heard from, any is as likely to work as another.
+                let choice = if candidates.is_empty() { &tree.nodes } else { &candidates };
+                let relay = choice[tree.turn % choice.len()];
+                tracing::debug!(from = ?tree.relay, to = ?relay, "routing around a slow relay");
+                tree.relay = relay;
+            }
+        }
+    }
+
+    /// Whether to send to the node directly: its relays have failed it, or bring nothing from it and it is its turn.
+    pub fn should_bypass(&self, now: Instant, node: NodeId) -> bool {
+        let turns = self.leaves.len().div_ceil(BYPASSED_AT_ONCE).max(1) as u64;
+        let turn = now.as_nanos() / BYPASS_TURN.as_nanos() as u64;
+        self.leaves.get(&node).is_none_or(|&(_, reached)| now.since(reached) >= REACHED_WITHIN)
+            && scramble(node, 0) % turns == turn % turns
+            || self.detours.contains_key(&node)
+    }
+
+    /// Packs one frame for each of many nodes into one for each first relay. `expecting` is when they
+    /// were sent, if they will be answered.
+    pub fn route(
+        &mut self,
+        layout: &Layout,
+        mut frames: Frames,
+        expecting: Option<Instant>,
+    ) -> Vec<(NodeId, Bytes)> {
+        let roots: Vec<usize> =
+            (0..self.trees.len()).filter(|&index| self.trees[index].parent.is_none()).collect();
+        roots
+            .into_iter()
+            .filter_map(|root| self.pack(layout, root, &mut frames, expecting))
+            .collect()
+    }
+
+    fn pack(
+        &mut self,
+        layout: &Layout,
+        index: usize,
+        frames: &mut Frames,
+        expecting: Option<Instant>,
+    ) -> Option<(NodeId, Bytes)> {
+        let tree = &self.trees[index];
+        let recipients = || tree.nodes.iter().filter(|node| frames.contains_key(node)).count();
+        let is_flat = tree.subtrees.is_empty() || recipients() <= tree.subtrees.len();
+        let parts: Vec<(NodeId, Bytes)> = if is_flat {
+            tree.nodes.iter().filter_map(|node| frames.remove_entry(node)).collect()
+        } else {
+            let subtrees = tree.subtrees.clone().into_iter();
+            subtrees.filter_map(|subtree| self.pack(layout, subtree, frames, expecting)).collect()
+        };
+        if parts.is_empty() {
+            return None;
+        }
+        let tree = &mut self.trees[index];
+        tree.waiting_since = tree.waiting_since.or(expecting);
+        if parts.iter().any(|&(node, _)| node != tree.relay) {
+            tree.unproven_since = tree.unproven_since.or(expecting);
+        }
+        let branch = |(node, frame): (NodeId, Bytes)| Branch {
+            address: layout.nodes[&node].address.clone(),
+            frame,
+        };
+        let body = RequestBody::Relay(parts.into_iter().map(branch).collect());
+        Some((tree.relay, codec::encode(&Request { to: tree.relay, view: View::default(), body })))
+    }
+}
+
+/// The parts of a lane, each of which the writer reaches with one message.
+fn shares(lane: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
+    let relays = lane.len().div_ceil(FLAT_UP_TO_NODES).min(MAX_RELAYS_PER_LANE);
+    lane.chunks(lane.len().div_ceil(relays))
+}

@@ -1,0 +1,503 @@
+//! Which copy is asked for a page, and when (R6).
+//!
+//! No quorum is needed. A request names the group's last slice at the read point, and a segment that
+//! is complete up to there has exactly the page that is wanted. So everything here is about speed,
+//! and above all about not adding to an overload:
+//!
+//! - A storage node has a bounded number of requests outstanding. Other reads wait here, in order,
+//!   where they cost nothing and can still be dropped.
+//! - A late read is *hedged*, that is, also sent to another copy, but only within a budget.
+//! - Once every copy has been asked, the read backs off before it starts again.
+//!
+//! A *probe* asks only whether the page may hold a key (R14). Probes have a queue and a bound of
+//! their own, and keep to the copy that has their filters.
+
+pub mod asking;
+mod budget;
+pub mod confirmation;
+pub mod demand;
+pub mod feed;
+pub mod freshness;
+pub mod lease;
+pub mod point_set;
+pub mod retention;
+mod source;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use budget::HedgeBudget;
+use ledgerline_host::{Instant, jitter};
+use ledgerline_log::page::KeyHash;
+use ledgerline_log::port::{PageRequest, ReadError};
+use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint};
+use rustc_hash::FxHashMap;
+pub use source::MAX_OUTSTANDING;
+use source::Source;
+
+use self::feed::Map;
+use crate::NodeId;
+use crate::fleet::placement::scramble;
+use crate::layout::{COPIES, Members};
+use crate::message::{ReadPage, Refusal};
+
+/// After this long with no copy answering, the statement fails rather than hangs.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// A request is late after this many usual answer times, within the bounds below.
+const LATE_FACTOR: u32 = 3;
+const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+const MOST_PATIENCE: Duration = Duration::from_secs(1);
+/// A read leaves a silent node after this much further time, even if the budget is spent.
+const MOST_SILENCE: Duration = Duration::from_millis(50);
+/// A request is taken for lost, and no longer counts as outstanding, after this much further time.
+const LOST_AFTER: Duration = Duration::from_secs(1);
+/// The pause once all copies have been asked. It doubles each time, and up to half is taken off at
+/// random, so that reads which failed together do not return together.
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const MOST_BACKOFF_DOUBLINGS: u32 = 4;
+/// A probe keeps to this many copies, which is as many as a group has in one zone.
+const PROBED_COPIES: usize = 2;
+/// A probe at a node that is answering others is not hedged before this, since another copy would most
+/// likely have to read its disk. One that takes longer is waiting for a slow disk itself.
+const PROBE_PATIENCE: Duration = Duration::from_millis(8);
+/// A probe stays with a copy that reads avoid for no longer than this, since that one has the filters.
+const PROBE_LOYALTY: Duration = Duration::from_millis(50);
+/// How often all reads are searched for those that have timed out or been abandoned.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Whoever waits for the answer to a probe. The methods are as those of a page's `Recipient`.
+pub trait Prober: Send {
+    fn is_waiting(&self) -> bool;
+    fn receive(self: Box<Self>, may_hold: Result<bool, ReadError>);
+}
+
+pub enum Wanted {
+    Page(PageRequest),
+    Probe { page: PageId, key: KeyHash, at: ReadPoint, prober: Box<dyn Prober> },
+}
+
+impl Wanted {
+    fn place(&self) -> (PageId, &ReadPoint) {
+        match self {
+            Self::Page(PageRequest { page, at, .. }) | Self::Probe { page, at, .. } => (*page, at),
+        }
+    }
+
+    fn key(&self) -> Option<KeyHash> {
+        match self {
+            Self::Page(_) => None,
+            Self::Probe { key, .. } => Some(*key),
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        match self {
+            Self::Page(request) => request.recipient.is_waiting(),
+            Self::Probe { prober, .. } => prober.is_waiting(),
+        }
+    }
+}
+
+/// What a copy has answered. Only a probe ever ends with `MayHold`.
+pub enum Fetched {
+    Page(Page),
+    MayHold(bool),
+}
+
+/// A read that has ended. The driver tells its recipient, outside any lock.
+pub struct Finished {
+    pub request: Wanted,
+    pub outcome: Result<Fetched, ReadError>,
+    pub waited: Duration,
+}
+
+impl Finished {
+    pub fn deliver(self) {
+        match self.request {
+            Wanted::Page(request) => request.recipient.receive(self.outcome.map(|it| match it {
+                Fetched::Page(page) => page,
+                Fetched::MayHold(_) => unreachable!("a read of a page ends only with a page"),
+            })),
+            Wanted::Probe { prober, .. } => prober.receive(self.outcome.map(|it| match it {
+                Fetched::Page(page) => !page.is_empty(),
+                Fetched::MayHold(may_hold) => may_hold,
+            })),
+        }
+    }
+}
+
+/// What the driver is to do after [`Reads::poll`].
+#[derive(Default)]
+pub struct Actions {
+    /// The requests to send. Those with a key are probes.
+    pub sends: Vec<(NodeId, ReadPage, Option<KeyHash>)>,
+    pub finished: Vec<Finished>,
+    /// How many of `sends` are for a read that is still outstanding at another copy.
+    pub hedges: u64,
+}
+
+/// One database node's reads.
+pub struct Reads {
+    zone: String,
+    map: Option<Arc<Map>>,
+    /// For each group, the places of its voters in `sources`, in order of preference.
+    copies: Vec<[usize; COPIES]>,
+    sources: Vec<Source>,
+    places: FxHashMap<NodeId, usize>,
+    /// The reads that have not ended, by id. Each is in one queue, or in `backing_off`, or has one
+    /// request that a source watches.
+    reads: FxHashMap<u64, Read>,
+    last_id: u64,
+    /// The urgent reads, and those that have been sent before. May name reads that have ended.
+    first_queue: VecDeque<u64>,
+    /// The other reads that wait for room at a copy. May name reads that have ended.
+    second_queue: VecDeque<u64>,
+    /// The probes that have not been sent yet. May name reads that have ended.
+    probe_queue: VecDeque<u64>,
+    backing_off: BTreeSet<(Instant, u64)>,
+    budget: HedgeBudget,
+    /// The moving average of the time from a request to the answer that ended its read.
+    usual_latency: Duration,
+    next_lateness_check: Instant,
+    next_expiry: Instant,
+}
+
+struct Read {
+    request: Wanted,
+    began: Instant,
+    /// The group's last slice at the read point. Zero until the read is first sent.
+    upto: Lsn,
+    /// A bit for each of the group's copies that has been asked since the last backoff.
+    asked: u8,
+    backoffs: u32,
+    /// The read has been queued again because its last request is late.
+    is_late: bool,
+    /// Some copy has folded past the read point.
+    too_old: bool,
+}
+
+/// Where a read can go now.
+enum Choice {
+    /// The copy with this rank in the group's order of preference.
+    Copy(usize),
+    AllBusy,
+    AllAsked,
+}
+
+impl Reads {
+    /// Makes an empty set of reads. Requests are numbered from `last_id` on. It should be random,
+    /// so that an answer to an earlier process is not taken for one to this.
+    pub fn new(zone: String, last_id: u64) -> Self {
+        Self {
+            zone,
+            map: None,
+            copies: Vec::new(),
+            sources: Vec::new(),
+            places: FxHashMap::default(),
+            reads: FxHashMap::default(),
+            last_id,
+            first_queue: VecDeque::new(),
+            second_queue: VecDeque::new(),
+            probe_queue: VecDeque::new(),
+            backing_off: BTreeSet::new(),
+            budget: HedgeBudget::default(),
+            usual_latency: LEAST_PATIENCE,
+            next_lateness_check: Instant::default(),
+            next_expiry: Instant::default(),
+        }
+    }
+
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.map.as_ref()
+    }
+
+    /// How many reads have begun and not ended.
+    pub fn pending(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// How many requests the node has yet to answer. Zero if it has gone silent.
+    pub fn expected_from(&self, node: NodeId) -> usize {
+        self.places.get(&node).map_or(0, |&place| self.sources[place].expected_answers())
+    }
+
+    /// Whether some read is waiting to be sent.
+    pub fn has_queued(&self) -> bool {
+        !self.first_queue.is_empty()
+            || !self.second_queue.is_empty()
+            || !self.probe_queue.is_empty()
+    }
+
+    pub fn handle_map(&mut self, map: Arc<Map>) {
+        let layout = &map.layout;
+        let mut known: FxHashMap<_, _> = self.sources.drain(..).map(|it| (it.node, it)).collect();
+        for (&node, entry) in &layout.nodes {
+            let new = || Source::new(node, entry.zone == self.zone);
+            self.sources.push(known.remove(&node).unwrap_or_else(new));
+        }
+        for mut gone in known.into_values() {
+            self.first_queue.extend(gone.forget_all());
+        }
+        self.places = layout.nodes.keys().copied().zip(0..).collect();
+        // Among equals the order goes by group, so that each segment's files are warm in one node's
+        // memory rather than in two.
+        let in_order = |(group, members): (GroupId, &Members)| {
+            let mut copies = members.map(|member| self.places[&member.voter.node]);
+            copies.sort_by_key(|&place| {
+                let source = &self.sources[place];
+                (!source.is_near, scramble(source.node, group.0.into()))
+            });
+            copies
+        };
+        self.copies = layout.iter().map(in_order).collect();
+        self.map = Some(map);
+    }
+
+    /// The group's voters, best first, for questions other than page reads.
+    pub fn voters(&self, now: Instant, group: GroupId) -> Vec<NodeId> {
+        let copies = self.copies.get(group.index()).into_iter().flatten();
+        let mut sources: Vec<_> = copies.map(|&place| &self.sources[place]).collect();
+        sources.sort_by_key(|source| source.is_avoided(now));
+        sources.into_iter().map(|source| source.node).collect()
+    }
+
+    pub fn handle_request(&mut self, now: Instant, request: Wanted) {
+        self.last_id += 1;
+        let queue = match request {
+            Wanted::Page(PageRequest { is_urgent: true, .. }) => &mut self.first_queue,
+            Wanted::Page(_) => &mut self.second_queue,
+            Wanted::Probe { .. } => &mut self.probe_queue,
+        };
+        queue.push_back(self.last_id);
+        let read = Read {
+            request,
+            began: now,
+            upto: Lsn::ZERO,
+            asked: 0,
+            backoffs: 0,
+            is_late: false,
+            too_old: false,
+        };
+        self.reads.insert(self.last_id, read);
+    }
+
+    /// Takes in a copy's answer, and returns the read if that ends it.
+    pub fn handle_answer(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        id: u64,
+        answer: Result<Fetched, Refusal>,
+    ) -> Option<Finished> {
+        let source = &mut self.sources[*self.places.get(&from)?];
+        let sent = source.note_answer(now, id);
+        let read = self.reads.get_mut(&id)?;
+        let is_apt = |fetched: &Fetched| match (fetched, &read.request) {
+            (Fetched::Page(page), Wanted::Page(_)) => page.lsn() <= read.upto,
+            (Fetched::MayHold(_), Wanted::Probe { .. }) => true,
+            _ => false,
+        };
+        match answer {
+            Ok(fetched) if is_apt(&fetched) => {
+                let latency = now.since(sent.map_or(read.began, |sent| sent.at));
+                self.usual_latency = (self.usual_latency * 63 + latency.min(MOST_PATIENCE)) / 64;
+                self.budget.earn_for_read();
+                return self.finish(now, id, Ok(fetched));
+            }
+            Err(Refusal::TooOld) => read.too_old = true,
+            Ok(_) | Err(Refusal::TryAnother) => source.note_refusal(now),
+        }
+        if sent.is_some_and(|sent| sent.is_watched) {
+            self.first_queue.push_back(id);
+        }
+        None
+    }
+
+    /// Notes that the node will answer none of the requests that it has been sent: its link is
+    /// down, or it has dropped them.
+    pub fn handle_loss(&mut self, now: Instant, node: NodeId) {
+        if let Some(&place) = self.places.get(&node) {
+            let source = &mut self.sources[place];
+            source.note_refusal(now);
+            self.first_queue.extend(source.forget_all());
+        }
+    }
+
+    /// Expires, hedges and sends reads. Says when to call this again, if no read begins and no
+    /// answer comes before then.
+    pub fn poll(&mut self, now: Instant, actions: &mut Actions) -> Option<Instant> {
+        if now >= self.next_expiry {
+            self.expire(now, actions);
+        }
+        if now >= self.next_lateness_check {
+            self.check_lateness(now);
+        }
+        while let Some(&(due, id)) = self.backing_off.first()
+            && due <= now
+        {
+            self.backing_off.pop_first();
+            self.first_queue.push_back(id);
+        }
+        while let Some(&id) = self.first_queue.front().or(self.second_queue.front())
+            && self.try_send(now, id, actions)
+        {
+            self.first_queue.pop_front().or_else(|| self.second_queue.pop_front());
+        }
+        // A probe that waits to be sent again goes before those that are new.
+        let retried = self.first_queue.front().and_then(|id| self.reads.get(id));
+        let is_held_back = retried.is_some_and(|read| read.request.key().is_some());
+        while let Some(&id) = self.probe_queue.front().filter(|_| !is_held_back)
+            && self.try_send(now, id, actions)
+        {
+            self.probe_queue.pop_front();
+        }
+        let next_retry = self.backing_off.first().map_or(self.next_expiry, |&(due, _)| due);
+        (!self.reads.is_empty()).then(|| self.next_lateness_check.min(next_retry))
+    }
+
+    fn patience(&self) -> Duration {
+        (self.usual_latency * LATE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+
+    fn finish(
+        &mut self,
+        now: Instant,
+        id: u64,
+        outcome: Result<Fetched, ReadError>,
+    ) -> Option<Finished> {
+        let Read { request, began, .. } = self.reads.remove(&id)?;
+        Some(Finished { request, outcome, waited: now.since(began) })
+    }
+
+    fn expire(&mut self, now: Instant, actions: &mut Actions) {
+        self.next_expiry = now + EXPIRY_INTERVAL;
+        let geometry = self.map.as_ref().map(|map| map.layout.geometry);
+        let has_expired = |_: &u64, read: &mut Read| {
+            now.since(read.began) >= READ_TIMEOUT || !read.request.is_waiting()
+        };
+        for (_, Read { request, began, .. }) in self.reads.extract_if(has_expired) {
+            let waited = now.since(began);
+            let error = if waited >= READ_TIMEOUT {
+                let (page, _) = request.place();
+                ReadError::Unavailable(geometry.map_or(GroupId(0), |it| it.group_of(page)))
+            } else {
+                ReadError::Abandoned
+            };
+            actions.finished.push(Finished { request, outcome: Err(error), waited });
+        }
+    }
+
+    /// Queues again the reads whose requests are lost, and those that are late and may be hedged.
+    fn check_lateness(&mut self, now: Instant) {
+        let patience = self.patience();
+        self.budget.earn_for_time(now);
+        self.next_lateness_check = now + EXPIRY_INTERVAL;
+        for source in &mut self.sources {
+            self.first_queue.extend(source.forget_lost(now, LOST_AFTER + patience * 2));
+            let silence = source.check_silence(now, patience);
+            for sent in source.watched() {
+                let Some(read) = self.reads.get_mut(&sent.id) else {
+                    sent.is_watched = false;
+                    continue;
+                };
+                // Each further copy is given longer, since the delay is then probably ours.
+                let is_late = now.since(sent.at) >= patience * read.asked.count_ones();
+                let is_probe = read.request.key().is_some();
+                let may_hedge = is_late
+                    && match silence {
+                        Some(silence) if silence >= patience + MOST_SILENCE => true,
+                        Some(_) => self.budget.spend_on_silent_node(),
+                        None if is_probe && now.since(sent.at) < PROBE_PATIENCE => false,
+                        None => self.budget.spend_on_slow_answer(),
+                    };
+                if may_hedge {
+                    sent.is_watched = false;
+                    read.is_late = true;
+                    self.first_queue.push_back(sent.id);
+                } else {
+                    self.next_lateness_check = now + patience / 2;
+                }
+            }
+        }
+    }
+
+    /// Sends a read to a copy, has it back off, or ends it. Returns false if the read has to stay
+    /// at the head of its queue.
+    fn try_send(&mut self, now: Instant, id: u64, actions: &mut Actions) -> bool {
+        let Some(read) = self.reads.get_mut(&id) else { return true };
+        let Some(map) = &self.map else { return false };
+        let ((page, at), key) = (read.request.place(), read.request.key());
+        let group = map.layout.geometry.group_of(page);
+        read.upto = at.0.of(group);
+
+        let choice = match self.copies.get(group.index()) {
+            Some(copies) => choose(now, copies.map(|place| &self.sources[place]), read),
+            // The map is older than the read point.
+            None => Choice::AllAsked,
+        };
+        let outcome = match choice {
+            _ if !read.request.is_waiting() => Err(ReadError::Abandoned),
+            _ if read.upto == Lsn::ZERO => Ok(Fetched::Page(Page::zeroed())),
+            Choice::AllBusy => return false,
+            Choice::AllAsked if read.too_old => Err(ReadError::TooOld),
+            Choice::AllAsked => {
+                let pause = FIRST_BACKOFF * (1 << read.backoffs.min(MOST_BACKOFF_DOUBLINGS));
+                let random = scramble(NodeId(id), read.backoffs.into());
+                self.backing_off.insert((now + jitter(pause, random), id));
+                read.asked = 0;
+                read.backoffs += 1;
+                return true;
+            }
+            Choice::Copy(rank) => {
+                let source = &mut self.sources[self.copies[group.index()][rank]];
+                source.note_request(now, id, key.is_some());
+                read.asked |= 1 << rank;
+                actions.hedges += u64::from(std::mem::take(&mut read.is_late));
+                actions.sends.push((
+                    source.node,
+                    ReadPage { id, group, page, upto: read.upto },
+                    key,
+                ));
+                self.next_lateness_check = self.next_lateness_check.min(now + self.patience());
+                return true;
+            }
+        };
+        actions.finished.extend(self.finish(now, id, outcome));
+        true
+    }
+}
+
+/// Chooses the least loaded of the copies that have not been asked. It is better to wait for room
+/// at a node that answers than to be sent to a silent one, so those are asked only if there is no
+/// other.
+fn choose(now: Instant, copies: [&Source; COPIES], read: &Read) -> Choice {
+    let is_probe = read.request.key().is_some();
+    if is_probe && let Some(choice) = choose_for_probe(now, copies, read.asked) {
+        return choice;
+    }
+    let unasked = || copies.into_iter().enumerate().filter(|(rank, _)| read.asked >> rank & 1 == 0);
+    let some_answer = unasked().any(|(_, source)| source.is_worth_asking());
+    let usable = unasked().filter(|(_, source)| {
+        source.has_room(is_probe) && (source.is_worth_asking() || !some_answer)
+    });
+    match usable.min_by_key(|(rank, source)| source.cost(now, *rank)) {
+        Some((rank, _)) => Choice::Copy(rank),
+        None if some_answer => Choice::AllBusy,
+        // A group with no copy that answers must not hold up the reads of other groups.
+        None => Choice::AllAsked,
+    }
+}
+
+/// Chooses a copy for a probe, or returns `None` if the first two are silent or have been asked. Each copy that is
+/// probed has to read the page from its disk once, to make a filter of its own. To spread an
+/// overload would therefore add to it, so a probe keeps to those two, and to the first while that
+/// has room.
+fn choose_for_probe(now: Instant, copies: [&Source; COPIES], asked: u8) -> Option<Choice> {
+    let is_usable = |&rank: &usize| asked >> rank & 1 == 0 && copies[rank].is_worth_asking();
+    let answering = || (0..PROBED_COPIES).filter(is_usable);
+    answering().next()?;
+    let with_room = answering().filter(|&rank| copies[rank].has_room(true));
+    let best = with_room.min_by_key(|&rank| copies[rank].is_avoided(now + PROBE_LOYALTY));
+    Some(best.map_or(Choice::AllBusy, Choice::Copy))
+}

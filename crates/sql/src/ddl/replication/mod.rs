@@ -1,0 +1,5 @@
+//! DDL for publications and subscriptions.
+
+pub(crate) mod captured;
+pub(super) mod publication;
+pub(crate) mod subscription;

@@ -1,0 +1,5 @@
+//! DDL for enums, domains and composite types.
+
+pub(super) mod composite;
+pub(super) mod domain;
+pub(super) mod enums;
