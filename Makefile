@@ -19,7 +19,7 @@ endif
 # `check` also skips the very long statements, which take a hundred seconds by themselves.
 LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
 
-.PHONY: run demo stop build build-pgo package check test test-spilled known-bugs check-promises check-record check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
+.PHONY: run demo stop build build-pgo package check t test test-spilled known-bugs check-promises check-record check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -44,6 +44,10 @@ package: build ## Build a Debian package and a tarball, in target/dist
 check: static-checks ## The lints and the light tests, in a few minutes. Installs nothing
 	cargo test --workspace --locked --profile quick --no-fail-fast \
 		--lib $(addprefix --test ,$(LIGHT_TESTS)) -- --skip long_lists::
+
+# The whole workspace is named, since one package alone has other features and is built a second time.
+t: ## The tests whose names contain T, of the suite S or else the unit tests: make t S=server T=savepoint
+	cargo test --workspace --locked --profile edit $(if $(S),--test $(S),--lib --bins) -- $(T)
 
 test: ## Every test, with real clusters, PostgreSQL and stock clients, which it installs first
 	@scripts/setup.sh test && scripts/setup.sh pooler
