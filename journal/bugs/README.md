@@ -610,6 +610,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 ## Routines and cursors
 | Bug | Status |
 |---|---|
+| [W8700: an exception block ended the read-only mode of `verify`](W8700-an-exception-block-ended-read-only-mode.md) | Mended |
 | [Q2, X12 and the first case of T11: the transactions that a routine begins](Q2-transactions-of-a-routine.md) | Mended |
 | [Q10, Q19 and Q20: three faults in how a routine's results are taken](Q10-results-of-routines.md) | Mended |
 | [U4: `strict_multi_assignment` ignored `:=`](U4-strict-multi-assignment-ignores-assignments.md) | Mended |

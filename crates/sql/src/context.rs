@@ -1,18 +1,21 @@
 //! What a statement runs in.
+//!
+//! Each field of a session is in the value that has its lifetime, and that value is dropped whole.
+//! The table in this crate's README says which value ends when.
 
 use std::sync::Arc;
 
 use ledgerline_catalog::{
     Catalog, CatalogCache, EngineResult, Function, Namer, Oid, Relation, SearchPath,
 };
-use ledgerline_engine::{Isolation, Snapshot, Transaction, TreeId};
+use ledgerline_engine::{Isolation, Snapshot, Transaction};
 use ledgerline_memory::Account;
-use ledgerline_planner::{Definitions, PlanEnv};
-use ledgerline_value::panics::Mutex;
+use ledgerline_planner::PlanEnv;
 use ledgerline_value::{self as value, Result, Volatility};
-use rustc_hash::FxHashSet;
 
-use crate::exec::modify::{ActionPlans, Deferred, TablesInUse};
+use crate::exec::modify::{ActionPlans, TablesInUse};
+use crate::routine::Buffers;
+use crate::session::transaction::state::{AvoidedIndexes, TransactionState};
 
 /// A task yields after this much work, which takes some 100 µs.
 pub(crate) const TURN_ROWS: usize = 4096;
@@ -27,17 +30,17 @@ pub struct Context {
     pub path: SearchPath,
     /// The time zone and the clocks.
     pub env: value::Context,
+    pub(crate) calls: CallState,
+    /// What SQL keeps for the transaction, beside the engine's `txn`.
+    pub(crate) transaction: TransactionState,
     pub exec: ExecState,
     pub session: crate::session::State,
 }
 
-/// What the executor keeps between the statements of a connection.
+/// What the calls in progress impose on the statements inside them. Each call restores what it
+/// has set, and a failed statement or the transaction's end drops the whole value.
 #[derive(Default)]
-pub struct ExecState {
-    /// The sequence values that this session has drawn, which `currval` gives.
-    pub drawn: crate::sequence::Drawn,
-    /// Whether the transaction is `READ ONLY`.
-    pub read_only: bool,
+pub(crate) struct CallState {
     /// Set by the executor while it calls a stable or immutable function, whose statements read
     /// with their caller's snapshot and may not write, or a system function that takes a snapshot.
     pub pinned: Option<Snapshot>,
@@ -45,99 +48,29 @@ pub struct ExecState {
     pub(crate) in_immutable: bool,
     /// Set while a call that is not fenced runs, and all that it calls, since those may not write.
     pub(crate) is_unfenced: bool,
+    /// How many triggers are running, one inside another.
+    pub(crate) trigger_depth: i32,
+}
+
+/// The caches, buffers and counters that the executor keeps for a connection. All of them can be
+/// made again, so a panic drops them.
+#[derive(Default)]
+pub struct ExecState {
     /// How many statements that write have begun.
     pub(crate) writes: u64,
-    /// The table of the last `COPY`, until a stable function reads it.
-    pub(crate) unread_load: Option<Oid>,
-    pub(crate) deferred: Deferred,
     pub(crate) tables_in_use: TablesInUse,
     pub(crate) paused_queries: crate::routine::PausedQueries,
     pub(crate) action_plans: ActionPlans,
     pub(crate) domain_tests: crate::exec::domain::DomainTests,
-    /// How many triggers are running, one inside another.
-    pub(crate) trigger_depth: i32,
-    /// The transaction's id, once it has asked for one.
-    pub(crate) transaction_id: Option<crate::session::OpenId>,
-    /// The last result of `pg_current_snapshot`, with the identity of its snapshot.
-    pub(crate) id_snapshot: Option<Box<((u64, usize), value::Value)>>,
-    /// The enum labels that the transaction has added and may not use yet: their types and ranks.
-    pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
-    /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
-    pub(crate) emptied_trees: FxHashSet<TreeId>,
-    /// What statements that read with a pinned snapshot are planned without: the indexes that such a
-    /// snapshot was found to lack, and the `doubted_indexes`.
-    pub(crate) newer_indexes: AvoidedIndexes,
-    /// See `statement/doubted_indexes.rs`.
-    doubted_indexes: AvoidedIndexes,
-    /// The types and functions that a `SERIALIZABLE` transaction has used.
-    pub(crate) relied_on: Mutex<Definitions>,
-    /// The snapshots that the transaction has exported.
-    pub(crate) exports: Vec<crate::session::Export>,
     /// What `ledgerline_verify_step` has left for its next call.
     pub(crate) verifying: Option<Box<crate::verify::Carried>>,
-    /// The work done since the task last yielded or the transaction began, counted in rows scanned.
-    work: usize,
-    /// How many times that has come to [`TURN_ROWS`].
+    /// How many times the work of a transaction has come to [`TURN_ROWS`].
     pub(crate) turns: u64,
-    /// Each statement and each stable function that has a snapshot holds a clone. Rows that a load
-    /// spills would show in that snapshot, so a load spills only while it has the only one.
-    open: Arc<()>,
-}
-
-/// Indexes without which some of this transaction's statements are planned.
-#[derive(Default)]
-pub(crate) struct AvoidedIndexes {
-    trees: Vec<TreeId>,
-    /// Tells those statements' plans from any others. It is 0 while there are no `trees`.
-    variant: u64,
-}
-
-impl AvoidedIndexes {
-    pub fn add(&mut self, trees: Vec<TreeId>) {
-        for tree in trees {
-            if let Err(at) = self.trees.binary_search(&tree) {
-                self.trees.insert(at, tree);
-                self.variant = rand::random();
-            }
-        }
-    }
-}
-
-impl ExecState {
-    /// Forgets the transaction that has ended.
-    pub fn reset(&mut self) {
-        (self.pinned, self.in_immutable, self.is_unfenced) = (None, false, false);
-        self.work = 0;
-        self.trigger_depth = 0;
-        (self.transaction_id, self.id_snapshot) = (None, None);
-        self.new_labels.clear();
-        self.emptied_trees.clear();
-        (self.newer_indexes, self.doubted_indexes) = Default::default();
-        self.relied_on = Mutex::default();
-        self.exports.clear();
-        self.deferred.end_transaction();
-    }
-
-    /// Keeps all the transaction's later statements from reading these indexes.
-    pub(crate) fn avoid_indexes(&mut self, trees: Vec<TreeId>) {
-        self.newer_indexes.add(trees.clone());
-        self.doubted_indexes.add(trees);
-    }
-
-    /// Forgets all but the values that `currval` gives.
-    pub(crate) fn keep_lasting(&mut self) {
-        let drawn = std::mem::take(&mut self.drawn);
-        let open = self.open.clone();
-        *self = ExecState { drawn, open, ..ExecState::default() };
-    }
-
-    pub(crate) fn open_statement(&self) -> Arc<()> {
-        self.open.clone()
-    }
-
-    pub(crate) fn open_statements(&self) -> usize {
-        Arc::strong_count(&self.open) - 1
-    }
+    pub(crate) moments: ledgerline_planner::moment::Moments,
+    /// The version of the settings that [`Context::apply_settings`] last put into effect.
+    pub(crate) applied_settings: u64,
+    /// The buffers of the last routine that returned, for the next call to reuse.
+    pub(crate) spare_buffers: Option<Buffers>,
 }
 
 impl Context {
@@ -150,6 +83,8 @@ impl Context {
             catalogs: session.node.catalogs.clone(),
             path: SearchPath::default(),
             env,
+            calls: CallState::default(),
+            transaction: TransactionState::default(),
             exec: ExecState::default(),
             session,
         }
@@ -175,7 +110,9 @@ impl Context {
     /// Takes a statement's snapshot, and brings `catalog` and `path` into line with it.
     pub(crate) async fn snapshot_with_catalog(&mut self) -> Result<Snapshot> {
         let generation = self.catalog.generation();
-        if !std::mem::replace(&mut self.session.has_queried, true) && !self.exec.read_only {
+        if !std::mem::replace(&mut self.transaction.has_queried, true)
+            && !self.transaction.modes.read_only
+        {
             self.txn.use_seniority().await.sql()?;
         }
         self.outwait_failover().await?;
@@ -196,7 +133,7 @@ impl Context {
         function: &Function,
         statement: Option<&Snapshot>,
     ) -> Result<(Option<Snapshot>, Option<Arc<()>>)> {
-        let pinned = match statement.or(self.exec.pinned.as_ref()) {
+        let pinned = match statement.or(self.calls.pinned.as_ref()) {
             _ if function.volatility == Volatility::Volatile => None,
             // A foreign key's action reads the newest rows under a lock, which guards no function's reads.
             Some(snapshot) => Some(self.txn.for_unguarded_reads(snapshot).sql()?),
@@ -205,8 +142,8 @@ impl Context {
                 Some(self.txn.statement().sql()?)
             }
         };
-        let open = pinned.as_ref().map(|_| self.exec.open_statement());
-        Ok((std::mem::replace(&mut self.exec.pinned, pinned), open))
+        let open = pinned.as_ref().map(|_| self.session.open_statement());
+        Ok((std::mem::replace(&mut self.calls.pinned, pinned), open))
     }
 
     /// Call when the catalog, the current role or the `search_path` setting has changed.
@@ -235,15 +172,16 @@ impl Context {
     /// Whether a `READ ONLY` transaction forbids writing to this relation: all but temporary ones.
     pub(crate) fn is_read_only(&self, relation: Oid) -> bool {
         let is_temporary = |it: &Arc<Relation>| self.catalog.is_temporary(it.schema);
-        self.exec.read_only && !self.catalog.relation(relation).is_some_and(is_temporary)
+        self.transaction.modes.read_only
+            && !self.catalog.relation(relation).is_some_and(is_temporary)
     }
 
     #[inline]
     fn unreadable_indexes(&self) -> &AvoidedIndexes {
-        if self.exec.pinned.is_some() {
-            &self.exec.newer_indexes
+        if self.calls.pinned.is_some() {
+            &self.transaction.newer_indexes
         } else {
-            &self.exec.doubted_indexes
+            &self.transaction.doubted_indexes
         }
     }
 
@@ -260,11 +198,11 @@ impl Context {
             catalog: &self.catalog,
             path: &self.path,
             eval: &self.env,
-            uncommitted_labels: &self.exec.new_labels,
+            uncommitted_labels: &self.transaction.new_labels,
             unreadable_indexes: &self.unreadable_indexes().trees,
+            moments: &self.exec.moments,
             relied_on: self.relied_on(),
-            moments: &self.session.moments,
-            in_immutable: self.exec.in_immutable,
+            in_immutable: self.calls.in_immutable,
             system_functions: crate::pg_catalog::functions,
         }
     }
@@ -278,9 +216,9 @@ impl Context {
     pub async fn peek_at_catalog(&mut self) -> Result<()> {
         if self.txn.isolation() == Isolation::ReadCommitted || self.txn.has_writes() {
             // It is no query, so the isolation level may still be chosen after it.
-            let has_queried = self.session.has_queried;
+            let has_queried = self.transaction.has_queried;
             let refreshed = self.refresh_catalog().await;
-            self.session.has_queried = has_queried;
+            self.transaction.has_queried = has_queried;
             return refreshed;
         }
         let mut aside = self.txn.client().engine().connect(0).begin(Isolation::ReadCommitted);
@@ -304,9 +242,9 @@ impl Context {
     /// never yields while it holds a lock, however long the machine stalled it.
     #[inline]
     pub(crate) async fn spend(&mut self, rows: usize) -> Result<()> {
-        self.exec.work += rows;
-        if self.exec.work >= TURN_ROWS {
-            self.exec.work = 0;
+        self.transaction.work += rows;
+        if self.transaction.work >= TURN_ROWS {
+            self.transaction.work = 0;
             self.exec.turns += 1;
             tokio::task::yield_now().await;
         }

@@ -67,8 +67,8 @@ async fn read_position(cx: &mut Context, oid: Oid, is_shown: bool) -> Result<Opt
 pub(crate) async fn position_beside_rows(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
     let Some(now) = shown_position(cx, oid).await? else { return Ok(None) };
     // One that can write may itself have set the sequence, and is no dump.
-    let is_report =
-        cx.txn.keeps_snapshot() && (cx.exec.read_only || cx.txn.check_writable().is_err());
+    let is_report = cx.txn.keeps_snapshot()
+        && (cx.transaction.modes.read_only || cx.txn.check_writable().is_err());
     let catalog = cx.catalog.clone();
     let seen = catalog.relation(oid).and_then(|it| it.sequence()).filter(|_| is_report);
     let Some((seen, (table, _))) = seen.and_then(|it| Some((it, it.owned_by?))) else {
@@ -143,8 +143,8 @@ pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
             relation.name
         );
     };
-    Arc::make_mut(&mut cx.exec.drawn.current).insert((oid, sequence.lap), value);
-    cx.exec.drawn.last = Some((oid, sequence.lap));
+    Arc::make_mut(&mut cx.session.drawn.current).insert((oid, sequence.lap), value);
+    cx.session.drawn.last = Some((oid, sequence.lap));
     Ok(value)
 }
 
@@ -162,7 +162,7 @@ pub(crate) async fn setval(cx: &mut Context, oid: Oid, to: Counter) -> Result<()
     cx.forbid_repeating();
     cx.txn.set_counter(counter, to).await.sql()?;
     if to.called {
-        Arc::make_mut(&mut cx.exec.drawn.current).insert((oid, lap), to.last);
+        Arc::make_mut(&mut cx.session.drawn.current).insert((oid, lap), to.last);
     }
     Ok(())
 }
@@ -170,7 +170,7 @@ pub(crate) async fn setval(cx: &mut Context, oid: Oid, to: Counter) -> Result<()
 pub(crate) fn currval(cx: &Context, oid: Oid) -> Result<i64> {
     let (relation, sequence) = definition(cx.catalog.relation(oid).cloned(), oid)?;
     require_any(cx, &relation, Privileges::USAGE.with(Privileges::SELECT))?;
-    cx.exec.drawn.current.get(&(oid, sequence.lap)).copied().ok_or_else(|| {
+    cx.session.drawn.current.get(&(oid, sequence.lap)).copied().ok_or_else(|| {
         error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
             "currval of sequence \"{}\" is not yet defined in this session", relation.name
@@ -180,7 +180,7 @@ pub(crate) fn currval(cx: &Context, oid: Oid) -> Result<i64> {
 
 pub(crate) fn lastval(cx: &Context) -> Result<i64> {
     let lap_of = |oid| Some(cx.catalog.relation(oid)?.sequence()?.lap);
-    match cx.exec.drawn.last.filter(|&(oid, lap)| lap_of(oid) == Some(lap)) {
+    match cx.session.drawn.last.filter(|&(oid, lap)| lap_of(oid) == Some(lap)) {
         Some((oid, _)) => currval(cx, oid),
         None => {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session")

@@ -37,6 +37,7 @@ mod key_waits;
 mod large;
 mod large_inputs;
 mod late_interrupts;
+mod lifetimes;
 mod literals;
 mod login;
 mod long_lists;

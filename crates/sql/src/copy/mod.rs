@@ -226,7 +226,7 @@ async fn from_client(
     let condition = condition(&session.cx, copy, &table)?;
     let mut writer = TableWriter::new(&mut session.cx, &table, &ids, condition.clone()).await?;
     let mut moves_at = Some(large_load::first_try(&session.cx));
-    session.cx.exec.unread_load = Some(table.oid);
+    session.cx.transaction.unread_load = Some(table.oid);
     let _shown = progress::show(&session.cx, Task::Copy, "COPY FROM", table.oid);
     out.start_copy(true, format == Format::Binary, ids.len());
     session.release(out).await?;

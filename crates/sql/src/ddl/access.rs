@@ -53,7 +53,7 @@ impl Context {
     /// Like [`Context::new_oids`], for an object that must know its lap.
     pub(super) fn draw_oids(&mut self, count: u32) -> Result<Position> {
         let first = self.catalogs.take_oids(count)?;
-        self.session.first_draw.get_or_insert(first);
+        self.transaction.first_draw.get_or_insert(first);
         Ok(first)
     }
 
@@ -98,7 +98,9 @@ impl Context {
         let saved = self.catalog.put(&mut self.txn, object, is_exempt).await;
         self.resolve_path();
         saved?;
-        self.session.catalog_memory.cover(self.catalog.uncommitted_bytes())?;
+        let account = self.txn.client().account();
+        let memory = self.transaction.catalog_memory.get_or_insert_with(|| account.charge());
+        memory.cover(self.catalog.uncommitted_bytes())?;
         match reshaping {
             Some(reshaping) => reshaping.finish(self).await,
             None => Ok(()),

@@ -52,7 +52,7 @@ pub(super) async fn run<'a, S: Sync + ?Sized, T>(
         cx.resolve_path();
         cx.confirm_temporaries()?;
         let start = cx.retry_point();
-        let outer = cx.session.ddl_attempt.replace(Attempt::new(&cx.catalog, true));
+        let outer = cx.session.request.ddl_attempt.replace(Attempt::new(&cx.catalog, true));
         let mut result = Ok(());
         if clears_abandoned {
             result = Box::pin(temporary::drop_abandoned(cx)).await;
@@ -61,7 +61,7 @@ pub(super) async fn run<'a, S: Sync + ?Sized, T>(
             Ok(()) => work(cx, statement).await,
             Err(error) => Err(error),
         };
-        let attempt = std::mem::replace(&mut cx.session.ddl_attempt, outer);
+        let attempt = std::mem::replace(&mut cx.session.request.ddl_attempt, outer);
         if attempt.as_ref().is_some_and(|it| !it.is_repeatable) {
             cx.forbid_repeating();
         }
@@ -87,7 +87,7 @@ impl Context {
     pub(super) async fn take_claim(&mut self, claim: Claim) -> Result<()> {
         self.txn.lock(claim.name, claim.mode, Wait::Block).await.sql()?;
         let newest = self.catalogs.newest(&mut self.txn).await?;
-        let Some(attempt) = &mut self.session.ddl_attempt else {
+        let Some(attempt) = &mut self.session.request.ddl_attempt else {
             return Err(SqlError::internal("the catalog was changed outside DDL"));
         };
         if !Arc::ptr_eq(&newest, &attempt.compared) {
@@ -110,7 +110,8 @@ impl Context {
     /// it only learns whether its look-ups still hold.
     pub(super) async fn repeat_if_overtaken(&mut self) -> Result<()> {
         let newest = self.catalogs.newest(&mut self.txn).await?;
-        let can_repeat = self.session.ddl_attempt.as_ref().is_some_and(|it| it.is_repeatable);
+        let can_repeat =
+            self.session.request.ddl_attempt.as_ref().is_some_and(|it| it.is_repeatable);
         if can_repeat
             && newest.plan_generation(&self.path)
                 != self.catalog.newest_known().plan_generation(&self.path)
@@ -122,7 +123,7 @@ impl Context {
 
     /// The error that ends an attempt which must be made again, with a newer catalog.
     pub(super) fn repeat_attempt(&mut self) -> SqlError {
-        if let Some(attempt) = &mut self.session.ddl_attempt {
+        if let Some(attempt) = &mut self.session.request.ddl_attempt {
             attempt.must_repeat = true;
         }
         altered_concurrently()
@@ -134,13 +135,13 @@ impl Context {
         let claim = Claim::on(table, claim);
         self.txn.lock(claim.name, claim.mode, Wait::Block).await.sql()?;
         self.refresh_catalog().await?;
-        self.session.ddl_attempt = Some(Attempt::new(&self.catalog, false));
+        self.session.request.ddl_attempt = Some(Attempt::new(&self.catalog, false));
         Ok(())
     }
 
     /// Call when the statement does what no rollback undoes, such as to commit a part of its work.
     pub(crate) fn forbid_repeating(&mut self) {
-        if let Some(attempt) = &mut self.session.ddl_attempt {
+        if let Some(attempt) = &mut self.session.request.ddl_attempt {
             attempt.is_repeatable = false;
         }
     }

@@ -74,13 +74,13 @@ pub fn execute<'a>(
             NodeEnum::LockStmt(lock) => maintenance::lock(cx, lock).await?,
             NodeEnum::VacuumStmt(vacuum) => maintenance::vacuum(cx, vacuum).await?,
             _ => {
-                if cx.exec.read_only || cx.txn.check_writable().is_err() {
+                if cx.transaction.modes.read_only || cx.txn.check_writable().is_err() {
                     bail!(
                         READ_ONLY_SQL_TRANSACTION,
                         "cannot execute {tag} in a read-only transaction"
                     );
                 }
-                cx.exec.admit_write()?;
+                cx.admit_write()?;
                 // DDL costs as much as many payments, yet is over too soon to be moved for its length.
                 cx.session.backend.move_to_slow_pool().await;
                 let request = Request { statement, arguments, tag: &tag };

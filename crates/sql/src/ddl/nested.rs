@@ -39,11 +39,12 @@ impl Context {
         &mut self,
         work: impl AsyncFnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        let outer = self.session.outer_ddl.clone();
-        let this = OuterDdl { call_depth: self.session.call_depth, catalog: self.catalog.clone() };
-        self.session.outer_ddl.get_or_insert(this);
+        let outer = self.session.request.outer_ddl.clone();
+        let this =
+            OuterDdl { call_depth: self.session.request.call_depth, catalog: self.catalog.clone() };
+        self.session.request.outer_ddl.get_or_insert(this);
         let result = work(self).await;
-        self.session.outer_ddl = outer;
+        self.session.request.outer_ddl = outer;
         result
     }
 
@@ -53,8 +54,8 @@ impl Context {
     /// index build or a rewrite may not: the index's name is not taken yet, and a `DROP` has already
     /// listed what depends on its target.
     pub(super) fn refuse_nested_ddl(&self, object: Oid) -> Result<()> {
-        let Some(outer) = &self.session.outer_ddl else { return Ok(()) };
-        let is_nested = self.session.call_depth > outer.call_depth;
+        let Some(outer) = &self.session.request.outer_ddl else { return Ok(()) };
+        let is_nested = self.session.request.call_depth > outer.call_depth;
         let is_harmless = outer.catalog.object(object).is_none() && !self.is_restricted();
         refuse(is_nested && !is_harmless, "this DDL in a function that other DDL has called")
     }

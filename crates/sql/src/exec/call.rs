@@ -65,9 +65,9 @@ impl<'p> Calling<'p> {
         let (start, is_full) =
             (kept.ends.last().map_or(0, |end| *end), kept.bytes > MOST_KEPT_BYTES);
         kept.rows.truncate(start);
-        let was_unfenced = run.cx.exec.enter_call(!is_full);
+        let was_unfenced = run.cx.calls.enter_call(!is_full);
         let made = kept.make(run, callee, row).await;
-        run.cx.exec.is_unfenced = was_unfenced;
+        run.cx.calls.is_unfenced = was_unfenced;
         let bytes = made?;
         if !is_full {
             kept.keys.add(key);

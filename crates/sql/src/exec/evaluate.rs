@@ -262,17 +262,17 @@ impl Run<'_> {
                 let (caller, _open) = self.pin_for(function).await?;
                 let was_unfenced = self.enter_routine(function, expr);
                 let result = routine::call(self.cx, function, &mut args).await;
-                (self.cx.exec.pinned, self.cx.exec.is_unfenced) = (caller, was_unfenced);
+                (self.cx.calls.pinned, self.cx.calls.is_unfenced) = (caller, was_unfenced);
                 result
             }
             Kind::System(function) if function.strict && args.iter().any(Value::is_null) => {
                 Ok(Value::Null)
             }
             Kind::System(function) if function.takes_snapshot => {
-                let own = self.state.snapshot.clone().or_else(|| self.cx.exec.pinned.clone());
-                let caller = std::mem::replace(&mut self.cx.exec.pinned, own);
+                let own = self.state.snapshot.clone().or_else(|| self.cx.calls.pinned.clone());
+                let caller = std::mem::replace(&mut self.cx.calls.pinned, own);
                 let result = crate::pg_catalog::call(function, self.cx, &args).await;
-                self.cx.exec.pinned = caller;
+                self.cx.calls.pinned = caller;
                 result
             }
             Kind::System(function) => crate::pg_catalog::call(function, self.cx, &args).await,

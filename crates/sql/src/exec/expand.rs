@@ -171,7 +171,7 @@ async fn call_routine(
     let (caller, _open) = run.pin_for(function).await?;
     let was_unfenced = run.enter_routine(function, call);
     let result = routine::call_set(run.cx, function, args, &mut returned).await;
-    (run.cx.exec.pinned, run.cx.exec.is_unfenced) = (caller, was_unfenced);
+    (run.cx.calls.pinned, run.cx.calls.is_unfenced) = (caller, was_unfenced);
     result?;
     let (ty, is_declared) = (call.ty.clone(), matches!(function.returns, Type::Composite(_)));
     let items = std::mem::take(&mut returned.items).into_iter();

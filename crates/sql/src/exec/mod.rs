@@ -111,7 +111,7 @@ pub struct RunState {
     pub fails_late: bool,
     /// For `EXPLAIN ANALYZE`, by the address of each node.
     pub actuals: Option<Box<FxHashMap<usize, Actual>>>,
-    /// While this is held, the statement counts in [`crate::context::ExecState::open_statements`].
+    /// While this is held, the statement counts in [`crate::session::State::open_statements`].
     pub open: Option<Arc<()>>,
     /// Keeps the session's own DDL off the statement's tables.
     pub in_use: Option<crate::exec::modify::InUse>,

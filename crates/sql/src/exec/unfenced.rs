@@ -5,9 +5,10 @@ use ledgerline_planner::expr::Expr;
 use ledgerline_value::{Result, SqlError, Volatility, error};
 
 use super::Run;
-use crate::context::ExecState;
+use crate::Context;
+use crate::context::{CallState, ExecState};
 
-impl ExecState {
+impl CallState {
     /// Gives the value of `is_unfenced` to put back when the call returns.
     #[inline]
     pub(super) fn enter_call(&mut self, is_fenced: bool) -> bool {
@@ -15,22 +16,24 @@ impl ExecState {
         self.is_unfenced |= !is_fenced;
         was_unfenced
     }
+}
 
+impl Context {
     /// Call before each statement that changes rows or the catalog.
     #[inline]
     pub(crate) fn admit_write(&mut self) -> Result<()> {
-        self.writes += 1;
-        if self.is_unfenced { Err(refusal()) } else { Ok(()) }
+        self.exec.writes += 1;
+        if self.calls.is_unfenced { Err(refusal()) } else { Ok(()) }
     }
 }
 
 impl Run<'_> {
-    /// [`ExecState::enter_call`] for a call of a user's function.
+    /// [`CallState::enter_call`] for a call of a user's function.
     #[inline]
     pub(super) fn enter_routine(&mut self, function: &Function, call: &Expr) -> bool {
         // A forecast reaches a volatile function only in a `WITH` query or a subquery that runs once.
         let is_repeated = self.state.is_forecasting && function.volatility != Volatility::Volatile;
-        self.cx.exec.enter_call(call.is_fenced && !is_repeated)
+        self.cx.calls.enter_call(call.is_fenced && !is_repeated)
     }
 }
 

@@ -231,7 +231,7 @@ pub(crate) fn log_nested_change_of_rights(cx: &Context, node: &NodeEnum) {
     let changes_rights =
         matches!(node, CreateRoleStmt(_) | AlterRoleStmt(_) | DropRoleStmt(_) | GrantRoleStmt(_));
     if changes_rights
-        && cx.session.call_depth > 0
+        && cx.session.request.call_depth > 0
         && cx.session.settings.logging.statements >= Logged::Ddl
     {
         let statement = node.deparse(Default::default()).ok().map(|text| for_log(&text));

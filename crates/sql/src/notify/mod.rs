@@ -117,7 +117,7 @@ impl Context {
     /// `None` stands for every channel.
     pub(crate) fn unlisten(&mut self, channel: Option<&str>) -> Result<()> {
         // Connection pools send this all the time, also to replicas.
-        if self.session.listener.is_none() && self.session.pending_notify.is_none() {
+        if self.session.listener.is_none() && self.transaction.pending_notify.is_none() {
             return Ok(());
         }
         self.ask(channel.map_or(Action::UnlistenAll, |channel| Action::Unlisten(channel.into())))
@@ -149,7 +149,7 @@ impl Context {
         // One transaction must never be enough to make a listener seem to lag.
         let max_bytes = self.session.node.notifications.capacity() / 2;
         let account = self.txn.client().account();
-        let pending = self.session.pending_notify.get_or_insert_with(|| {
+        let pending = self.transaction.pending_notify.get_or_insert_with(|| {
             let memory = account.charge();
             Box::new(Pending { actions: Vec::new(), distinct: HashSet::new(), bytes: 0, memory })
         });

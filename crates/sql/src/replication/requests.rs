@@ -78,7 +78,9 @@ impl Session {
             SnapshotUse::Use if self.cx.txn.isolation() != Isolation::RepeatableRead => {
                 "'use') must be called in REPEATABLE READ isolation mode transaction"
             }
-            SnapshotUse::Use if self.cx.session.has_queried || self.cx.session.has_savepoint => {
+            SnapshotUse::Use
+                if self.cx.transaction.has_queried || self.cx.transaction.has_savepoint =>
+            {
                 "'use') must be called before any query"
             }
             _ => "",
@@ -96,7 +98,7 @@ impl Session {
                 self.cx.session.replication.export = Some(export);
             }
             SnapshotUse::Use if self.cx.txn.adopt_snapshot(snapshot).sql()? => {
-                self.cx.session.has_queried = true;
+                self.cx.transaction.has_queried = true;
             }
             SnapshotUse::Use => return Err(ledgerline_engine::Error::Deposed).sql(),
             SnapshotUse::Nothing => {}

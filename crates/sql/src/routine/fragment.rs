@@ -304,7 +304,7 @@ impl Fragment {
         names: &Namespace,
         frame: &mut [Value],
     ) -> Result<VariantRef<'_>> {
-        let moments = &cx.session.moments;
+        let moments = &cx.exec.moments;
         let earlier = moments.first(cx.plan_env(), self.site);
         let fits = |variant: &&Arc<Variant>| {
             variant.fits(cx, frame)

@@ -156,7 +156,7 @@ impl<'a> Frame<'a> {
             let step = &routine.program.steps[at];
             // An expression reads labels and finds functions in the catalog at hand, and runs no query.
             if std::mem::take(&mut self.may_have_waited)
-                && cx.session.has_queried
+                && cx.transaction.has_queried
                 && cx.catalog.is_overtaken(&mut cx.txn)
                 && let Err(error) = Box::pin(cx.refresh_catalog()).await
             {
@@ -210,7 +210,7 @@ impl<'a> Frame<'a> {
     #[inline]
     fn step_now(&mut self, cx: &mut Context, op: &'a Op) -> Option<Result<Flow>> {
         let scalar = |fragment: &'a Fragment| match fragment.compiled(cx, &self.values)? {
-            Form::Scalar(scalar) if cx.session.has_queried => Some(scalar),
+            Form::Scalar(scalar) if cx.transaction.has_queried => Some(scalar),
             _ => None,
         };
         let unless = |holds: bool, to: &StepIndex| if holds { Flow::Next } else { Flow::Jump(*to) };
@@ -379,7 +379,7 @@ impl<'a> Frame<'a> {
         fragment: &Fragment,
     ) -> Result<(Value, Type)> {
         // After a `COMMIT`, any expression counts as the first query, as in PostgreSQL.
-        if !cx.session.has_queried {
+        if !cx.transaction.has_queried {
             Box::pin(cx.refresh_catalog()).await?;
         }
         let variant = match fragment.variant(cx, &self.routine.program.namespace, &mut self.values)
@@ -505,7 +505,7 @@ impl<'a> Frame<'a> {
     #[cold]
     fn catch(&mut self, cx: &mut Context, error: SqlError) -> Result<StepIndex> {
         // After that refusal, a handler's result would be another key than the one that an index holds.
-        let spoils_key = cx.exec.in_immutable && error.reason == Some(Reason::MixedNullIf);
+        let spoils_key = cx.calls.in_immutable && error.reason == Some(Reason::MixedNullIf);
         if spoils_key || error.escapes_handlers {
             self.protected.clear();
         }

@@ -178,7 +178,7 @@ impl Frame<'_> {
 
     async fn open_cursor(&mut self, cx: &mut Context, query: &Arc<Query>) -> Result<Items> {
         // A function that must not write is refused at once, and so cannot leave a write to others.
-        let may_write = cx.exec.pinned.is_none();
+        let may_write = cx.calls.pinned.is_none();
         let waits = |plan: &Plan| may_write && !plan.is_lazy() && plan.columns.is_some();
         match &**query {
             Query::Static(fragment) => {
@@ -346,7 +346,7 @@ impl Frame<'_> {
             };
         };
         // The cursors of calling routines are in their frames, which cannot be seen from here.
-        let may_be_a_callers = cx.session.call_depth > 1 && !was_opened;
+        let may_be_a_callers = cx.session.request.call_depth > 1 && !was_opened;
         let mut open = self.iterations.iter().flatten();
         if may_be_a_callers
             || cx.has_cursor(name)

@@ -125,10 +125,10 @@ pub async fn fire_trigger(
         Invocation { function: &function, args, table: Some(table), set: None, callers: None };
     let _in_use = cx.exec.tables_in_use.hold(&[table.oid]);
     let (caller, _open) = cx.pin_for(&function, snapshot).await?;
-    cx.exec.trigger_depth += 1;
+    cx.calls.trigger_depth += 1;
     let returned = invoke(cx, invocation).await;
-    cx.exec.pinned = caller;
-    cx.exec.trigger_depth -= 1;
+    cx.calls.pinned = caller;
+    cx.calls.trigger_depth -= 1;
     let Value::Record(returned) = returned? else { return Ok(None) };
     let mut row = vec![Value::Null; table.columns.len()];
     for ((id, column), value) in table.live_columns().zip(&returned.values) {
@@ -218,8 +218,8 @@ fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, 
         let plain = !function.security_definer && function.settings.is_empty();
         let settings = (!plain).then(|| cx.session.settings.mark());
         let outer = function.security_definer.then(|| cx.set_definer(Some(function.owner)));
-        let was_in_immutable = cx.exec.in_immutable;
-        cx.exec.in_immutable |= function.volatility == Volatility::Immutable;
+        let was_in_immutable = cx.calls.in_immutable;
+        cx.calls.in_immutable |= function.volatility == Volatility::Immutable;
         let result = async {
             for (name, value) in &function.settings {
                 Box::pin(cx.set_setting(name, Some(value), true)).await?;
@@ -235,7 +235,7 @@ fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, 
             result
         };
         let result = result.await;
-        cx.exec.in_immutable = was_in_immutable;
+        cx.calls.in_immutable = was_in_immutable;
         // The role goes back first, so that no failure below can leave the caller with the owner's.
         if let Some(outer) = outer {
             cx.set_definer(outer);
@@ -257,20 +257,20 @@ async fn run(
     set: Option<&mut ReturnedSet>,
     callers: Option<&mut Callers>,
 ) -> Result<Value> {
-    if cx.session.call_depth >= MAX_CALL_DEPTH || stack::is_exhausted() {
+    if cx.session.request.call_depth >= MAX_CALL_DEPTH || stack::is_exhausted() {
         return Err(ledgerline_catalog::parse::too_deep());
     }
     cx.rely_on_types(routine.program.namespace.variables.iter().map(|it| &it.ty));
-    cx.session.call_depth += 1;
-    let buffers = cx.session.spare_buffers.take().unwrap_or_default();
+    cx.session.request.call_depth += 1;
+    let buffers = cx.exec.spare_buffers.take().unwrap_or_default();
     let mut frame = Frame::new(routine, buffers, args, set, callers);
     let result = {
         // Each level of calls is polled from the one outside it, on the same stack.
         let mut body = pin!(frame.run(cx));
         poll_fn(|task| stack::with_stack(|| body.as_mut().poll(task))).await
     };
-    cx.session.spare_buffers = Some(frame.into_buffers());
-    cx.session.call_depth -= 1;
+    cx.exec.spare_buffers = Some(frame.into_buffers());
+    cx.session.request.call_depth -= 1;
     result
 }
 

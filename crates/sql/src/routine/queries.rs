@@ -601,7 +601,7 @@ fn raise_partition_row(cx: &Context, value: &mut Value, from: &Type, to: &Type) 
 }
 
 async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) -> Result<Stream> {
-    if cx.exec.pinned.is_some() {
+    if cx.calls.pinned.is_some() {
         bail!(FEATURE_NOT_SUPPORTED, "this statement is not allowed in a non-volatile function");
     }
     Ok(match run_utility(cx, node, arguments, false).await? {

@@ -26,7 +26,7 @@ impl Session {
             self.cx.session.handed_over = clearance.ticket.for_durability();
         }
         match std::mem::replace(&mut self.reveals, Reveals::Nothing) {
-            _ if !self.cx.session.in_transaction => {}
+            _ if !self.cx.transaction.is_open => {}
             Reveals::Nothing => {}
             Reveals::Rows if self.block == Block::Open => {
                 clearance.ticket.merge(self.cx.txn.ticket_for_rows());
@@ -67,7 +67,7 @@ impl Session {
         }
         // A reply that has not taken its ticket yet needs the reads so far.
         let is_contained = self.reveals == Reveals::Nothing
-            && !self.cx.session.had_side_effects
+            && !self.cx.session.statement.had_side_effects
             && !self.cx.env.is_seeded();
         if is_contained { self.cx.txn.defer_reads() } else { self.cx.txn.keep_reads() }
     }
@@ -79,7 +79,7 @@ impl Context {
     pub(crate) fn ticket_for_others(&mut self) -> Ticket {
         let mut ticket = self.session.earlier_replies.clone();
         ticket.cover_durability_of(&self.session.owed.ticket);
-        if self.session.in_transaction {
+        if self.transaction.is_open {
             ticket.cover_durability_of(&self.txn.ticket());
         }
         ticket

@@ -67,7 +67,7 @@ impl Context {
     /// Gives a subscription's worker another role, which the code that it runs cannot leave. No setting of
     /// the last role's stays behind.
     pub(crate) fn act_as(&mut self, role: Oid) -> Result<()> {
-        if self.session.definer != Some(role) {
+        if self.session.request.definer != Some(role) {
             self.session.settings.reset_all()?;
             // The database's owner chooses its path, and with that the functions that a name means.
             if !has_rights_of(&self.catalog, self.catalog.database().owner, role) {
@@ -76,7 +76,7 @@ impl Context {
             }
             self.session.settings.set_roles(role, None, false)?;
             self.session.login_role = role;
-            self.session.definer = Some(role);
+            self.session.request.definer = Some(role);
             self.apply_settings();
             self.resolve_path();
         }
@@ -94,16 +94,15 @@ impl Context {
         work: impl AsyncFnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
         let settings = self.session.settings.mark();
-        let modes = self.session.modes;
-        let was_restricted = std::mem::replace(&mut self.session.restricted, true);
+        let modes = self.transaction.modes;
+        let was_restricted = std::mem::replace(&mut self.session.request.restricted, true);
         let outer = self.set_definer(Some(owner));
 
         let result = work(self).await;
 
         self.set_definer(outer);
-        self.session.restricted = was_restricted;
-        self.session.modes = modes;
-        self.exec.read_only = modes.read_only;
+        self.session.request.restricted = was_restricted;
+        self.transaction.modes = modes;
         self.session.settings.return_to(settings);
         self.apply_settings();
         result
@@ -111,25 +110,25 @@ impl Context {
 
     /// Takes a child's `owner` as the role. The caller must give the result to [`Context::end_key_action`].
     pub(crate) fn begin_key_action(&mut self, owner: Oid) -> [Option<Oid>; 2] {
-        let outer = self.session.behind_key_action;
-        self.session.behind_key_action = outer.or(Some(self.path.role));
+        let outer = self.session.request.behind_key_action;
+        self.session.request.behind_key_action = outer.or(Some(self.path.role));
         [outer, self.set_definer(Some(owner))]
     }
 
     pub(crate) fn end_key_action(&mut self, [outer, definer]: [Option<Oid>; 2]) {
-        self.session.behind_key_action = outer;
+        self.session.request.behind_key_action = outer;
         self.set_definer(definer);
     }
 
     /// In a foreign key's action, the role that changed the first parent, and that will get any error.
     pub(crate) fn role_behind_key_action(&self) -> Option<Oid> {
-        self.session.behind_key_action
+        self.session.request.behind_key_action
     }
 
     /// Makes `definer` the current role, or with `None` the session's own role again. Returns the
     /// previous definer, which the caller must put back whether or not its work succeeds.
     pub(crate) fn set_definer(&mut self, definer: Option<Oid>) -> Option<Oid> {
-        let outer = std::mem::replace(&mut self.session.definer, definer);
+        let outer = std::mem::replace(&mut self.session.request.definer, definer);
         if let Some(definer) = definer {
             self.note_role_taken(definer);
         }
@@ -158,27 +157,27 @@ impl Context {
         Ok(())
     }
 
-    /// Returns to the session's own role after a failed statement, in case the failure skipped the
-    /// code that switches back.
-    pub(super) fn reset_identity(&mut self) {
-        self.session.restricted = false;
-        self.session.behind_key_action = None;
+    /// Drops all that a failed request's calls had set, such as another role, in case the failure
+    /// skipped the code that restores it.
+    pub(super) fn abandon_request(&mut self) {
         self.set_definer(None);
+        self.session.request = Default::default();
+        self.calls = Default::default();
     }
 
     /// Whether this is inside [`Context::as_owner`].
     pub(crate) fn is_restricted(&self) -> bool {
-        self.session.restricted
+        self.session.request.restricted
     }
 
     /// Whether this is in rules whose authors have no role in common.
     pub(crate) fn runs_as_public(&self) -> bool {
-        self.session.definer == Some(PUBLIC)
+        self.session.request.definer == Some(PUBLIC)
     }
 
     /// Fails inside [`Context::as_owner`]. `action` completes "cannot …".
     pub(crate) fn require_unrestricted(&self, action: &str) -> Result<()> {
-        if self.session.restricted {
+        if self.session.request.restricted {
             bail!(INSUFFICIENT_PRIVILEGE, "cannot {action} within security-restricted operation");
         }
         Ok(())

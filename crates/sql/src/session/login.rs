@@ -155,7 +155,7 @@ impl Session {
         }
         // It would hold only for the login's own transaction.
         if settings.iter().any(|(name, _)| name.eq_ignore_ascii_case("transaction_isolation"))
-            && cx.session.modes.isolation != cx.session.settings.default_modes.isolation
+            && cx.transaction.modes.isolation != cx.session.settings.default_modes.isolation
         {
             return Err(crate::settings::isolation_set_too_late());
         }

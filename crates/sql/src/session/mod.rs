@@ -27,6 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use self::transaction::exported::Export;
+use self::transaction::state::TransactionState;
 pub use self::transaction::transaction_ids::HorizonUpkeep;
 pub(crate) use self::transaction::transaction_ids::OpenId;
 pub(crate) use crate::monitor::TreeEvent;
@@ -111,7 +112,7 @@ impl Session {
     }
 
     pub fn in_transaction(&self) -> bool {
-        self.cx.session.in_transaction || self.block != Block::None
+        self.cx.transaction.is_open || self.block != Block::None
     }
 
     fn statement_timeout(&self) -> Option<Duration> {
@@ -140,7 +141,7 @@ impl Session {
     /// Call it each time that the connection finds itself waiting for its client.
     #[inline]
     pub fn rest(&mut self) {
-        if self.cx.session.backend.take_old_transaction() && self.cx.session.in_transaction {
+        if self.cx.session.backend.take_old_transaction() && self.cx.transaction.is_open {
             self.cx.txn.release_old_view();
         }
     }
@@ -154,7 +155,7 @@ impl Session {
         set.add_arc(&self.cx.env.holdings);
         state.settings.add_working_set(set);
         state.portals.add_working_set(set);
-        if let Some(buffers) = &state.spare_buffers {
+        if let Some(buffers) = &self.cx.exec.spare_buffers {
             buffers.add_working_set(set);
         }
         if state.prepared.len() <= MAX_PREFETCHED_STATEMENTS {
@@ -197,8 +198,11 @@ impl Session {
     #[cold]
     pub fn recover(&mut self, panic: &Panic) -> SqlError {
         self.roll_back();
-        self.cx.exec.keep_lasting();
-        self.cx.session.keep_lasting();
+        // Nothing that an interrupted call had set, such as another role's rights, may survive.
+        self.cx.transaction = TransactionState::ended(self.cx.transaction.modes);
+        self.cx.calls = Default::default();
+        self.cx.exec = Default::default();
+        self.cx.session.request = Default::default();
         self.cx.session.in_block = self.block != Block::None;
         self.cx.apply_settings();
         self.cx.resolve_path();
@@ -246,7 +250,6 @@ impl Session {
         self.note_failure(&error);
 
         self.reveal(Reveals::Anything);
-        (self.cx.exec.pinned, self.cx.exec.is_unfenced) = (None, false);
         self.undo_innermost();
         match self.block {
             Block::None => self.cx.session.in_block = false,
@@ -285,7 +288,7 @@ impl Session {
         (activity.state, activity.has_failed) = ("active", false);
         activity.query_started = Some(env.statement_time);
         activity.state_changed = activity.query_started;
-        let in_transaction = self.cx.session.in_transaction;
+        let in_transaction = self.cx.transaction.is_open;
         activity.transaction_started =
             Some(if in_transaction { env.transaction_time } else { env.statement_time });
     }

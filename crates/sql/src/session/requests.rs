@@ -197,7 +197,7 @@ impl Session {
         let statement = deadline.bound(pin!(self.settle(statement))).await?;
         self.note_catalog_revealed();
         self.keep_prepared(name, statement, false)?;
-        self.cx.session.has_fresh_unnamed |= name.is_empty();
+        self.cx.transaction.has_fresh_unnamed |= name.is_empty();
         Ok(())
     }
 
@@ -329,7 +329,7 @@ impl Session {
         mut statement: Arc<Statement>,
     ) -> Result<Arc<Statement>> {
         if !statement.is_current(&self.cx) {
-            if name.is_empty() && self.cx.session.has_fresh_unnamed {
+            if name.is_empty() && self.cx.transaction.has_fresh_unnamed {
                 statement.confirm_same_types(&self.cx)?;
             }
             statement = statement.recompile_with_same_columns(&self.cx)?;
@@ -405,7 +405,7 @@ impl Session {
             );
         }
         (portal.formats, portal.bound_in) = (formats, Some(self.cx.scope()));
-        portal.is_fresh = name.is_empty() && self.cx.session.has_fresh_unnamed;
+        portal.is_fresh = name.is_empty() && self.cx.transaction.has_fresh_unnamed;
         if !portal_name.is_empty() || row_bytes(&portal.params) > FREE_PARAMETER_BYTES {
             portal.charge(&self.cx, portal_name)?;
         }
@@ -442,7 +442,7 @@ impl Session {
         let _deadline = Deadline::of(&mut self.cx);
         let statement = self.enter_prepared(name)?;
         // A transaction's snapshot is taken by its first query, which may follow a `LOCK`.
-        let statement = if statement.is_bound() && !self.cx.session.has_queried {
+        let statement = if statement.is_bound() && !self.cx.transaction.has_queried {
             self.cx.peek_at_catalog().await?;
             self.recompile_prepared(name, statement)?
         } else {
@@ -526,7 +526,7 @@ impl Session {
     pub async fn sync(&mut self) -> Result<()> {
         if self.has_slot_moves_in_block() {
             return Box::pin(self.commit_closed_portals_moves()).await;
-        } else if self.block != Block::None || !self.cx.session.in_transaction {
+        } else if self.block != Block::None || !self.cx.transaction.is_open {
             return Ok(());
         }
         self.cx.session.in_block = false;
@@ -550,7 +550,7 @@ impl Session {
                     "current transaction is aborted, commands ignored until end of transaction block"
                 ));
             }
-        } else if !self.cx.session.in_transaction {
+        } else if !self.cx.transaction.is_open {
             self.cx.begin();
             (self.statements_run, self.is_in_pipeline) = (0, false);
             self.cx.confirm_nothing_lost()?;

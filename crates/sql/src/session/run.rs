@@ -36,7 +36,7 @@ impl Session {
         // Start the statement. Most of those that have no rows to give return from here.
         if portal.progress == Progress::Ready {
             self.statements_run += 1;
-            (self.cx.session.had_side_effects, self.cx.session.has_skipped_row) = (false, false);
+            self.cx.session.statement = Default::default();
             portal.progress = Progress::Done;
             let statement = portal.statement.as_ref().expect("an open portal has a statement");
             match (&statement.kind, statement.node.as_deref()) {
@@ -69,7 +69,7 @@ impl Session {
         let Some(columns) = portal.columns.as_deref().or(statement.columns()) else {
             let command = portal.stream.command().unwrap_or(Command::Select);
             let count = portal.stream.count();
-            match count == 0 || self.cx.session.has_skipped_row {
+            match count == 0 || self.cx.session.statement.has_skipped_row {
                 true => self.reveal(Reveals::Rows),
                 false => self.note_bare_tag(),
             }
@@ -352,19 +352,19 @@ impl Session {
                 let role = session.settings.role_at_login();
                 session.settings.set_roles(session.login_role, role, false)?;
                 self.cx.apply_settings();
-                self.cx.exec.drawn = Default::default();
+                self.cx.session.drawn = Default::default();
                 self.cx.txn.client().forget_counters();
-                self.cx.session.moments.forget();
+                self.cx.exec.moments.forget();
                 "DISCARD ALL"
             }
             DiscardMode::DiscardSequences => {
-                self.cx.exec.drawn = Default::default();
+                self.cx.session.drawn = Default::default();
                 self.cx.txn.client().forget_counters();
                 "DISCARD SEQUENCES"
             }
             DiscardMode::DiscardTemp => "DISCARD TEMP",
             DiscardMode::DiscardPlans | DiscardMode::Undefined => {
-                self.cx.session.moments.forget();
+                self.cx.exec.moments.forget();
                 "DISCARD PLANS"
             }
         })
@@ -423,7 +423,7 @@ pub(crate) fn run_utility<'a>(
                 "this transaction command is not allowed in a function"
             ),
             // These take no snapshot, so that REPEATABLE READ can take its own after them.
-            NodeEnum::LockStmt(_) if !cx.session.in_block && cx.session.call_depth == 0 => {
+            NodeEnum::LockStmt(_) if !cx.session.in_block && cx.session.request.call_depth == 0 => {
                 bail!(
                     NO_ACTIVE_SQL_TRANSACTION,
                     "LOCK TABLE can only be used in transaction blocks"

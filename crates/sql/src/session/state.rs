@@ -13,9 +13,8 @@ use super::portal::Portals;
 use super::requests::Prepared;
 use super::{Backend, Clearance, Notice, Severity, SharedState};
 use crate::Context;
-use crate::notify::{Listener, Pending};
-use crate::routine::Buffers;
-use crate::settings::{Modes, Settings};
+use crate::notify::Listener;
+use crate::settings::Settings;
 
 /// Bounds the notices that one statement can pile up before the client is sent any.
 const MAX_NOTICE_BYTES: usize = 16 << 20;
@@ -23,12 +22,11 @@ const MAX_NOTICE_BYTES: usize = 16 << 20;
 /// Secret, so that no client can make its scope collide with another role's.
 static HASH_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
+/// What lasts as long as the connection, and survives a panic, apart from `request` and `statement`.
 pub struct State {
     pub node: Arc<SharedState>,
     pub backend: Arc<Backend>,
     pub settings: Settings,
-    /// The current transaction's modes, such as its isolation level and whether it is read-only.
-    pub modes: Modes,
     /// The role that the client logged in as.
     pub login_role: Oid,
     /// The lap of each role that it has acted as. It may return to any of them without looking it up.
@@ -36,31 +34,15 @@ pub struct State {
     /// The roles that the log says it has taken.
     pub(crate) roles_logged: FxHashSet<Oid>,
     pub(crate) tally: crate::monitor::Tally,
-    /// The owner of the `SECURITY DEFINER` function that is running, or of the table whose code is.
-    /// Change it only by [`Context::set_definer`].
-    pub(crate) definer: Option<Oid>,
-    /// Set inside [`Context::as_owner`], however many functions deep.
-    pub(crate) restricted: bool,
-    /// See [`Context::role_behind_key_action`].
-    pub(super) behind_key_action: Option<Oid>,
     /// True between `BEGIN` and its end, and in a query string of several statements.
     pub in_block: bool,
     pub(super) notices: Vec<Notice>,
     pub(super) notice_bytes: usize,
     pub(super) notice_memory: Charge,
-    /// The memory charged for what the transaction has added to the catalog.
-    pub(crate) catalog_memory: Charge,
-    pub(crate) in_transaction: bool,
-    /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
-    pub(crate) has_queried: bool,
-    /// Whether the client has a savepoint open.
-    pub(crate) has_savepoint: bool,
     /// Whether it writes a subscription's rows, for which no trigger or foreign key acts.
     pub(crate) is_subscriber: bool,
     /// The names of the checks that a subscription's source has not validated, and so its rows may break.
     pub(crate) excused_checks: Vec<String>,
-    /// Whether the unnamed statement was parsed in this transaction.
-    pub(super) has_fresh_unnamed: bool,
     /// What the next replies must wait for on behalf of transactions that have ended.
     pub(crate) owed: Clearance,
     /// The last statement's timeout, if it had one.
@@ -69,33 +51,51 @@ pub struct State {
     pub(super) handed_over: Ticket,
     /// What earlier replies have waited on, or still do while a pipelining client's requests run.
     pub(crate) earlier_replies: Ticket,
-    /// Whether the client's present statement may have changed more than rows, locks and sequences.
-    pub(super) had_side_effects: bool,
-    /// Whether `ON CONFLICT` has skipped a row in the client's present statement.
-    pub(super) has_skipped_row: bool,
     /// Whether its node was the writer at the login or at the end of any request.
     pub(crate) has_seen_writer: bool,
-    /// The version of `settings` that [`Context::apply_settings`] last put into effect.
-    pub(crate) applied_settings: u64,
     /// A keyed hash of the role, the search path and the time zone.
     naming: u64,
     pub(crate) prepared: FxHashMap<String, Prepared>,
     pub(crate) portals: Portals,
-    pub(crate) moments: ledgerline_planner::moment::Moments,
-    /// What the transaction has asked of `LISTEN`, `UNLISTEN` and `NOTIFY`.
-    pub(crate) pending_notify: Option<Box<Pending>>,
     pub(crate) listener: Option<Box<Listener>>,
     pub(crate) replication: crate::replication::Replication,
     /// Set once the session has made a temporary object.
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
+    /// The sequence values that this session has drawn, which `currval` gives.
+    pub drawn: crate::sequence::Drawn,
+    /// Each statement and each stable function that has a snapshot holds a clone. Rows that a load
+    /// spills would show in that snapshot, so a load spills only while it has the only one.
+    open: Arc<()>,
+    pub(crate) request: RequestState,
+    pub(super) statement: StatementState,
+}
+
+/// What the routines and the DDL of the running request have set. It survives a procedure's `COMMIT`.
+/// Each call restores what it has set, and a failed request drops the whole value.
+#[derive(Default)]
+pub(crate) struct RequestState {
+    /// The owner of the `SECURITY DEFINER` function that is running, or of the table whose code is.
+    /// Change it only by [`Context::set_definer`].
+    pub(crate) definer: Option<Oid>,
+    /// Set inside [`Context::as_owner`], however many functions deep.
+    pub(crate) restricted: bool,
+    /// See [`Context::role_behind_key_action`].
+    pub(super) behind_key_action: Option<Oid>,
     /// How many calls of routines are in progress. It is 0 in a client's own statement.
     pub(crate) call_depth: usize,
+    /// The outermost DDL statement that is running, whose functions may run others.
     pub(crate) outer_ddl: Option<crate::ddl::nested::OuterDdl>,
-    /// Where the counter stood when the current transaction first drew an oid.
-    pub(crate) first_draw: Option<ledgerline_catalog::Position>,
+    /// The present attempt of the innermost DDL statement that is running.
     pub(crate) ddl_attempt: Option<crate::ddl::Attempt>,
-    /// The buffers of the last routine that returned, for the next call to reuse.
-    pub(crate) spare_buffers: Option<Buffers>,
+}
+
+/// What the client's present statement has done. It is made anew as each one starts.
+#[derive(Default)]
+pub(super) struct StatementState {
+    /// Whether the client's present statement may have changed more than rows, locks and sequences.
+    pub(super) had_side_effects: bool,
+    /// Whether `ON CONFLICT` has skipped a row in the client's present statement.
+    pub(super) has_skipped_row: bool,
 }
 
 /// All that compiling depends on. What was compiled in one scope is good in any session with the
@@ -118,7 +118,7 @@ impl Context {
     #[inline]
     pub(crate) fn scope(&self) -> Scope {
         let catalog = self.plan_generation();
-        Scope { catalog, naming: self.session.naming, in_immutable: self.exec.in_immutable }
+        Scope { catalog, naming: self.session.naming, in_immutable: self.calls.in_immutable }
     }
 
     /// Makes the context of a worker, which reads with `txn` and can evaluate built-in functions.
@@ -138,14 +138,14 @@ impl Context {
     /// Call before doing what may store a value in the session, or use one that a write left outside
     /// the tables, such as a sequence's current value or a deferred trigger's row (R2).
     pub(crate) fn note_side_effect(&mut self) {
-        self.session.had_side_effects = true;
+        self.session.statement.had_side_effects = true;
         self.txn.note_side_effect();
         self.txn.recall_deferred_reads();
     }
 
     /// The statement's count then says that a key is taken, as a duplicate's error would (R2).
     pub(crate) fn note_skipped_row(&mut self) {
-        self.session.has_skipped_row = true;
+        self.session.statement.has_skipped_row = true;
     }
 
     /// Call when `path` or the time zone has changed.
@@ -161,78 +161,48 @@ impl State {
         let settings = Settings::new(backend.client.account().charge());
         State {
             notice_memory: backend.client.account().charge(),
-            catalog_memory: backend.client.account().charge(),
             node,
             backend,
-            modes: settings.default_modes,
             login_role: settings.session_role,
             roles_taken: FxHashMap::default(),
             roles_logged: FxHashSet::default(),
             tally: Default::default(),
             settings,
-            definer: None,
-            restricted: false,
-            behind_key_action: None,
             in_block: false,
             notices: Vec::new(),
             notice_bytes: 0,
-            in_transaction: false,
-            has_queried: false,
-            moments: Default::default(),
-            has_savepoint: false,
             is_subscriber: false,
             excused_checks: Vec::new(),
-            has_fresh_unnamed: false,
             owed: Clearance::default(),
             reply_timeout: None,
             handed_over: Default::default(),
             earlier_replies: Ticket::default(),
-            had_side_effects: false,
-            has_skipped_row: false,
             has_seen_writer: false,
-            applied_settings: 0,
             naming: 0,
             prepared: FxHashMap::default(),
             portals: Portals::default(),
-            pending_notify: None,
             listener: None,
             replication: Default::default(),
             temporaries: None,
-            call_depth: 0,
-            outer_ddl: None,
-            first_draw: None,
-            ddl_attempt: None,
-            spare_buffers: None,
+            drawn: Default::default(),
+            open: Arc::default(),
+            request: RequestState::default(),
+            statement: StatementState::default(),
         }
     }
 
-    /// Resets the state after a panic, once the transaction has ended. It lists what is kept rather
-    /// than what is reset, so that nothing which an interrupted call had set, such as another
-    /// role's rights, can survive by oversight.
-    pub(super) fn keep_lasting(&mut self) {
-        let old = std::mem::replace(self, State::new(self.node.clone(), self.backend.clone()));
-        self.settings = old.settings;
-        self.login_role = old.login_role;
-        self.tally = old.tally;
-        self.roles_taken = old.roles_taken;
-        self.notices = old.notices;
-        self.notice_bytes = old.notice_bytes;
-        self.notice_memory = old.notice_memory;
-        self.prepared = old.prepared;
-        self.portals = old.portals;
-        self.listener = old.listener;
-        self.replication = old.replication;
-        self.owed = old.owed;
-        self.reply_timeout = old.reply_timeout;
-        self.temporaries = old.temporaries;
-        self.handed_over = old.handed_over;
-        self.earlier_replies = old.earlier_replies;
+    pub(crate) fn open_statement(&self) -> Arc<()> {
+        self.open.clone()
+    }
+
+    pub(crate) fn open_statements(&self) -> usize {
+        Arc::strong_count(&self.open) - 1
     }
 
     /// `current_user`.
     #[inline]
     pub fn role(&self) -> Oid {
-        self.definer.or(self.settings.role).unwrap_or(self.settings.session_role)
+        self.request.definer.or(self.settings.role).unwrap_or(self.settings.session_role)
     }
 
     #[inline]

@@ -2,6 +2,7 @@
 
 mod extra_checks;
 mod logging;
+mod modes;
 mod parallel;
 pub(crate) mod set;
 pub mod table;
@@ -19,6 +20,7 @@ use ledgerline_value::{Result, TimeZone, bail};
 
 pub use self::extra_checks::{ExtraCheck, ExtraChecks};
 pub use self::logging::{Logged, Logging};
+pub use self::modes::Modes;
 use crate::session::Severity;
 
 /// Bounds the memory that a client can take with settings of its own invention.
@@ -61,15 +63,6 @@ pub struct Values {
     reset_at: u64,
     /// Each savepoint may keep a version of its own, so each is charged for.
     memory: Charge,
-}
-
-/// A transaction's characteristics.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Modes {
-    /// One of [`table::ISOLATION_LEVELS`].
-    pub isolation: &'static str,
-    pub read_only: bool,
-    pub deferrable: bool,
 }
 
 /// The settings at one moment, to go back to.
@@ -167,20 +160,6 @@ impl Values {
     }
 }
 
-impl Modes {
-    /// `name` is one of the three `transaction_…` settings, and `value` has been normalized.
-    pub fn set(&mut self, name: &str, value: &str) {
-        match name {
-            "transaction_read_only" => self.read_only = value == "on",
-            "transaction_deferrable" => self.deferrable = value == "on",
-            _ => {
-                let level = table::ISOLATION_LEVELS.iter().find(|level| **level == value);
-                self.isolation = level.copied().unwrap_or(self.isolation);
-            }
-        }
-    }
-}
-
 /// For `transaction_isolation` among the settings of a login, a role, a database or a function.
 pub(crate) fn isolation_set_too_late() -> ledgerline_value::SqlError {
     let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
@@ -206,11 +185,7 @@ impl Settings {
             parallel: Default::default(),
             least_severity: Severity::Notice,
             logging: Logging::default(),
-            default_modes: Modes {
-                isolation: "read committed",
-                read_only: false,
-                deferrable: false,
-            },
+            default_modes: Modes::default(),
             extra_errors: ExtraChecks::default(),
             extra_warnings: ExtraChecks::default(),
             restricts_views: false,

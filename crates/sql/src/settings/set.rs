@@ -25,7 +25,7 @@ impl Context {
     pub(crate) async fn set(&mut self, set: &VariableSetStmt) -> Result<&'static str> {
         let name = set.name.as_str();
         if !self.session.in_block
-            && self.session.call_depth == 0
+            && self.session.request.call_depth == 0
             && (set.is_local || matches!(name, "TRANSACTION" | "TRANSACTION SNAPSHOT"))
         {
             let what = if set.is_local { "LOCAL" } else { "TRANSACTION" };
@@ -149,7 +149,7 @@ impl Context {
                 "invalid value for parameter \"ledgerline.min_lsn\": \"{position}\""
             );
         };
-        if self.session.has_queried
+        if self.transaction.has_queried
             && self.txn.isolation() != ledgerline_engine::Isolation::ReadCommitted
         {
             bail!(ACTIVE_SQL_TRANSACTION, "SET ledgerline.min_lsn must be called before any query");
@@ -168,7 +168,7 @@ impl Context {
     }
 
     async fn set_role(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
-        if self.session.definer.is_some() {
+        if self.session.request.definer.is_some() {
             bail!(
                 INSUFFICIENT_PRIVILEGE,
                 "cannot set parameter \"{name}\" within security-definer function"
@@ -215,48 +215,47 @@ impl Context {
 
     fn set_mode(&mut self, name: &str, value: &str) -> Result<()> {
         let definition = table::find(name).ok_or_else(|| table::unrecognized(name))?;
-        let old = self.session.modes;
-        let mut new = self.session.modes;
+        let old = self.transaction.modes;
+        let mut new = self.transaction.modes;
         new.set(name, &definition.normalize(value)?);
-        if self.session.has_queried && new.isolation != old.isolation {
+        if self.transaction.has_queried && new.isolation != old.isolation {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION ISOLATION LEVEL must be called before any query"
             );
-        } else if self.session.has_queried && old.read_only && !new.read_only {
+        } else if self.transaction.has_queried && old.read_only && !new.read_only {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "transaction read-write mode must be set before any query"
             );
-        } else if self.session.has_savepoint && new.isolation != old.isolation {
+        } else if self.transaction.has_savepoint && new.isolation != old.isolation {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction"
             );
-        } else if self.session.has_savepoint && old.read_only && !new.read_only {
+        } else if self.transaction.has_savepoint && old.read_only && !new.read_only {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "cannot set transaction read-write mode inside a read-only transaction"
             );
         } else if new.isolation != old.isolation {
-            self.txn.set_isolation(new.engine_isolation());
+            self.txn.set_isolation(new.isolation.in_engine());
         }
-        self.session.modes = new;
-        self.exec.read_only = new.read_only;
+        self.transaction.modes = new;
         Ok(())
     }
 
     /// Brings up to date all that is derived from settings.
     #[inline]
     pub(crate) fn apply_settings(&mut self) {
-        if self.session.applied_settings != self.session.settings.version() {
+        if self.exec.applied_settings != self.session.settings.version() {
             self.apply_changed_settings();
         }
     }
 
     fn apply_changed_settings(&mut self) {
         let session = &mut self.session;
-        session.applied_settings = session.settings.version();
+        self.exec.applied_settings = session.settings.version();
         self.env.time_zone = session.settings.time_zone.clone();
         self.env.iso_intervals = session.settings.get("IntervalStyle") == Some("iso_8601");
         self.env.day_first = session.settings.get("DateStyle") == Some("ISO, DMY");
@@ -313,9 +312,11 @@ impl Context {
         let settings = &self.session.settings;
         let role_name = |oid| self.catalog.role(oid).map_or("", |role| &role.name);
         let value = match table::find(name).map_or(name, |known| known.name) {
-            "transaction_isolation" => session.modes.isolation,
-            "transaction_read_only" => on_off(session.modes.read_only || self.is_standby()),
-            "transaction_deferrable" => on_off(session.modes.deferrable),
+            "transaction_isolation" => self.transaction.modes.isolation.name(),
+            "transaction_read_only" => {
+                on_off(self.transaction.modes.read_only || self.is_standby())
+            }
+            "transaction_deferrable" => on_off(self.transaction.modes.deferrable),
             "in_hot_standby" => on_off(self.is_standby()),
             "is_superuser" => {
                 on_off(self.catalog.is_superuser(settings.role.unwrap_or(settings.session_role)))

@@ -1,5 +1,6 @@
 //! The settings that exist, and the values that each accepts.
 
+use super::modes::IsolationLevel::{ReadCommitted, ReadUncommitted, RepeatableRead, Serializable};
 use std::sync::LazyLock;
 
 use ledgerline_value::text_search::Config;
@@ -44,7 +45,7 @@ pub enum Kind {
 /// A `DateStyle` that leaves the order of day and month as it is.
 pub const ISO_STYLE: &str = "ISO";
 pub const ISOLATION_LEVELS: &[&str] =
-    &["read uncommitted", "read committed", "repeatable read", "serializable"];
+    &[ReadUncommitted.name(), ReadCommitted.name(), RepeatableRead.name(), Serializable.name()];
 const MESSAGE_LEVELS: &[&str] = &[
     "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
     "error",

@@ -85,7 +85,8 @@ impl Context {
         let doubts = self.doubts_in(snapshot).await?;
         if !doubts.trees.is_empty() {
             let trees = candidates.iter().map(|it| it.tree);
-            self.exec.avoid_indexes(trees.filter(|it| doubts.trees.contains(&it.0)).collect());
+            self.transaction
+                .avoid_indexes(trees.filter(|it| doubts.trees.contains(&it.0)).collect());
         }
         Ok(())
     }

@@ -45,7 +45,8 @@ pub async fn execute(
         return Ok(Outcome::Stale);
     }
     // A routine has announced the keys of all its statements together.
-    if plan.key_templates.len() > 1 && plan.explain.is_none() && cx.session.call_depth == 0 {
+    if plan.key_templates.len() > 1 && plan.explain.is_none() && cx.session.request.call_depth == 0
+    {
         let mut expected = KeysToPrefetch::default();
         expected.add(cx, plan, params);
         expected.announce(cx);
@@ -98,7 +99,7 @@ pub(crate) fn execute_on_latest<'a>(
 ) -> BoxFuture<'a, Result<Option<u64>>> {
     let mut future = Box::pin(async move {
         let mut state = RunState::default();
-        state.open = Some(cx.exec.open_statement());
+        state.open = Some(cx.session.open_statement());
         if !plan.admit(cx, &mut state).await? {
             return Ok(None);
         }
@@ -126,12 +127,12 @@ impl Plan {
     /// the catalog has changed, so that the plan must be compiled again.
     async fn admit(&self, cx: &mut Context, state: &mut RunState) -> Result<bool> {
         if let Some(name) = self.modifies {
-            if cx.exec.pinned.is_some() {
+            if cx.calls.pinned.is_some() {
                 bail!(FEATURE_NOT_SUPPORTED, "{name} is not allowed in a non-volatile function");
             }
             let forbidden =
                 |&(oid, mode): &(_, _)| mode != LockMode::AccessShare && cx.is_read_only(oid);
-            if cx.exec.read_only && self.locks.iter().any(forbidden)
+            if cx.transaction.modes.read_only && self.locks.iter().any(forbidden)
                 || cx.txn.check_writable().is_err()
             {
                 bail!(
@@ -140,26 +141,26 @@ impl Plan {
                 );
             }
             if matches!(self.body, Body::Write(_)) || !self.writes.is_empty() {
-                cx.exec.admit_write()?;
+                cx.admit_write()?;
             }
         }
         if self.reads_views && cx.session.settings.restricts_views {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "access to non-system views is restricted");
         }
         // After a routine's `COMMIT`, this may be the first query, which fixes the transaction's modes.
-        if !cx.session.has_queried {
+        if !cx.transaction.has_queried {
             Box::pin(cx.refresh_catalog()).await?;
         }
         self.lock_tables(cx).await?;
         // The snapshot is taken under the locks, so it sees any DDL that they waited for. A stable
         // function uses its caller's instead.
         if self.needs_snapshot {
-            state.open = Some(cx.exec.open_statement());
-            state.snapshot = cx.exec.pinned.clone();
+            state.open = Some(cx.session.open_statement());
+            state.snapshot = cx.calls.pinned.clone();
             if state.snapshot.is_some() {
                 let reads =
                     |loaded| self.tables.iter().any(|&it| cx.catalog.share_rows(it, loaded));
-                cx.exec.unread_load.take_if(|loaded| reads(*loaded));
+                cx.transaction.unread_load.take_if(|loaded| reads(*loaded));
             }
             if let Some(pinned) = &state.snapshot
                 && (cx.catalog.is_changed() || !cx.catalog.is_current(pinned))
@@ -195,7 +196,7 @@ impl Plan {
             state.in_use = Some(self.hold_tables(cx));
             // Rows that a routine's load spills would show in this statement's snapshot.
             if self.needs_snapshot {
-                state.open = Some(cx.exec.open_statement());
+                state.open = Some(cx.session.open_statement());
             }
         }
         match (self.is_current(cx), &self.failure, &self.secured_table) {
@@ -223,10 +224,10 @@ impl Plan {
     async fn confirm_readable_in(&self, cx: &mut Context, pinned: &Snapshot) -> Result<()> {
         cx.refresh_catalog().await?;
         if self.is_current(cx) && !self.tables.is_empty() {
-            let emptied = &cx.exec.emptied_trees;
+            let emptied = &cx.transaction.emptied_trees;
             let missing =
                 cx.catalog.indexes_missing_from(&mut cx.txn, pinned, &self.tables, emptied);
-            cx.exec.newer_indexes.add(missing.await?);
+            cx.transaction.newer_indexes.add(missing.await?);
         }
         Ok(())
     }
@@ -381,7 +382,7 @@ fn open_portal<'a>(
     max_rows: usize,
 ) -> BoxFuture<'a, Result<Outcome>> {
     Box::pin(async move {
-        state.open = Some(cx.exec.open_statement());
+        state.open = Some(cx.session.open_statement());
         state.role = Role::Leader(plan.clone());
         // Rows are counted as they are fetched, so those of a write that returns none are counted here.
         let (mut count, mut failure) = (0, None);

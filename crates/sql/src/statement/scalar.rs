@@ -228,9 +228,9 @@ impl Scalar {
     #[inline]
     fn start(cx: &mut Context, needs_snapshot: bool) -> Result<RunState> {
         let mut state = RunState::default();
-        if needs_snapshot && cx.exec.pinned.is_none() {
+        if needs_snapshot && cx.calls.pinned.is_none() {
             state.snapshot = Some(cx.txn.statement().sql()?);
-            state.open = Some(cx.exec.open_statement());
+            state.open = Some(cx.session.open_statement());
         }
         Ok(state)
     }

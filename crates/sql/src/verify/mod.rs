@@ -148,7 +148,7 @@ fn check_definitions(cx: &Context, relation: &Arc<Relation>) -> Result<Vec<Probl
 
 /// Finds the table in a snapshot that agrees with the catalog, and checks the caller's right to it.
 async fn open(cx: &mut Context, table: &Value) -> Result<(Arc<Relation>, Snapshot)> {
-    let mut snapshot = cx.exec.pinned.clone();
+    let mut snapshot = cx.calls.pinned.clone();
     while snapshot.is_none() {
         snapshot = Some(cx.txn.statement().sql()?).filter(|it| cx.catalog.is_current(it));
         if snapshot.is_none() {
@@ -178,7 +178,7 @@ async fn with_checker(
     if table.table().is_none() {
         return Ok(());
     }
-    let was_read_only = std::mem::replace(&mut cx.exec.read_only, true);
+    let was_read_only = std::mem::replace(&mut cx.transaction.modes.read_only, true);
     let as_owner = cx.as_owner_of_rules(table, async |cx| {
         let mut checker = match cx.runs_as_public() {
             true => checker_of_several_authors(cx, table, snapshot)?,
@@ -187,7 +187,7 @@ async fn with_checker(
         work(cx, &mut checker).await
     });
     let result = as_owner.await;
-    cx.exec.read_only = was_read_only;
+    cx.transaction.modes.read_only = was_read_only;
     result
 }
 

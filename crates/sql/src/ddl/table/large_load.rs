@@ -56,11 +56,11 @@ pub(crate) async fn prepare(
         || !cx.catalog.keys_into(table.oid).is_empty();
     // A rewrite would show an older snapshot newer rows, and a savepoint needs the old writes.
     let needs_old_trees =
-        cx.txn.isolation() != Isolation::ReadCommitted || cx.session.has_savepoint;
+        cx.txn.isolation() != Isolation::ReadCommitted || cx.transaction.has_savepoint;
     // A rewrite fills every index, and the old rows may be why one could not be built.
     let may_fail = definition.indexes.iter().any(|index| !index.valid);
     // Those functions keep their snapshot, in which they could not read the new trees.
-    let is_read = has_snapshot && cx.exec.unread_load != Some(table.oid);
+    let is_read = has_snapshot && cx.transaction.unread_load != Some(table.oid);
     // Under a snapshot that could read them, even the transaction's own trees take no spills.
     let spills_already = cx.txn.owns(definition.tree) && !has_snapshot;
     if table.is_partitioned()

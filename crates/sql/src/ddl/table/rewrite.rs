@@ -125,7 +125,7 @@ pub(in crate::ddl) async fn empty(cx: &mut Context, oid: Oid) -> Result<()> {
     drop_trees(cx, &table).await?;
     renew_trees(cx, &mut table).await?;
     complete_indexes(&mut table, needs_no_test)?;
-    cx.exec.emptied_trees.extend(trees(&table));
+    cx.transaction.emptied_trees.extend(trees(&table));
     cx.save(table).await
 }
 

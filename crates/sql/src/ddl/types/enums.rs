@@ -128,7 +128,7 @@ pub(in crate::ddl) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -
             neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
         };
         insert(cx, &mut ty, at, label)?;
-        cx.exec.new_labels.push((ty.oid, ty.labels[at].rank.clone()));
+        cx.transaction.new_labels.push((ty.oid, ty.labels[at].rank.clone()));
     }
     // A statement that locks a row reads its newest version, and streams it, by the labels in its plan.
     let tables = cx

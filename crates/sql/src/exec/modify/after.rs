@@ -54,7 +54,7 @@ impl Step {
     fn is_deferred(&self, cx: &Context) -> bool {
         match self {
             Step::Key(obligation) => obligation.is_deferred(cx),
-            Step::Row(rule, _) => cx.exec.deferred.defers_trigger(&rule.trigger),
+            Step::Row(rule, _) => cx.transaction.deferred.defers_trigger(&rule.trigger),
             Step::Statement(..) => false,
         }
     }

@@ -69,7 +69,7 @@ impl TableWriter {
         // A long load should keep no snapshot needlessly.
         if writer.effects(cx).reads_snapshot {
             writer.state.snapshot = Some(cx.txn.statement().sql()?);
-            writer.state.open = Some(cx.exec.open_statement());
+            writer.state.open = Some(cx.session.open_statement());
         }
         let run = &mut Run::new(cx, &[], &mut writer.state);
         fire_before_statement(&writer.target, run, &mut writer.writing.after).await?;
@@ -146,7 +146,7 @@ impl TableWriter {
     /// table has been given new trees since.
     pub fn inherit(&mut self, cx: &Context, snapshot: Snapshot, has_moved: bool) {
         self.state.snapshot = Some(snapshot);
-        self.state.open = Some(cx.exec.open_statement());
+        self.state.open = Some(cx.session.open_statement());
         self.has_older_snapshot = has_moved;
     }
 
@@ -324,7 +324,7 @@ impl RowEncoder {
 /// No statement can be reading trees that the catalog does not name yet.
 #[inline]
 fn may_spill(cx: &Context, in_catalog: bool, has_older_snapshot: bool) -> bool {
-    !in_catalog || cx.exec.open_statements() == usize::from(has_older_snapshot)
+    !in_catalog || cx.session.open_statements() == usize::from(has_older_snapshot)
 }
 
 /// Lets a load into a new table go to unpublished pages. No open statement may be reading it.

@@ -122,13 +122,6 @@ impl Deferred {
         self.entries.is_empty()
     }
 
-    #[inline]
-    pub fn end_transaction(&mut self) {
-        if !self.subjects.is_empty() || !self.timing.is_empty() {
-            *self = Deferred::default();
-        }
-    }
-
     pub fn mark(&self) -> DeferredMark {
         DeferredMark {
             entries: self.entries.len(),
@@ -279,9 +272,9 @@ impl Context {
     }
 
     fn defer(&mut self, table: Oid, check: Check, heap_bytes: usize) -> Result<()> {
-        let bytes = self.exec.deferred.bytes + size_of::<Check>() + heap_bytes;
+        let bytes = self.transaction.deferred.bytes + size_of::<Check>() + heap_bytes;
         let is_due = RowFile::is_due(self, bytes);
-        let deferred = &mut self.exec.deferred;
+        let deferred = &mut self.transaction.deferred;
         let account = self.txn.client().account();
         let lists = size_of_val(&deferred.entries[..]) + size_of_val(&deferred.taken[..]);
         deferred.memory.get_or_insert_with(|| account.charge()).cover(bytes + lists)?;
@@ -292,7 +285,7 @@ impl Context {
 
     /// Makes the checks that were put off. Call before committing.
     pub async fn check_deferred(&mut self) -> Result<()> {
-        if !self.exec.deferred.is_empty() {
+        if !self.transaction.deferred.is_empty() {
             Box::pin(self.meet_deferred(false)).await?;
         }
         Ok(())
@@ -314,11 +307,11 @@ impl Context {
                     .map(Some),
             );
         }
-        let timing = &mut self.exec.deferred.timing;
+        let timing = &mut self.transaction.deferred.timing;
         timing.retain(|(which, _)| !chosen.contains(which));
         timing.extend(chosen.into_iter().map(|which| (which, deferred)));
         // With nothing put off, the transaction may not have taken its snapshot yet, and must not.
-        if self.exec.deferred.is_empty() { Ok(()) } else { self.meet_deferred(true).await }
+        if self.transaction.deferred.is_empty() { Ok(()) } else { self.meet_deferred(true).await }
     }
 
     /// Finds the constraints of this name in the first schema of the search path that has any. Each
@@ -353,10 +346,10 @@ impl Context {
         // A trigger's function may have been replaced since the last statement.
         self.refresh_catalog().await?;
         let mut seen = 0;
-        while seen < self.exec.deferred.entries.len() {
-            let unseen = seen..self.exec.deferred.entries.len();
+        while seen < self.transaction.deferred.entries.len() {
+            let unseen = seen..self.transaction.deferred.entries.len();
             seen = unseen.end;
-            let due = self.exec.deferred.take_due(unseen, &self.catalog, may_defer);
+            let due = self.transaction.deferred.take_due(unseen, &self.catalog, may_defer);
             for at in due.into_iter().flatten() {
                 self.make_check(at).await?;
                 self.maybe_yield().await?;
@@ -369,8 +362,8 @@ impl Context {
     /// only marked.
     async fn make_check(&mut self, at: usize) -> Result<()> {
         let catalog = self.catalog.clone();
-        let (table, check) = self.exec.deferred.check_at(at)?;
-        self.exec.deferred.entries[at].progress = Progress::Done;
+        let (table, check) = self.transaction.deferred.check_at(at)?;
+        self.transaction.deferred.entries[at].progress = Progress::Done;
         match check {
             // Only checks are put off, and nothing follows a check.
             Check::Key(obligation) => {

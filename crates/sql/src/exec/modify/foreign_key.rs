@@ -96,7 +96,8 @@ impl Obligation {
     /// Whether it is only a check, and one that waits for the commit.
     pub(super) fn is_deferred(&self, cx: &Context) -> bool {
         find_key(&cx.catalog, self.child, self.constraint).is_some_and(|key| {
-            self.action(key) == ReferentialAction::NoAction && cx.exec.deferred.defers_key(key)
+            self.action(key) == ReferentialAction::NoAction
+                && cx.transaction.deferred.defers_key(key)
         })
     }
 
@@ -161,7 +162,8 @@ pub async fn find_parent(
         return Ok(None);
     }
     let values = pick(row, &key.columns);
-    let waits = may_go || cx.exec.deferred.defers_key(key) || values.iter().any(Value::is_null);
+    let waits =
+        may_go || cx.transaction.deferred.defers_key(key) || values.iter().any(Value::is_null);
     if !waits && lock_parent(cx, key, &values, Wait::No).await? {
         return Ok(None);
     }
@@ -291,7 +293,8 @@ pub async fn meet(
     let tables = [&*child, &*parent];
     let (action, from_child) =
         (obligation.action(key), matches!(obligation.cause, Cause::ChildWritten));
-    if action == ReferentialAction::NoAction && may_defer && cx.exec.deferred.defers_key(key) {
+    if action == ReferentialAction::NoAction && may_defer && cx.transaction.deferred.defers_key(key)
+    {
         cx.require_unrestricted("fire deferred trigger")?;
         let changed = if from_child { key.child } else { key.parent };
         return cx.defer_key(changed, obligation);
@@ -422,9 +425,9 @@ async fn run(
             }
         };
         // In PostgreSQL this is a trigger's work.
-        cx.exec.trigger_depth += 1;
+        cx.calls.trigger_depth += 1;
         let count = execute_on_latest(cx, &plan, params, after).await;
-        cx.exec.trigger_depth -= 1;
+        cx.calls.trigger_depth -= 1;
         if let Some(count) = count? {
             return Ok(count);
         }

@@ -57,7 +57,7 @@ impl Context {
         self.require_unused(table, command)?;
         // The checks for a parent's row are kept under the table that the key names.
         let above = self.catalog.ancestors(table.oid).map(|it| it.oid);
-        if above.chain([table.oid]).any(|oid| self.exec.deferred.has_pending_on(oid)) {
+        if above.chain([table.oid]).any(|oid| self.transaction.deferred.has_pending_on(oid)) {
             bail!(
                 OBJECT_IN_USE,
                 "cannot {command} \"{}\" because it has pending trigger events",

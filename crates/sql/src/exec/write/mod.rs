@@ -238,7 +238,7 @@ impl<'a> Writer<'a> {
         insert: &Insert,
         source: &mut Reader<'_>,
     ) -> Result<()> {
-        let may_spill = insert.is_plain_load && run.cx.exec.open_statements() == 1;
+        let may_spill = insert.is_plain_load && run.cx.session.open_statements() == 1;
         let may_sweep = !self.pauses && can_sweep_inserts(self.plan, insert);
         let mut ahead = RowsAhead::default();
         while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {

@@ -70,7 +70,7 @@ impl Applier {
 
     /// Starts the reads that these messages will need, so that they are not waited for one by one.
     pub fn foresee(&mut self, cx: &mut Context, received: &[Bytes]) {
-        if !cx.session.in_transaction || !cx.txn.expects_misses() {
+        if !cx.transaction.is_open || !cx.txn.expects_misses() {
             return;
         }
         for data in received {

@@ -54,7 +54,7 @@ pub(super) async fn work(
 impl Worker {
     fn new(run: &Arc<Run>) -> Result<Worker> {
         let mut session = Session::in_background(&run.node, run.database.id);
-        (session.cx.session.is_subscriber, session.cx.session.restricted) = (true, true);
+        (session.cx.session.is_subscriber, session.cx.session.request.restricted) = (true, true);
         let backend = session.backend().clone();
         let mut state = run.state.lock();
         if state.is_stopped {

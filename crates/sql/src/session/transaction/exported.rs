@@ -47,13 +47,13 @@ impl Drop for Export {
 impl Context {
     /// Offers the calling statement's snapshot to other sessions, and returns its identifier.
     pub(in crate::session) fn export_snapshot(&mut self) -> Result<String> {
-        if self.session.has_savepoint {
+        if self.transaction.has_savepoint {
             bail!(ACTIVE_SQL_TRANSACTION, "cannot export a snapshot from a subtransaction");
         }
-        let snapshot = self.exec.pinned.clone().map_or_else(|| self.txn.statement().sql(), Ok)?;
+        let snapshot = self.calls.pinned.clone().map_or_else(|| self.txn.statement().sql(), Ok)?;
         let export = self.offer_snapshot(snapshot)?;
         let identifier = export.identifier.clone();
-        self.exec.exports.push(export);
+        self.transaction.exports.push(export);
         Ok(identifier)
     }
 
@@ -63,12 +63,12 @@ impl Context {
             snapshot,
             database: self.catalogs.database(),
             is_serializable: self.txn.isolation() == Isolation::Serializable,
-            is_read_only: self.session.modes.read_only || self.is_standby(),
+            is_read_only: self.transaction.modes.read_only || self.is_standby(),
         };
         // It is random, so that a client which reaches another node, or this one after a restart,
         // gets an error and not some other snapshot.
         let [high, low] = rand::random::<[u32; 2]>();
-        let identifier = format!("{high:08X}-{low:08X}-{}", self.exec.exports.len() + 1);
+        let identifier = format!("{high:08X}-{low:08X}-{}", self.transaction.exports.len() + 1);
         let node = self.session.node.clone();
         node.exports.0.lock().insert(identifier.clone(), exported);
         Ok(Export { node, identifier, _memory })
@@ -77,7 +77,7 @@ impl Context {
     /// Runs `SET TRANSACTION SNAPSHOT`.
     pub(crate) fn import_snapshot(&mut self, identifier: &str) -> Result<()> {
         let isolation = self.txn.isolation();
-        if self.session.has_queried || self.session.has_savepoint {
+        if self.transaction.has_queried || self.transaction.has_savepoint {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION SNAPSHOT must be called before any query"
@@ -107,19 +107,19 @@ impl Context {
         if !self.txn.adopt_snapshot(exported.snapshot).sql()? {
             return Err(invalid());
         }
-        self.session.has_queried = true;
+        self.transaction.has_queried = true;
         Ok(())
     }
 
     /// PostgreSQL's conditions. Validation at the commit would need none of them.
     fn check_serializable_import(&self, exported: &Exported) -> Result<()> {
-        let is_read_only = self.session.modes.read_only || self.is_standby();
+        let is_read_only = self.transaction.modes.read_only || self.is_standby();
         let refusal = if !exported.is_serializable {
             "a serializable transaction cannot import a snapshot from a non-serializable transaction"
         } else if exported.is_read_only && !is_read_only {
             "a non-read-only serializable transaction cannot import a snapshot from a read-only \
              transaction"
-        } else if is_read_only && self.session.modes.deferrable {
+        } else if is_read_only && self.transaction.modes.deferrable {
             "a snapshot-importing transaction must not be READ ONLY DEFERRABLE"
         } else {
             return Ok(());

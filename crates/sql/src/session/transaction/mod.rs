@@ -1,20 +1,22 @@
 //! Beginning and ending transactions, and the statements that ask for it.
 
 pub(super) mod exported;
+pub(crate) mod state;
 pub(super) mod transaction_ids;
 pub(super) mod unguarded;
 
 use std::sync::Arc;
 
 use ledgerline_catalog::{Catalog, EngineResult};
-use ledgerline_engine::{self as engine, Isolation, Ticket, Transaction};
+use ledgerline_engine::{self as engine, Ticket, Transaction};
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
+use self::state::{TransactionMark, TransactionState};
 use super::backend::Interrupt;
 use super::{OpenId, Reveals, Session, Severity, Tag};
-use crate::exec::modify::DeferredMark;
+use crate::context::CallState;
 use crate::settings::{Mark, Modes};
 use crate::{Context, ddl};
 
@@ -39,14 +41,9 @@ pub struct Savepoint {
     /// The engine's own savepoint, which covers writes and locks.
     writes: engine::Savepoint,
     catalog: Arc<Catalog>,
-    /// How many enum labels the transaction had added.
-    new_labels: usize,
     settings: Mark,
-    modes: Modes,
-    deferred: DeferredMark,
+    transaction: TransactionMark,
     paused_queries: u64,
-    /// How many times the transaction had asked to listen, to stop or to notify.
-    pending_notify: usize,
 }
 
 pub(crate) struct RetryPoint {
@@ -66,27 +63,16 @@ pub(super) struct NamedSavepoint {
     _memory: Charge,
 }
 
-impl Modes {
-    pub(crate) fn engine_isolation(&self) -> Isolation {
-        match self.isolation {
-            "serializable" => Isolation::Serializable,
-            "repeatable read" => Isolation::RepeatableRead,
-            _ => Isolation::ReadCommitted,
-        }
-    }
-}
-
 impl Context {
     /// Begins a transaction with the session's default modes. The engine's transaction is
     /// restarted, so that it knows whether this node is now the writer or a replica.
     pub(crate) fn begin(&mut self) {
-        let session = &mut self.session;
-        session.modes = session.settings.default_modes;
-        session.in_transaction = true;
-        session.has_queried = false;
-        session.first_draw = None;
-        self.txn.restart(session.modes.engine_isolation());
-        self.exec.read_only = session.modes.read_only;
+        self.begin_with(self.session.settings.default_modes);
+    }
+
+    fn begin_with(&mut self, modes: Modes) {
+        self.transaction = TransactionState::open(modes);
+        self.txn.restart(modes.isolation.in_engine());
         self.env.transaction_time = self.env.statement_time;
     }
 
@@ -125,14 +111,15 @@ impl Context {
             checked = Box::pin(self.confirm_definitions()).await;
         }
         if checked.is_ok() && self.catalog.is_changed() {
-            let seal = self.catalogs.seal(&mut self.txn, &self.catalog, self.session.first_draw);
+            let seal =
+                self.catalogs.seal(&mut self.txn, &self.catalog, self.transaction.first_draw);
             checked = Box::pin(seal).await;
         }
-        let id = self.exec.transaction_id.take();
+        let id = self.transaction.transaction_id.take();
         if let Some(id) = id.as_ref().filter(|_| checked.is_ok() && self.txn.has_writes()) {
             checked = Box::pin(id.mark(&mut self.txn)).await;
         }
-        let notifies = self.session.pending_notify.as_ref().is_some_and(|it| it.notifies());
+        let notifies = self.transaction.pending_notify.as_ref().is_some_and(|it| it.notifies());
         let wrote = self.txn.has_writes() || id.is_some() || notifies;
         let backend = &self.session.backend;
         let begin = || if wrote { backend.begin_commit() } else { backend.check_interrupt() };
@@ -142,9 +129,10 @@ impl Context {
         }
         // Then have the engine order the commit.
         let new_oids = self.catalog.objects_undone(None);
+        let pending_notify = self.transaction.pending_notify.take();
         self.end();
         let unmarked = id.as_ref().filter(|_| !self.txn.has_writes());
-        let committed = match self.session.pending_notify.take() {
+        let committed = match pending_notify {
             None if unmarked.is_none() => self.txn.commit_in_place().await.sql(),
             None => Box::pin(self.commit_and_mark(unmarked)).await,
             Some(pending) => Box::pin(self.commit_and_notify(pending, unmarked)).await,
@@ -164,7 +152,7 @@ impl Context {
                 Ok(())
             }
             Err(error) => {
-                self.exec.drawn.forget(&new_oids);
+                session.drawn.forget(&new_oids);
                 session.owed.ticket.merge(self.txn.ticket());
                 session.settings.roll_back();
                 Err(error)
@@ -217,9 +205,8 @@ impl Context {
     }
 
     pub(crate) fn roll_back(&mut self) {
-        self.exec.drawn.forget(&self.catalog.objects_undone(None));
+        self.session.drawn.forget(&self.catalog.objects_undone(None));
         self.end();
-        self.session.pending_notify = None;
         let ticket = self.txn.rollback_in_place();
         self.session.count_transaction(false);
         self.session.owed.ticket.merge(ticket);
@@ -234,12 +221,10 @@ impl Context {
     }
 
     fn end(&mut self) {
-        self.exec.reset();
+        self.transaction = TransactionState::ended(self.transaction.modes);
+        self.calls = CallState::default();
         self.catalog.expire();
-        self.session.catalog_memory.shrink_to(0);
-        (self.session.has_savepoint, self.session.has_fresh_unnamed) = (false, false);
         self.env.holdings.forget();
-        self.session.in_transaction = false;
     }
 
     pub(crate) fn savepoint(&mut self) -> Savepoint {
@@ -251,7 +236,7 @@ impl Context {
     pub(crate) fn retry_point(&mut self) -> RetryPoint {
         let writes = self.txn.retry_point();
         RetryPoint {
-            drawn: self.exec.drawn.clone(),
+            drawn: self.session.drawn.clone(),
             savepoint: self.savepoint_at(writes),
             notices: self.session.notices.len(),
             slot_moves: self.session.replication.moves.mark(),
@@ -262,7 +247,7 @@ impl Context {
     /// Returns false, with nothing undone, if the engine cannot do that.
     pub(crate) fn retry_from(&mut self, point: RetryPoint) -> bool {
         let Some(writes) = self.txn.prepare_retry(point.savepoint.writes) else { return false };
-        self.exec.drawn = point.drawn;
+        self.session.drawn = point.drawn;
         self.return_to(&Savepoint { writes, ..point.savepoint });
         self.session.notices.truncate(point.notices);
         self.session.replication.moves.forget_since(point.slot_moves);
@@ -270,53 +255,33 @@ impl Context {
     }
 
     fn savepoint_at(&mut self, writes: engine::Savepoint) -> Savepoint {
-        let settings = self.session.settings.mark();
-        let modes = self.session.modes;
         Savepoint {
             writes,
             catalog: self.catalog.clone(),
+            settings: self.session.settings.mark(),
+            transaction: self.transaction.mark(),
             paused_queries: self.exec.paused_queries.mark(),
-            new_labels: self.exec.new_labels.len(),
-            settings,
-            modes,
-            deferred: self.exec.deferred.mark(),
-            pending_notify: self.session.pending_notify.as_ref().map_or(0, |it| it.mark()),
         }
     }
 
     pub(crate) fn return_to(&mut self, savepoint: &Savepoint) {
-        let Savepoint {
-            writes,
-            catalog,
-            new_labels,
-            settings,
-            modes: _,
-            deferred,
-            paused_queries,
-            pending_notify,
-        } = savepoint;
+        let Savepoint { writes, catalog, settings, transaction, paused_queries } = savepoint;
         self.txn.rollback_to(*writes);
         self.exec.paused_queries.undo_since(*paused_queries);
-        self.exec.new_labels.truncate(*new_labels);
-        self.exec.deferred.return_to(deferred);
-        if let Some(pending) = &mut self.session.pending_notify {
-            pending.return_to(*pending_notify);
-        }
+        self.transaction.return_to(transaction);
         self.session.settings.return_to(settings.clone());
         // A committed catalog has nothing to undo, and may be newer than the savepoint's.
         if self.catalog.is_changed() && !Arc::ptr_eq(&self.catalog, catalog) {
-            self.exec.drawn.forget(&self.catalog.objects_undone(Some(catalog)));
+            self.session.drawn.forget(&self.catalog.objects_undone(Some(catalog)));
             self.catalog = catalog.clone();
             self.resolve_path();
         }
-        self.leave(savepoint);
         self.apply_settings();
     }
 
     /// Ends what lasts only as long as a savepoint, whether that is released or rolled back to.
     pub(crate) fn leave(&mut self, savepoint: &Savepoint) {
-        self.session.modes.read_only = savepoint.modes.read_only;
-        self.exec.read_only = savepoint.modes.read_only;
+        self.transaction.leave(&savepoint.transaction);
     }
 }
 
@@ -353,7 +318,7 @@ impl Session {
                 let depth = self.find_savepoint("RELEASE SAVEPOINT", name)?;
                 self.cx.leave(&self.savepoints[depth].savepoint);
                 self.savepoints.truncate(depth);
-                self.cx.session.has_savepoint = depth > 0;
+                self.cx.transaction.has_savepoint = depth > 0;
                 Ok(Tag::Plain("RELEASE"))
             }
             Kind::TransStmtRollbackTo => {
@@ -397,7 +362,7 @@ impl Session {
             saved_objects,
             _memory,
         });
-        self.cx.session.has_savepoint = true;
+        self.cx.transaction.has_savepoint = true;
         Ok(())
     }
 
@@ -415,7 +380,7 @@ impl Session {
         } else if self.block == Block::None {
             self.warn(error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
         }
-        let modes = self.cx.session.modes;
+        let modes = self.cx.transaction.modes;
         self.set_block(Block::None);
         if commit {
             self.commit().await?;
@@ -423,11 +388,8 @@ impl Session {
             self.roll_back();
         }
         if chain {
-            self.cx.begin();
+            self.cx.begin_with(modes);
             self.cx.confirm_nothing_lost()?;
-            self.cx.session.modes = modes;
-            self.cx.txn.set_isolation(modes.engine_isolation());
-            self.cx.exec.read_only = modes.read_only;
             self.set_block(Block::Open);
         }
         Ok(Tag::Plain(word))
@@ -441,7 +403,7 @@ impl Session {
     pub(crate) fn roll_back(&mut self) {
         self.savepoints.clear();
         self.cx.abort_portals(0);
-        if self.cx.session.in_transaction {
+        if self.cx.transaction.is_open {
             self.cx.roll_back();
         }
     }
@@ -450,7 +412,7 @@ impl Session {
     /// error this is done at once and not at the client's `ROLLBACK`, or a deadlock's victim would
     /// keep its locks.
     pub(super) fn undo_innermost(&mut self) {
-        self.cx.reset_identity();
+        self.cx.abandon_request();
         match self.savepoints.last() {
             Some(innermost) => {
                 self.cx.abort_portals(innermost.portals);

@@ -158,7 +158,7 @@ impl Context {
         drop(drawing);
         let pid = self.session.backend.pid;
         node.open_ids.holders.lock().insert(pid, id);
-        self.exec.transaction_id = Some(OpenId { node, epoch, id, pid });
+        self.transaction.transaction_id = Some(OpenId { node, epoch, id, pid });
         Ok(id)
     }
 
@@ -167,7 +167,7 @@ impl Context {
         let (first, node) = (first.as_int().unwrap_or_default(), self.session.node.clone());
         if !self.catalog.is_superuser(self.path.role) {
             bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to skip transaction IDs");
-        } else if self.exec.read_only {
+        } else if self.transaction.modes.read_only {
             bail!(
                 READ_ONLY_SQL_TRANSACTION,
                 "cannot skip transaction IDs in a read-only transaction"
@@ -185,7 +185,7 @@ impl Context {
     fn assigned_id(&mut self) -> Option<i64> {
         // An earlier statement may have drawn it, and then not have waited for the counter (R2).
         self.txn.recall_deferred_reads();
-        self.exec.transaction_id.as_ref().map(|open| open.id)
+        self.transaction.transaction_id.as_ref().map(|open| open.id)
     }
 
     /// Returns once what `aside` has read is durable, and this node is known to have no successor (R2, R11).
@@ -223,15 +223,15 @@ impl Context {
 
     /// A poller's condition calls this for every row, and reading it takes a round trip to storage.
     async fn id_snapshot(&mut self) -> Result<Value> {
-        let snapshot = self.exec.pinned.clone().map_or_else(|| self.txn.statement().sql(), Ok)?;
+        let snapshot = self.calls.pinned.clone().map_or_else(|| self.txn.statement().sql(), Ok)?;
         let identity = snapshot.identity();
-        if let Some((of, ids)) = self.exec.id_snapshot.as_deref()
+        if let Some((of, ids)) = self.transaction.id_snapshot.as_deref()
             && identity == Some(*of)
         {
             return Ok(ids.clone());
         }
         let ids = Value::from(Box::pin(self.read_id_snapshot(snapshot)).await?);
-        self.exec.id_snapshot = identity.map(|of| Box::new((of, ids.clone())));
+        self.transaction.id_snapshot = identity.map(|of| Box::new((of, ids.clone())));
         Ok(ids)
     }
 
@@ -414,12 +414,12 @@ mod tests {
         let node = SharedState::new(ledgerline_engine::testing::writer(), 10);
         let cx = &mut Session::new(&node, None).cx;
         cx.begin();
-        cx.exec.pinned = Some(cx.txn.statement().unwrap());
+        cx.calls.pinned = Some(cx.txn.statement().unwrap());
         let first = cx.id_snapshot().await.unwrap();
         // A second reading would show this, since the volume has no horizon.
         cx.txn.set_counter(COUNTER, Counter { last: 9, called: true }).await.unwrap();
         assert_eq!(cx.id_snapshot().await.unwrap(), first);
-        cx.exec.pinned = None;
+        cx.calls.pinned = None;
         assert_ne!(cx.id_snapshot().await.unwrap(), first);
     }
 }

@@ -16,7 +16,7 @@ impl Context {
     /// Where the types and functions that the transaction uses are noted, if they must be.
     #[inline]
     pub(crate) fn relied_on(&self) -> Option<&Mutex<Definitions>> {
-        (self.txn.isolation() == Isolation::Serializable).then_some(&self.exec.relied_on)
+        (self.txn.isolation() == Isolation::Serializable).then_some(&self.transaction.relied_on)
     }
 
     /// Call on running what an earlier transaction may have compiled.
@@ -38,7 +38,7 @@ impl Context {
     /// Has the commit fail if one of those has changed since the snapshot, or a table that it has freed.
     /// Call it before committing writes. A transaction without any has its place at its snapshot.
     pub(in crate::session) async fn confirm_definitions(&mut self) -> Result<()> {
-        let mut all = std::mem::take(&mut *self.exec.relied_on.lock());
+        let mut all = std::mem::take(&mut *self.transaction.relied_on.lock());
         self.note_definitions_as_read(&mut all);
         self.confirm_unguarded_tables().await?;
         // A load that reads nothing may outlast the commits that are remembered, so it compares catalogs.

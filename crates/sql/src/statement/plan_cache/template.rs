@@ -115,7 +115,7 @@ impl<'a> Occurrence<'a> {
     /// be compiled as it is written.
     pub fn instantiate(&self, cx: &Context, template: &Template) -> Option<Arc<Statement>> {
         // Only the binder refuses an enum's label that is not committed yet.
-        if !template.model.is_current(cx) || !cx.exec.new_labels.is_empty() {
+        if !template.model.is_current(cx) || !cx.transaction.new_labels.is_empty() {
             return None;
         }
         let mut values = Vec::with_capacity(template.holes.len());
