@@ -28,3 +28,8 @@ The value is stored in place, and none of its fields allocates until it is used.
 ## The test
 `crates/server/tests/server/lifetimes.rs` runs random sessions. After a rollback to a savepoint, a session must answer as it did before. After a transaction, it must answer as a twin that ran
 only what lasted, and after `DISCARD ALL` as a fresh session. It does not compare with PostgreSQL, so it finds leaks, and not a rule that is wrong everywhere.
+It also passes on the code from before the split, so it found no leak there. No leak was planted to show that it can fail.
+
+## The cost was not measured
+The machine has no instruction counters, and the test binary crashes under Valgrind when it first reads the clock. A count of calls to `malloc` misses Rust's allocations, which go to mimalloc.
+So that a payment allocates no more is known only from reading the code. Each transaction now writes its state twice, at its start and at its end.
