@@ -61,6 +61,26 @@ pub fn extend_cut(layout: &Layout, history: &History, cut: &Tails, reports: &Rep
     Found::gather(layout, history, reports).walk(cut.clone())
 }
 
+/// Whether the batch after `cut` could be whole, if only the `short` groups' silent nodes answered.
+pub fn may_go_on(
+    layout: &Layout,
+    history: &History,
+    cut: &Tails,
+    reports: &Reports,
+    short: &[GroupId],
+) -> bool {
+    let found = Found::gather(layout, history, reports);
+    let Some(next) = found.successors.get(&cut.lsn) else { return false };
+    let has = found.slices.get(&next.lsn).cloned().unwrap_or_default();
+    if *crate::trial::RULE == "count" {
+        let hidden = short.iter().filter(|it| !has.contains(it)).count();
+        let has_clock = has.contains(&crate::trial::CLOCK_GROUP.get());
+        return has_clock && has.len() + hidden >= next.groups as usize;
+    }
+    let listed = crate::trial::GROUPS.with_borrow(|it| it.get(&next.lsn).cloned());
+    listed.is_none_or(|groups| groups.iter().all(|it| has.contains(it) || short.contains(it)))
+}
+
 /// What the reports hold between them.
 struct Found {
     /// By group, the last slice that some replier has and knows to be durable.

@@ -466,6 +466,7 @@ impl Leader {
                     return self.actions.push_back(Action::Refuted(old));
                 }
                 self.note_durable(report.durable);
+                self.roster.is_contradicted |= report.copied_after.is_some_and(|it| !self.roster.is_checked_after(from, it));
                 self.witnesses.handle_reply(from, report.boot.number, stored);
                 for segment in &report.segments {
                     let complete = segment.above.last().copied().unwrap_or(segment.settled);
@@ -502,6 +503,8 @@ impl Leader {
             && durable.epoch() < self.state.epoch
         {
             recovery.handle_durable(durable);
+            self.roster.is_contradicted |= crate::trial::shows_stale_marks(durable, self.state.durable.lsn)
+                || self.state.rebuilt_from.is_some();
         }
     }
 
@@ -525,7 +528,10 @@ impl Leader {
         continuity: Continuity,
     ) -> bool {
         let known_boot = self.roster.get(node).map(|contact| contact.mark.boot);
+        let was_condemned = self.roster.get(node).is_some_and(|it| it.condemned);
         let verdict = self.roster.check(now, node, boot, position);
+        self.roster.is_contradicted |= verdict == Verdict::Condemned && !was_condemned
+            || self.roster.trust(node, boot.number, continuity) == Trust::Old;
         match verdict {
             Verdict::Sound if known_boot != Some(boot.number) => {
                 self.due.marks = now;
@@ -561,6 +567,7 @@ impl Leader {
         self.count_witnesses(now);
         if let Phase::Open(shipping) = &mut self.phase {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
+                crate::trial::note_durable(batch.header.lsn, self.state.durable.lsn, now);
                 self.actions.push_back(Action::Durable(batch));
             }
         }

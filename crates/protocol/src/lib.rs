@@ -48,6 +48,7 @@ mod stall;
 pub mod standby;
 pub mod status;
 pub mod succession;
+pub mod trial;
 pub mod trust;
 
 pub use boot::{BootNumber, JournalPosition};

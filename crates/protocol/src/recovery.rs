@@ -207,6 +207,16 @@ impl Recovery {
                 }
                 let Finding { cut, torn_at } =
                     find_cut(facts.layout, facts.history, self.recorded, reports);
+                if crate::trial::goes_by_clock() {
+                    let groups = facts.layout.iter().map(|(group, _)| group).zip(tallies());
+                    let short = Vec::from_iter(groups.filter(|it| it.1.is_short_today()).map(|it| it.0));
+                    if !short.is_empty()
+                        && crate::cut::may_go_on(facts.layout, facts.history, &cut, reports, &short)
+                    {
+                        *lacking = short;
+                        return;
+                    }
+                }
                 if self.veto.objects(now, (&cut, reports), facts) {
                     return;
                 }

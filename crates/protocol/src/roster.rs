@@ -91,6 +91,9 @@ pub struct Roster {
     is_looking: bool,
     /// The metadata is from a release whose changes of voters had no witnesses (R13).
     predates_witnesses: bool,
+    /// Something in the fleet, or the store, is seen to have been put back.
+    pub is_contradicted: bool,
+    clock_voters: BTreeSet<NodeId>,
 }
 
 impl Contact {
@@ -112,6 +115,8 @@ impl Roster {
             vouching: false,
             is_looking: false,
             predates_witnesses: false,
+            is_contradicted: false,
+            clock_voters: BTreeSet::new(),
         }
     }
 
@@ -140,7 +145,28 @@ impl Roster {
         self.is_looking && self.get(node).is_some_and(|contact| contact.assignment.is_none())
     }
 
+    pub fn believes_restarts(&self) -> bool {
+        let applies = match crate::trial::RULE.as_str() {
+            "recovery" => !self.vouching,
+            rule => rule == "all",
+        };
+        applies && !self.is_contradicted && !self.predates_witnesses
+    }
+
+    /// Whether the clock page's group answers for this one, while there is no writer.
+    pub fn is_answered_for(&self, voters: &[NodeId]) -> bool {
+        crate::trial::goes_by_clock()
+            && !self.vouching
+            && !self.predates_witnesses
+            && !voters.iter().all(|it| self.clock_voters.contains(it))
+            && self.clock_voters.iter().all(|&it| self.get(it).is_some_and(|it| it.heard.is_some() && !it.condemned))
+    }
+
     pub fn set_layout(&mut self, layout: &Layout) {
+        let clock = layout.geometry.group_of(ledgerline_log::clock::CLOCK_PAGE);
+        crate::trial::CLOCK_GROUP.set(clock);
+        let members = layout.groups.get(clock.index()).into_iter().flatten();
+        self.clock_voters = members.map(|it| it.voter.node).collect();
         self.contacts.retain(|node, _| layout.nodes.contains_key(node));
         for (&id, node) in &layout.nodes {
             let contact = self.contacts.entry(id).or_default();
@@ -337,7 +363,7 @@ impl Roster {
 
     /// Whether the disk has been condemned, or its node has started on another.
     pub fn is_lost(&self, node: NodeId) -> bool {
-        self.get(node).is_some_and(|it| it.condemned || it.superseded && !self.predates_witnesses)
+        self.get(node).is_some_and(|it| it.condemned || it.superseded && !self.predates_witnesses && !*crate::trial::EMPTY)
     }
 
     /// Whether the node has answered lately, so that it can be asked for its files.

@@ -123,6 +123,7 @@ impl Shipping {
     pub fn append(&mut self, now: Instant, batch: Batch, quorum: &mut Quorum) {
         let last = self.in_flight.back().map_or(self.durable.lsn, |last| last.batch.header.lsn);
         assert_eq!(batch.header.previous, last, "batches are appended in order");
+        crate::trial::note_batch(batch.header.lsn, batch.slices().map(|(group, _)| group).collect());
         quorum.expect(batch.header.lsn, batch.slices().map(|(group, _)| group).collect());
         self.highest_page = self.highest_page.max(batch.highest_page);
         let weight = batch.encoded_len() as u64

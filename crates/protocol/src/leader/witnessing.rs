@@ -151,7 +151,8 @@ impl Leader {
                 let reported =
                     report.map(|it| self.roster.trust(node, it.boot.number, it.continuity));
                 let is_proven = matches!(reported, Some(Trust::Whole | Trust::Restarted))
-                    || !self.roster.is_doubtful(node, boot);
+                    || !self.roster.is_doubtful(node, boot)
+                    || self.roster.believes_restarts();
                 if is_proven { Testimony::Proven } else { Testimony::Doubtful }
             }
             None if self.is_lost_witness(now, node) => Testimony::Gone,

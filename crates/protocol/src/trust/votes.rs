@@ -41,6 +41,7 @@ pub(crate) struct Tally {
     old: usize,
     /// The voters that have not reported, though their disks may still exist.
     silent: usize,
+    is_believed: bool,
 }
 
 impl FromIterator<Trust> for Tally {
@@ -76,7 +77,8 @@ impl Tally {
     ) -> Self {
         let replies = voters.map(|node| (node, trust(node)));
         let silent = replies.iter().filter(|&&(node, it)| it.is_none() && !roster.is_lost(node));
-        Self { silent: silent.count(), ..replies.iter().filter_map(|&(_, it)| it).collect() }
+        let (silent, is_believed) = (silent.count(), roster.believes_restarts() || roster.is_answered_for(voters));
+        Self { silent, is_believed, ..replies.iter().filter_map(|&(_, it)| it).collect() }
     }
 
     pub fn votes(&self) -> usize {
@@ -84,6 +86,17 @@ impl Tally {
     }
 
     fn needed(&self) -> usize {
+        match self.is_believed && self.old + self.copied == 0 {
+            true => READ_QUORUM,
+            false => self.needed_today(),
+        }
+    }
+
+    pub fn is_short_today(&self) -> bool {
+        self.votes() < self.needed_today()
+    }
+
+    fn needed_today(&self) -> usize {
         // One of the restarted disks may have been written off while it was stopped, beside any that is old.
         let least = replies_needed_with_copies(self.doubtful, self.copied)
             .max(replies_needed(self.doubtful + self.restarted.min(1)));
@@ -93,7 +106,7 @@ impl Tally {
     /// Whether a commit may be on a silent node alone, as three doubtful disks have lost it. A disk that
     /// is known to be lost is not waited for: no wait would bring such a commit back.
     fn may_hide_a_commit(&self) -> bool {
-        self.doubtful > OLD_DISKS && self.silent > 0
+        self.doubtful > OLD_DISKS && self.silent > 0 && *crate::trial::RULE != "five"
     }
 
     pub fn shortfall(&self) -> Option<Shortfall> {
@@ -109,6 +122,7 @@ impl Tally {
     /// How long to wait for the rest of the group, although these replies are enough.
     pub fn grace(&self) -> Duration {
         match self.doubtful {
+            _ if self.votes() < self.needed_today() => Duration::from_secs(5),
             _ if self.votes() + self.old == COPIES => Duration::ZERO,
             0 => Duration::ZERO,
             1 => DOUBT_GRACE,
@@ -120,7 +134,7 @@ impl Tally {
 pub(super) fn trust(node: NodeId, report: &Report, roster: &Roster) -> Trust {
     let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
     match roster.trust(node, report.boot.number, report.continuity) {
-        Trust::Doubtful if is_copied => Trust::Copied,
+        Trust::Doubtful if is_copied && !*crate::trial::EMPTY => Trust::Copied,
         trust => trust,
     }
 }

@@ -48,6 +48,7 @@ mod stewardship;
 mod storms;
 mod stripes;
 mod ties;
+mod trial;
 mod unaided;
 mod witnesses;
 mod written_off;
