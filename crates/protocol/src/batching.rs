@@ -56,6 +56,11 @@ impl Batch {
             .map(|(group, range)| (*group, &self.encoded[range.start as usize..range.end as usize]))
     }
 
+    pub fn slice_of(&self, group: GroupId) -> Option<&[u8]> {
+        let at = self.slices.binary_search_by_key(&group, |it| it.0).ok()?;
+        Some(&self.encoded[self.slices[at].1.start as usize..self.slices[at].1.end as usize])
+    }
+
     pub fn encoded_len(&self) -> usize {
         self.encoded.len()
     }

@@ -78,6 +78,8 @@ pub enum Action {
         cut: Tails,
     },
     Durable(Batch),
+    /// Every slice up to here is on four copies of its own group.
+    Settled(Tails),
     /// The epoch is confirmed as of `round`, and reads may be answered until `until`.
     Confirmed {
         round: u64,
@@ -560,6 +562,14 @@ impl Leader {
         self.check_fence(now);
         self.count_witnesses(now);
         if let Phase::Open(shipping) = &mut self.phase {
+            if crate::front::EVERY.is_some() {
+                while let Some(batch) = shipping.poll_committed(&self.state.layout, &self.quorum) {
+                    self.actions.push_back(Action::Durable(batch));
+                }
+                if std::iter::from_fn(|| shipping.poll_durable(now, &mut self.quorum)).count() > 0 {
+                    self.actions.push_back(Action::Settled(shipping.durable().clone()));
+                }
+            }
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
                 self.actions.push_back(Action::Durable(batch));
             }

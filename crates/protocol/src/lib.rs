@@ -21,6 +21,7 @@ pub mod durable;
 pub mod failover;
 pub mod feed;
 pub mod freshness;
+pub mod front;
 pub mod history;
 mod lateness;
 pub mod layout;

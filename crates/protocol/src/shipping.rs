@@ -84,6 +84,9 @@ pub struct Shipping {
     highest_page: PageId,
     mean_wait: Duration,
     longest_wait: Duration,
+    held: Parcels,
+    turn: u64,
+    committed: usize,
 }
 
 impl Shipping {
@@ -102,6 +105,9 @@ impl Shipping {
             highest_page: PageId(0),
             mean_wait,
             longest_wait,
+            held: Parcels::default(),
+            turn: 0,
+            committed: 0,
         }
     }
 
@@ -146,6 +152,7 @@ impl Shipping {
             self.in_flight.pop_front().expect("it was expected");
         assert_eq!(batch.header.lsn, lsn);
         self.unsent = self.unsent.min(self.in_flight.len());
+        self.committed = self.committed.saturating_sub(1);
         self.sent_weight = self.sent_weight.saturating_sub(weight);
         self.sent_bytes = self.sent_bytes.saturating_sub(batch.encoded_len() as u64);
         self.oversize_since = None;
@@ -172,7 +179,7 @@ impl Shipping {
         for flight in self.in_flight.range_mut(self.in_flight.len() - self.unsent..) {
             let parcel_is_full = bytes > 0 && bytes + flight.batch.encoded_len() > PARCEL_BYTES;
             let window_is_full =
-                self.sent_weight > 0 && self.sent_weight + flight.weight > self.window;
+                self.sent_weight > 0 && self.sent_weight + flight.weight > self.window * if crate::front::EVERY.is_some() { 16 } else { 1 };
             if parcel_is_full || window_is_full {
                 break;
             }
@@ -182,10 +189,34 @@ impl Shipping {
             self.oversize_since = (flight.weight > self.window).then_some(now);
             bytes += flight.batch.encoded_len();
             self.unsent -= 1;
-            pack(&flight.batch, layout, &mut parcels, |_, _| true);
+            let front = layout.geometry.group_of(ledgerline_log::clock::CLOCK_PAGE);
+            if crate::front::EVERY.is_some() {
+                pack(&flight.batch, layout, &mut parcels, |group, _| group == front);
+                pack(&flight.batch, layout, &mut self.held, |group, it| group != front && takes(it.node));
+            } else {
+                pack(&flight.batch, layout, &mut parcels, |_, _| true);
+            }
         }
         parcels.retain(|&node, _| takes(node));
         (bytes > 0).then_some(parcels)
+    }
+
+    /// The next batch that four copies of the front group hold.
+    pub fn poll_committed(&mut self, layout: &Layout, quorum: &Quorum) -> Option<Batch> {
+        let front = layout.geometry.group_of(ledgerline_log::clock::CLOCK_PAGE);
+        let next = self.in_flight.get(self.committed)?;
+        quorum.holds(front, next.batch.header.lsn).then(|| {
+            self.committed += 1;
+            next.batch.clone()
+        })
+    }
+
+    /// The held slices of the nodes whose turn has come.
+    pub fn poll_held(&mut self, now: Instant) -> Parcels {
+        let Some(every) = *crate::front::EVERY else { return Parcels::default() };
+        let (every, turn) = (every.as_millis() as u64, now.since(Instant::default()).as_millis() as u64);
+        let last = std::mem::replace(&mut self.turn, turn);
+        self.held.extract_if(|node, _| (last + node.0 % every) / every != (turn + node.0 % every) / every).collect()
     }
 
     pub fn sent_bytes(&self) -> u64 {
@@ -193,7 +224,7 @@ impl Shipping {
     }
 
     pub fn is_bulky(&self) -> bool {
-        self.sent_bytes > BULKY_BYTES
+        self.sent_bytes > BULKY_BYTES && crate::front::EVERY.is_none()
     }
 
     /// Nothing that was sent to a node before it is `drained_until` is still on its way.
@@ -214,6 +245,9 @@ impl Shipping {
         for flight in self.in_flight.range_mut(..sent) {
             let lsn = flight.batch.header.lsn;
             let length = flight.batch.encoded_len();
+            if crate::front::EVERY.is_some_and(|every| now.since(flight.appended) < 2 * every + MOST_PATIENCE) {
+                break;
+            }
             ahead += length as u64;
             let allowed = MOST_PATIENCE.min(patience * (1 << flight.resends.min(4)));
             if now.since(flight.reviewed) < allowed + Duration::from_nanos(ahead * NANOS_PER_BYTE) {
@@ -277,7 +311,7 @@ impl Shipping {
 
     /// How long the oldest batch in flight has waited.
     pub fn waited(&self, now: Instant) -> Duration {
-        self.in_flight.front().map_or(Duration::ZERO, |oldest| now.since(oldest.appended))
+        self.in_flight.get(self.committed).map_or(Duration::ZERO, |oldest| now.since(oldest.appended))
     }
 
     /// The longest wait since the last call.

@@ -372,7 +372,11 @@ impl LeaderDriver<'_> {
                     self.gauges.count_message(frame.len());
                     self.side_links.send(&self.leader.state().layout, to, frame);
                 }
-                Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
+                Some(Action::Durable(batch)) => {
+                    durable = Some(self.handle_durable(&batch));
+                    self.node.reader.remember(batch);
+                }
+                Some(Action::Settled(tails)) => self.node.reader.settle(self.node.points.issue(tails)),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
                     self.recording_since = Some(self.node.host.now());
@@ -472,6 +476,7 @@ impl LeaderDriver<'_> {
     fn lead(&mut self, now: Instant, cut: Tails, changed: Option<&[PageId]>) {
         self.replica.skip(cut.clone(), changed);
         let point = self.replica.promote();
+        self.node.reader.settle(point.clone());
         assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
         self.room.exchange(now, &mut self.leader);
         self.growth.update(&mut self.leader, self.node.status().cannot_record());

@@ -45,6 +45,8 @@ struct Shared {
     hedges: Counter,
     /// Alive while this node follows a writer.
     asker: Mutex<Weak<Asker>>,
+    /// The point that every group holds, and the committed batches after it.
+    recent: parking_lot::RwLock<(Option<ReadPoint>, std::collections::VecDeque<ledgerline_protocol::batching::Batch>)>,
 }
 
 struct State {
@@ -89,6 +91,7 @@ impl Reader {
                 state: Mutex::new(state),
                 links: Mutex::new(Links::new(host.clone(), Arc::new(inbox))),
                 asker: Mutex::default(),
+                recent: Default::default(),
                 wake_sender: Notify::new(),
                 bad_frames: BadFrames::new(&host),
                 waits: metrics.histogram("page_read_seconds", "Waits for pages read from storage"),
@@ -104,6 +107,38 @@ impl Reader {
     pub fn start(&self) {
         let sender = Box::pin(Sender::new(self.clone()).run());
         self.0.host.runtime.spawn_dedicated("page-reads", Priority::Foreground, sender);
+    }
+
+    pub fn remember(&self, batch: ledgerline_protocol::batching::Batch) {
+        if ledgerline_protocol::front::EVERY.is_some() {
+            self.0.recent.write().1.push_back(batch);
+        }
+    }
+
+    pub fn settle(&self, point: ReadPoint) {
+        if ledgerline_protocol::front::EVERY.is_some() {
+            let mut recent = self.0.recent.write();
+            while recent.1.front().is_some_and(|it| it.header.lsn <= point.lsn()) {
+                recent.1.pop_front();
+            }
+            recent.0 = Some(point);
+        }
+    }
+
+    /// Moves a read back to the settled point, and gives the page's records after that.
+    fn step_back(&self, page: PageId, at: &mut ReadPoint) -> Vec<(ledgerline_log::Lsn, Vec<u8>)> {
+        let (mut later, map) = (Vec::new(), self.map());
+        let recent = self.0.recent.read();
+        let Some(settled) = recent.0.as_ref().filter(|it| it.lsn() < at.lsn()) else { return later };
+        let group = map.expect("a map").layout.geometry.group_of(page);
+        for batch in recent.1.iter().take_while(|it| it.header.lsn <= at.lsn()) {
+            for slice in ledgerline_log::Slices::new(batch.header.lsn, batch.slice_of(group).unwrap_or(&[])).flatten() {
+                let records = ledgerline_log::Records(slice.records).flatten().filter(|it| it.page == page);
+                later.extend(records.map(|it| (batch.header.lsn, it.change.to_vec())));
+            }
+        }
+        *at = settled.clone();
+        later
     }
 
     pub fn set_asker(&self, asker: &Arc<Asker>) {
@@ -224,6 +259,21 @@ impl Reader {
 
     /// Queues a page read or a probe for the sender's thread.
     fn enqueue(&self, request: Wanted) {
+        let request = match request {
+            Wanted::Page(mut it) => {
+                let later = self.step_back(it.page, &mut it.at);
+                if !later.is_empty() {
+                    it.recipient = Box::new(Patched(it.recipient, later));
+                }
+                Wanted::Page(it)
+            }
+            Wanted::Probe { page, key, mut at, mut prober } => {
+                if self.step_back(page, &mut at).iter().any(|it| key.may_be_added_by(&it.1)) {
+                    prober = Box::new(Perhaps(prober));
+                }
+                Wanted::Probe { page, key, at, prober }
+            }
+        };
         let (now, mut state) = (self.0.host.now(), self.0.state.lock());
         state.reads.handle_request(now, request);
         self.unlock_and_wake_sender(state);
@@ -254,6 +304,34 @@ impl Recipient for Awaited<Page> {
 
     fn receive(self: Box<Self>, outcome: Result<Page, ReadError>) {
         _ = self.0.send(outcome);
+    }
+}
+
+struct Patched(Box<dyn Recipient>, Vec<(ledgerline_log::Lsn, Vec<u8>)>);
+
+impl Recipient for Patched {
+    fn is_waiting(&self) -> bool {
+        self.0.is_waiting()
+    }
+
+    fn receive(self: Box<Self>, outcome: Result<Page, ReadError>) {
+        let Self(recipient, later) = *self;
+        recipient.receive(outcome.map(|mut page| {
+            later.iter().for_each(|(lsn, change)| page.apply(*lsn, change).expect("a committed record"));
+            page
+        }));
+    }
+}
+
+struct Perhaps(Box<dyn Prober>);
+
+impl Prober for Perhaps {
+    fn is_waiting(&self) -> bool {
+        self.0.is_waiting()
+    }
+
+    fn receive(self: Box<Self>, may_hold: Result<bool, ReadError>) {
+        self.0.receive(may_hold.map(|_| true));
     }
 }
 

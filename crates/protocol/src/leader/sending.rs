@@ -52,6 +52,9 @@ impl Leader {
     /// The shortest interval between batches that this fleet takes well under sustained load.
     /// It may change whenever a batch becomes durable.
     pub fn pace(&self) -> Duration {
+        if let Some(pace) = *crate::front::PACE {
+            return pace;
+        }
         let by_size = SLOWEST_PACE_BY_SIZE.min(PACE_PER_NODE * self.recipients.width() as u32);
         match &self.phase {
             Phase::Open(shipping) if self.relays_batches() => {
@@ -75,6 +78,13 @@ impl Leader {
             self.recipients.handle_sent(now, &parcels);
             let frames = self.appends(now, parcels, false);
             self.send_slices(now, frames);
+        }
+        if let Phase::Open(shipping) = &mut self.phase {
+            let parcels = shipping.poll_held(now);
+            if !parcels.is_empty() {
+                let frames = self.appends(now, parcels, false);
+                self.send_frames(frames);
+            }
         }
     }
 

@@ -94,6 +94,10 @@ impl PageClient {
         Some(lsn)
     }
 
+    pub fn pace(&self) -> std::time::Duration {
+        self.state.lock().term.as_ref().expect("the writer").log.pace()
+    }
+
     /// The referee checks the page on its way.
     pub async fn read(&self, page: u64, at: ReadPoint) -> Result<Page, ReadError> {
         self.pages.read(PageId(page), at).await

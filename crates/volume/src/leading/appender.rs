@@ -47,7 +47,15 @@ impl Log for Appender {
     fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
         let appended = self.node.host.now();
         let mut tails = self.tails.lock();
-        let batch = Batch::new(self.geometry, &mut tails, lsn, records);
+        let batch = if ledgerline_protocol::front::EVERY.is_some() {
+            let clock = ledgerline_protocol::front::wrap(self.geometry, records);
+            let is_clock = |it: &Record<'_>| it.page == ledgerline_log::clock::CLOCK_PAGE;
+            let swap = |it: &Record<'_>| is_clock(it).then(|| Record { page: it.page, change: &clock[..] });
+            let records = Vec::from_iter(records.iter().map(|it| swap(it).unwrap_or(*it)));
+            Batch::new(self.geometry, &mut tails, lsn, &records)
+        } else {
+            Batch::new(self.geometry, &mut tails, lsn, records)
+        };
         let point = self.node.points.issue(tails.clone());
         let _ = self.batches.send((batch, InFlight { point: point.clone(), appended, sent: None }));
         point
