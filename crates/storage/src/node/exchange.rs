@@ -75,6 +75,10 @@ impl StorageNode {
     fn give(&self, groups: &[(GroupId, Lsn)]) -> Pulled {
         let segments = self.store.segments();
         let mut room = STEPS_PER_PULL * self.store.limits.step_bytes;
+        let Known { durable, digest, .. } = self.store.known();
+        // Only the given slices' headers go along. While commits are stalled there are hundreds of
+        // others, which would fill a narrow link with answers that bring nothing.
+        let mut headers = BTreeMap::new();
         let gift = |&(group, after): &(GroupId, Lsn)| {
             let Some(segment) = segments.get(&group) else { return (group, Gift::Nothing) };
             let tail = &segment.contents.lock().tail;
@@ -85,14 +89,14 @@ impl StorageNode {
                 return (group, Gift::Nothing);
             }
             let mut slices = Vec::new();
-            tail.encode_after(after, room, &mut slices);
+            let last = tail.encode_after(after, room, &mut slices);
+            let waiting = tail.between(durable.clamp(after, last), last);
+            headers.extend(waiting.filter_map(|(lsn, _)| self.intake.headers.get_key_value(&lsn)));
             room = room.saturating_sub(slices.len());
             (group, Gift::Slices { after, slices: slices.into() })
         };
         let gifts = groups.iter().map(gift).collect();
-        let Known { durable, digest, .. } = self.store.known();
-        let headers = self.intake.headers.values().filter(|it| it.lsn > durable).copied().collect();
-        Pulled { durable, digest, headers, gifts }
+        Pulled { durable, digest, headers: headers.into_values().copied().collect(), gifts }
     }
 
     pub(super) async fn handle_peer_reply(&mut self, reply: Reply) {

@@ -94,7 +94,7 @@ pub struct Pulled {
     pub durable: Lsn,
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub digest: u64,
-    /// The headers of the batches above `durable`, which recovery may need (R4).
+    /// The headers of the given slices' batches above `durable`, which recovery may need (R4).
     pub headers: Vec<BatchHeader>,
     pub gifts: Vec<(GroupId, Gift)>,
 }
@@ -169,8 +169,11 @@ impl Calls {
     }
 
     pub fn complete(&self, from: NodeId, call: u64, answer: PeerReply) {
-        if let Some(caller) = self.close(call) {
+        // An empty chunk also comes from a peer whose disk hangs, or whose large packets are lost.
+        if !matches!(&answer, PeerReply::Chunk { bytes, .. } if bytes.is_empty()) {
             *self.answers.lock().entry(from).or_default() += 1;
+        }
+        if let Some(caller) = self.close(call) {
             caller.send(answer).ok();
         }
     }

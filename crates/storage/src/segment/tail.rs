@@ -279,8 +279,9 @@ impl Tail {
         }
     }
 
-    /// Encodes the slices after `after` for a peer, until `out` holds `limit` bytes.
-    pub fn encode_after(&self, after: Lsn, limit: usize, out: &mut Vec<u8>) {
+    /// Encodes the slices after `after` for a peer, until `out` holds `limit` bytes. Returns the
+    /// last of them, or `after` if there is none.
+    pub fn encode_after(&self, after: Lsn, limit: usize, out: &mut Vec<u8>) -> Lsn {
         let mut previous = after;
         for (lsn, records) in self.between(after, Lsn::MAX) {
             if out.len() >= limit {
@@ -290,6 +291,7 @@ impl Tail {
             varint::put_bytes(out, records);
             previous = lsn;
         }
+        previous
     }
 }
 

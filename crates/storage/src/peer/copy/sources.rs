@@ -28,8 +28,8 @@ const PATIENCE: [Duration; 4] = [
 /// that pauses for a moment should not be taken to have lost them.
 const BULK_PATIENCE: [Duration; 2] = [Duration::from_millis(750), Duration::from_millis(1800)];
 const BULK_BYTES: u32 = 128 << 10;
-/// While a source is answering other steps, a late one is more likely queued than lost, and asking
-/// again would only lengthen the queue. So each wait may be repeated this many times.
+/// While a source is answering other steps, a late one is more likely queued than lost. So each
+/// wait may be repeated this many times.
 const WAITS_WHILE_HEARD: u32 = 8;
 /// How long a large copy waits for other offers, once it has one.
 const SURVEY_TIME: Duration = Duration::from_millis(50);
@@ -50,22 +50,48 @@ pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerRe
         }
         _ => &PATIENCE,
     };
-    for &patience in waits {
+    for (earlier_tries, &patience) in waits.iter().enumerate() {
         if store.is_stopped() || source.link.is_broken() {
             break;
         }
-        source.ask(store, &PeerRequest::Copy { call, step });
-        for _ in 0..WAITS_WHILE_HEARD {
-            let answers_before = source.calls.answers_from(source.id);
-            if let Some(Ok(answer)) = store.host.timeout(patience, &mut answer).await {
-                return Ok(answer);
+        let asking = async {
+            if earlier_tries > 0 {
+                drain(store, source).await;
             }
-            if source.calls.answers_from(source.id) == answers_before {
-                break;
-            }
+            source.ask(store, &PeerRequest::Copy { call, step });
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            Ok(answer) = &mut answer => return Ok(answer),
+            () = asking => {}
+            () = silence(store, source, patience) => {}
         }
     }
     Err(CopyError::Silent)
+}
+
+/// Waits until the source's earlier answers have all come, or are lost. A connection keeps its order, so
+/// the answer to an empty step shows that.
+///
+/// A late answer is usually queued on a full link. Asking for it again before this would queue a second
+/// one, which makes later answers later still, until the link carries nothing but repeats.
+async fn drain(store: &Store, source: &Peer) {
+    let call = store.host.random();
+    let (_open, answer) = source.calls.open(call);
+    source.ask(store, &PeerRequest::Copy { call, step: CopyStep::Trial { length: 0 } });
+    answer.await.ok();
+}
+
+/// Waits until the source has answered no step for `patience`, or for a few times that long.
+async fn silence(store: &Store, source: &Peer, patience: Duration) {
+    for _ in 0..WAITS_WHILE_HEARD {
+        let answers_before = source.calls.answers_from(source.id);
+        store.host.sleep(patience).await;
+        if source.calls.answers_from(source.id) == answers_before {
+            return;
+        }
+    }
 }
 
 /// `open` is a [`CopyStep::Open`].
