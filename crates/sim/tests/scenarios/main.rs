@@ -17,6 +17,7 @@ mod bulk;
 mod client;
 mod clocks;
 mod confirmations;
+mod congested_repair;
 mod disks;
 mod doubt;
 mod failover;
