@@ -3,7 +3,7 @@
 
 In every Markdown file, each relative link must lead to a file, and to a heading if it names one.
 Outside the journal and the changelog, which keep the names of their day, a path in backquotes must
-exist too. In the tour, so must each function that is named beside a file. The README's known issues must
+exist too. In the tour, so must each function that is named beside a file. The page of known issues must
 name each bug that has a script in checks/known-bugs.
 """
 
@@ -88,7 +88,7 @@ def missing_functions(document: Path, line: str) -> Iterator[str]:
 
 
 def unlisted_bugs() -> list[str]:
-    listed = re.findall(r"\w+", (ROOT / "README.md").read_text())
+    listed = re.findall(r"\w+", (ROOT / "docs/known-issues.md").read_text())
     return sorted(script.name for script in (ROOT / "checks/known-bugs").glob("[A-Z]*.py") if script.name.split("-")[0] not in listed)
 
 
@@ -108,7 +108,7 @@ def main() -> int:
                 print(f"{name}:{number}: {problem}")
             problems += len(found)
     for script in unlisted_bugs():
-        print(f"README.md: the known issues lack {script}")
+        print(f"docs/known-issues.md lacks {script}")
         problems += 1
     print(f"{len(documents)} documents checked; problems: {problems}")
     return 1 if problems else 0
