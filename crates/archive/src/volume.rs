@@ -178,6 +178,11 @@ impl Archive {
         Ok(bytes)
     }
 
+    /// Frees the memory of all that was read or written lately.
+    pub fn clear_cache(&self) {
+        *self.0.cache.lock() = Cache::default();
+    }
+
     /// Makes the error for an object that fails its checks. The next try reads it from the store again.
     pub(crate) fn damaged(&self, name: &Arc<str>, why: impl ToString) -> Error {
         self.0.cache.lock().forget(name);

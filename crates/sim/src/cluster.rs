@@ -176,7 +176,12 @@ impl World {
 
     /// Returns one of the product's counters, summed over every process that has run.
     pub fn counter(&self, name: &'static str) -> u64 {
-        self.metrics.lock().iter().map(|metrics| metrics.counter(name, "").get()).sum()
+        self.counts_by_process(name).iter().sum()
+    }
+
+    /// Returns a counter of every process that has run, in the order in which they started.
+    pub fn counts_by_process(&self, name: &'static str) -> Vec<u64> {
+        self.metrics.lock().iter().map(|metrics| metrics.counter(name, "").get()).collect()
     }
 
     /// Summed over every process that there has been.

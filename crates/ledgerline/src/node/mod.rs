@@ -65,6 +65,8 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     };
     if node.role == Role::Db {
         prefault::start()?;
+    } else if node.role == Role::Storage && cluster.archive.is_some() {
+        crate::allocator::return_memory();
     }
     block_on(threads, serve(cluster, node))
 }

@@ -23,8 +23,8 @@ pub enum ArchiveTask {
     /// Begin a term in the archive, and find where that ends. If it holds a log that the history
     /// contradicts, begin a new timeline (R13, R18).
     Resume,
-    /// Put these slices in the archive, and see to these groups' upkeep. `durable` is a durable
-    /// point, and each stretch ends with its group's last slice there (R18).
+    /// Put these slices in the archive. A node that packs a group twice running also sees to its
+    /// maintenance. `durable` is a durable point, and each stretch ends with its group's last slice there (R18).
     Pack {
         timeline: u32,
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use ledgerline_archive::Target;
+use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_sim::plan::{ArchivePlan, Plan};
+use ledgerline_simhost::BucketConditions;
 use ledgerline_storage::Limits;
 
+use crate::archive::archived;
 use crate::stage::{SECOND, Stage, play_times};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -70,5 +74,32 @@ fn thirty_nodes_keep_to_the_same_rates() {
     play_times(1, fleet(10, 40), async |stage| {
         let (busy, idle) = stage.request_rates().await;
         assert!(busy < 30.0 && idle < 1.0);
+    });
+}
+
+/// The seed picks how long the store is silent, and whether the writer dies as it returns.
+#[test]
+fn a_pause_of_the_store_does_not_make_every_copy_repeat_the_merges() {
+    play_times(6, archived, async |stage| {
+        let seed = stage.plan.seed as u32;
+        // The nodes that were asked while the archive was being begun have lost their duties by then.
+        stage.longest_commit(25 * SECOND).await;
+        let before = stage.counts_by_process("archive_merges");
+
+        let bucket = &stage.site().bucket;
+        bucket.set_conditions(BucketConditions { loss_chance: 1.0, ..FAIR_WEATHER });
+        stage.longest_commit((9 + 3 * (seed / 2)) * SECOND).await;
+        bucket.set_conditions(FAIR_WEATHER);
+        if seed % 2 == 1 {
+            stage.writer().unwrap().kill();
+        }
+        stage.longest_commit(40 * SECOND).await;
+
+        let after = stage.counts_by_process("archive_merges");
+        let mergers = before.iter().zip(&after).filter(|(before, after)| after > before).count();
+        assert!((1..=2).contains(&mergers), "merges went from {before:?} to {after:?}");
+        let last = stage.commit().await;
+        stage.until_archived(last).await;
+        assert_eq!(stage.restore(Target::Lsn(last)).await, Ok(last));
     });
 }

@@ -19,7 +19,7 @@ use ledgerline_archive::{Archive, Catalog, Settings, SiteId, VolumeId};
 use ledgerline_host::{Instant, Priority};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_meta as meta;
-use ledgerline_protocol::archiving::{Manifest, Survey};
+use ledgerline_protocol::archiving::{Manifest, Stretch, Survey};
 pub use orders::Order;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -48,8 +48,10 @@ struct Duties {
     /// The archive that the last order was for, and the epoch of its leader.
     archive: Option<Archive>,
     epoch: Epoch,
-    /// When an order last named each group, and the group's last slice then.
+    /// The groups whose maintenance falls to this node: when it last packed each, and up to which slice.
     groups: BTreeMap<GroupId, (Instant, Lsn)>,
+    /// The slice up to which this node last packed each group, whether or not it maintains it.
+    packed: BTreeMap<GroupId, Lsn>,
     /// An order has told of a gap since upkeep last looked at every group.
     has_gap: bool,
     /// The last order told of one.
@@ -71,6 +73,22 @@ struct Duties {
     unscrubbed: Option<(VolumeId, Arc<Catalog>)>,
     /// The groups that are in `long_jobs`, or whose job is under way.
     queued: Vec<GroupId>,
+}
+
+impl Duties {
+    /// Notes that this node has packed these stretches, and takes on the maintenance of each group
+    /// whose previous stretch it packed too, or that had none and so may need a base at once.
+    ///
+    /// When the store pauses, the leader asks all six copies for the same round, one after another.
+    /// Only one is asked for the next, so the other five do not repeat its merges.
+    fn handle_packed(&mut self, now: Instant, stretches: &[Stretch]) {
+        for stretch in stretches {
+            let previous = self.packed.insert(stretch.group, stretch.upto).unwrap_or(Lsn::ZERO);
+            if previous == stretch.after || self.groups.contains_key(&stretch.group) {
+                self.groups.insert(stretch.group, (now, stretch.upto));
+            }
+        }
+    }
 }
 
 pub fn spawn(
@@ -110,6 +128,10 @@ impl Archiver {
     fn kept_groups(&self) -> Option<(Archive, BTreeMap<GroupId, Lsn>)> {
         let mut duties = self.duties.lock();
         duties.groups.retain(|_, (named, _)| self.is_current(*named));
+        if let Some(archive) = duties.archive.as_ref().filter(|_| duties.groups.is_empty()) {
+            // Another node merges the packs that this one has put.
+            archive.clear_cache();
+        }
         let groups = BTreeMap::from_iter(duties.groups.iter().map(|(&it, &(_, tail))| (it, tail)));
         duties.archive.clone().filter(|_| !groups.is_empty()).zip(Some(groups))
     }

@@ -159,9 +159,9 @@ impl Archiver {
 
         let now = store.host.now();
         let mut duties = self.duties.lock();
-        let is_first = duties.groups.is_empty();
-        duties.groups.extend(stretches.iter().map(|stretch| (stretch.group, (now, stretch.upto))));
-        if is_first || !folded.is_empty() {
+        let was_idle = duties.groups.is_empty();
+        duties.handle_packed(now, stretches);
+        if was_idle && !duties.groups.is_empty() || !folded.is_empty() {
             self.upkeep_wanted.notify_one();
         }
         Ok(ArchiveOutcome::Packed { parts, folded })
