@@ -53,7 +53,8 @@ impl Stage {
         let busy = self.request_rate(8 * MINUTE, true).await;
         // The last parts are merged, and what they replace is collected.
         self.request_rate(8 * MINUTE, false).await;
-        let idle = self.request_rate(4 * MINUTE, false).await;
+        // Collection comes in bursts about five minutes apart, so the mean must span several.
+        let idle = self.request_rate(32 * MINUTE, false).await;
         println!("{busy:.1} requests a second, and {idle:.2} when idle");
         (busy, idle)
     }
