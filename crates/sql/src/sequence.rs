@@ -96,6 +96,7 @@ async fn open(cx: &mut Context, oid: Oid, function: &str) -> Result<(Arc<Relatio
     if cx.is_read_only(oid) || cx.txn.check_writable().is_err() {
         bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {function}() in a read-only transaction");
     }
+    cx.require_open()?;
     cx.txn.lock(LockName::Object(oid.into()), LockMode::RowExclusive, Wait::Block).await.sql()?;
     definition(cx.catalog.newest_relation(&mut cx.txn, oid).await?, oid)
 }

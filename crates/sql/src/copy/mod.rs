@@ -192,6 +192,7 @@ async fn lock_target(
         if cx.is_read_only(table.oid) {
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }
+        cx.require_open()?;
         if locked.replace(table.oid) == Some(table.oid) {
             cx.catalog.confirm_unaltered(table.oid)?;
             return Ok((table, ids));

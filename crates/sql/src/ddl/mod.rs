@@ -107,6 +107,9 @@ fn attempt_change<'a>(
     &Request { statement, arguments, tag }: &'a Request,
 ) -> BoxFuture<'a, Result<Option<u64>>> {
     Box::pin(async move {
+        if !crate::closed::permits(statement) {
+            cx.require_open()?;
+        }
         let work = async |cx: &mut Context| change(cx, statement, arguments, tag).await;
         match nested::allows_nested_ddl(statement) {
             true => work(cx).await,

@@ -100,7 +100,7 @@ impl Context {
         local: bool,
     ) -> Result<()> {
         self.require_settable(name)?;
-        if name.eq_ignore_ascii_case(table::SLOT_BOUND) {
+        if [table::SLOT_BOUND, table::CLOSED_BY].iter().any(|it| name.eq_ignore_ascii_case(it)) {
             return Err(error!(
                 CANT_CHANGE_RUNTIME_PARAM,
                 "parameter \"{name}\" cannot be changed now"

@@ -111,6 +111,7 @@ definitions! {
     "lc_monetary" = "C": Only(&["posix", "c.utf-8"]),
     "lc_numeric" = "C": Only(&["posix", "c.utf-8"]),
     "lc_time" = "C": Only(&["posix", "c.utf-8"]),
+    "ledgerline.closed_by" = "": Text,
     "ledgerline.early_results" = "off": Bool,
     "ledgerline.epoch" = "": Fixed,
     // Stored with a role whose password `import` could not bring, so that a later import knows the role.
@@ -187,6 +188,9 @@ definitions! {
 /// It holds for the whole volume, so only `ALTER DATABASE` sets it.
 pub const SLOT_BOUND: &str = "max_slot_wal_keep_size";
 
+/// A database that has it takes no writes (`closed.rs`). Only `ALTER DATABASE` sets it.
+pub const CLOSED_BY: &str = "ledgerline.closed_by";
+
 pub const REFRESH_QUERY: &str = "ledgerline.refresh_query";
 
 /// Whether only a superuser may change the setting with this [`Definition::name`], as in PostgreSQL.
@@ -194,6 +198,7 @@ pub fn is_for_superusers(name: &str) -> bool {
     name.trim_start_matches("ledgerline.").starts_with("log_")
         || name == "ledgerline.imported_from"
         || [
+            CLOSED_BY,
             "deadlock_timeout",
             "lc_messages",
             REFRESH_QUERY,

@@ -187,6 +187,7 @@ impl Plan {
             cx.txn.note_outdated_read();
         }
         if self.modifies.is_some() {
+            cx.require_open()?;
             for (oid, _) in self.locks.iter().filter(|(_, mode)| *mode != LockMode::AccessShare) {
                 cx.catalog.confirm_unaltered(*oid)?;
             }

@@ -77,12 +77,33 @@ async fn compare_now<'t>(
     let [_, position, snapshot, _] = exporter.query_one(&create).await.map_err(explain)?;
     import.alter_subscription(&format!("SET (stop_lsn = '{position}')")).await?;
     import.reach(&position).await?;
+    compare_tables(&import.source, Some(&snapshot), &import.target, tables).await
+}
 
+/// Fails unless the two sides have the same rows. Neither may be taking writes.
+pub async fn at_rest(source: &Side, target: &Side, tables: &[Table]) -> anyhow::Result<()> {
+    let counts = compare_tables(source, None, target, &Vec::from_iter(tables)).await?;
+    ensure!(
+        counts.len() == tables.len(),
+        "{} tables differ, so the source stays closed",
+        tables.len() - counts.len()
+    );
+    let rows = HumanCount(counts.values().sum());
+    say!("Both sides have the same {rows} rows in {} tables.", tables.len());
+    Ok(())
+}
+
+/// Returns the tables that are the same, each with its number of rows. The source's are read in `snapshot`.
+async fn compare_tables<'t>(
+    source: &Side,
+    snapshot: Option<&str>,
+    target: &Side,
+    tables: &[&'t Table],
+) -> anyhow::Result<BTreeMap<&'t str, u64>> {
     let compare = async |Table { name, columns }: &'t Table| {
         let copy = format!("COPY (SELECT {columns} FROM ONLY {name}) TO STDOUT");
-        let theirs =
-            Reader { side: import.source.another(), snapshot: Some(&snapshot), copy: &copy };
-        let ours = Reader { side: import.target.another(), snapshot: None, copy: &copy };
+        let theirs = Reader { side: source.another(), snapshot, copy: &copy };
+        let ours = Reader { side: target.another(), snapshot: None, copy: &copy };
         let rows =
             compare_table(name, theirs, ours).await.with_context(|| format!("table {name}"))?;
         anyhow::Ok(rows.map(|rows| (name.as_str(), rows)))

@@ -10,7 +10,7 @@ use super::inventory::Inventory;
 use super::record::Pause;
 use super::views::Views;
 use super::way_back::{self, WayBack};
-use super::{Import, compare, definitions, pause, schema, sequences};
+use super::{Import, compare, definitions, locale, pause, schema, sequences};
 
 /// The source is given back to its clients if the pause lasts this long.
 const PAUSE_LIMIT: Duration = Duration::from_secs(60);
@@ -30,7 +30,8 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
         }
     };
 
-    let pause = Pause::plan(&mut import.source, keeps_way_back).await?;
+    let pause = Pause::plan(&mut import.source).await?;
+    say!("Stopping the source's writes.");
     let paused = Instant::now();
     let work = hand_over(import, &pause, &compared, views, way_back.as_ref());
     let handed_over = tokio::select! {
@@ -45,7 +46,8 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
     let seconds = paused.elapsed().as_secs_f64();
     say!("Ledgerline has every commit, after a pause of {seconds:.2} s. Send the clients to it.");
     if let Some(way_back) = way_back {
-        way_back.explain();
+        say!("The source can follow with: {}", way_back.subscription());
+        say!("To fail back to it later, run import --return.");
     }
     import.clean_up().await.context("the move is done, but --abort must still tidy up")
 }
@@ -68,6 +70,8 @@ async fn prepare(import: &mut Import) -> anyhow::Result<(Inventory, Views)> {
 async fn require_movable(import: &mut Import) -> anyhow::Result<()> {
     let mut problems = schema::unpublishable(&mut import.source).await?;
     problems.extend(pause::unstoppable(&mut import.source).await?);
+    let Import { source, target, accepted_locales, .. } = import;
+    problems.extend(locale::problems(source, target, accepted_locales).await?);
     schema::report(&problems)
 }
 
@@ -78,12 +82,14 @@ async fn hand_over(
     mut views: Views,
     way_back: Option<&WayBack>,
 ) -> anyhow::Result<()> {
-    pause.begin(import, way_back.is_some()).await?;
+    pause.begin(import).await?;
     require_movable(import).await?;
     compared.require_unchanged(import).await?;
     definitions::require_same(import).await?;
     views.copy(import).await?;
-    sequences::copy(import).await?;
+    for script in sequences::positions(&mut import.source).await? {
+        import.target.column(&script).await?;
+    }
     // An outbox's poller has passed the source's ids, and would never see a row that has a lower one.
     let id = import.source.value("SELECT txid_current()").await?;
     import.target.value(&format!("SELECT ledgerline_skip_xact_ids('{id}')")).await?;

@@ -15,18 +15,21 @@ use super::sides::Side;
 /// The name of each trigger, and of their function's schema. `definitions.sql` has it too.
 pub const NAME: &str = "ledgerline_closed";
 
+/// The schema of the triggers that [`remove_sequence_triggers`] drops.
+pub const SEQUENCE_TRIGGERS: &str = "ledgerline_way_back";
+
 /// No lock is awaited for longer, since the table's other users queue behind it, also once the command has ended.
 const LOCK_WAIT_MS: u32 = 1000;
 
-const IS_CLOSED: &str = "EXISTS (
+pub const IS_CLOSED: &str = "EXISTS (
     SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
     WHERE datname = current_database() AND datconnlimit = 0
         AND 'default_transaction_read_only=on' = ANY (setconfig))";
 
-/// Returns once every write that it would have refused has ended. With a way back it lets the operator's
-/// session through, which turns the database's setting off in order to subscribe and to return.
-pub async fn install(source: &mut Side, has_way_back: bool) -> anyhow::Result<()> {
-    run_patiently(source, &one_by_one(&drops(), IS_CLOSED)).await?;
+/// Returns once every write that it would have refused has ended. It keeps `note` for as long as the triggers.
+pub async fn install(source: &mut Side, note: &str) -> anyhow::Result<()> {
+    run_patiently(source, &one_by_one(NAME, &drops(NAME), IS_CLOSED)).await?;
+    let note = quote_literal(note);
     let function = format!(
         "DROP SCHEMA IF EXISTS {NAME} CASCADE; CREATE SCHEMA {NAME};
          CREATE FUNCTION {NAME}.refuse() RETURNS trigger
@@ -35,15 +38,11 @@ pub async fn install(source: &mut Side, has_way_back: bool) -> anyhow::Result<()
              -- A snapshot that lacks this guard may be from before the closing.
              IF EXISTS (SELECT FROM pg_namespace WHERE oid = to_regnamespace('{NAME}')) AND NOT {IS_CLOSED} THEN
                  RETURN NULL;
-             ELSIF {has_way_back} AND (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) AND (
-                 SELECT setting = 'off' AND source = 'session' FROM pg_settings
-                 WHERE name = 'default_transaction_read_only')
-             THEN
-                 RETURN NULL;
              END IF;
              RAISE read_only_sql_transaction USING MESSAGE = 'the database is closed for its move to Ledgerline',
-                 HINT = 'Write to Ledgerline, or open this database as import --finish has printed.';
-         END $$"
+                 HINT = 'Write to Ledgerline, or fail back with ledgerline import --return.';
+         END $$;
+         COMMENT ON FUNCTION {NAME}.refuse() IS {note}"
     );
     source.execute_unless_interrupted(&function).await?;
     let creations = format!(
@@ -52,39 +51,53 @@ pub async fn install(source: &mut Side, has_way_back: bool) -> anyhow::Result<()
          FROM {RELATIONS} WHERE relkind IN ('r', 'p')
              AND c.oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgfoid = '{NAME}.refuse()'::regprocedure)"
     );
-    run_patiently(source, &one_by_one(&creations, IS_CLOSED)).await
+    run_patiently(source, &one_by_one(NAME, &creations, IS_CLOSED)).await
+}
+
+/// Returns what [`install`] was given, or else nothing. Only a superuser's function counts.
+pub async fn note(source: &mut Side) -> anyhow::Result<String> {
+    let sql = format!(
+        "SELECT max(obj_description(p.oid, 'pg_proc')) FROM pg_proc p JOIN pg_roles r ON r.oid = proowner
+         WHERE rolsuper AND pronamespace = to_regnamespace('{NAME}')"
+    );
+    source.value(&sql).await
+}
+
+/// Drops the triggers that an earlier release left with its way back. They would move sequences at the first insert.
+pub async fn remove_sequence_triggers(source: &mut Side) -> anyhow::Result<()> {
+    run_patiently(source, &one_by_one(SEQUENCE_TRIGGERS, &drops(SEQUENCE_TRIGGERS), "true")).await
 }
 
 /// Drops the triggers of a source that has been opened, or says that they stay. One that `was_closed` before
 /// the pause looks no different now.
 pub async fn remove(source: &mut Side, was_closed: bool) {
-    let script = one_by_one(&drops(), &format!("{was_closed} OR NOT {IS_CLOSED}"));
+    let script = one_by_one(NAME, &drops(NAME), &format!("{was_closed} OR NOT {IS_CLOSED}"));
     if let Err(error) = source.execute(&script).await {
         say!("The schema {NAME} stays, and stops no write to an open source: {error:#}");
     }
 }
 
-/// A query for the statements that drop the triggers, and last their schema.
-fn drops() -> String {
+/// A query for the statements that drop the triggers whose functions are in `schema`, and last that.
+fn drops(schema: &str) -> String {
     format!(
         "SELECT sql FROM (
              SELECT 1, format('DROP TRIGGER IF EXISTS %I ON %s', tgname, name)
              FROM {RELATIONS} JOIN pg_trigger ON tgrelid = c.oid JOIN pg_proc p ON p.oid = tgfoid
-             WHERE pronamespace = to_regnamespace('{NAME}')
-             UNION ALL SELECT 2, 'DROP SCHEMA {NAME} CASCADE' WHERE to_regnamespace('{NAME}') IS NOT NULL
+             WHERE pronamespace = to_regnamespace('{schema}')
+             UNION ALL SELECT 2, 'DROP SCHEMA {schema} CASCADE' WHERE to_regnamespace('{schema}') IS NOT NULL
          ) AS steps (place, sql) ORDER BY place"
     )
 }
 
 /// A statement that runs each of the query's `statements` in a transaction of its own, for as long as
 /// `condition` holds. With one table's lock at a time, it neither deadlocks with clients nor runs out of locks.
-fn one_by_one(statements: &str, condition: &str) -> String {
+fn one_by_one(schema: &str, statements: &str, condition: &str) -> String {
     let body = format!(
         "DECLARE it text; BEGIN
              FOR it IN {statements} LOOP
                  SET LOCAL lock_timeout = {LOCK_WAIT_MS}; SET LOCAL synchronous_commit = off;
                  -- This locks the schema. PostgreSQL would let a trigger be made while its function is dropped.
-                 COMMENT ON SCHEMA {NAME} IS NULL;
+                 COMMENT ON SCHEMA {schema} IS NULL;
                  IF NOT ({condition}) THEN
                      RAISE 'somebody else has opened or closed the database';
                  END IF;
@@ -105,22 +118,23 @@ async fn run_patiently(source: &mut Side, script: &str) -> anyhow::Result<()> {
     let end_vacuums = "SELECT FROM pg_stat_activity WHERE CASE
         WHEN datname = current_database() AND backend_type = 'autovacuum worker'
         THEN pg_terminate_backend(pid) END";
+    // The pause has ended every client once. Those of superusers can come back, and between them hold a table for ever.
+    let end_clients = format!(
+        "SELECT FROM pg_stat_activity WHERE CASE
+         WHEN datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid()
+             AND xact_start IS NOT NULL AND {IS_CLOSED}
+         THEN pg_terminate_backend(pid) END"
+    );
     let work = async |source: &mut Connection| loop {
         source.execute(end_vacuums).await?;
         match source.execute(script).await {
-            Err(error) if error.state == state::LOCK_NOT_AVAILABLE => {}
+            Err(error) if error.state == state::LOCK_NOT_AVAILABLE => {
+                source.execute(&end_clients).await?
+            }
             outcome => return outcome,
         }
     };
     source.retry(work).await
-}
-
-/// The operator's statement that drops the triggers. It gives up rather than keep the source from opening.
-pub fn removal() -> String {
-    format!(
-        "DO 'BEGIN SET LOCAL lock_timeout = {LOCK_WAIT_MS}; DROP SCHEMA IF EXISTS {NAME} CASCADE; \
-         EXCEPTION WHEN OTHERS THEN RAISE WARNING ''the schema {NAME} stays: %'', SQLERRM; END'"
-    )
 }
 
 /// Whether a statement of a dump makes one of the triggers.

@@ -10,6 +10,7 @@ use anyhow::{bail, ensure};
 use ledgerline_value::builtin::quote_ident;
 
 use super::schema::RELATIONS;
+use super::sides::Side;
 use super::{Import, SUBSCRIPTION};
 
 pub struct Inventory {
@@ -113,6 +114,19 @@ async fn require_same_partitions(import: &mut Import) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn qualified(schema: &str, table: &str) -> String {
+/// Returns every table of one side, the largest first.
+pub async fn all_tables(side: &mut Side) -> anyhow::Result<Vec<Table>> {
+    let sql = format!(
+        "SELECT nspname, relname, (
+             SELECT string_agg('\"' || replace(attname, '\"', '\"\"') || '\"', ', ' ORDER BY attnum)
+             FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)
+         FROM {RELATIONS} WHERE relkind = 'r' ORDER BY relpages DESC, name"
+    );
+    let table =
+        |[schema, name, columns]: [String; 3]| Table { name: qualified(&schema, &name), columns };
+    Ok(side.query(&sql).await?.into_iter().map(table).collect())
+}
+
+pub fn qualified(schema: &str, table: &str) -> String {
     format!("{}.{}", quote_ident(schema), quote_ident(table))
 }

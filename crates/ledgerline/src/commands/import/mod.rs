@@ -10,13 +10,17 @@ macro_rules! say {
     }};
 }
 
+mod closing;
 mod compare;
 mod database;
 mod definitions;
+mod fail_back;
 mod finish;
+mod follower;
 mod guard;
 mod interruptions;
 mod inventory;
+mod locale;
 mod pause;
 mod record;
 mod roles;
@@ -27,6 +31,7 @@ mod texts;
 mod views;
 mod way_back;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::time::{Duration, Instant};
 
@@ -69,7 +74,19 @@ pub struct Args {
     /// With --finish: keep all later changes in a slot, for PostgreSQL to subscribe to
     #[arg(long, requires = "finish")]
     way_back: bool,
-    /// End the import without moving, and free the source's log. What has been copied stays
+    /// Move although text will sort and match otherwise than under this locale or collation. May be repeated
+    #[arg(long, value_name = "NAME")]
+    accept_locale_change: Vec<String>,
+    /// Fail back: stop Ledgerline's writes, wait until the source has every commit, set its sequences, and open it
+    #[arg(long = "return", group = "step")]
+    fails_back: bool,
+    /// With --return: shorten the pause by trusting the source's subscription, and comparing no rows
+    #[arg(long, requires = "fails_back", conflicts_with = "accept_loss")]
+    skip_comparison: bool,
+    /// With --return, if Ledgerline or its way back is gone: open the source without the commits that it lacks
+    #[arg(long, requires = "fails_back")]
+    accept_loss: bool,
+    /// End an import or an unfinished --return without moving. What has been copied stays
     #[arg(long, group = "step")]
     abort: bool,
     #[command(flatten)]
@@ -81,6 +98,14 @@ struct Import {
     target: Side,
     /// The name of both the slot and the publication on the source. Each import has its own.
     slot: String,
+    /// The locales and collations whose change the operator has accepted, in this call or an earlier one.
+    accepted_locales: BTreeSet<String>,
+}
+
+async fn open_target(cluster: Locate, database: &str) -> anyhow::Result<Side> {
+    let observer = super::observe(cluster).await?;
+    let to = own_conninfo(&observer.cluster, &observer.observe(false).await)?;
+    Side::open("Ledgerline", to.without("dbname").or_default("dbname", database)).await
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -88,22 +113,32 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Ok(password) = std::env::var("PGPASSWORD") {
         from = from.or_default("password", &password);
     }
-    let observer = super::observe(args.cluster).await?;
-    let to = own_conninfo(&observer.cluster, &observer.observe(false).await)?;
-    let to = to.without("dbname").or_default("dbname", &args.database);
-    let (mut source, mut target) =
-        (Side::open("the source", from).await?, Side::open("Ledgerline", to).await?);
+    let mut source = Side::open("the source", from).await?;
     // Any other role would be shut out by `--finish`, and could then not open the source again.
     ensure!(source.value("SHOW is_superuser").await? == "on", "--from must log in as a superuser");
+    let target = open_target(args.cluster, &args.database).await;
+    if args.accept_loss {
+        let mut target =
+            target.inspect_err(|error| say!("Going on without Ledgerline: {error:#}")).ok();
+        return fail_back::without_ledgerline(&mut source, target.as_mut()).await;
+    }
+    let mut target = target?;
+    if args.fails_back {
+        return fail_back::run(&mut source, &mut target, !args.skip_comparison).await;
+    }
 
     let find =
         format!("SELECT subpublications[1] FROM pg_subscription WHERE subname = '{SUBSCRIPTION}'");
     let begun = target.query(&find).await?.pop().map(|[slot]| slot);
     let is_new = begun.is_none();
-    ensure!(!is_new || !(args.finish || args.abort), "no import is under way");
+    if is_new && args.abort {
+        return fail_back::abort(&mut source, &mut target).await;
+    }
+    ensure!(!is_new || !args.finish, "no import is under way");
     ensure!(is_new || !args.check, "an import is already under way");
     let slot = begun.unwrap_or_else(|| format!("{SUBSCRIPTION}_{:08x}", rand::random::<u32>()));
-    let mut import = Import { source, target, slot };
+    let accepted_locales = args.accept_locale_change.into_iter().collect();
+    let mut import = Import { source, target, slot, accepted_locales };
     import.require_own_slot().await?;
     if pause::settle(&mut import).await? {
         let closed = "pg_database WHERE datname = current_database() AND datconnlimit = 0";
@@ -115,9 +150,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return import.clean_up().await;
     } else if args.abort {
         way_back::discard(&mut import).await?;
+        // A client may have kept a failed `--finish` from dropping its triggers.
+        guard::remove(&mut import.source, false).await;
         return import.clean_up().await;
     }
     import.require_same_source().await?;
+    if let Some(record) = Record::read(&mut import).await? {
+        import.accepted_locales.extend(record.accepted_locales);
+    }
     if args.finish {
         return finish::run(&mut import, args.way_back).await;
     }
@@ -191,7 +231,9 @@ impl Import {
             Some(theirs) => texts::paired(&theirs, texts::digests(&mut self.target).await?),
             None => texts::read(self).await?,
         };
+        let accepted_locales = self.accepted_locales.clone();
         let note = |record: &mut Record| {
+            record.accepted_locales.extend(accepted_locales.iter().cloned());
             record.roles.extend(roles.iter().cloned());
             texts::renew(&mut record.texts, &texts);
             Ok(String::new())

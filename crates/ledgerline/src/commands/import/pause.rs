@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 
 use super::record::{Pause, Record};
 use super::sides::Side;
-use super::{Import, POLL, guard, sequences};
+use super::{Import, POLL, guard};
 
 const OVERTAKEN: &str = "another call of the command has taken the import over";
 
@@ -21,13 +21,13 @@ pub async fn unstoppable(source: &mut Side) -> anyhow::Result<Vec<String>> {
     source.column(sql).await
 }
 
-async fn alter_database(source: &mut Side) -> anyhow::Result<String> {
-    source.value("SELECT 'ALTER DATABASE ' || quote_ident(current_database())").await
+pub async fn alter_database(side: &mut Side) -> anyhow::Result<String> {
+    side.value("SELECT 'ALTER DATABASE ' || quote_ident(current_database())").await
 }
 
 impl Pause {
-    /// Notes how the source is now, and prints how to get back to that.
-    pub async fn plan(source: &mut Side, has_way_back: bool) -> anyhow::Result<Pause> {
+    /// Notes how the database is now.
+    pub async fn plan(source: &mut Side) -> anyhow::Result<Pause> {
         let sql = "SELECT datconnlimit, (
                 SELECT option_value::bool FROM pg_db_role_setting, pg_options_to_table(setconfig)
                 WHERE setdatabase = d.oid AND setrole = 0 AND option_name = 'default_transaction_read_only')
@@ -35,26 +35,26 @@ impl Pause {
         let [limit, read_only] =
             source.query(sql).await?.pop().context("the source has no database")?;
         let (id, limit) = (rand::random(), limit.parse()?);
-        let pause = Pause { id, limit, was_read_only: read_only == "t", has_moved: false };
-        let undo = pause.undo(&alter_database(source).await?);
-        let first = if has_way_back { sequences::catch_up() + "; " } else { String::new() };
-        let last = guard::removal();
-        say!(
-            "Stopping the source's writes. To undo that: BEGIN READ WRITE; {first}{undo}; {last}; COMMIT"
-        );
-        Ok(pause)
+        Ok(Pause { id, limit, was_read_only: read_only == "t", has_moved: false })
     }
 
-    fn undo(&self, alter: &str) -> String {
+    /// Returns how a source that has moved was before that. An earlier release did not note it on the source,
+    /// but had given Ledgerline's database the same limit and setting.
+    pub async fn stored(source: &mut Side, target: Option<&mut Side>) -> anyhow::Result<Pause> {
+        match (serde_json::from_str(&guard::note(source).await?), target) {
+            (Ok(pause), _) => Ok(pause),
+            (Err(_), Some(target)) => Pause::plan(target).await,
+            (Err(_), None) => Ok(Pause { id: 0, limit: -1, was_read_only: false, has_moved: true }),
+        }
+    }
+
+    /// The statements that open the source. `alter` is from [`alter_database`].
+    pub fn undo(&self, alter: &str) -> String {
         let setting = match self.was_read_only {
             true => "SET default_transaction_read_only = on",
             false => "RESET default_transaction_read_only",
         };
-        format!(
-            "{alter} {setting}; {alter} CONNECTION LIMIT {}; {}",
-            self.limit,
-            sequences::stop_following()
-        )
+        format!("{alter} {setting}; {alter} CONNECTION LIMIT {}", self.limit)
     }
 
     fn was_closed(&self) -> bool {
@@ -62,7 +62,7 @@ impl Pause {
     }
 
     /// Returns once the source has no session that could write, and Ledgerline has all its commits.
-    pub async fn begin(&self, import: &mut Import, has_way_back: bool) -> anyhow::Result<()> {
+    pub async fn begin(&self, import: &mut Import) -> anyhow::Result<()> {
         let alter = alter_database(&mut import.source).await?;
         let close = |record: &mut Record| {
             ensure!(record.pause.get_or_insert_with(|| self.clone()).id == self.id, OVERTAKEN);
@@ -74,7 +74,7 @@ impl Pause {
         Record::change(import, close).await?;
         drain(import).await?;
         // Superusers' clients may have connected again, and written, before the guard had its locks.
-        guard::install(&mut import.source, has_way_back).await?;
+        guard::install(&mut import.source, &serde_json::to_string(self)?).await?;
         drain(import).await
     }
 
@@ -115,6 +115,7 @@ pub async fn settle(import: &mut Import) -> anyhow::Result<bool> {
             Ok(pause.undo(&alter))
         };
         Record::change(import, open).await?;
+        guard::remove_sequence_triggers(&mut import.source).await?;
         say!("An unfinished --finish had closed the source. It takes writes again.");
         guard::remove(&mut import.source, pause.was_closed()).await;
     }

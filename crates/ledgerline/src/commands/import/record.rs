@@ -19,6 +19,9 @@ pub struct Record {
     pub roles: BTreeSet<String>,
     /// As they were when a call last took them to be alike on both sides.
     pub texts: Texts,
+    /// The locales and collations whose change the operator has accepted.
+    #[serde(default)]
+    pub accepted_locales: BTreeSet<String>,
     /// Set for as long as the source is closed.
     pub pause: Option<Pause>,
 }

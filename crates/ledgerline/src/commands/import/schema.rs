@@ -13,7 +13,7 @@ use tokio::process::Command;
 
 use super::sides::Side;
 use super::texts::{self, Digests};
-use super::{Import, database, guard, roles, sequences, way_back};
+use super::{Import, database, guard, locale, roles, way_back};
 
 /// The users' relations, as `c`, each with its quoted `name`.
 pub const RELATIONS: &str = "(
@@ -78,27 +78,36 @@ pub async fn unpublishable(source: &mut Side) -> anyhow::Result<Vec<String>> {
 }
 
 pub fn report(problems: &[String]) -> anyhow::Result<()> {
+    list(problems, "keep the source from being imported")
+}
+
+/// Prints the problems, and fails if there are any. `effect` says what they do.
+pub fn list(problems: &[String], effect: &str) -> anyhow::Result<()> {
     for problem in problems {
         say!("{problem}");
     }
-    ensure!(problems.is_empty(), "{} problems keep the source from being imported", problems.len());
+    ensure!(problems.is_empty(), "{} problems {effect}", problems.len());
     Ok(())
 }
 
 /// Returns the source's definitions as they were copied.
 pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<Digests> {
     let subscription = import.create_subscription();
-    let Import { source, target, .. } = import;
+    let Import { source, target, accepted_locales, .. } = import;
     let mut script = Script { statements: Vec::new(), problems: unpublishable(source).await? };
-    if source.exists(&format!("pg_namespace WHERE nspname = '{}'", sequences::SCHEMA)).await? {
-        let remedy = sequences::stop_following();
+    script.problems.extend(locale::problems(source, target, accepted_locales).await?);
+    let leftover = guard::SEQUENCE_TRIGGERS;
+    if source.exists(&format!("pg_namespace WHERE nspname = '{leftover}'")).await? {
+        let remedy = format!("DROP SCHEMA {leftover} CASCADE");
         script.problems.push(format!("an earlier way back has left its triggers; run {remedy}"));
     }
     roles::plan(source, target, &mut script).await?;
     database::plan(source, target, &mut script).await?;
     let Script { mut statements, mut problems } = script;
     let (dumped, digests) = dump_at_rest(source).await?;
-    statements.extend(dumped);
+    for statement in dumped {
+        statements.push(locale::without_collations(&statement, accepted_locales)?);
+    }
     let ending = match problems.is_empty() && !only_checks {
         true => format!("{subscription}; COMMIT"),
         false => "ROLLBACK".into(),
@@ -111,33 +120,11 @@ pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<Dige
     for obstacle in way_back::obstacles(source).await? {
         say!("{obstacle}");
     }
-    warn_of_locale(source).await?;
     say!(
         "{}",
         if only_checks { "Nothing in the schema would be refused." } else { "Copied the schema." }
     );
     Ok(digests)
-}
-
-/// Ledgerline has only the locale C.
-async fn warn_of_locale(source: &mut Side) -> anyhow::Result<()> {
-    // `to_jsonb` reads the provider and its locale only in the versions that have them.
-    let sql = "SELECT CASE provider WHEN 'i' THEN 'ICU ' || own WHEN 'b' THEN 'C' ELSE datcollate::text END,
-            CASE provider WHEN 'i' THEN 'ICU ' || own WHEN 'b' THEN own ELSE datctype::text END
-        FROM pg_database d, to_jsonb(d) AS j, LATERAL (
-            SELECT j ->> 'datlocprovider', coalesce(j ->> 'datlocale', j ->> 'daticulocale')) AS l (provider, own)
-        WHERE datname = current_database()";
-    let [order, letters] = source.query(sql).await?.pop().context("the source has no database")?;
-    if !matches!(order.split('.').next(), Some("C" | "POSIX")) {
-        say!("The source sorts text as {order} does. Ledgerline sorts it by its bytes.");
-    }
-    if !matches!(&*letters, "C" | "POSIX") {
-        say!(
-            "The source knows the letters of {letters}. In Ledgerline, lower, upper, initcap, ILIKE and \
-             patterns know only those of ASCII, also in unique indexes and checks."
-        );
-    }
-    Ok(())
 }
 
 /// Dumps the schema until no definition has changed meanwhile, so that the digests are those of the dump.

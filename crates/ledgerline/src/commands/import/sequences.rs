@@ -1,16 +1,12 @@
-//! Sequences, which no stream carries in either direction.
+//! Sequences, which no stream carries in either direction. Their positions are copied while both sides stand still.
 
 use ledgerline_value::builtin::quote_literal;
 
-use super::Import;
 use super::schema::RELATIONS;
 use super::sides::Side;
 
-/// The source's schema for what keeps its sequences ahead of the rows that the way back brings.
-pub const SCHEMA: &str = "ledgerline_way_back";
-
-/// So many of a column's [`strays`] are kept, the farthest first.
-const STRAYS: usize = 1000;
+/// A transaction locks each sequence that it uses, and PostgreSQL has room for few locks.
+const SEQUENCES_AT_ONCE: usize = 50;
 
 /// Each column of numbers that draws from a sequence which never cycles, as `a`, with that sequence.
 /// A partition draws from those of its ancestors.
@@ -25,74 +21,51 @@ const DRAWING: &str = "(
         JOIN pg_attribute ON attrelid = root AND attnum = place
         LEFT JOIN LATERAL pg_partition_tree(root) ON true
     ) AS drawing JOIN pg_sequence USING (seqrelid)
-    JOIN pg_class t ON t.oid = leaf AND t.relkind IN ('r', 'p') AND t.relpersistence = 'p' AND NOT seqcycle
+    JOIN pg_class t ON t.oid = leaf AND t.relkind = 'r' AND t.relpersistence = 'p' AND NOT seqcycle
     JOIN pg_attribute a ON attrelid = leaf AND attname = drawer
     JOIN pg_type y ON y.oid = atttypid AND typoutput::text ~ '^(int[248]out|numeric_out)$'";
 
-/// Gives Ledgerline's sequences the values of the source's.
-pub async fn copy(import: &mut Import) -> anyhow::Result<()> {
-    let sql = format!(
-        "SELECT format('SELECT %L, last_value, is_called::text FROM %s;', quote_literal(name), name)
-         FROM {RELATIONS} WHERE relkind = 'S'"
-    );
-    let read = import.source.column(&sql).await?.concat();
-    let set = |[name, last, is_called]: [String; 3]| {
-        format!("SELECT setval({name}, '{last}', {is_called});")
+/// Returns scripts that give the other side's sequences the positions of this side's. Each is for one transaction.
+pub async fn positions(side: &mut Side) -> anyhow::Result<Vec<String>> {
+    let names = side.column(&format!("SELECT name FROM {RELATIONS} WHERE relkind = 'S'")).await?;
+    let read = |name: &String| {
+        format!("SELECT {}, last_value, is_called::text FROM {name};", quote_literal(name))
     };
-    let script: String = import.source.query(&read).await?.into_iter().map(set).collect();
-    import.target.column(&script).await.map(drop)
+    let set = |[name, last, is_called]: [String; 3]| {
+        format!("SELECT setval({}, '{last}', {is_called});", quote_literal(&name))
+    };
+    let mut scripts = Vec::new();
+    for names in names.chunks(SEQUENCES_AT_ONCE) {
+        let rows = side.query(&String::from_iter(names.iter().map(read))).await?;
+        scripts.push(rows.into_iter().map(set).collect());
+    }
+    Ok(scripts)
 }
 
-/// Returns a query for the values that rows have although their sequence has not reached them, such as a
-/// house account's. An update makes such a row look new.
-pub async fn strays(source: &mut Side) -> anyhow::Result<String> {
-    // A value is read through its text, as any cast could be its owner's code.
+/// Moves each of the source's sequences forward to the farthest value in its columns, and says which have moved.
+/// This is all that can be known of their positions once Ledgerline is gone.
+pub async fn move_past_rows(source: &mut Side) -> anyhow::Result<()> {
     let sql = format!(
-        "SELECT format('SELECT DISTINCT %s, value FROM
-                 (SELECT nullif(concat(%I), '''')::numeric FROM ONLY %s) AS t (value)
-                 WHERE sign(value - (SELECT last_value FROM %s)) = %s ORDER BY 2 %s LIMIT {STRAYS};',
-             seqrelid, attname, leaf::regclass, seqrelid::regclass, sign(seqincrement),
-             CASE WHEN seqincrement > 0 THEN 'DESC' END)
-         FROM {DRAWING}"
+        "SELECT format('SELECT %1$L, setval(%1$L, farthest) FROM %1$s AS s,
+                 (SELECT %2$s(%3$s(t.%4$I)::numeric)::bigint FROM ONLY %5$s AS t WHERE t.%4$I BETWEEN %6$s AND %7$s)
+                     AS m (farthest)
+                 WHERE farthest %8$s s.last_value OR farthest = s.last_value AND NOT s.is_called',
+             seqrelid::regclass, rounding, extreme, attname, leaf::regclass, seqmin, seqmax, beyond)
+         FROM {DRAWING}
+         JOIN (VALUES (1, 'ceil', 'max', '>'), (-1, 'floor', 'min', '<')) AS d (direction, rounding, extreme, beyond)
+             ON direction = sign(seqincrement)"
     );
-    let read = source.column(&sql).await?.concat();
-    let rows = quote_literal(&serde_json::to_string(&source.query::<2>(&read).await?)?);
-    Ok(format!("SELECT (it ->> 0)::oid, (it ->> 1)::numeric FROM json_array_elements({rows}) it"))
-}
-
-/// Has the source move its sequences past the way back's rows, before it next draws from them.
-pub async fn follow_rows(source: &mut Side, strays: &str) -> anyhow::Result<()> {
-    let script = format!(
-        "{}; CREATE SCHEMA {SCHEMA};
-         CREATE MATERIALIZED VIEW {SCHEMA}.strays (seqrelid, value) AS {strays};
-         CREATE FUNCTION {SCHEMA}.columns()
-             RETURNS TABLE (leaf oid, has_rows bool, attname name, atttypid oid, seqrelid oid) LANGUAGE sql
-             AS $$ SELECT leaf, t.relkind = 'r', attname, atttypid, seqrelid FROM {DRAWING} $$;
-         {}; {}",
-        stop_following(),
-        include_str!("way_back.sql"),
-        include_str!("sequences.sql")
-    );
-    source.execute_unless_interrupted(&script).await
-}
-
-/// The statement that checks the source's subscription and sets its sequences, if [`follow_rows`] has been done by then.
-/// Until it has, the database's owner can make a schema of that name.
-pub fn catch_up() -> String {
-    format!(
-        "SET LOCAL search_path = pg_catalog; DO 'BEGIN IF (SELECT rolsuper FROM pg_roles r \
-         JOIN pg_namespace ON nspowner = r.oid WHERE nspname = ''{SCHEMA}'') \
-         THEN PERFORM {SCHEMA}.require_followed(); PERFORM {SCHEMA}.set_sequences(); END IF; END'"
-    )
-}
-
-/// The statement that undoes [`follow_rows`].
-pub fn stop_following() -> String {
-    format!("DROP SCHEMA IF EXISTS {SCHEMA} CASCADE")
+    for statement in source.column(&sql).await? {
+        let durably = format!("SET LOCAL synchronous_commit = local; {statement}");
+        for [name, value] in source.query(&durably).await? {
+            say!("Moved {name} to {value}, which a row has.");
+        }
+    }
+    Ok(())
 }
 
 /// Lists the sequences whose values no column shows.
-pub async fn unfollowed(source: &mut Side) -> anyhow::Result<Vec<String>> {
+pub async fn without_column(source: &mut Side) -> anyhow::Result<Vec<String>> {
     let sql = format!(
         "SELECT name FROM {RELATIONS}
          WHERE relkind = 'S' AND oid NOT IN (SELECT seqrelid FROM {DRAWING}) ORDER BY name"

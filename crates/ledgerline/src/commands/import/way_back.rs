@@ -10,40 +10,36 @@ use ledgerline_value::state;
 
 use super::schema::{self, RELATIONS};
 use super::sides::Side;
-use super::{Import, SUBSCRIPTION, sequences};
+use super::{Import, SUBSCRIPTION};
 
-const NAME: &str = "way_back";
+/// The name of the publication, and of the slot unless another database has taken that.
+pub const NAME: &str = "way_back";
 
 pub struct WayBack {
     slot: String,
     /// Whether the source's subscription could not write as the tables' owners, as it does from version 16 on.
     needs_own_role: bool,
-    unfollowed_sequences: Vec<String>,
-    /// From [`sequences::strays`], which reads whole tables and so cannot wait for the pause.
-    strays: String,
 }
 
 impl WayBack {
     /// Fails if the source could not follow.
     pub async fn plan(import: &mut Import) -> anyhow::Result<WayBack> {
         schema::report(&obstacles(&mut import.source).await?)?;
+        WayBack::through(&mut import.source, choose_slot(&mut import.target).await?).await
+    }
+
+    pub async fn through(source: &mut Side, slot: String) -> anyhow::Result<WayBack> {
         let barred = format!(
             "{RELATIONS} JOIN pg_roles r ON r.oid = relowner, unnest('{{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}}'::text[]) p
              WHERE relkind = 'r' AND current_setting('server_version_num')::int >= 160000 AND (
                  relrowsecurity AND relforcerowsecurity AND NOT (rolsuper OR rolbypassrls)
                  OR NOT has_table_privilege(relowner, c.oid, p))"
         );
-        Ok(WayBack {
-            slot: choose_slot(&mut import.target).await?,
-            needs_own_role: import.source.exists(&barred).await?,
-            unfollowed_sequences: sequences::unfollowed(&mut import.source).await?,
-            strays: sequences::strays(&mut import.source).await?,
-        })
+        Ok(WayBack { slot, needs_own_role: source.exists(&barred).await? })
     }
 
     pub async fn open(&self, import: &mut Import) -> anyhow::Result<()> {
         let slot = &self.slot;
-        sequences::follow_rows(&mut import.source, &self.strays).await?;
         let publish = format!(
             "DROP PUBLICATION IF EXISTS {NAME}; CREATE PUBLICATION {NAME} FOR ALL TABLES;
              COMMENT ON SUBSCRIPTION {SUBSCRIPTION} IS '{slot}'"
@@ -56,16 +52,13 @@ impl WayBack {
         import.target.column(&create).await.map(drop)
     }
 
-    pub fn explain(&self) {
+    /// The statement with which the source follows. Only the operator knows how it reaches Ledgerline.
+    pub fn subscription(&self) -> String {
         let (slot, role) = (&self.slot, if self.needs_own_role { "run_as_owner, " } else { "" });
-        say!(
-            "The source can follow with: CREATE SUBSCRIPTION {NAME} CONNECTION '…' PUBLICATION {NAME} \
+        format!(
+            "CREATE SUBSCRIPTION {NAME} CONNECTION '…' PUBLICATION {NAME} \
              WITH (create_slot = false, copy_data = false, {role}slot_name = {slot})"
-        );
-        if !self.unfollowed_sequences.is_empty() {
-            let names = self.unfollowed_sequences.join(", ");
-            say!("Before you return to it, set these sequences, which no column shows: {names}");
-        }
+        )
     }
 }
 
@@ -114,12 +107,21 @@ pub async fn discard(import: &mut Import) -> anyhow::Result<()> {
     import.target.execute(&forget).await
 }
 
-fn drop_slot(slot: &str) -> String {
+pub fn drop_slot(slot: &str) -> String {
     format!(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
          WHERE slot_name = {} AND database = current_database()",
         quote_literal(slot)
     )
+}
+
+/// Returns the slot of the database's way back, unless it has none or that is lost.
+pub async fn slot(target: &mut Side) -> anyhow::Result<Option<String>> {
+    let sql = format!(
+        "SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND wal_status <> 'lost'
+             AND slot_name::text IN ('{NAME}', '{NAME}_' || datoid::text)"
+    );
+    Ok(target.column(&sql).await?.pop())
 }
 
 async fn choose_slot(target: &mut Side) -> anyhow::Result<String> {

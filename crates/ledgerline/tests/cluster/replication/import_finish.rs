@@ -11,7 +11,7 @@ use tokio_postgres::Client;
 use super::import::{failure, import};
 use super::{assert_same_rows, servers, until_true};
 
-const STATE: &str = "SELECT datconnlimit, setconfig FROM pg_database d
+pub(super) const STATE: &str = "SELECT datconnlimit, setconfig FROM pg_database d
     LEFT JOIN pg_db_role_setting ON setdatabase = d.oid WHERE datname = current_database()";
 
 /// The pause ends every session of the source, so each call has its own.
@@ -282,22 +282,6 @@ async fn ddl_in_the_documented_order_lets_an_import_finish() {
     }
     succeed(&mut import(&cluster, &postgres, "--finish")).await;
     assert_eq!(query(&ours, "SELECT count(*) FROM u").await.unwrap(), "7");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_way_back_moves_no_sequence_for_an_old_row_or_against_an_operator() {
-    let (cluster, postgres, _) = servers().await;
-    let schema = "CREATE TABLE a (id serial PRIMARY KEY); CREATE TABLE b (id serial PRIMARY KEY);
-        INSERT INTO a VALUES (2147483647)";
-    on_source(&postgres, schema).await;
-    succeed(&mut import(&cluster, &postgres, "")).await;
-    succeed(&mut import(&cluster, &postgres, "--finish --way-back")).await;
-    let arrive = "BEGIN READ WRITE; SET session_replication_role = replica;
-        INSERT INTO a VALUES (7); INSERT INTO b VALUES (7), (900); SELECT setval('b_id_seq', 20); COMMIT";
-    on_source(&postgres, arrive).await;
-    let draw = "SET default_transaction_read_only = off; BEGIN READ WRITE;
-        INSERT INTO a DEFAULT VALUES RETURNING id; SELECT nextval('b_id_seq')";
-    assert_eq!(on_source(&postgres, draw).await, "8\n21");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,7 +10,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
 
-use super::{servers, until_caught_up, until_true};
+use super::import_return::follow;
+use super::servers;
 
 const TABLES: [&str; 4] = ["books.fares", "books.\"Odd \"\"one\"", "public.rides", "public.tips"];
 const ROLES: [&str; 3] = ["app", "\"a=b/\"\"c\"", "clerk"];
@@ -155,9 +156,7 @@ async fn a_drawn_source_moves_in_under_load_and_back() {
         let (ours, theirs) = (connect(&to).await.unwrap(), connect(&from).await.unwrap());
         assert_alike(&ours, &theirs).await;
 
-        let told = |label| printed.lines().find_map(|it| it.split_once(label)).expect(&printed).1;
-        query(&theirs, "SET default_transaction_read_only = off").await.unwrap();
-        query(&theirs, &told("can follow with: ").replace('…', &to)).await.unwrap();
+        follow(&from, &to, &printed).await;
         let random = &mut StdRng::seed_from_u64(seed);
         for number in 0..100 {
             // PostgreSQL's subscriber cannot empty a table that a partitioned one references.
@@ -170,15 +169,13 @@ async fn a_drawn_source_moves_in_under_load_and_back() {
         let next =
             TABLES.map(|it| format!("INSERT INTO {it} (cents) VALUES (1) RETURNING id;")).concat();
         query(&ours, &next).await.unwrap();
-        until_caught_up(&ours).await;
+        cluster.run(&format!("{call} --return")).await;
+        let (ours, theirs) = (connect(&to).await.unwrap(), connect(&from).await.unwrap());
         assert_alike(&ours, &theirs).await;
+        assert_eq!(query(&ours, "SELECT count(*) FROM pg_replication_slots").await.unwrap(), "0");
 
-        query(&theirs, "DROP SUBSCRIPTION way_back").await.unwrap();
-        until_true(&ours, "SELECT count(*) = 0 FROM pg_replication_slots").await;
-        // Every other source is written to without being opened as the command has said.
-        if seed % 2 == 0 {
-            query(&theirs, told("To undo that: ")).await.unwrap();
-        }
+        // Ledgerline is opened again only to show which ids it would have given.
+        query(&ours, &format!("ALTER DATABASE {name} RESET ledgerline.closed_by")).await.unwrap();
         assert_eq!(query(&theirs, &next).await.unwrap(), query(&ours, &next).await.unwrap());
     }
 }

@@ -1,0 +1,153 @@
+//! Refusing a source whose text would compare otherwise in Ledgerline.
+//!
+//! Under `en_US`, `lower('É')` is `é`, and under `C` it stays `É`. So after a move from one to the other, a unique index
+//! on `lower(email)` admits a duplicate. A locale decides two things, the order of text and what counts as a letter.
+//! Both must be the same in Ledgerline's database, unless the operator accepts the change by the locale's name.
+
+use std::collections::BTreeSet;
+
+use anyhow::Context;
+use ledgerline_value::builtin::quote_literal;
+use pg_query::protobuf::Token;
+
+use super::sides::Side;
+
+pub const FLAG: &str = "--accept-locale-change";
+
+/// The names of the locales that give a database its order and its letters.
+struct Locale {
+    order: String,
+    letters: String,
+}
+
+impl Locale {
+    async fn read(side: &mut Side) -> anyhow::Result<Locale> {
+        // `to_jsonb` reads the provider and its locale only in the versions that have them.
+        let sql = "SELECT datcollate, datctype, to_jsonb(d) ->> 'datlocprovider',
+                coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'), current_setting('server_encoding')
+            FROM pg_database d WHERE datname = current_database()";
+        let row = side.query(sql).await?.pop().context("the database has been dropped")?;
+        Ok(Locale::of(row))
+    }
+
+    fn of([collate, ctype, provider, own, encoding]: [String; 5]) -> Locale {
+        let (order, letters) = match &*provider {
+            "i" => (format!("{own}-x-icu"), format!("{own}-x-icu")),
+            "b" => ("C".to_owned(), own),
+            _ => (collate, ctype),
+        };
+        // C sorts by bytes, and only in these encodings is that the order of code points.
+        let keeps_order = matches!(&*encoding, "UTF8" | "LATIN1" | "SQL_ASCII");
+        match built_in(&order) {
+            Some(_) if !keeps_order => Locale { order: format!("C.{encoding}"), letters },
+            _ => Locale { order, letters },
+        }
+    }
+
+    /// Lists each of this locale's names whose rules a database of the locale `ours` would not follow.
+    fn changed_by(&self, ours: &Locale) -> BTreeSet<&String> {
+        let mut changed = BTreeSet::new();
+        if built_in(&self.order).is_none() {
+            changed.insert(&self.order);
+        }
+        if built_in(&self.letters) != built_in(&ours.letters) {
+            changed.insert(&self.letters);
+        }
+        changed
+    }
+}
+
+/// Returns Ledgerline's name for a locale that it has. Both of those sort by code points.
+fn built_in(name: &str) -> Option<&'static str> {
+    match &*name.to_ascii_lowercase() {
+        "c" | "posix" => Some("C"),
+        "c.utf-8" | "c.utf8" => Some("C.UTF-8"),
+        _ => None,
+    }
+}
+
+/// Lists the changes of the database's locale that have not been `accepted`.
+pub async fn problems(
+    source: &mut Side,
+    target: &mut Side,
+    accepted: &BTreeSet<String>,
+) -> anyhow::Result<Vec<String>> {
+    let (theirs, ours) = (Locale::read(source).await?, Locale::read(target).await?);
+    let mut problems = Vec::new();
+    for name in theirs.changed_by(&ours).into_iter().filter(|name| !accepted.contains(*name)) {
+        let remedy = match built_in(name) {
+            Some(same) => format!(
+                "import into one from CREATE DATABASE … TEMPLATE template0 LOCALE {}",
+                quote_literal(same)
+            ),
+            None => "Ledgerline has only C and C.UTF-8".to_owned(),
+        };
+        problems.push(format!(
+            "locale {name}: Ledgerline's database has {}, so text could sort, match or change case otherwise, \
+             also in unique indexes; {remedy}. To move all the same, add {FLAG} {name}",
+            ours.letters
+        ));
+    }
+    Ok(problems)
+}
+
+/// Removes from a dump's statement each `COLLATE` that names an `accepted` collation, so that the database's applies.
+/// Ledgerline itself refuses any other that it lacks.
+pub fn without_collations(statement: &str, accepted: &BTreeSet<String>) -> anyhow::Result<String> {
+    let (mut kept, mut copied) = (String::new(), 0);
+    // A dump spells it as `COLLATE "schema"."name"`.
+    for tokens in pg_query::scan(statement)?.tokens.windows(4) {
+        let [keyword, _, dot, name] = tokens else { continue };
+        let is_accepted = |it: &String| {
+            statement[name.start as usize..name.end as usize]
+                == format!("\"{}\"", it.replace('"', "\"\""))
+        };
+        if keyword.token() == Token::Collate
+            && dot.token() == Token::Ascii46
+            && accepted.iter().any(is_accepted)
+        {
+            kept += &statement[copied..keyword.start as usize];
+            copied = name.end as usize;
+        }
+    }
+    Ok(kept + &statement[copied..])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_locale_is_changed_if_its_order_or_its_letters_are() {
+        let locale = |row: &str| {
+            Locale::of(row.split('|').map(str::to_owned).collect::<Vec<_>>().try_into().unwrap())
+        };
+        let ours = [locale("C|C|c||UTF8"), locale("C.UTF-8|C.UTF-8|c||UTF8")];
+        for (theirs, expected) in [
+            ("POSIX|C|||LATIN1", ["", "C"]),
+            ("C.utf8|C.utf8|c||UTF8", ["C.utf8", ""]),
+            ("C|en_US.UTF-8|c||UTF8", ["en_US.UTF-8"; 2]),
+            ("de_DE.UTF-8|C|c||UTF8", ["de_DE.UTF-8", "C de_DE.UTF-8"]),
+            ("C|C|i|en-US|UTF8", ["en-US-x-icu"; 2]),
+            ("en_US|en_US|b|C.UTF-8|UTF8", ["C.UTF-8", ""]),
+            ("C|C|b|PG_UNICODE_FAST|UTF8", ["PG_UNICODE_FAST"; 2]),
+            ("C|C|c||WIN1252", ["C.WIN1252", "C C.WIN1252"]),
+        ] {
+            let changed = ours.each_ref().map(|ours| {
+                Vec::from_iter(locale(theirs).changed_by(ours).into_iter().cloned()).join(" ")
+            });
+            assert_eq!(changed, expected, "{theirs}");
+        }
+    }
+
+    #[test]
+    fn only_an_accepted_collation_is_removed_and_never_from_a_literal() {
+        let statement = |first: &str| {
+            format!(
+                r#"CREATE TABLE é (a text {first}, b text COLLATE "pg_catalog"."C" DEFAULT 'COLLATE "x"."de"')"#
+            )
+        };
+        let dumped = statement(r#"COLLATE "pg_catalog"."de""#);
+        assert_eq!(without_collations(&dumped, &["de".into()].into()).unwrap(), statement(""));
+    }
+}
