@@ -109,3 +109,19 @@ async fn crashes_and_promotions_that_lose_nothing_are_followed() {
     }
     assert_eq!(pair.ask(IDS).await, "1 2 3 4 5");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_that_lacks_its_timelines_history_file_is_followed() {
+    let mut pair = Pair::new().await;
+    pair.postgres.promote().await;
+    pair.replicate("INSERT INTO t VALUES (2)").await;
+    pair.write("SELECT pg_switch_wal(); CHECKPOINT").await;
+    pair.replicate("INSERT INTO t VALUES (3)").await;
+    let directory = pair.write("SHOW data_directory").await;
+    std::fs::remove_file(format!("{directory}/pg_wal/00000002.history")).unwrap();
+    for id in [4, 5] {
+        pair.write("SELECT pg_terminate_backend(pid) FROM pg_stat_replication").await;
+        pair.replicate(&format!("INSERT INTO t VALUES ({id})")).await;
+    }
+    assert_eq!(pair.ask(IDS).await, "1 2 3 4 5");
+}

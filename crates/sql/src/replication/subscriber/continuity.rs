@@ -10,7 +10,7 @@ use ledgerline_catalog::{Landmark, SourceHistory, SourcePosition, Subscription, 
 use ledgerline_source::pgoutput::Message;
 use ledgerline_source::{Connection, Mode};
 use ledgerline_value::builtin::quote_literal;
-use ledgerline_value::{PgLsn, Result, SqlError, bail, error};
+use ledgerline_value::{PgLsn, Result, SqlError, bail, error, state};
 
 use super::publisher;
 
@@ -32,7 +32,11 @@ impl SourceLog {
         let current = timeline_id(&timeline)?;
         let [_, forks] = match current {
             1 => Default::default(),
-            _ => source.query_one(&format!("TIMELINE_HISTORY {current}")).await?,
+            _ => match source.query_one(&format!("TIMELINE_HISTORY {current}")).await {
+                // A restored server may lack the file. Then only its present timeline is known.
+                Err(error) if error.state == state::UNDEFINED_FILE => Default::default(),
+                history => history?,
+            },
         };
         let (timelines, end) = (timelines(&forks, current)?, PgLsn::parse(&end)?.0);
         Ok(SourceLog { system, timelines, end, is_standby })
@@ -63,9 +67,12 @@ impl SourceLog {
         let (system, ours) = (&self.system, PgLsn(reached.position));
         let last = |all: &[Timeline]| all.iter().rfind(|it| it.start < ours.0).copied();
         let followed = history.and_then(|it| last(&it.timelines));
+        let is_kept = |followed: &Timeline| {
+            last(&self.timelines).is_some_and(|theirs| may_be_same(followed, &theirs))
+        };
         Err(broken(if reached.system != *system {
             format!("it is system {system}, and the subscription has followed {}", reached.system)
-        } else if let Some(followed) = followed.filter(|&it| Some(it) != last(&self.timelines)) {
+        } else if let Some(followed) = followed.filter(|it| !is_kept(it)) {
             format!(
                 "its history lacks timeline {} at {ours}, which the subscription has followed",
                 followed.id
@@ -92,6 +99,11 @@ impl SourceLog {
             landmark: landmark.unwrap_or(Landmark { position, commit_time: None }),
         }
     }
+}
+
+/// The oldest timeline that a history names has the start 0, also if earlier ones are missing from it.
+fn may_be_same(left: &Timeline, right: &Timeline) -> bool {
+    left.id == right.id && (left.start == right.start || left.start.min(right.start) == 0)
 }
 
 fn broken(fault: String) -> SqlError {
