@@ -56,3 +56,17 @@ Not tried: compressing blocks, and logging only the columns that an update chang
 - **A site whose disks are all put back** keeps its cluster's id, so its slots are not lost as a restored volume's are. In a test, a consumer that had the undone commits got no error once a later term had passed its position.
   A starting position that lies between a cut and the next term is now refused. That misses a consumer that names none, and one whose position the site has since used again.
 - **On a full disk,** a captured `DELETE` of 60,000 rows is refused, and six of 10,000 succeed. Its overflow does grow the volume, and the error's hint already suggests a smaller one, so this stays.
+
+## Commits lie at least 64 positions apart
+Many consumers restart from the position of a commit's message plus its length, which is 26 bytes. Small commits of one batch lay 7 to 9 positions apart, so such a consumer skipped them with no error. PostgreSQL's lie at least 48 apart.
+
+| Option | Verdict |
+|---|---|
+| Add 64 to every commit | The change log's length also bounds slots, so a payment of 135 bytes would count as 199. |
+| A block for each commit, with a gap in its offset | It needs no new format, but repeats the tables' descriptions for every commit. |
+| **Pad only a commit that is shorter than 64** | A payment's positions do not change. Each block says what its spacing is, so the blocks of earlier releases keep their positions, and their slots go on. |
+
+Eight clients committed 400 small rows, and a consumer restarted so after every ten commits. Before, it missed 38 and 50 rows in two runs, and was refused in a third. After, it missed none in three. The machine was shared with builds.
+
+That refusal was a second fault, in the check of a starting position. A block's descriptions leave a gap after its last commit, and a position in that gap was taken for one of an earlier batch.
+Early in a term that batch lies before the term's first, so the same consumer was refused as foreign. A start is now also accepted if the position 32 before it is in the history, since no commit fits between the two.

@@ -30,6 +30,8 @@ Nothing in a site that is put back whole shows it, so the evidence must come fro
   Every disk and the metadata are then the same in both, and so is the consumer's next request. So the answers are the same, and one that refuses the second run loses every slot at each restart.
   An operator's `overrule-archive` does show that commits were undone, and could lose the slots. That was not tried: the cut would have to record it, in a field that stops nodes of 0.2.0.
 - The refusal rests on chance. It misses if the new term has covered the position before the consumer first returns: one time in 2,000 for each GB of changes by then.
+  That is 2³⁰ positions of 2⁴¹, and `check_start` has no other evidence. To close it, each slot would store how far it has been sent, before each send, and refuse any start beyond that.
+  It would add a commit to every send, and refuse a consumer that names a later position in order to skip, which PostgreSQL allows. It would still miss one whose slot another consumer has read since. It was not built.
 
 ## Test
 `an_epoch_that_is_used_again_does_not_repeat_its_positions` in `crates/ledgerline/tests/cluster/replication/put_back.rs`,

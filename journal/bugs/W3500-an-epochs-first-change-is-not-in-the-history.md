@@ -14,4 +14,4 @@ That commit starts at the position of the LSN just before the first batch. `chec
 A start is refused only if its own position is outside the history too.
 
 ## Test
-`replication::put_back::a_stream_can_start_at_an_epochs_first_change`.
+`replication::put_back::a_stream_can_start_at_an_epochs_first_change_or_just_past_its_first_commit`.

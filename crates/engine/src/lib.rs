@@ -28,7 +28,8 @@ pub mod usage;
 mod view;
 
 pub use changes::{
-    Change, ChangeBlock, ChangedCommit, Description, Overflow, Run, StoredRow, Truncation,
+    COMMIT_SPACING, Change, ChangeBlock, ChangedCommit, Description, Overflow, Run, StoredRow,
+    Truncation,
 };
 pub use client::{Client, FAILOVER_WAIT};
 pub use columns::Columns;

@@ -22,12 +22,13 @@ pub(crate) struct Appender {
 }
 
 impl Appender {
-    /// Returns the rows for the round that follows the batch `after`.
+    /// Returns the rows for the round that follows the batch `after`. Each commit takes at least `spacing` positions.
     pub async fn rows_for(
         &mut self,
         commits: Vec<&Commit>,
         cache: &Arc<Cache>,
         (after, wall_micros): (Lsn, i64),
+        spacing: u64,
     ) -> Result<Writes> {
         let mut length = match self.length {
             Some(length) => length,
@@ -40,11 +41,12 @@ impl Appender {
         let mut rest = commits.into_iter().filter_map(|it| it.changes.as_deref()).peekable();
         while let Some(first) = rest.next() {
             let (offset, overflow) = (length, first.overflow);
-            let mut block = ChangeBlock { wall_micros, after, offset, overflow, runs: Vec::new() };
+            let mut block =
+                ChangeBlock { wall_micros, spacing, after, offset, overflow, runs: Vec::new() };
             let (mut known, mut next) = (Vec::new(), Some(first));
             while let Some(recorded) = next {
                 recorded.encode_run(&mut known, &mut block.runs);
-                length += recorded.length();
+                length += recorded.length(spacing);
                 next = rest.next_if(|it| block.runs.len() < BLOCK_BYTES && it.overflow.is_none());
             }
             for (piece, bytes) in (0..).zip(block.encode().chunks(PIECE_BYTES)) {

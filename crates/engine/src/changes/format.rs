@@ -9,6 +9,10 @@ use crate::{Result, TreeId};
 
 const BAD_CHANGES: Malformed = Malformed("change log");
 
+/// A commit takes at least so many positions, as in PostgreSQL. Many consumers restart from the position of a commit's
+/// message plus its length, which is 26 bytes, and would skip a commit that ended within that.
+pub const COMMIT_SPACING: u64 = 64;
+
 const HAS_OLD: u8 = 1;
 const HAS_NEW: u8 = 2;
 const CASCADES: u8 = 4;
@@ -132,14 +136,14 @@ impl Recorded {
     }
 
     /// How far its commit advances the position.
-    pub fn length(&self) -> u64 {
-        commit_length(self.overflow, &self.changes)
+    pub fn length(&self, spacing: u64) -> u64 {
+        commit_length(self.overflow, &self.changes, spacing)
     }
 }
 
 /// The commit itself has the last position, after those of its changes.
-fn commit_length(overflow: Option<Overflow>, changes: &[u8]) -> u64 {
-    overflow.map_or(0, |it| it.bytes) + changes.len() as u64 + 1
+fn commit_length(overflow: Option<Overflow>, changes: &[u8], spacing: u64) -> u64 {
+    (overflow.map_or(0, |it| it.bytes) + changes.len() as u64 + 1).max(spacing)
 }
 
 #[inline]
@@ -189,6 +193,8 @@ impl<'a> Run<'a> {
 pub struct ChangeBlock {
     /// The writer's time at that batch, in microseconds since 1970.
     pub wall_micros: i64,
+    /// The least number of positions that each of its commits takes. It is 0 in the blocks of earlier releases.
+    pub(crate) spacing: u64,
     /// The LSN just before that batch's round.
     pub(crate) after: Lsn,
     /// The length of all earlier commits, and of their blocks' descriptions.
@@ -211,6 +217,11 @@ pub struct ChangedCommit<'a> {
 impl ChangeBlock {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(self.runs.len() + 64);
+        if self.spacing > 0 {
+            // A block without a spacing begins with its time, which is never 0.
+            out.push(0);
+            varint::put(&mut out, self.spacing);
+        }
         let tree = self.overflow.map_or(0, |it| it.tree.0);
         let sizes = self.overflow.into_iter().flat_map(|it| [it.runs.into(), it.bytes]);
         let fields = [self.wall_micros as u64, self.after.0, self.offset, tree];
@@ -224,12 +235,16 @@ impl ChangeBlock {
     /// Reads a block's first piece. The later ones are to be appended to `runs`.
     pub(crate) fn decode(mut input: &[u8]) -> Result<Self> {
         let mut field = || varint::take(&mut input);
-        let (wall_micros, after, offset) = (field()? as i64, Lsn(field()?), field()?);
+        let (spacing, wall_micros) = match field()? {
+            0 => (field()?, field()? as i64),
+            time => (0, time as i64),
+        };
+        let (after, offset) = (Lsn(field()?), field()?);
         let overflow = match field()? {
             0 => None,
             tree => Some(Overflow { tree: TreeId(tree), runs: field()? as u32, bytes: field()? }),
         };
-        Ok(Self { wall_micros, after, offset, overflow, runs: input.to_vec() })
+        Ok(Self { wall_micros, spacing, after, offset, overflow, runs: input.to_vec() })
     }
 
     pub fn commits(&self) -> Result<Vec<ChangedCommit<'_>>> {
@@ -237,7 +252,7 @@ impl ChangeBlock {
         let (mut start, mut overflow) = (self.after.0 + self.offset, self.overflow);
         while !input.is_empty() {
             let run = Run::decode(&mut input, &mut known)?;
-            let end = start + commit_length(overflow, run.changes);
+            let end = start + commit_length(overflow, run.changes, self.spacing);
             commits.push(ChangedCommit { start, end, overflow: overflow.take(), run });
             start = end;
         }
@@ -300,10 +315,23 @@ mod tests {
             commit.encode_run(&mut known, &mut runs);
         }
         let overflow = Some(Overflow { tree: TreeId(40), runs: 2, bytes: 50 });
-        let block = ChangeBlock { wall_micros: 1000, after: Lsn(20), offset: 30, overflow, runs };
+        let block = ChangeBlock {
+            wall_micros: 1000,
+            spacing: 0,
+            after: Lsn(20),
+            offset: 30,
+            overflow,
+            runs,
+        };
         assert_eq!(block.encode(), PINNED);
         assert_eq!(block_key(136, 1), [0, 0, 0, 0, 0, 0, 0, 136, 0, 1]);
         assert_eq!(decode_length(Some(&[116, 0, 0, 0, 0, 0, 0, 0])), Ok(116));
+
+        // The first commit is longer than the spacing, and the second is shorter.
+        let spaced = [b"\x00\x40", PINNED].concat();
+        assert_eq!(ChangeBlock { spacing: COMMIT_SPACING, ..block }.encode(), spaced);
+        let block = ChangeBlock::decode(&spaced).unwrap();
+        assert_eq!(Vec::from_iter(block.commits().unwrap().iter().map(|it| it.end)), [117, 181]);
 
         let block = ChangeBlock::decode(PINNED).unwrap();
         let read = block.commits().unwrap();

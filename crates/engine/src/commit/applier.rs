@@ -22,7 +22,7 @@ use super::worker::{Planned, Round};
 use super::writer::{Closed, Pending};
 use super::{Chunk, Need, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
-use crate::changes::Appender;
+use crate::changes::{Appender, COMMIT_SPACING};
 use crate::tree::{
     CATALOG_STAMP, ChangedPages, Extent, Hint, LeafNotes, Merger, Plan, Records, Replaced, Shares,
     Space, Staged, Watch,
@@ -232,7 +232,13 @@ impl Applier {
         let commits = chunks.iter().flat_map(|chunk| chunk.commits(chunk.len())).collect();
         // Not the cut, in a term's first round: the positions just after it may have been used before.
         let when = (Lsn(self.next_lsn.0 - 1), self.writer.host.runtime.wall_micros());
-        let rows = self.change_log.rows_for(commits, &self.cache, when).await?;
+        // A node of an earlier release would misread a block that has a spacing.
+        let spacing = if self.writer.host.wire.in_force() >= ledgerline_host::WIRE_VERSION {
+            COMMIT_SPACING
+        } else {
+            0
+        };
+        let rows = self.change_log.rows_for(commits, &self.cache, when, spacing).await?;
         pending.rows += rows.all().len();
         rows.all().iter().for_each(|write| pending.rows_by_tree.add(write.tree));
         Ok(rows)

@@ -1,6 +1,8 @@
 //! When a slot must go on serving its consumer, and when it must refuse to.
 
-use crate::node::{Node, ask, until};
+use ledgerline_value::PgLsn;
+
+use crate::node::{Node, ask, until, until_answer};
 use crate::raw::{Raw, message, query};
 
 const COPY_SLOT: &str = "pg_16394_sync_16385_7301234567890123456";
@@ -85,4 +87,44 @@ async fn a_start_that_was_ahead_is_still_refused_once_the_volume_has_passed_it()
     let own = ask(&node.client().await, "SELECT pg_current_wal_lsn()").await;
     assert_eq!(start(&node, "s", &foreign).await.err().unwrap(), "ERROR 55000");
     start(&node, "s", &own).await.unwrap();
+}
+
+/// Crosses short and long commits that share batches with a consumer that restarts after each.
+#[tokio::test]
+async fn a_consumer_that_restarts_from_a_commits_position_plus_its_length_skips_nothing() {
+    const CLIENTS: usize = 8;
+    const COMMITS: usize = 6;
+    let node = Node::writer();
+    let client = node.client().await;
+    ask(&client, "CREATE TABLE t (note text); CREATE PUBLICATION p FOR TABLE t").await;
+    ask(&client, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')").await;
+    let write = async |number: usize| {
+        let client = node.client().await;
+        for length in (0..COMMITS).map(|commit| (number * commit).pow(2) % 90 * (commit % 2)) {
+            ask(&client, &format!("INSERT INTO t VALUES (repeat('x', {length}))")).await;
+        }
+    };
+    futures::future::join_all((0..CLIENTS).map(write)).await;
+    ask(&client, "INSERT INTO t VALUES (repeat('x', 99) || 'last')").await;
+
+    let (mut position, mut rows, mut has_ended) = (0_u64, 0, false);
+    while !has_ended {
+        until_answer(&client, "SELECT active FROM pg_replication_slots", "f").await;
+        let from = format!("{} (proto_version '1', publication_names 'p')", PgLsn(position + 26));
+        let mut stream = start(&node, "s", &from).await.unwrap();
+        loop {
+            let (_, frame) = stream.next().await.unwrap();
+            match (frame[0], frame.get(25)) {
+                (b'w', Some(b'I')) => (rows, has_ended) = (rows + 1, frame.ends_with(b"last")),
+                (b'w', Some(b'C')) => {
+                    let end = u64::from_be_bytes(frame[1..9].try_into().unwrap());
+                    assert!(end >= position + 64, "{end} follows {position}");
+                    position = end;
+                    break;
+                }
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(rows, CLIENTS * COMMITS + 1);
 }

@@ -2,7 +2,7 @@
 
 use ledgerline_catalog::encoding::{decode, encode};
 use ledgerline_catalog::{EngineResult, Slot};
-use ledgerline_engine::{Transaction, TreeId};
+use ledgerline_engine::{COMMIT_SPACING, Transaction, TreeId};
 use ledgerline_value::{PgLsn, Result, error};
 
 use super::create::{MAX_SLOTS, position_with_snapshot};
@@ -11,6 +11,10 @@ use crate::session::SharedState;
 
 /// The row with the last starts that were ahead of the volume. They stay foreign once it has passed them.
 const REFUSED_KEY: &[u8] = &[0, 0];
+
+/// How far past a commit its consumer may ask to start, having added the length of the commit's message.
+/// No other commit fits within this, so a position that near to the history lacks none.
+const MAX_OVERSHOOT: u64 = COMMIT_SPACING / 2;
 
 /// A slot's id, and the position that its consumer named.
 type Start = (u64, u64);
@@ -25,10 +29,13 @@ pub(super) async fn check_start(node: &SharedState, slot: &Slot, start: u64) -> 
         remember(node, (slot.id, start)).await?;
     }
     let is_foreign = async || {
-        // An epoch's first change stands just after a gap.
-        Result::<_>::Ok(
-            is_annulled(start).await? && is_annulled(last).await? && is_annulled(last - 1).await?,
-        )
+        // An epoch's first change stands just after a gap, and its first commits may seem to be followed by one.
+        for back in [0, 1, 2, MAX_OVERSHOOT] {
+            if !is_annulled(start.saturating_sub(back)).await? {
+                return Ok(false);
+            }
+        }
+        Result::<_>::Ok(true)
     };
     let fault = if start > newest {
         format!("is ahead of this volume's position {}", PgLsn(newest))

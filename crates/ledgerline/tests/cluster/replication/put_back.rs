@@ -48,13 +48,15 @@ async fn an_epoch_that_is_used_again_does_not_repeat_its_positions() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stream_can_start_at_an_epochs_first_change() {
+async fn a_stream_can_start_at_an_epochs_first_change_or_just_past_its_first_commit() {
     let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 1").await;
     let writer = cluster.writer().await;
     query(&writer, "CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
-    query(&writer, "SELECT pg_create_logical_replication_slot('s', 'test_decoding')")
-        .await
-        .unwrap();
+    for slot in ["s", "t"] {
+        let create =
+            format!("SELECT pg_create_logical_replication_slot('{slot}', 'test_decoding')");
+        query(&writer, &create).await.unwrap();
+    }
     cluster.run("switchover").await;
     let writer = cluster.writer().await;
     for id in [1, 2] {
@@ -63,21 +65,12 @@ async fn a_stream_can_start_at_an_epochs_first_change() {
     let ends = "SELECT min(lsn), max(lsn) FROM pg_logical_slot_peek_changes('s', NULL, NULL)";
     let ends = query(&writer, ends).await.unwrap();
     let (start, end) = ends.split_once('|').unwrap();
-    let mut command = Command::new("pg_recvlogical");
-    command.args([
-        "-d",
-        &cluster.dsn,
-        "-S",
-        "s",
-        "--start",
-        "-n",
-        "-f",
-        "-",
-        "-I",
-        start,
-        "-E",
-        end,
-    ]);
-    let output = run(&mut command).await;
-    assert!(String::from_utf8_lossy(&output.stdout).contains("id[integer]:2"), "{output:?}");
+    // Some consumers add the length of a commit's message to its position.
+    let past = "SELECT min(lsn) + 26 FROM pg_logical_slot_peek_changes('t', NULL, NULL) WHERE data ~ '^COMMIT'";
+    for (slot, start) in [("s", start), ("t", &query(&writer, past).await.unwrap())] {
+        let mut command = Command::new("pg_recvlogical");
+        command.args(["-d", &cluster.dsn, "-S", slot, "--start", "-n", "-f", "-"]);
+        let output = run(command.args(["-I", start, "-E", end])).await;
+        assert!(String::from_utf8_lossy(&output.stdout).contains("id[integer]:2"), "{output:?}");
+    }
 }
