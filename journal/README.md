@@ -19,7 +19,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Which disks to believe | [A node is its disk](a-node-is-its-disk.md); [how many replies](old-disks.md); [waiting for silent nodes](silent-nodes.md); [a name belongs to one machine](adopt.md); [one alarm for disks that are set aside](set-aside-disks.md); [restarts under a writer, and disks that return](restarted-disks.md); [the one limit](put-back-with-memory.md); [the rules that these replaced](rules-0.1.0.md) |
 | Which metadata to believe | [One value](one-metadata-value.md); [a generation, in place of a watch](generation.md); [reporting lost commits](lost-commits.md); [lost metadata](lost-metadata.md); [lost during a repair](rebuilding-during-repair.md) |
 | Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md) |
-| Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md) |
+| Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [failing back](failing-back.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md) |
 | A storage node's files | [The layout](storage-node.md); [layers or an LSM store](layers-or-lsm.md); [the size of a page](page-size.md); [parity for bad blocks](bad-blocks.md); [memory and start](storage-memory.md); [CPU and bytes](storage-cpu.md) |
 | Merges and room | [Which layers to merge](merge-policy.md); [long merges](long-merges.md); [keeping out of the journal's way](background-bursts.md); [freeing files in steps](freeing-files.md); [dropped data](dropped-data.md); [one ledger for a disk's room](room-ledger.md) |
 | Reading pages | [A small cache](page-misses.md); [what the cache keeps](cache-admission.md); [its size](cache-size.md); [one disk read for a page](one-read-a-page.md); [scheduling reads](scheduling-reads.md); [keeping to fewer copies](spilling-reads.md); [leaves that are read once](reads-of-split-leaves.md); [cold keys side by side](cold-keys.md) |

@@ -17,11 +17,9 @@ It refuses only while the database has both the limit and the setting, so openin
 
 **Costs.** The pause makes a trigger for each table, in a transaction each, and ends the source's autovacuum workers. The closed source has the schema `ledgerline_closed`.
 
-**One part remains.** With `--way-back`, a superuser's session that has run `SET default_transaction_read_only = off` can write, since the operator returns in such a session.
-Nor does anything in PostgreSQL bind a superuser's DDL, or one who sets `session_replication_role`.
+With `--way-back`, a superuser's session that had run `SET default_transaction_read_only = off` could still write, since the operator returned in such a session. [`import --return`](../failing-back.md) needs no such exception, so it is deleted.
+Nothing in PostgreSQL binds a superuser's DDL, or one who sets `session_replication_role`.
 
 ## Test
 `finish_refuses_a_source_that_would_go_on_writing` and `finish_refuses_whatever_was_changed_on_the_source_alone`, in `crates/ledgerline/tests/cluster/replication/import_finish.rs`,
 and `a_superuser_who_asks_for_read_write_commits_nothing_that_the_move_lacks` in `import_edges.rs`.
-
-`checks/known-bugs/N130-a-write-to-the-source-is-lost-after-the-move.py` shows what remains, and is expected to fail.

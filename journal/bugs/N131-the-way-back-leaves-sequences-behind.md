@@ -18,7 +18,7 @@ Mended in part. A sequence that no column shows, or that cycles, is only listed 
 These were weighed for the rest, and not built. The source cannot ask Ledgerline for a value without an extension such as `dblink`. A published table of positions would add a logged write to `nextval`, and a table to every user's schema.
 A command that copies the sequences at the return would be a new feature, and a step that the operator can miss just as well.
 
-## Test
-`a_drawn_source_moves_in_under_load_and_back`, in `crates/ledgerline/tests/cluster/replication/import_generated.rs`.
+That last judgement was wrong, as the source stays closed until the command has run. [`import --return`](../failing-back.md) now copies every sequence's position, and the function is deleted. Transaction ids remain a limit of PostgreSQL's, which the command and the manual state.
 
-`checks/known-bugs/N131-the-way-back-leaves-sequences-behind.py` shows what remains, and is expected to fail.
+## Test
+`failing_back_under_load_and_faults_loses_no_row_and_no_sequences_position`, in `crates/ledgerline/tests/cluster/replication/import_return_generated.rs`.

@@ -756,8 +756,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [L22: following "Run any on Ledgerline first" for a dropped column stops the import](L22-dropping-a-column-on-ledgerline-first-stops-an-import.md) | Mended |
 | [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | **Partly open** |
 | [N118: A PostgreSQL subscriber is stuck for good if the writer fails as a first copy ends](N118-a-lost-reply-stops-a-subscriber-for-good.md) | Mended |
-| [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | **Partly open** |
-| [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | **Partly open** |
+| [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | Mended |
+| [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | Mended |
 | [N132: A slot is lost at as little as 64 MB](N132-a-slot-is-lost-while-disks-have-room.md) | **Partly open** |
 | [W1701: a password that is given as `import` asks bars the second database](W1701-a-given-password-bars-the-second-database.md) | Mended |
 | [W1704: a column named `system_user` stops an import from PostgreSQL 15](W1704-a-column-named-system-user-stops-an-import.md) | Mended |
@@ -802,11 +802,11 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6605: `--finish` cannot be repeated on a source with many tables](W6605-finish-cannot-be-repeated-on-a-source-with-many-tables.md) | Mended |
 | [W6606: `--finish` deadlocks with superusers' clients](W6606-finish-deadlocks-with-superusers-clients.md) | Mended |
 | [W6607: an interrupted `--finish` leaves the source's tables locked](W6607-an-interrupted-finish-leaves-the-sources-tables-locked.md) | Mended |
-| [W6900: the way back cannot open a source with many tables](W6900-the-way-back-cannot-open-a-source-with-many-tables.md) | **Open** |
-| [W7300: overlapping transactions starve `--finish`](W7300-overlapping-transactions-starve-finish.md) | **Open** |
-| [W7301: a refused client's `nextval` passes for a setting](W7301-a-refused-clients-nextval-passes-for-a-setting.md) | **Open** |
-| [W7302: a column's grant annuls an operator's `setval`](W7302-a-columns-grant-annuls-an-operators-setval.md) | **Open** |
-| [W7303: an aborted import leaves its triggers](W7303-an-aborted-import-leaves-its-triggers.md) | **Open** |
+| [W6900: the way back cannot open a source with many tables](W6900-the-way-back-cannot-open-a-source-with-many-tables.md) | Mended |
+| [W7300: overlapping transactions starve `--finish`](W7300-overlapping-transactions-starve-finish.md) | Mended |
+| [W7301: a refused client's `nextval` passes for a setting](W7301-a-refused-clients-nextval-passes-for-a-setting.md) | Mended |
+| [W7302: a column's grant annuls an operator's `setval`](W7302-a-columns-grant-annuls-an-operators-setval.md) | Mended |
+| [W7303: an aborted import leaves its triggers](W7303-an-aborted-import-leaves-its-triggers.md) | Mended |
 
 ## Backups
 | Bug | Status |

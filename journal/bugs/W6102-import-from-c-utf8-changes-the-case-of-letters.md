@@ -13,5 +13,7 @@ The first call reads the locale's provider and `datctype` too, and says what kno
 
 That mends the silence. The difference stays, as Ledgerline has only the locale C, and other locales would be a feature. Refusing such sources would refuse nearly all.
 
+Later, such a source was [refused unless its change is accepted](../failing-back.md#a-change-of-locale-is-refused).
+
 ## Test
-`the_servers_settings_are_copied_and_its_letters_are_told`, in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.
+`an_import_answers_as_its_source_or_is_refused_by_the_locales_name`, in `crates/ledgerline/tests/cluster/replication/import_locale.rs`.

@@ -9,8 +9,7 @@ A source on PostgreSQL 15's defaults had 3,000 tables and partitions with `seria
 The statement is one transaction. It locks each table that draws from a sequence, with its indexes and its sequence, and then each trigger of `ledgerline_way_back`.
 
 ## Fix
-None, and nothing was built. Reading each table in a subtransaction that is rolled back would free only some of the locks. The rest needs several transactions, which one printed statement cannot hold.
-Raise the source's `max_locks_per_transaction`, and run the statement again.
+[`import --return`](../failing-back.md) replaces the statement. It sets fifty sequences in a transaction, and drops one trigger in each.
 
 ## Test
-`checks/known-bugs/W6900-the-way-back-cannot-open-a-source-with-many-tables.py`, which is expected to fail.
+`a_source_that_an_earlier_release_closed_returns_with_more_sequences_than_it_has_locks`, in `crates/ledgerline/tests/cluster/replication/import_return.rs`.

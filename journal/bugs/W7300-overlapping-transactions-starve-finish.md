@@ -9,7 +9,7 @@ Four or eight clients of a superuser connected again during the pause, with `REA
 Since the fix of W6607, `one_by_one` in `import/guard.rs` waits for a lock for one second. Each timeout lets the queued clients in, so the table is never free. Before, the pause took four seconds.
 
 ## Fix
-None yet. Stop superusers' clients first.
+After a lock timeout, the pause ends the clients that have come back and are in a transaction, as it had ended them once already.
 
 ## Test
-`checks/known-bugs/W7300-overlapping-transactions-starve-finish.py`, which is expected to fail.
+`a_superusers_client_that_comes_back_during_the_pause_does_not_hold_it_up`, in `crates/ledgerline/tests/cluster/replication/import_return.rs`.

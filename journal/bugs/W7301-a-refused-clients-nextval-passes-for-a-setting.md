@@ -9,7 +9,7 @@ A superuser's client on the closed source drew an id, and its insert was refused
 `is_set` in `import/sequences.sql` takes any movement of a sequence for a setting. Values beyond a setting count only if rows have half of them. The older rule had this fault too.
 
 ## Fix
-None yet. Set the sequence to the highest id before the opening.
+[`import --return`](../failing-back.md) copies each sequence's position from Ledgerline, and the guessing is deleted.
 
 ## Test
-`checks/known-bugs/W7301-a-refused-clients-nextval-passes-for-a-setting.py`, which is expected to fail.
+`failing_back_under_load_and_faults_loses_no_row_and_no_sequences_position`, in `crates/ledgerline/tests/cluster/replication/import_return_generated.rs`.

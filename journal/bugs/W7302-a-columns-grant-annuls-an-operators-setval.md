@@ -9,7 +9,7 @@ After `GRANT SELECT (id)` on the source, the operator set the sequence below a r
 Since the fix of W6601, `is_migrated` in `import/sequences.sql` tests the age of the row in `pg_attribute`, which a grant changes too.
 
 ## Fix
-None yet. Set the sequence again after the opening.
+[`import --return`](../failing-back.md) copies each sequence's position from Ledgerline, and the guessing is deleted.
 
 ## Test
-`checks/known-bugs/W7302-a-columns-grant-annuls-an-operators-setval.py`, which is expected to fail.
+`failing_back_under_load_and_faults_loses_no_row_and_no_sequences_position`, in `crates/ledgerline/tests/cluster/replication/import_return_generated.rs`.

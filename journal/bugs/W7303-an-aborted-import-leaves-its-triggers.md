@@ -9,7 +9,7 @@ A `--finish` failed within the pause. An ordinary client was back at once with a
 Since the fix of W6605, `remove` in `import/guard.rs` runs after the opening, and gives up at its first lock timeout. `--abort` calls it only if a pause is still recorded.
 
 ## Fix
-None yet. Run `DROP SCHEMA ledgerline_closed CASCADE`.
+`--abort` always drops the triggers of a source that is open.
 
 ## Test
-`checks/known-bugs/W7303-an-aborted-import-leaves-its-triggers.py`, which is expected to fail.
+`abort_drops_the_triggers_that_a_failed_finish_has_left`, in `crates/ledgerline/tests/cluster/replication/import_return.rs`.

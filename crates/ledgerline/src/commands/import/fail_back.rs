@@ -40,7 +40,7 @@ pub async fn run(source: &mut Side, target: &mut Side, compares: bool) -> anyhow
         None => slot.is_none(),
     };
     if has_returned && is_closed && !has_yet_to_open(source).await? {
-        say!("An earlier --return has opened the source. Send the clients to it.");
+        say!("This source is open already, and an earlier --return has closed Ledgerline.");
         return tidy(source, target, follower.as_ref()).await;
     }
     ensure!(
@@ -61,6 +61,7 @@ pub async fn run(source: &mut Side, target: &mut Side, compares: bool) -> anyhow
 
     // Whatever can fail or take long is tried first, while Ledgerline is still in use.
     let former = Pause::stored(source, Some(target)).await?;
+    require_no_subscription(target).await?;
     follower.cover_all(source, target).await?;
     follower.catch_up(source, target).await?;
 

@@ -134,6 +134,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if is_new && args.abort {
         return fail_back::abort(&mut source, &mut target).await;
     }
+    ensure!(
+        closing::read(&mut target).await?.is_none(),
+        "--return has closed this database of Ledgerline's; import into a new one"
+    );
     ensure!(!is_new || !args.finish, "no import is under way");
     ensure!(is_new || !args.check, "an import is already under way");
     let slot = begun.unwrap_or_else(|| format!("{SUBSCRIPTION}_{:08x}", rand::random::<u32>()));
