@@ -196,12 +196,17 @@ async fn failing_back_under_load_and_faults_loses_no_row_and_no_sequences_positi
         let clients = (0..CLIENTS).map(|it| case.write(StdRng::seed_from_u64(seed * CLIENTS + it)));
         let fail_back = async {
             case.until_more_is_written().await;
+            // This transaction begins before any call, and tries to commit after the last.
+            let straggler = connect(&case.to).await.unwrap();
+            let insert = "BEGIN; INSERT INTO t0 OVERRIDING SYSTEM VALUE VALUES ('1', 'straggler')";
+            query(&straggler, insert).await.unwrap();
             for fault in [FAULTS[seed as usize % FAULTS.len()], *FAULTS.choose(random).unwrap()] {
                 if !case.check().await {
                     case.strike(&mut postgres, fault, random).await;
                 }
             }
             succeed(&mut cluster.command(&format!("{} --return", case.call))).await;
+            query(&straggler, "COMMIT").await.unwrap_err();
             let theirs = Case::positions(&case.from).await;
             if theirs != case.before_failover.take() {
                 assert_eq!(theirs, Case::positions(&case.to).await);
