@@ -34,6 +34,8 @@ The first draft checked only before the opening. A call that had been overtaken 
 So the rows are compared by default, and `--skip-comparison` gives the second line. The price is a pause as long as a read of both sides. With 100 rows the whole pause took 0.17 s, on a machine that was shared with builds. No large database was measured.
 `--finish` compares before its pause, by stopping its subscription at a snapshot's position. PostgreSQL's subscriber has no such stop. A sender that holds its stream at a position would allow the same here, and was not built.
 
+The generated test first passed with the ending of open transactions taken out, since its longest transaction was shorter than the source's flush. It now keeps one open across the whole command, and fails without that step.
+
 ## When Ledgerline is gone
 `--accept-loss` moves each sequence forward to the farthest value in its columns, prints each move, and lists the sequences that no column shows. It does not guess at reserved values. It is refused while Ledgerline answers and has the slot.
 

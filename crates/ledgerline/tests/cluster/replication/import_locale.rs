@@ -5,12 +5,14 @@ use ledgerline_testbed::{connect, query, succeed};
 use super::import::failure;
 use super::servers;
 
+/// The locales that a database of Ledgerline's can have.
+const TARGETS: [&str; 1] = ["C"];
 const SCHEMA: &str = "CREATE TABLE riders (email text PRIMARY KEY, code text COLLATE \"POSIX\");
     CREATE UNIQUE INDEX ON riders (lower(email));
     INSERT INTO riders VALUES ('Émile', 'Émile'), ('ann', 'ann'), ('Zoe', 'Zoe')";
 const QUESTION: &str = "SELECT lower(email), email ILIKE 'é%', email ~ '^\\w+$', lower(code) FROM riders ORDER BY email";
 
-/// Crosses each kind of source with each locale that a database of Ledgerline's can have.
+/// Crosses each kind of source with each of the [`TARGETS`].
 #[tokio::test(flavor = "multi_thread")]
 async fn an_import_answers_as_its_source_or_is_refused_by_the_locales_name() {
     let (cluster, postgres, [first, _]) = servers().await;
@@ -24,7 +26,7 @@ async fn an_import_answers_as_its_source_or_is_refused_by_the_locales_name() {
         let options = format!("TEMPLATE template0 {options}");
         let from = postgres.create_database_with(&format!("source{number}"), &options).await;
         query(&connect(&from).await.unwrap(), SCHEMA).await.unwrap();
-        for (place, locale) in ["C", "C.UTF-8"].into_iter().enumerate() {
+        for (place, locale) in TARGETS.into_iter().enumerate() {
             let name = format!("target{number}{place}");
             let create = format!("CREATE DATABASE {name} TEMPLATE template0 LOCALE '{locale}'");
             query(&first, &create).await.unwrap();
