@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 /// The newest that this build reads. Raise it with any change to a message that the last release would
 /// misread, or could not safely ignore.
-pub const WIRE_VERSION: u16 = 11;
+pub const WIRE_VERSION: u16 = 12;
 /// The oldest that this build reads and can send, which is the last release's newest.
 const OLDEST_WIRE_VERSION: u16 = 11;
 
@@ -20,6 +20,19 @@ impl Default for Wire {
 }
 
 impl Wire {
+    /// Returns the version of a node whose cluster is known to run only this release.
+    pub fn upgraded() -> Self {
+        Self(Arc::new(WIRE_VERSION.into()))
+    }
+
+    /// Whether every node runs this release, so that this one may send and store what the last release
+    /// cannot read. A node that has just started says no until it has read the metadata. So the answer
+    /// decides only what a node writes, and every node reads both forms at all times.
+    #[inline]
+    pub fn is_cluster_upgraded(&self) -> bool {
+        self.in_force() == WIRE_VERSION
+    }
+
     #[inline]
     pub fn in_force(&self) -> u16 {
         self.0.load(Relaxed)

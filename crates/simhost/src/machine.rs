@@ -196,7 +196,7 @@ impl Process {
         Host {
             runtime: self.runtime.clone(),
             network: self.port.network(),
-            wire: Default::default(),
+            wire: ledgerline_host::Wire::upgraded(),
             metrics,
         }
     }

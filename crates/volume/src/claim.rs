@@ -15,7 +15,7 @@ use ledgerline_protocol::{DurablePoint, Generation, History, Layout, NodeId};
 
 use crate::failed_writes::Write;
 use crate::node::VolumeNode;
-use crate::volume_key;
+use crate::{volume_key, wire_version};
 
 /// A claim is tried this often, since the leader's writes of its marks can come between our read
 /// and our write.
@@ -166,6 +166,10 @@ pub async fn claim(
             }
             _ => return Ok(None),
         };
+        if current.is_none() && !node.host.wire.is_cluster_upgraded() {
+            wire_version::record(store).await?;
+        }
+        wire_version::learn(store, &node.host.wire).await?;
         let written = volume_key::write(store, current.as_ref(), &state).await;
         node.note_write(Write::Volume, written.clone().err().map(|Unavailable(cause)| cause));
         if let Ok(Put::Written(version)) = written {

@@ -32,6 +32,7 @@ mod recorder;
 mod replica;
 mod restore;
 mod volume_key;
+pub mod wire_version;
 
 use std::io;
 use std::sync::Arc;

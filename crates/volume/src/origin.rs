@@ -136,6 +136,7 @@ pub async fn advance(
         state.durable = origin.durable_point(reports.values().flatten());
         state.marks = Fetched::marks(reports.values().flatten(), &registrations);
         state.cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
+        crate::wire_version::record(store).await?;
         _ = volume_key::write(store, None, &state).await?;
     }
     Ok(Stage::Recorded)

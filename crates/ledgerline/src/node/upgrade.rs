@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use ledgerline_host::{Host, WIRE_VERSION};
 use ledgerline_meta as meta;
-use ledgerline_protocol::metadata::WIRE_VERSION_KEY;
+use ledgerline_volume::wire_version;
 
 use crate::config::Cluster;
 use crate::status::Observer;
 
-/// Every node reads the metadata this often, but only until it sends its newest version.
-const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// Every node reads the metadata until it sends its newest version. The pause between its reads doubles,
+/// so that the nodes of a new volume learn soon, and a long upgrade does not load the store.
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 pub(super) fn start(
     cluster: &Cluster,
@@ -25,30 +27,35 @@ pub(super) fn start(
     let wire = host.wire.clone();
     let help = "The version of the messages that this node sends";
     host.metrics.sampled("wire_version", help, move || wire.in_force().into());
-    if host.wire.in_force() == WIRE_VERSION || cluster.read_only {
+    if host.wire.is_cluster_upgraded() || cluster.read_only {
         return Ok(());
     }
     let (observer, host) = (Arc::new(Observer::on(host, cluster.clone(), None)?), host.clone());
     tokio::spawn(async move {
-        while host.wire.in_force() < WIRE_VERSION {
-            match agreed_version(&observer, is_writer()).await {
-                Ok(agreed) => host.wire.raise_to(agreed),
-                Err(error) => tracing::debug!(%error, "the cluster's wire version is not known"),
+        let mut pause = FIRST_PAUSE;
+        loop {
+            if let Err(error) = look(&observer, &host, is_writer()).await {
+                tracing::debug!(%error, "the cluster's wire version is not known");
             }
-            host.sleep(LOOK_EVERY).await;
+            if host.wire.is_cluster_upgraded() {
+                break;
+            }
+            host.sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
         }
-        tracing::info!("the upgrade is finished: the cluster has wire version {WIRE_VERSION}");
+        tracing::info!("every node runs this release: the cluster has wire version {WIRE_VERSION}");
     });
     Ok(())
 }
 
-async fn agreed_version(observer: &Observer, is_writer: bool) -> anyhow::Result<u16> {
-    let recorded = meta::read::<u16>(&*observer.meta, WIRE_VERSION_KEY).await?;
-    let agreed = recorded.as_ref().map_or(0, |it| it.value);
-    if is_writer && agreed < WIRE_VERSION && observer.do_all_nodes_read(WIRE_VERSION).await {
-        let expected = recorded.map(|it| it.version);
-        // The next look finds the outcome.
-        _ = meta::write_if(&*observer.meta, WIRE_VERSION_KEY, expected, &WIRE_VERSION).await?;
+async fn look(observer: &Observer, host: &Host, is_writer: bool) -> Result<(), meta::Error> {
+    wire_version::learn(&*observer.meta, &host.wire).await?;
+    if is_writer
+        && !host.wire.is_cluster_upgraded()
+        && observer.do_all_nodes_read(WIRE_VERSION).await
+    {
+        wire_version::record(&*observer.meta).await?;
+        host.wire.raise_to(WIRE_VERSION);
     }
-    Ok(agreed)
+    Ok(())
 }

@@ -1,0 +1,24 @@
+//! The record of the wire version that every node reads (`docs/formats.md`).
+//!
+//! A cluster that is being upgraded gets it once its last node has restarted. A new volume has no older
+//! nodes to wait for, so it gets the record first.
+
+use ledgerline_host::{WIRE_VERSION, Wire};
+use ledgerline_meta::{self as meta, Store};
+use ledgerline_protocol::metadata::WIRE_VERSION_KEY;
+
+/// Records that every node runs this release.
+pub async fn record(store: &dyn Store) -> Result<(), meta::Error> {
+    let raise = |recorded: Option<u16>| (recorded < Some(WIRE_VERSION)).then_some(WIRE_VERSION);
+    meta::update(store, WIRE_VERSION_KEY, raise).await.map(drop)
+}
+
+/// Raises a node's version to the recorded one.
+pub async fn learn(store: &dyn Store, wire: &Wire) -> Result<(), meta::Error> {
+    if !wire.is_cluster_upgraded()
+        && let Some(recorded) = meta::read::<u16>(store, WIRE_VERSION_KEY).await?
+    {
+        wire.raise_to(recorded.value);
+    }
+    Ok(())
+}
