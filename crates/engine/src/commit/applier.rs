@@ -233,11 +233,7 @@ impl Applier {
         // Not the cut, in a term's first round: the positions just after it may have been used before.
         let when = (Lsn(self.next_lsn.0 - 1), self.writer.host.runtime.wall_micros());
         // A node of an earlier release would misread a block that has a spacing.
-        let spacing = if self.writer.host.wire.in_force() >= ledgerline_host::WIRE_VERSION {
-            COMMIT_SPACING
-        } else {
-            0
-        };
+        let spacing = if self.writer.host.wire.is_cluster_upgraded() { COMMIT_SPACING } else { 0 };
         let rows = self.change_log.rows_for(commits, &self.cache, when, spacing).await?;
         pending.rows += rows.all().len();
         rows.all().iter().for_each(|write| pending.rows_by_tree.add(write.tree));
