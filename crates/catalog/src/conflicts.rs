@@ -146,8 +146,7 @@ impl Catalog {
         let own_rows = self.row_types_in(object);
         for uses in texts {
             named.extend(uses.iter().chain(&own_rows));
-            let used = uses.iter().filter_map(|&oid| self.object(oid));
-            named.extend(used.flat_map(|it| self.row_types_in(it)));
+            named.extend(self.relations_behind(uses));
         }
         let mut references = Vec::new();
         for oid in named.into_iter().filter(|oid| *oid >= FIRST_USER_OID) {
@@ -180,6 +179,27 @@ impl Catalog {
             _ => {}
         }
         references
+    }
+
+    /// Returns the relations whose rows a text that `uses` these objects may compute with: those that it
+    /// names, and those in the types, defaults and unquoted bodies of its functions, at any depth.
+    pub fn relations_behind(&self, uses: &[Oid]) -> BTreeSet<Oid> {
+        let (mut found, mut seen, mut pending) = (BTreeSet::new(), BTreeSet::new(), uses.to_vec());
+        while let Some(oid) = pending.pop() {
+            let Some(object) = self.object(oid).filter(|_| seen.insert(oid)) else { continue };
+            found.extend(self.row_types_in(object));
+            match object {
+                Object::Relation(_) => found.extend([oid]),
+                Object::Function(function) => {
+                    let defaults =
+                        function.parameters.iter().flat_map(|parameter| &parameter.default);
+                    pending.extend(defaults.flat_map(|default| &default.uses));
+                    pending.extend(function.bound.iter().flat_map(|body| &body.uses));
+                }
+                _ => {}
+            }
+        }
+        found
     }
 
     /// Returns the relations whose rows are parts of the object's types, at any depth.

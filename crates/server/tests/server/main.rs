@@ -6,6 +6,7 @@ mod balancing;
 mod barrier_upserts;
 mod catalog_loads;
 mod catalog_size;
+mod changed_fields;
 mod cold_keys;
 mod commutative;
 mod concurrent_ddl;

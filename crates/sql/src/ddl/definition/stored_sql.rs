@@ -291,7 +291,8 @@ fn rename_whole_rows(table: &mut Relation, old: &str) -> Result<()> {
 }
 
 /// Brings all stored SQL up to date after objects were renamed or moved, or columns were added,
-/// dropped or renamed. `before` is the catalog that the texts are valid in.
+/// dropped, retyped or renamed, and then what was computed by it. `before` is the catalog that the texts
+/// are valid in.
 pub(in crate::ddl) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> Result<()> {
     let after = cx.catalog.clone();
     let from = Namer::qualifying(before);
@@ -351,5 +352,6 @@ pub(in crate::ddl) async fn follow_changes(cx: &mut Context, before: &Arc<Catalo
             cx.save(new).await?;
         }
     }
-    meaning::confirm_kept(cx, before).await
+    meaning::confirm_kept(cx, before).await?;
+    Box::pin(crate::ddl::types::stored_results::renew(cx, before)).await
 }

@@ -3,3 +3,4 @@
 pub(super) mod composite;
 pub(super) mod domain;
 pub(super) mod enums;
+pub(super) mod stored_results;
