@@ -64,6 +64,7 @@ mod replication;
 mod roles;
 mod routine_corners;
 mod row_security;
+mod row_widths;
 mod schedules;
 mod scripts;
 mod security;

@@ -8,8 +8,8 @@ use ledgerline_planner::ResultColumn;
 use ledgerline_planner::expr::set_json_path;
 use ledgerline_value::panics::pure;
 use ledgerline_value::{
-    Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, SqlError, Type, Value, apply_typmod,
-    bail, wire,
+    Array, Cast, Coercion, CompositeType, Field, NO_TYPMOD, Record, Result, SqlError, Type, Value,
+    apply_typmod, bail, wire,
 };
 
 use super::domains::source_type;
@@ -36,9 +36,14 @@ fn convert_other(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<V
         (value @ Value::Record(_), Type::Record) => Ok(value),
         (value, _) if is_same_row_type(from, to) => conform(&cx.catalog, value, to),
         (Value::Record(record), Type::Composite(shape)) => {
-            let Record { fields, values } = Arc::unwrap_or_clone(record);
-            let typed = values.into_iter().zip(fields.iter().map(|field| &field.ty));
-            Ok(Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?))
+            let (given, wanted) = (record.values.len(), shape.fields.len());
+            if given != wanted {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "a row of {given} fields does not fit type {to}, which has {wanted}"
+                );
+            }
+            pour(cx, record, shape)
         }
         (_, Type::Record) => {
             bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable")
@@ -53,6 +58,13 @@ fn convert_other(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<V
             })
         }
     }
+}
+
+/// Converts a row of any width by position. As in PostgreSQL, only a whole row variable is filled so.
+pub fn pour(cx: &Context, row: Arc<Record>, shape: &CompositeType) -> Result<Value> {
+    let Record { fields, values } = Arc::unwrap_or_clone(row);
+    let typed = values.into_iter().zip(fields.iter().map(|field| &field.ty));
+    Ok(Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?))
 }
 
 /// Whether both are versions of one table's row type, or of its array.
@@ -178,7 +190,9 @@ impl<'a> Frame<'a> {
             _ if variable.ty == Type::Unknown && variable.name.is_empty() => {
                 Value::record([Field::new("", from.clone())].into(), vec![value])
             }
-            (None, _) => target.convert(cx, value, from, &variable.ty, variable.typmod)?,
+            (None, _) if !matches!(variable.ty, Type::Composite(_)) => {
+                target.convert(cx, value, from, &variable.ty, variable.typmod)?
+            }
             _ if is_same_row_type(from, &variable.ty) => value,
             // A record that was read before the table changed must not be poured into its new columns.
             (Some(declared), Some(fields)) if same_fields(fields, &declared.fields) => {

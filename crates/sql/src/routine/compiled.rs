@@ -235,6 +235,12 @@ impl Routine {
             {
                 return Err(in_body(error, self.title.clone()));
             }
+            if let Op::ReturnFirst(last) | Op::ReturnQuery(Query::Static(last)) = &step.op
+                && let Ok(variant) = last.variant(cx, namespace, &mut frame)
+                && let Some(ty) = variant.form.lone_type()
+            {
+                super::returned_rows::confirm_width(ty, &self.result)?;
+            }
         }
         Ok(())
     }

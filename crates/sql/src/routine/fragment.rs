@@ -421,6 +421,18 @@ fn lone_expression(node: &NodeEnum) -> Option<&Node> {
 }
 
 impl Form {
+    /// The type of its result, if that has one column.
+    pub fn lone_type(&self) -> Option<&Type> {
+        match self {
+            Form::Scalar(scalar) => Some(&scalar.ty),
+            Form::Plan(plan) => match plan.columns.as_deref()? {
+                [only] => Some(&only.ty),
+                _ => None,
+            },
+            Form::Call(_) | Form::Utility => None,
+        }
+    }
+
     fn uses(&self) -> &[Oid] {
         if let Form::Plan(plan) = self { &plan.uses } else { &[] }
     }

@@ -13,6 +13,7 @@ mod procedure;
 mod program;
 mod queries;
 mod raise;
+mod returned_rows;
 mod row_types;
 mod sets;
 mod step_history;

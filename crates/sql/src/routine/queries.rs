@@ -18,7 +18,7 @@ use super::fragment::{Form, Fragment};
 use super::interpreter::Frame;
 use super::program::{Into, Query, Target};
 use super::sets::ReturnedSet;
-use super::{ProcedureCall, extra_checks};
+use super::{ProcedureCall, extra_checks, returned_rows};
 use crate::Context;
 use crate::session::{Stream, Tag, check_held_bytes, run_utility};
 use crate::settings::ExtraCheck;
@@ -557,13 +557,13 @@ impl Frame<'_> {
         let has_domain = self.routine.result.holds_domain();
         match (&self.routine.result, columns) {
             (result, [only]) if self.is_whole(only) => {
-                raise_partition_row(cx, &mut row[0], &only.ty, result)?;
+                returned_rows::fit(cx, &mut row[0], &only.ty, result)?;
                 let value = convert(cx, row.swap_remove(0), &only.ty, result)?;
                 Ok(self.note_result(value, has_domain.then(|| only.ty.clone())))
             }
             (Type::Composite(shape), _) => {
                 for ((value, column), field) in row.iter_mut().zip(columns).zip(&*shape.fields) {
-                    raise_partition_row(cx, value, &column.ty, &field.ty)?;
+                    returned_rows::fit(cx, value, &column.ty, &field.ty)?;
                 }
                 let typed = row.into_iter().zip(columns.iter().map(|column| &column.ty));
                 let value = Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?);
@@ -587,17 +587,6 @@ impl Frame<'_> {
             }
         }
     }
-}
-
-/// Puts the fields of a partition's row in its ancestor's order. Any other row converts by position.
-fn raise_partition_row(cx: &Context, value: &mut Value, from: &Type, to: &Type) -> Result<()> {
-    if matches!(value, Value::Record(_))
-        && from.oid() != to.oid()
-        && let Some(cast) = partition_row_cast(&cx.catalog, from, to)
-    {
-        *value = cast.apply(&cx.env, std::mem::take(value))?;
-    }
-    Ok(())
 }
 
 async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) -> Result<Stream> {

@@ -13,7 +13,7 @@ use ledgerline_value::{
     CompositeType, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod,
 };
 
-use super::assign::{convert, is_same_row_type};
+use super::assign::{convert, is_same_row_type, pour};
 use super::fragment::Variable;
 use super::row_types::{fields_of, same_fields};
 use crate::Context;
@@ -26,6 +26,9 @@ impl Variable {
                 if self.is_trigger_row && !is_alike(&row, shape) =>
             {
                 Ok(without_column_ids(Value::Record(row)))
+            }
+            (Value::Record(row), Type::Composite(shape)) if !is_same_row_type(from, ty) => {
+                pour(cx, row, shape)
             }
             (value, _) => convert(cx, value, from, ty),
         }
