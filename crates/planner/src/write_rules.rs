@@ -80,8 +80,7 @@ pub struct Target {
 pub struct PolicyChecks {
     /// The name of the table that the statement names, whose policies hold for its partitions too.
     pub table: String,
-    /// That the `security_barrier` views which an upsert goes through show the row in its way. Each
-    /// is named for its view.
+    /// That the views which an upsert goes through show the row in its way. Each is named for its view.
     pub shown_row: Vec<PolicyCheck>,
     /// That the row in an upsert's way may be read.
     pub conflicting_row: Vec<PolicyCheck>,

@@ -689,7 +689,7 @@ impl Binder<'_> {
         self.require_readable(relation, &excluded, &read)?;
         let mut target = self.write_target(table, Command::Update, Some(&assignments), true)?;
         self.add_policy_checks(table, &mut target, Origin::Conflict, true)?;
-        let of_views = self.level().written.as_ref().map(|views| views.barrier_checks());
+        let of_views = self.level().written.as_ref().map(|views| views.visibility_checks());
         if let Some(checks) = of_views.filter(|checks| !checks.is_empty()) {
             Arc::make_mut(target.policies.get_or_insert_default()).shown_row = checks;
         }

@@ -461,14 +461,14 @@ impl WrittenViews {
         all
     }
 
-    /// Returns what the views as far as the outermost `security_barrier` demand of a row that they show.
-    pub fn barrier_checks(&self) -> Vec<PolicyCheck> {
-        let count = self.views.iter().rposition(BoundView::is_barrier).map_or(0, |at| at + 1);
+    /// Returns what the views demand of a row that they show. The innermost is first, so that no
+    /// condition sees a row that a `security_barrier` view beneath it hides.
+    pub fn visibility_checks(&self) -> Vec<PolicyCheck> {
         let check = |view: &BoundView| {
             let condition = Expr::all_of(view.terms.clone())?;
             Some(PolicyCheck { name: Some(view.relation.name.clone()), condition })
         };
-        self.views[..count].iter().filter_map(check).collect()
+        self.views.iter().filter_map(check).collect()
     }
 
     /// Returns what `CHECK OPTION` demands of a new row, the innermost view first.

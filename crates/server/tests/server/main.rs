@@ -90,6 +90,7 @@ mod transaction_ids;
 mod unlike_types;
 mod user_types;
 mod verify;
+mod view_upserts;
 mod volatile_calls;
 mod writing_calls;
 
