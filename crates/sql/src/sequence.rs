@@ -1,4 +1,9 @@
 //! Drawing from sequences. Their positions are the engine's counters, outside any transaction.
+//!
+//! A dump reads rows as of its snapshot. If it took the present position of a sequence that has since been
+//! restarted, the restored database would give those rows' ids again. So there is one rule for reading: a
+//! sequence shows its present position, except that a read-only transaction which keeps its snapshot never
+//! sees it behind where it was in that snapshot.
 
 use std::sync::Arc;
 
@@ -35,11 +40,6 @@ pub(crate) async fn position(cx: &mut Context, oid: Oid) -> Result<Option<Counte
     read_position(cx, oid, false).await
 }
 
-/// The same for a client to see, which may be ahead of the last value that was drawn.
-pub(crate) async fn shown_position(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
-    read_position(cx, oid, true).await
-}
-
 async fn read_position(cx: &mut Context, oid: Oid, is_shown: bool) -> Result<Option<Counter>> {
     let mut missing = None;
     loop {
@@ -62,33 +62,27 @@ async fn read_position(cx: &mut Context, oid: Oid, is_shown: bool) -> Result<Opt
     }
 }
 
-/// What reading a sequence as a table shows. If its own table was emptied since the snapshot, which still
-/// has the earlier rows, it is no earlier than then. Otherwise a dump could give those rows' ids again.
-pub(crate) async fn position_beside_rows(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
-    let Some(now) = shown_position(cx, oid).await? else { return Ok(None) };
+/// The position that a client is shown, by the rule at the top of this file. It may be ahead of the last
+/// value that was drawn.
+pub(crate) async fn shown_position(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
+    let Some(now) = read_position(cx, oid, true).await? else { return Ok(None) };
     // One that can write may itself have set the sequence, and is no dump.
     let is_report =
         cx.txn.keeps_snapshot() && (cx.exec.read_only || cx.txn.check_writable().is_err());
-    let catalog = cx.catalog.clone();
-    let seen = catalog.relation(oid).and_then(|it| it.sequence()).filter(|_| is_report);
-    let Some((seen, (table, _))) = seen.and_then(|it| Some((it, it.owned_by?))) else {
+    let seen = cx.catalog.relation(oid).and_then(|relation| relation.sequence());
+    let Some(seen) = seen.filter(|_| is_report).cloned() else { return Ok(Some(now)) };
+    let snapshot = cx.txn.statement().sql()?;
+    let newest = cx.catalog.newest_relation(&mut cx.txn, oid).await?;
+    let counter = newest.as_ref().and_then(|relation| relation.sequence()).map(|new| new.counter);
+    // What the snapshot has logged is ahead of the exact position, which is shown while that will do.
+    if counter == Some(seen.counter) && !cx.txn.may_have_set_counter(&snapshot, seen.counter) {
         return Ok(Some(now));
-    };
-    let tree = |it: &Relation| it.table().map(|table| table.tree);
-    for old in catalog.partition_tree(table) {
-        let new = catalog.newest_relation(&mut cx.txn, old.oid).await?;
-        if new.is_some_and(|new| tree(&new) != tree(old)) {
-            let snapshot = cx.txn.statement().sql()?;
-            let then = cx.txn.counter_in(&snapshot, seen.counter).await.sql()?;
-            let progress = |it: &Counter| {
-                (i128::from(it.last) * i128::from(seen.increment.signum()), it.called)
-            };
-            return Ok([then.unwrap_or(first_position(seen)), now]
-                .into_iter()
-                .max_by_key(progress));
-        }
     }
-    Ok(Some(now))
+    let then = cx.txn.counter_in(&snapshot, seen.counter).await.sql()?;
+    let progress = |position: &Counter| {
+        (i128::from(position.last) * i128::from(seen.increment.signum()), position.called)
+    };
+    Ok([then.unwrap_or(first_position(&seen)), now].into_iter().max_by_key(progress))
 }
 
 /// Locks a sequence against `ALTER` and `DROP`, and returns its definition as of then.
@@ -192,7 +186,7 @@ pub(crate) fn lastval(cx: &Context) -> Result<i64> {
 pub(crate) async fn last_value(cx: &mut Context, oid: Oid) -> Result<Option<i64>> {
     let (relation, _) = definition(cx.catalog.relation(oid).cloned(), oid)?;
     require_any(cx, &relation, Privileges::USAGE.with(Privileges::SELECT))?;
-    let position = position(cx, oid).await?.ok_or_else(altered_concurrently)?;
+    let position = shown_position(cx, oid).await?.ok_or_else(altered_concurrently)?;
     Ok(position.called.then_some(position.last))
 }
 

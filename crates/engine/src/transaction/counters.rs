@@ -217,6 +217,15 @@ impl Transaction {
         Ok(stored.as_deref().map(decode).transpose()?)
     }
 
+    /// Whether a counter may have gone back since a snapshot. The writer knows that it has not while the
+    /// snapshot has the commit that covers its value. Comparing the logged values would not tell, since a
+    /// counter that starts again logs the same ones.
+    pub fn may_have_set_counter(&self, snapshot: &Snapshot, id: u64) -> bool {
+        let Some(writer) = &self.writer else { return true };
+        let shard = writer.sequences.shard(id).lock();
+        shard.get(&id).is_some_and(|sequence| sequence.commit > snapshot.overlay().last_commit())
+    }
+
     /// Deletes a counter when the transaction commits. The id must not be used again.
     pub async fn drop_counter(&mut self, id: u64) -> Result<()> {
         if let Some(sequence) = self.writer()?.sequences.shard(id).lock().get_mut(&id) {

@@ -70,6 +70,7 @@ mod scripts;
 mod security;
 mod shared_plans;
 mod short_of_room;
+mod shown_sequences;
 mod slot_lifetimes;
 mod slot_moves;
 mod slot_readers;

@@ -133,7 +133,7 @@ pub fn call<'a>(
 /// sequence, with the charge for their memory.
 pub async fn rows(cx: &mut Context, relation: &Relation) -> Result<(Vec<Vec<Value>>, Footprint)> {
     if relation.sequence().is_some() {
-        let position = crate::sequence::position_beside_rows(cx, relation.oid).await?;
+        let position = crate::sequence::shown_position(cx, relation.oid).await?;
         let position = position.ok_or_else(ledgerline_catalog::altered_concurrently)?;
         return Ok((vec![row![position.last, 0, position.called]], Footprint::default()));
     }
