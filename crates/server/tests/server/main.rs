@@ -61,6 +61,7 @@ mod refusals;
 mod repeated_statements;
 mod replaced_functions;
 mod replication;
+mod revocations;
 mod roles;
 mod routine_corners;
 mod row_security;

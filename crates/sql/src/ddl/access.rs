@@ -89,9 +89,7 @@ impl Context {
             let old = self.catalog.relation(new.oid).map(|it| &**it);
             super::table::constraint::require_distinct_names(old, new)?;
         }
-        for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
-            self.take_claim(claim).await?;
-        }
+        Box::pin(self.claim_change(&object)).await?;
         let reshaping = super::types::composite::Reshaping::prepare(self, &object)?;
         // Another reference to the catalog would have it copied whole for each object.
         self.env.names = None;

@@ -4,4 +4,5 @@ pub(super) mod access_list;
 pub(super) mod grant;
 pub(super) mod owner;
 pub(super) mod policy;
+mod revocation;
 pub(super) mod role;
