@@ -35,7 +35,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md) |
 | Partitions | [One plan for all partitions](partitions.md); [partitions, streams and a large deletion, measured](maintenance-beside-payments.md); [the rules of a write](rules-of-a-write.md) |
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
-| Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md) |
+| Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md); [changed row types, hidden rows, shown sequences and revocations](rows-views-and-revocations.md) |
 | Parallel work | [One way to split work by key range](key-ranges.md) |
 | Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md) |
 

@@ -27,5 +27,4 @@ Three cures for that were weighed later, and none was built.
 - *Search only if a function was replaced since the index was built.* The catalog does not record that, and release 0.2.0 refuses a field that it does not know.
 
 ## Test
-`crates/sql/tests/schedules/outdated_entries.txt`, and `each_row_keeps_one_entry_while_its_indexs_function_is_replaced`. What remains is shown by
-`checks/known-bugs/M116-deleted-row-is-still-found-by-its-index.py`, which is expected to fail.
+`crates/sql/tests/schedules/outdated_entries.txt`, and `each_row_keeps_one_entry_while_its_indexs_function_is_replaced`. What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.

@@ -18,4 +18,4 @@ None. Three cures were weighed, and none was built.
 Closing it takes rights on channels, which is a new feature. The delay by seniority is bounded, and was not looked into.
 
 ## Test
-`checks/known-bugs/N112-any-role-can-end-a-listener.py`, which is expected to fail.
+What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.

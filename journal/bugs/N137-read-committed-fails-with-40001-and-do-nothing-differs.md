@@ -18,4 +18,4 @@ In part.
 
 ## Test
 `a_duplicate_waits_for_a_writer_of_its_row_and_not_for_a_mere_lock` and `an_update_outlasts_a_purge_of_other_rows`.
-`checks/known-bugs/N137-read-committed-fails-with-40001-and-do-nothing-differs.py` is still expected to fail, in its third case.
+What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.

@@ -18,4 +18,4 @@ Reading a new table as empty was looked into, and not built. The list of indexes
 the rows from later snapshots too. The engine cannot do it either, since it does not tell a tree that is too new from one whose root was freed.
 
 ## Test
-`a_stable_function_does_without_an_index_that_its_snapshot_lacks`. `checks/known-bugs/N154-a-stable-function-gets-40001-at-read-committed.py` now shows a new table, and is expected to fail.
+`a_stable_function_does_without_an_index_that_its_snapshot_lacks`. What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.

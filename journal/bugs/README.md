@@ -327,8 +327,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [T106: an increment that failed on its row did not count it as read](T106-failed-increment-not-counted.md) | Mended |
 | [W1101, W1107, W1404: write skew over a definition, after a rollback to a savepoint](W1101-W1107-W1404-a-rollback-unguarded-a-definition.md) | Mended |
 | [N107: Two clients can believe that they hold one advisory lock](N107-an-idle-holder-of-an-advisory-lock-is-not-told.md) | Mended |
-| [N137: `ON CONFLICT DO NOTHING` may overlook an update, and waits by chance](N137-read-committed-fails-with-40001-and-do-nothing-differs.md) | **Partly open** |
-| [N154: A stable function can get `40001` at any isolation level](N154-a-stable-function-gets-40001-at-read-committed.md) | **Partly open** |
+| [N137: `ON CONFLICT DO NOTHING` may overlook an update, and waits by chance](N137-read-committed-fails-with-40001-and-do-nothing-differs.md) | Allowed |
+| [N154: A stable function can get `40001` at any isolation level](N154-a-stable-function-gets-40001-at-read-committed.md) | Allowed |
 | [T104: a duplicate INSERT waits for a mere row lock, so a client's retry kills a refund with 40P01](T104-duplicate-insert-waits-for-a-mere-lock-and-deadlocks.md) | Mended |
 | [W1104: two copies of one payment deadlock, if only one has ON CONFLICT](W1104-two-copies-of-one-payment-deadlock.md) | Mended |
 | [W1405: write skew when a function is replaced](W1405-write-skew-when-a-function-is-replaced.md) | Mended |
@@ -424,7 +424,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [M108: `ON CONFLICT DO NOTHING` gives `23505` on a unique index that is not valid](M108-do-nothing-fails-on-an-index-being-built.md) | Mended |
 | [M110: a field is renamed under an uncommitted index, and the table can then be neither read nor written](M110-field-is-renamed-under-an-index-being-built.md) | Mended |
 | [M115: `REINDEX INDEX` and `ALTER COLUMN … TYPE` fail on an index that they do not concern](M115-ddl-fails-on-an-index-that-it-does-not-name.md) | Mended |
-| [M116: a deleted row is still returned through an expression index](M116-deleted-row-is-still-found-by-its-index.md) | **Partly open** |
+| [M116: a deleted row is still returned through an expression index](M116-deleted-row-is-still-found-by-its-index.md) | Allowed |
 | [S3: a view over a subquery, which is read-only in PostgreSQL, takes writes](S3-read-only-view-takes-writes.md) | **Partly open** |
 | [S8: a rewrite leaves a cancelled unique index unbuilt, and duplicates are stored](S8-rewrite-leaves-a-unique-index-unbuilt.md) | Mended |
 | [S9: once its table gains a column, a writable view's dump is refused by PostgreSQL, or restores as read-only](S9-dump-of-a-writable-view-does-not-restore.md) | Mended |
@@ -493,7 +493,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W7201: the owner's time zone spoils a sound index](W7201-the-owners-time-zone-spoils-a-sound-index.md) | Mended |
 | [W7202: a snapshot does not see its own `setval`](W7202-a-snapshot-does-not-see-its-own-setval.md) | Mended |
 | [W7203: a volume that went back to 0.2.0 keeps outdated indexes](W7203-a-volume-that-went-back-to-0-2-0-keeps-outdated-indexes.md) | **Open** |
-| [W7204: a replica's dump restarts a sequence that no table owns](W7204-a-replicas-dump-restarts-a-sequence-that-no-table-owns.md) | **Open** |
+| [W7204: a replica's dump restarts a sequence that no table owns](W7204-a-replicas-dump-restarts-a-sequence-that-no-table-owns.md) | Mended |
+| [W8300: a field's new scale leaves indexes stale](W8300-a-fields-new-scale-leaves-indexes-stale.md) | Mended |
+| [W8301: a SQL function cuts or pads a row](W8301-a-sql-function-cuts-or-pads-a-row.md) | Mended |
 
 ## Volatile calls, and functions that write
 | Bug | Status |
@@ -523,7 +525,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W706: calls that PostgreSQL repeats or spares](W706-calls-that-postgresql-repeats-or-spares.md) | Allowed |
 | [W740: `FOR KEY SHARE` showed a sort key from before its wait](W740-for-key-share-showed-a-sort-key-from-before-its-wait.md) | Mended |
 | [W741: a filter on a stable output did not narrow a subquery's locks](W741-a-filter-on-a-stable-output-did-not-narrow-a-lock.md) | Allowed |
-| [W2903: `EXISTS` or a volatile call guards no key or call](W2903-exists-or-a-volatile-call-guards-no-key-or-call.md) | **Partly open** |
+| [W2903: `EXISTS` or a volatile call guards no key or call](W2903-exists-or-a-volatile-call-guards-no-key-or-call.md) | Allowed |
 
 ## Grouping
 | Bug | Status |
@@ -922,7 +924,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Y25: rights on one table reached its partition tree](Y25-rights-reached-a-partition-tree.md) | Mended |
 | [Z2: an upsert took a row that its view hides](Z2-an-upsert-took-a-hidden-row.md) | Mended |
 | [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | **Partly open** |
-| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | **Open** |
+| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | Allowed: [a limit](../../docs/sql-limits.md#notifications) |
 | [N113: Row security and column privileges shipped after a partial review](N113-a-barrier-views-own-cast-quotes-a-hidden-row.md) | Mended |
 | [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | Mended |
 | [W2510: the console shows what a subscriber's routine raises](W2510-console-shows-what-a-subscribers-routine-raises.md) | Mended |
@@ -931,7 +933,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Y23: two errors quote rows that a policy hides](Y23-errors-quote-hidden-rows.md) | Mended |
 | [N120: A new cluster's certificate expires after 365 days](N120-a-default-certificate-stops-the-cluster.md) | Mended |
 | [Y21: Ledgerline's own `pg_dumpall` does not restore the memberships that another role granted](Y21-dumpall-loses-memberships-that-another-role-granted.md) | Mended |
-| [W3903: a role holds up its own revocation](W3903-a-role-holds-up-its-own-revocation.md) | **Open** |
+| [W3903: a role holds up its own revocation](W3903-a-role-holds-up-its-own-revocation.md) | Mended |
+| [W8302: an upsert takes a row that a plain view hides](W8302-an-upsert-takes-a-row-that-a-plain-view-hides.md) | Mended |
 | [W3904: a `NOINHERIT` owner inherits `pg_database_owner`](W3904-a-noinherit-owner-inherits-pg-database-owner.md) | Mended |
 
 ## Commands and `status`

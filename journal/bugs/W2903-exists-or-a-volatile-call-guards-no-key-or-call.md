@@ -17,4 +17,4 @@ Nothing was built for the rest. A volatile condition runs only for the rows that
 To be guarded by it, a join would have to pass on a row whose key fails as a partner of every row, and a stable call would have to be tried in a savepoint. `EXISTS` needs the same of joins.
 
 ## Test
-The end of `crates/sql/tests/scripts/written_guards.sql`. `checks/known-bugs/W2903-exists-or-a-volatile-call-guards-no-key-or-call.py` shows the rest, and is expected to fail.
+The end of `crates/sql/tests/scripts/written_guards.sql`. What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.

@@ -12,10 +12,10 @@ docs/sql-differences.md does say that DDL waits for open DDL on the same object.
 Settings, attributes and memberships are one `Role` object. `alter_settings` in `sql/src/ddl/rights/role.rs` saves it, and so holds the claim that `claims_for` in `catalog/src/conflicts.rs` gives every change to it.
 
 ## Fix
-None. Three cures were weighed, and none was built.
+Three cures were weighed at first, and none was built. The third was built later, for the sessions of the role that loses, in `sql/src/ddl/rights/revocation.rs`. [The decision](../rows-views-and-revocations.md) says why.
 - *Store settings and memberships apart from the role,* as PostgreSQL does. That changes the catalog's format, and an open change of password would still hold up `NOLOGIN`, as it does there.
 - *Refuse such a change in a block.* Migrations that set their own role's `search_path` would break.
 - *Have the revocation end the holder.* It would also end sessions that do no harm. An operator can do so with `pg_terminate_backend`.
 
 ## Test
-`checks/known-bugs/W3903-a-role-holds-up-its-own-revocation.py`, which is expected to fail.
+`crates/server/tests/server/revocations.rs`.

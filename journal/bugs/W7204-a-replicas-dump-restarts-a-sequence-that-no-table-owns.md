@@ -9,7 +9,7 @@ One transaction truncated a table and restarted the sequence that its default dr
 `position_beside_rows` in `sql/src/sequence.rs` looks only at the table that owns the sequence. It is what the fix of W6111 left.
 
 ## Fix
-None yet. Dump from the writer, or use `OWNED BY`.
+Ownership no longer counts. A read-only snapshot sees the further of its own position and the present one, whenever the sequence may have been set since. [The decision](../rows-views-and-revocations.md) has the options.
 
 ## Test
-`checks/known-bugs/W7204-a-replicas-dump-restarts-a-sequence-that-no-table-owns.py`, which is expected to fail.
+`crates/server/tests/server/shown_sequences.rs`.
