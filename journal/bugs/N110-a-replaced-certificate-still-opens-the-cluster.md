@@ -7,10 +7,10 @@ One certificate is the whole cluster, and cannot be revoked. Every node, etcd me
 Recorded: `docs/security.md`, `journal/fuzzing.md`. Cure: a new folder and a restart of everything.
 
 ## Cause
-As above. It has not been traced further.
+Nothing wrote or read a revocation list, and a link's certificate was looked at only in its handshake.
 
 ## Fix
-None yet.
+`certs --revoke` and `certs --machine`. Nodes reload the list and end the links of what it names ([the decision](../revoking-certificates.md)). etcd keeps its open connections until it restarts.
 
 ## Test
-`checks/known-bugs/N110-a-replaced-certificate-still-opens-the-cluster.py`, which is expected to fail.
+`a_revoked_certificate_loses_its_links_for_good_and_payments_go_on_through_a_failover` and `no_order_of_old_damaged_and_missing_lists_brings_a_certificate_back`.

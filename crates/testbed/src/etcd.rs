@@ -42,6 +42,7 @@ impl Etcd {
             etcd.args(["--initial-advertise-peer-urls", &peer(at)]);
             if let Some(secrets) = secrets {
                 etcd.arg("--client-cert-auth").arg("--trusted-ca-file").arg(secrets.join("ca.pem"));
+                etcd.arg("--client-crl-file").arg(secrets.join("revoked.crl"));
                 etcd.arg("--cert-file").arg(secrets.join("node.pem"));
                 etcd.arg("--key-file").arg(secrets.join("node.key"));
             }

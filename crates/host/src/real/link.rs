@@ -61,7 +61,7 @@ impl Traffic {
 
 /// A greeted, and perhaps encrypted, socket.
 pub(super) struct Connection {
-    socket: Arc<TcpStream>,
+    pub(super) socket: Arc<TcpStream>,
     tls: Option<Box<rustls::Connection>>,
 }
 

@@ -13,6 +13,7 @@ mod network;
 mod objects;
 mod pending;
 mod random_reads;
+mod revocations;
 mod ring;
 mod runtime;
 mod timer;
@@ -28,6 +29,7 @@ pub use disk::Folder;
 pub use network::{TcpNetwork, bind};
 pub use objects::{check_object_store_url, object_store};
 pub use pending::{PendingConnections, PendingSlot};
+pub use revocations::{Revocations, Serial};
 pub use runtime::{HALT_TARGET, TokioRuntime, background_threads, strangers_thread};
 pub use tls::{NODE_NAME, Tls, crypto_provider};
 

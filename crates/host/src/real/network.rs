@@ -1,7 +1,7 @@
 //! Making and accepting TCP connections, and making them again.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Shutdown, SocketAddr, ToSocketAddrs};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lazy_runtime::LazyRuntime;
 use super::link::{Channel, Connection, Handle, Traffic};
+use super::tls::Membership;
 use super::{
     Current, PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread, urgent,
 };
@@ -42,7 +43,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 static HANDSHAKES: LazyRuntime = LazyRuntime::new(|| strangers_thread("handshakes"));
 
 /// A socket whose handshake is done, and its TLS session if it has one.
-type Greeted<Socket> = (Socket, Option<rustls::Connection>);
+type Greeted<Socket> = (Socket, Option<Membership>);
 
 pub struct TcpNetwork(Arc<Endpoint>, Readers);
 
@@ -210,9 +211,8 @@ impl Endpoint {
     ) {
         let channel = Channel::new(self.traffic.clone());
         let link = Arc::new(Handle(channel.clone()));
-        let error = match TcpStream::from_std(socket).map(|socket| Connection::new(socket, session))
-        {
-            Ok(connection) => channel.serve(connection, &Arc::downgrade(&link), inbox).await,
+        let error = match TcpStream::from_std(socket) {
+            Ok(socket) => serve(&channel, (socket, session), &Arc::downgrade(&link), inbox).await,
             Err(error) => error,
         };
         channel.reset(true);
@@ -242,9 +242,8 @@ impl Endpoint {
                 Ok((socket, session)) => {
                     (outage, greeted) = (None, true);
                     channel.refused.store(false, Relaxed);
-                    let connection = Connection::new(socket, session);
                     let since = Instant::now();
-                    let error = channel.serve(connection, handle, inbox).await;
+                    let error = serve(channel, (socket, session), handle, inbox).await;
                     if since.elapsed() > SETTLED_AFTER {
                         down_since = Instant::now();
                     }
@@ -299,6 +298,30 @@ impl Endpoint {
             tracing::warn!(peer, "connection refused: {error}");
         }
     }
+}
+
+/// Serves a connection until it fails, or one of its certificates is revoked.
+async fn serve(
+    channel: &Channel,
+    (socket, membership): Greeted<TcpStream>,
+    handle: &Weak<Handle>,
+    inbox: &Inbox,
+) -> io::Error {
+    let (session, credentials) =
+        membership.map(|member| (member.session, member.credentials)).unzip();
+    let connection = Connection::new(socket, session);
+    // The wait has a task of its own, so that it adds nothing to the handling of a message.
+    let _watching = credentials.map(|credentials| {
+        let socket = Arc::downgrade(&connection.socket);
+        StopsTask(tokio::spawn(async move {
+            credentials.until_revoked().await;
+            if let Some(socket) = socket.upgrade() {
+                // This fails only if the connection has ended already.
+                SockRef::from(&*socket).shutdown(Shutdown::Both).ok();
+            }
+        }))
+    });
+    channel.serve(connection, handle, inbox).await
 }
 
 #[derive(Clone, Copy)]

@@ -33,6 +33,10 @@ impl PendingConnections {
         Self(Arc::new(Mutex::new(Slots { free: slots, arrivals: 0, by_source: HashMap::new() })))
     }
 
+    pub fn is_full(&self) -> bool {
+        self.0.lock().free == 0
+    }
+
     /// Drops the connection that a newcomer to a full port would, if there is any.
     pub fn evict(&self) {
         self.0.lock().evict();
@@ -54,6 +58,11 @@ impl PendingConnections {
 }
 
 impl PendingSlot {
+    /// Returns how many connections came to the port before this one.
+    pub fn arrival(&self) -> u64 {
+        self.arrival
+    }
+
     /// Keeps the slot while `work` runs. `None` if it was evicted first.
     pub async fn during<T>(mut self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {

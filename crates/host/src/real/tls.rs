@@ -12,6 +12,8 @@ use rustls::{ClientConfig, Connection, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::{Revocations, Serial};
+
 /// The name that every node's certificate carries.
 pub const NODE_NAME: &str = "node.ledgerline";
 
@@ -24,11 +26,36 @@ pub fn crypto_provider() -> rustls::crypto::CryptoProvider {
 pub struct Tls {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    own: Serial,
+    revocations: Revocations,
+}
+
+/// A TLS session between two members.
+pub(super) struct Membership {
+    pub session: Connection,
+    pub credentials: Credentials,
+}
+
+/// The certificates that the two ends of a session presented.
+pub(super) struct Credentials {
+    serials: Vec<Serial>,
+    revocations: Revocations,
+}
+
+impl Credentials {
+    pub async fn until_revoked(&self) {
+        self.revocations.until_any(&self.serials).await;
+    }
 }
 
 impl Tls {
     pub fn from_pem(authority: &[u8], certificate: &[u8], key: &[u8]) -> io::Result<Self> {
         Self::build(authority, certificate, key).map_err(io::Error::other)
+    }
+
+    /// Refuses these certificates, and ends their links as more are revoked.
+    pub fn with_revocations(self, revocations: Revocations) -> Self {
+        Self { revocations, ..self }
     }
 
     fn build(
@@ -42,6 +69,7 @@ impl Tls {
         }
         let roots = Arc::new(roots);
         let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<Vec<_>, _>>()?;
+        let own = Serial::of_certificate(chain.first().ok_or("there is no certificate")?)?;
         let key = PrivateKeyDer::from_pem_slice(key)?;
 
         let mut provider = crypto_provider();
@@ -58,19 +86,39 @@ impl Tls {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self {
+            client: Arc::new(client),
+            server: Arc::new(server),
+            own,
+            revocations: Revocations::default(),
+        })
     }
 
-    pub(super) async fn connect(&self, socket: TcpStream) -> io::Result<(TcpStream, Connection)> {
+    pub(super) async fn connect(&self, socket: TcpStream) -> io::Result<(TcpStream, Membership)> {
         let name = ServerName::try_from(NODE_NAME).expect("a valid name");
         let stream = TlsConnector::from(self.client.clone()).connect(name, socket).await?;
         let (socket, session) = stream.into_inner();
-        Ok((socket, session.into()))
+        Ok((socket, self.admit(session.into())?))
     }
 
-    pub(super) async fn accept(&self, socket: TcpStream) -> io::Result<(TcpStream, Connection)> {
+    pub(super) async fn accept(&self, socket: TcpStream) -> io::Result<(TcpStream, Membership)> {
         let stream = TlsAcceptor::from(self.server.clone()).accept(socket).await?;
         let (socket, session) = stream.into_inner();
-        Ok((socket, session.into()))
+        Ok((socket, self.admit(session.into())?))
+    }
+
+    /// Checks a session whose handshake is done against the revocations, before it carries anything.
+    fn admit(&self, session: Connection) -> io::Result<Membership> {
+        let mut serials = vec![self.own.clone()];
+        for certificate in session.peer_certificates().unwrap_or_default() {
+            serials.push(Serial::of_certificate(certificate)?);
+        }
+        if let Some(revoked) = serials.iter().find(|serial| self.revocations.contains(serial)) {
+            let whose = if *revoked == self.own { "our own" } else { "the peer's" };
+            let why = format!("{whose} certificate has been revoked");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+        }
+        let credentials = Credentials { serials, revocations: self.revocations.clone() };
+        Ok(Membership { session, credentials })
     }
 }

@@ -3,6 +3,7 @@
 mod admin;
 mod audit;
 mod backup;
+mod certs;
 mod clients;
 mod demo;
 mod import;
@@ -21,7 +22,7 @@ use clap::error::{ContextKind, ErrorKind};
 use clap::{Parser, Subcommand};
 
 use crate::config::certificates::issue::Life;
-use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags, secrets};
+use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags};
 use crate::node;
 use crate::status::Observer;
 
@@ -208,7 +209,7 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
-    /// Make a cluster's certificates, password and console token, or renew the nodes' certificate
+    /// Make a cluster's certificates, password and console token, or renew or revoke a certificate
     Certs {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -219,6 +220,12 @@ pub enum Command {
         /// The certificate's life, as in 90d, or forever [default: that of the last one, or forever]
         #[arg(long, value_name = "TIME")]
         valid_for: Option<Life>,
+        /// Issue a certificate for one machine, in DIR/machines/NAME, so that it can be revoked alone
+        #[arg(long, value_name = "NAME", value_parser = certs::machine_name)]
+        machine: Option<String>,
+        /// Add the certificates in these files to DIR/revoked.crl, and issue none
+        #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["hosts", "valid_for", "machine"])]
+        revoke: Vec<PathBuf>,
     },
     /// Run one node of a configuration file
     Node {
@@ -329,19 +336,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             offline::rebuild_metadata(&observer, sources, &lost, stopped_together, disks_suffice)
                 .await
         }
-        Command::Certs { out, hosts, valid_for } => {
-            let expires = secrets::create(&out, &hosts, valid_for)?;
-            println!(
-                "Wrote {}. Nodes need all of it but ca.key; clients need only ca.pem.",
-                out.display()
-            );
-            match expires {
-                Some(end) => println!(
-                    "node.pem expires at {end}. Before then, run this again and copy node.* out."
-                ),
-                None => println!("node.pem never expires; --valid-for would give it an end."),
-            }
-            Ok(())
+        Command::Certs { out, revoke, .. } if !revoke.is_empty() => certs::revoke(&out, &revoke),
+        Command::Certs { out, hosts, valid_for, machine, .. } => {
+            certs::issue(&out, machine.as_deref(), &hosts, valid_for)
         }
         Command::Node { .. } | Command::Db(_) | Command::Storage(_) | Command::Meta(_) => {
             unreachable!("nodes are not tools")

@@ -12,7 +12,8 @@ use jiff::Timestamp;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::Cluster;
-use super::certificates::issue::{Life, issue};
+use super::certificates::AUTHORITY;
+use super::certificates::issue::{self, Life, issue};
 
 pub const SUPERUSER: &str = "ledgerline";
 pub const DATABASE: &str = "ledgerline";
@@ -28,14 +29,8 @@ pub fn create(
     hosts: &[String],
     life: Option<Life>,
 ) -> anyhow::Result<Option<Timestamp>> {
-    fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(folder)
-        .with_context(|| folder.display().to_string())?;
-    // Two commands at once could leave the key of one beside the certificate of the other.
-    let locked = fs::File::open(folder)?;
-    locked.lock()?;
+    make_private_folder(folder)?;
+    let _locked = lock(folder)?;
     for name in [PASSWORD, CONSOLE_TOKEN] {
         if !folder.join(name).exists() {
             replace(
@@ -44,17 +39,51 @@ pub fn create(
             )?;
         }
     }
-    issue(folder, hosts, life)
+    issue(folder, folder, hosts, life)
+}
+
+/// Issues a certificate for one machine into `out`, under the authority that `folder` has.
+pub fn create_for_machine(
+    folder: &Path,
+    out: &Path,
+    hosts: &[String],
+    life: Option<Life>,
+) -> anyhow::Result<Option<Timestamp>> {
+    read(folder, AUTHORITY).context("run `ledgerline certs` without --machine first")?;
+    let _locked = lock(folder)?;
+    make_private_folder(out)?;
+    issue(folder, out, hosts, life)
+}
+
+/// [Revokes](issue::revoke) the certificates in `files`.
+pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<usize> {
+    let _locked = lock(folder)?;
+    issue::revoke(folder, files)
+}
+
+fn make_private_folder(folder: &Path) -> anyhow::Result<()> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    made.with_context(|| folder.display().to_string())
+}
+
+/// Two commands at once could leave the key of one beside the certificate of the other, or lose
+/// a revocation.
+fn lock(folder: &Path) -> anyhow::Result<fs::File> {
+    let locked = fs::File::open(folder).with_context(|| folder.display().to_string())?;
+    locked.lock()?;
+    Ok(locked)
 }
 
 /// Writes every file before it renames any, so that a full disk changes nothing.
-pub(super) fn replace(folder: &Path, files: &[(&str, &str)]) -> anyhow::Result<()> {
+pub(super) fn replace(folder: &Path, files: &[(&str, impl AsRef<[u8]>)]) -> anyhow::Result<()> {
     let mut written = Vec::new();
     for (name, text) in files {
         let path = folder.join(name);
         let path = fs::canonicalize(&path).unwrap_or(path);
-        written
-            .push((write_beside(&path, text).with_context(|| path.display().to_string())?, path));
+        written.push((
+            write_beside(&path, text.as_ref()).with_context(|| path.display().to_string())?,
+            path,
+        ));
     }
     for (new, path) in written {
         fs::rename(new, &path).with_context(|| path.display().to_string())?;
@@ -62,7 +91,7 @@ pub(super) fn replace(folder: &Path, files: &[(&str, &str)]) -> anyhow::Result<(
     Ok(fs::File::open(folder)?.sync_all()?)
 }
 
-fn write_beside(path: &Path, text: &str) -> std::io::Result<PathBuf> {
+fn write_beside(path: &Path, text: &[u8]) -> std::io::Result<PathBuf> {
     let new = path.with_added_extension("new");
     fs::remove_file(&new).ok();
     let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(&new)?;
@@ -70,7 +99,7 @@ fn write_beside(path: &Path, text: &str) -> std::io::Result<PathBuf> {
     if let Ok(old) = fs::metadata(path) {
         fchown(&file, Some(old.uid()), None)?;
     }
-    file.write_all(text.as_bytes())?;
+    file.write_all(text)?;
     file.sync_all()?;
     Ok(new)
 }
@@ -79,7 +108,7 @@ pub(super) fn read(folder: &Path, name: &str) -> anyhow::Result<String> {
     read_file(&folder.join(name))
 }
 
-fn read_file(path: &Path) -> anyhow::Result<String> {
+pub(super) fn read_file(path: &Path) -> anyhow::Result<String> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_end().to_owned())

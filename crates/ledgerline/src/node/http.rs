@@ -10,11 +10,12 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use ledgerline_host::real::{Current, PendingConnections, descriptors, strangers_thread};
-use ledgerline_server::Certificate;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+
+use crate::config::certificates::Https;
 
 const MAX_CONNECTIONS: usize = 512;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
@@ -28,7 +29,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Serves until the process ends, on a thread that does nothing else, since anyone may ask.
 pub fn start(
     listener: TcpListener,
-    tls: Option<Current<Certificate>>,
+    tls: Option<Current<Https>>,
     routes: Router,
 ) -> std::io::Result<()> {
     let thread = Box::leak(Box::new(strangers_thread("http")?));
@@ -44,21 +45,26 @@ async fn take_turns(request: Request, next: Next) -> Response {
     next.run(request).await
 }
 
-async fn serve(listener: TcpListener, tls: Option<Current<Certificate>>, routes: Router) {
+async fn serve(listener: TcpListener, tls: Option<Current<Https>>, routes: Router) {
     let pending = PendingConnections::new(descriptors::for_strangers(MAX_CONNECTIONS));
     loop {
         let Ok((socket, peer)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let tls = tls.as_ref().map(|tls| TlsAcceptor::from(tls.get().server.clone()));
+        let tls = tls.as_ref().map(Current::get);
         let routes = routes.clone();
         tokio::spawn(pending.enter(peer.ip()).during(async move {
             match tls {
                 None => serve_connection(socket, routes).await,
                 Some(tls) => {
-                    if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(socket)).await {
-                        serve_connection(stream, routes).await;
+                    let acceptor = TlsAcceptor::from(tls.certificate.server.clone());
+                    if let Ok(Ok(stream)) = timeout(PATIENCE, acceptor.accept(socket)).await {
+                        tokio::select! {
+                            biased;
+                            () = tls.until_revoked() => {}
+                            () = serve_connection(stream, routes) => {}
+                        }
                     }
                 }
             }

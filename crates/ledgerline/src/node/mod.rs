@@ -156,7 +156,7 @@ async fn start(
     drop(real::bind(&node.listen.to_string())?);
     let http_address = node.http_listen();
     let listener = real::bind(&http_address.to_string())?;
-    let tls = cluster.public_tls()?.filter(|_| !http_address.is_loopback());
+    let tls = cluster.https()?.filter(|_| !http_address.is_loopback());
     let url = node.public(&http_address).http_url(tls.is_some());
     let metrics = host.metrics.clone();
     let scrape = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.render());

@@ -32,6 +32,7 @@ mod repair;
 mod replicas;
 mod replication;
 mod restored;
+mod revocation;
 mod rollback;
 mod schema_changes;
 mod slips;

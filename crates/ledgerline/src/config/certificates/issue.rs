@@ -1,24 +1,26 @@
-//! Making the cluster's authority, and issuing the nodes' certificate under it.
+//! Making the cluster's authority, and issuing and revoking certificates under it.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
-use ledgerline_host::real::NODE_NAME;
+use ledgerline_host::real::{NODE_NAME, Revocations, Serial};
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose};
 
 use super::load::{Files, Pem, parse};
-use super::{AUTHORITY, CERTIFICATE, KEY};
+use super::{AUTHORITY, CERTIFICATE, KEY, REVOKED, revocation_list};
 use crate::config::archive::length_of_time;
-use crate::config::secrets::{read, read_secret, replace};
+use crate::config::secrets::{read, read_file, read_secret, replace};
 
 /// Needed only to issue certificates, so it stays off the nodes.
 const AUTHORITY_KEY: &str = "ca.key";
 /// The names in the certificate, one a line, for a folder out of which that has been moved.
 const HOSTS: &str = "hosts";
+/// Every certificate that a renewal has replaced, so that it can still be named for revoking.
+const REPLACED: &str = "replaced.pem";
 /// The life that was last asked for, which a renewal gives again.
 const VALID_FOR: &str = "valid-for";
 /// For the renewal of a certificate that has an end, in a folder that does not say what life it had.
@@ -89,15 +91,19 @@ fn end_of_certificate(folder: &Path) -> Option<Timestamp> {
     Some(parse(&read(folder, CERTIFICATE).ok()?).ok()?[0].ends)
 }
 
-/// Issues a certificate, with a new key, for `hosts` and for those of the last one. Makes the
-/// authority if there is none. Returns when the certificate expires, if it does.
+/// Issues a certificate, with a new key, for `hosts` and for those of the last one in `out`. Makes
+/// the authority in `folder` if there is none. Returns when the certificate expires, if it does.
+///
+/// A machine's first certificate takes what is not given from the one in `folder`.
 pub fn issue(
     folder: &Path,
+    out: &Path,
     hosts: &[String],
     life: Option<Life>,
 ) -> anyhow::Result<Option<Timestamp>> {
-    let life = life.map_or_else(|| Life::last(folder), Ok)?;
-    let earlier = earlier_hosts(folder)?;
+    let last = if out.join(HOSTS).exists() { out } else { folder };
+    let life = life.map_or_else(|| Life::last(last), Ok)?;
+    let earlier = earlier_hosts(if hosts.is_empty() { last } else { out })?;
     ensure!(
         !(earlier.is_empty() && hosts.is_empty() && folder.join(AUTHORITY).exists()),
         "a renewal keeps the hosts of {CERTIFICATE}: copy that from any node, or give them all to --hosts"
@@ -123,17 +129,56 @@ pub fn issue(
     };
 
     // A working certificate is never replaced by one that nodes would refuse.
-    let loaded = Files::of_member(folder).load(pem).with_context(|| {
+    let loaded = Files::of_member(folder).load(pem, Revocations::default()).with_context(|| {
         format!("nothing was changed, as nodes would refuse what {AUTHORITY_KEY} signs")
     })?;
+    // An etcd that is told of a list refuses everybody while there is none.
+    if revocation_list::read(folder)?.is_none() {
+        let list = revocation_list::encode(&BTreeSet::new(), &authority, &authority_key)?;
+        replace(folder, &[(REVOKED, list)])?;
+    }
+    if let Ok(old) = read(out, CERTIFICATE) {
+        let replaced = read(out, REPLACED).unwrap_or_default() + "\n" + &old + "\n";
+        replace(out, &[(REPLACED, replaced.trim_start())])?;
+    }
     let files = [
         (HOSTS, &*(names.join("\n") + "\n")),
         (VALID_FOR, &format!("{life}\n")),
         (CERTIFICATE, &loaded.pem.certificate),
         (KEY, &loaded.pem.key),
     ];
-    replace(folder, &files)?;
+    replace(out, &files)?;
     Ok(Some(loaded.expires).filter(|end| *end < NEVER))
+}
+
+/// Adds the certificates in `files` to the folder's revocation list, and returns its new length.
+pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<usize> {
+    let serials = |pem: &str| -> anyhow::Result<Vec<Serial>> {
+        parse(pem)?.iter().map(|dated| Ok(Serial::of_certificate(&dated.der)?)).collect()
+    };
+    let authorities = read(folder, AUTHORITY)?;
+    let (authority, key) = authority(folder)?;
+    let roots = serials(&authorities)?;
+    let own = read(folder, CERTIFICATE).and_then(|pem| serials(&pem)).unwrap_or_default();
+    let list = revocation_list::read(folder)?;
+    let mut revoked = revocation_list::decode(list.as_deref(), &authorities)?;
+    for file in files {
+        let name = file.display();
+        for serial in serials(&read_file(file)?).with_context(|| name.to_string())? {
+            ensure!(
+                !roots.contains(&serial),
+                "{name} is an authority, which is changed and not revoked"
+            );
+            ensure!(
+                !own.contains(&serial),
+                "{name} is the certificate in use, so revoking it would stop the cluster: renew it, \
+                 install the new one everywhere, and then revoke {REPLACED}"
+            );
+            revoked.insert(serial);
+        }
+    }
+    replace(folder, &[(REVOKED, revocation_list::encode(&revoked, &authority, &key)?)])?;
+    Ok(revoked.len())
 }
 
 /// Returns the names in the folder's certificate. A renewal that forgot etcd's would cut every node off.
@@ -172,7 +217,7 @@ fn authority(folder: &Path) -> anyhow::Result<(rcgen::Certificate, KeyPair)> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Ledgerline cluster authority");
     params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let authority = params.self_signed(&key)?;
     if is_new {
         replace(folder, &[(AUTHORITY_KEY, &key.serialize_pem()), (AUTHORITY, &authority.pem())])?;

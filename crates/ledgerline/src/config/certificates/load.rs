@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use jiff::Timestamp;
-use ledgerline_host::real::{NODE_NAME, Tls, crypto_provider};
+use ledgerline_host::real::{NODE_NAME, Revocations, Serial, Tls, crypto_provider};
 use ledgerline_meta::etcd;
 use ledgerline_server::Certificate;
 use rustls::RootCertStore;
@@ -20,7 +20,7 @@ use x509_cert::der::Decode;
 use x509_cert::ext::pkix::SubjectAltName;
 use x509_cert::ext::pkix::name::GeneralName;
 
-use super::NODE_FILES;
+use super::{Https, NODE_FILES};
 use crate::config::secrets;
 
 #[derive(Clone, PartialEq)]
@@ -46,6 +46,10 @@ pub struct Loaded {
     pub expires: Timestamp,
     pub links: Arc<Tls>,
     pub public: Arc<Certificate>,
+    pub https: Arc<Https>,
+    pub serial: Serial,
+    /// All that this process has seen revoked, which every reload hands on.
+    pub revocations: Revocations,
     pub etcd: Arc<etcd::Tls>,
     roots: Arc<RootCertStore>,
     chain: Vec<CertificateDer<'static>>,
@@ -65,7 +69,7 @@ impl Files {
         })
     }
 
-    pub fn load(&self, pem: Pem) -> anyhow::Result<Loaded> {
+    pub fn load(&self, pem: Pem, revocations: Revocations) -> anyhow::Result<Loaded> {
         // Parse each file by itself, so that an error can name it.
         let [authority_file, certificate_file, key_file] = self.names;
         let damaged = |name| format!("{name} is damaged or incomplete");
@@ -92,6 +96,8 @@ impl Files {
         let expires =
             dated_chain.iter().map(|it| it.ends).chain(authority_ends).fold(*ends, Ord::min);
         let chain = Vec::from_iter(dated_chain.into_iter().map(|it| it.der));
+        let serial = Serial::of_certificate(&chain[0])?;
+        ensure!(!revocations.contains(&serial), "{certificate_file} has been revoked");
         if self.is_member {
             check_membership(&chain, &roots).with_context(|| {
                 format!("{certificate_file} is not a node's certificate from {authority_file}")
@@ -105,9 +111,19 @@ impl Files {
             .with_context(|| format!("{key_file} is not the key of {certificate_file}"))?;
         let [authority, certificate, key] =
             [&pem.authority, &pem.certificate, &pem.key].map(|text| text.as_bytes().to_vec());
+        let links = Tls::from_pem(&authority, &certificate, &key)?;
+        let public = Arc::new(Certificate { server: Arc::new(server), pem: certificate.clone() });
+        let https = Https {
+            certificate: public.clone(),
+            serial: serial.clone(),
+            revocations: revocations.clone(),
+        };
         Ok(Loaded {
-            links: Arc::new(Tls::from_pem(&authority, &certificate, &key)?),
-            public: Arc::new(Certificate { server: Arc::new(server), pem: certificate.clone() }),
+            links: Arc::new(links.with_revocations(revocations.clone())),
+            public,
+            https: Arc::new(https),
+            serial,
+            revocations,
             etcd: Arc::new(etcd::Tls { authority, identity: Some((certificate, key)) }),
             pem,
             expires,
@@ -119,7 +135,8 @@ impl Files {
     /// As [`Self::load`], for a process that runs on `old`. Its peers may still do so too, so they
     /// must be able to accept what it presents next.
     pub fn load_after(&self, old: &Loaded, pem: Pem) -> anyhow::Result<Loaded> {
-        let ([authority_file, certificate_file, _], new) = (self.names, self.load(pem)?);
+        let [authority_file, certificate_file, _] = self.names;
+        let new = self.load(pem, old.revocations.clone())?;
         ensure!(
             !self.is_member || check_membership(&new.chain, &old.roots).is_ok(),
             "{certificate_file} is from another authority; add that to {authority_file} on every \
@@ -130,7 +147,7 @@ impl Files {
 }
 
 pub struct Dated {
-    der: CertificateDer<'static>,
+    pub der: CertificateDer<'static>,
     begins: Timestamp,
     pub ends: Timestamp,
 }

@@ -1,13 +1,14 @@
 //! A cluster's certificates: made by `issue`, checked by `load`, and kept current by `reload`.
 //!
 //! Links between nodes, SQL, HTTP and the etcd client all take theirs from here for each new
-//! connection. A connection that is open keeps what it began with.
+//! connection. A connection that is open keeps what it began with, until that is revoked.
 
 pub mod issue;
 mod load;
 mod reload;
+mod revocation_list;
 
-use ledgerline_host::real::{Current, Tls};
+use ledgerline_host::real::{Current, Revocations, Serial, Tls};
 use ledgerline_meta::etcd;
 use ledgerline_server::Certificate;
 
@@ -21,9 +22,24 @@ pub const AUTHORITY: &str = "ca.pem";
 /// Membership of the cluster, and with it the right to make admin calls.
 const CERTIFICATE: &str = "node.pem";
 const KEY: &str = "node.key";
+/// The certificates that the authority has revoked. A directory without it revokes none.
+const REVOKED: &str = "revoked.crl";
 const NODE_FILES: [&str; 3] = [AUTHORITY, CERTIFICATE, KEY];
 /// These files are for an etcd that has an authority of its own.
 const ETCD_FILES: [&str; 3] = ["etcd-ca.pem", "etcd.pem", "etcd.key"];
+
+/// The server's side of TLS for HTTP, whose connections end when their certificate is revoked.
+pub struct Https {
+    pub certificate: std::sync::Arc<Certificate>,
+    serial: Serial,
+    revocations: Revocations,
+}
+
+impl Https {
+    pub async fn until_revoked(&self) {
+        self.revocations.until_any(std::slice::from_ref(&self.serial)).await;
+    }
+}
 
 impl Cluster {
     fn node_files(&self) -> Option<Files> {
@@ -43,9 +59,13 @@ impl Cluster {
         follow(self.node_files(), |loaded| &loaded.links)
     }
 
-    /// Returns the server's side of TLS for SQL and HTTP clients, which need no certificate.
+    /// Returns the server's side of TLS for SQL clients, which need no certificate.
     pub fn public_tls(&self) -> anyhow::Result<Option<Current<Certificate>>> {
         follow(self.node_files(), |loaded| &loaded.public)
+    }
+
+    pub fn https(&self) -> anyhow::Result<Option<Current<Https>>> {
+        follow(self.node_files(), |loaded| &loaded.https)
     }
 
     pub fn etcd_tls(&self) -> anyhow::Result<Option<Current<etcd::Tls>>> {

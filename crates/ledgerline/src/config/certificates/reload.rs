@@ -1,4 +1,4 @@
-//! Taking up new certificates while the process runs.
+//! Taking up new certificates and revocations while the process runs.
 //!
 //! A thread compares the files' contents each second. That needs no signal, sees a swapped symbolic
 //! link too, and keeps a slow disk away from every handshake.
@@ -6,12 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use jiff::Timestamp;
+use ledgerline_host::real::Revocations;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::load::{Files, Loaded, Pem};
+use super::{REVOKED, revocation_list};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Files are replaced one at a time, so a process that starts meanwhile looks again after this long.
@@ -39,6 +41,23 @@ pub fn state() -> Option<State> {
     })
 }
 
+/// What one look at the files found. The two are judged apart, so that damage to one holds up
+/// no change of the other.
+#[derive(Clone, PartialEq)]
+struct Found {
+    pem: Result<Pem, String>,
+    list: Result<Option<Vec<u8>>, String>,
+}
+
+fn describe(error: anyhow::Error) -> String {
+    format!("{error:#}")
+}
+
+/// An etcd with an authority of its own has no part in the cluster's revocations.
+fn read_list(files: &Files) -> anyhow::Result<Option<Vec<u8>>> {
+    if files.is_member { revocation_list::read(&files.folder) } else { Ok(None) }
+}
+
 pub struct Watched {
     files: Files,
     loaded: Mutex<Arc<Loaded>>,
@@ -59,7 +78,11 @@ pub fn watch(files: Files) -> anyhow::Result<Arc<Watched>> {
 
 impl Watched {
     fn open(files: Files) -> anyhow::Result<Self> {
-        let load = || files.load(files.read()?);
+        let load = || {
+            let loaded = files.load(files.read()?, Revocations::default())?;
+            take_up_list(&files, &loaded, read_list(&files)?)?;
+            anyhow::Ok(loaded)
+        };
         let loaded = load().or_else(|_| {
             std::thread::sleep(SECOND_TRY_AFTER);
             load()
@@ -85,13 +108,21 @@ impl Watched {
         }
     }
 
-    fn read(&self) -> Result<Pem, String> {
-        self.files.read().map_err(|error| format!("{error:#}"))
+    fn read(&self) -> Found {
+        Found {
+            pem: self.files.read().map_err(describe),
+            list: read_list(&self.files).map_err(describe),
+        }
     }
 
     /// Refused files are tried again each time, as a certificate may not have been valid yet.
-    fn consider(&self, found: Result<Pem, String>) {
-        let refusal = found.and_then(|pem| self.take_up(pem).map_err(|it| format!("{it:#}"))).err();
+    fn consider(&self, found: Found) {
+        // The certificate goes first, since the list may revoke the one that it replaces.
+        let certificate = found.pem.and_then(|pem| self.take_up(pem).map_err(describe));
+        let list = found
+            .list
+            .and_then(|list| take_up_list(&self.files, &self.loaded(), list).map_err(describe));
+        let refusal = certificate.and(list).err();
         let earlier = std::mem::replace(&mut *self.refusal.lock(), refusal.clone());
         if let Some(why) = refusal.filter(|why| earlier.as_ref() != Some(why)) {
             tracing::warn!("keeping the old certificates: {why}");
@@ -109,11 +140,31 @@ impl Watched {
     }
 }
 
+/// Adds a list's revocations to those in force. Fails if a restart on that list would differ.
+fn take_up_list(files: &Files, loaded: &Loaded, list: Option<Vec<u8>>) -> anyhow::Result<()> {
+    let listed = revocation_list::decode(list.as_deref(), &loaded.pem.authority)?;
+    let revocations = &loaded.revocations;
+    let added = revocations.add(&listed);
+    if added > 0 {
+        tracing::info!(added, total = revocations.count(), "revoked certificates");
+    }
+    ensure!(!revocations.contains(&loaded.serial), "{} has been revoked", files.names[1]);
+    let missing = revocations.count() - listed.len();
+    ensure!(
+        missing == 0,
+        "{REVOKED} is missing or out of date: it lacks {missing} of the revocations in force, \
+         which a restart would forget"
+    );
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
+    use ledgerline_host::real::Serial;
+    use rand::prelude::*;
     use tempfile::TempDir;
 
     use super::super::{AUTHORITY, CERTIFICATE, KEY, NODE_FILES};
@@ -160,11 +211,62 @@ mod tests {
         assert!(old.pem.key != watched.loaded().pem.key);
     }
 
+    /// The model is the longest whole list that the process has been shown.
+    #[test]
+    fn no_order_of_old_damaged_and_missing_lists_brings_a_certificate_back() {
+        let folder = new_folder();
+        let (folder, path) = (folder.path(), folder.path().join(REVOKED));
+        let (mut lists, mut serials) = (vec![fs::read(&path).unwrap()], Vec::new());
+        for _ in 0..6 {
+            let pem = secrets::read(folder, CERTIFICATE).unwrap();
+            serials.push(
+                Serial::of_certificate(&super::super::load::parse(&pem).unwrap()[0].der).unwrap(),
+            );
+            secrets::create(folder, &[], None).unwrap();
+            secrets::revoke(folder, &[folder.join("replaced.pem")]).unwrap();
+            lists.push(fs::read(&path).unwrap());
+        }
+        for seed in 0..40 {
+            let mut random = StdRng::seed_from_u64(seed);
+            fs::write(&path, &lists[0]).unwrap();
+            let (watched, mut revoked) = (Watched::open(Files::of_member(folder)).unwrap(), 0);
+            for _ in 0..20 {
+                let length = random.random_range(0..lists.len());
+                let mut list = lists[length].clone();
+                let at = random.random_range(0..list.len());
+                let fault = random.random_range(0..5);
+                match fault {
+                    0 => list.truncate(at),
+                    1 => list[at] ^= 1 << random.random_range(0..8),
+                    2 => drop(secrets::create(folder, &[], None)),
+                    _ => {}
+                }
+                fs::write(&path, list).unwrap();
+                if fault == 3 {
+                    fs::remove_file(&path).unwrap();
+                }
+                let complaint = look(&watched);
+                let revocations = &watched.loaded().revocations;
+                let is_whole = match fault {
+                    // A flipped bit may miss all that matters, as in the name of the algorithm.
+                    1 => complaint.is_empty(),
+                    _ => fault == 2 || fault == 4,
+                };
+                let is_sound = is_whole && length >= revoked || fault == 3 && revoked == 0;
+                assert_eq!(complaint.is_empty(), is_sound, "seed {seed}: {complaint}");
+                revoked = revoked.max(if is_whole { length } else { 0 });
+                assert_eq!(revocations.count(), revoked, "seed {seed}");
+                assert!(serials[..revoked].iter().all(|serial| revocations.contains(serial)));
+            }
+        }
+    }
+
     #[test]
     fn another_authority_is_taken_up_only_after_it_has_been_trusted() {
         let (ours, theirs) = (new_folder(), new_folder());
         let watched = Watched::open(Files::of_member(ours.path())).unwrap();
-        let (old, new) = (watched.read().unwrap(), Files::of_member(theirs.path()).read().unwrap());
+        let (old, new) =
+            (watched.read().pem.unwrap(), Files::of_member(theirs.path()).read().unwrap());
         let put = |authority: &str, certificate: &Pem, key: &Pem| {
             fs::write(ours.path().join(AUTHORITY), authority).unwrap();
             fs::write(ours.path().join(CERTIFICATE), &certificate.certificate).unwrap();

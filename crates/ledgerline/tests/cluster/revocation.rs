@@ -1,0 +1,114 @@
+//! Certificates that are revoked while the cluster runs.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use ledgerline_host::Link;
+use ledgerline_host::real::{self, Tls};
+use ledgerline_protocol::message::{Request, RequestBody};
+use ledgerline_protocol::{NodeId, View, codec};
+use ledgerline_testbed::{Cluster, Etcd, Site, complaint, http, ledgerline, succeed, until};
+use tokio::process::Command;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+fn certs(secrets: &Path, flags: &str) -> Command {
+    let mut command = ledgerline(&format!("certs {flags} --out"));
+    command.arg(secrets).current_dir(secrets.parent().unwrap());
+    command
+}
+
+/// A link from somebody who has a certificate, and who takes no notice of any list.
+struct Holder(Link, UnboundedReceiver<()>);
+
+impl Holder {
+    fn dial(secrets: &Path, own: &Path, address: &str) -> Self {
+        let files = [secrets.join("ca.pem"), own.join("node.pem"), own.join("node.key")];
+        let [authority, certificate, key] = files.map(|path| fs::read(path).unwrap());
+        let tls = Tls::from_pem(&authority, &certificate, &key).unwrap();
+        let (sender, replies) = unbounded_channel();
+        let inbox = Arc::new(move |_: &Link, _| _ = sender.send(()));
+        Self(real::host(Some(tls.into())).network.dial(address, inbox), replies)
+    }
+
+    async fn is_answered(&mut self) -> bool {
+        let to = NodeId(0);
+        self.0.send(codec::encode(&Request {
+            to,
+            view: View::default(),
+            body: RequestBody::Describe,
+        }));
+        let outcome = async || match self.1.try_recv() {
+            Ok(()) => Some(true),
+            Err(_) => self.0.is_broken().then_some(false),
+        };
+        until("the node answers or hangs up", outcome).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_certificate_loses_its_links_for_good_and_payments_go_on_through_a_failover() {
+    let site = Site::reserve().await;
+    let (secrets, leaked) = (site.path("cluster/secrets"), site.path("leaked"));
+    fs::create_dir_all(secrets.parent().unwrap()).unwrap();
+    for flags in ["", "--machine laptop", "--machine desk"] {
+        succeed(&mut certs(&secrets, flags)).await;
+    }
+    let [laptop, desk] = ["laptop", "desk"].map(|name| secrets.join("machines").join(name));
+    fs::create_dir(&leaked).unwrap();
+    for name in ["node.pem", "node.key"] {
+        fs::copy(secrets.join(name), leaked.join(name)).unwrap();
+    }
+    let etcd = Etcd::start(&site, Some(&secrets));
+    let flags = format!("--storage-nodes 6 --replicas 1 --groups 8 --etcd {}", etcd.urls);
+    let cluster = Cluster::up_at(site, &flags).await;
+    let load = cluster.pay("").await;
+    let status = cluster.until_healthy().await;
+    let until_all_log = async |text: &str| {
+        let all_have = || status.nodes.iter().all(|node| cluster.log(&node.name).contains(text));
+        until(text, async || all_have().then_some(())).await;
+    };
+    let dial = |own: &Path| Holder::dial(&secrets, own, &status.node("store-a1").address);
+    let etcd_admits = async |own: &Path| {
+        let url = format!("{}/version", etcd.urls.split(',').next().unwrap());
+        let files = [secrets.join("ca.pem"), own.join("node.pem"), own.join("node.key")];
+        let [authority, certificate, key] = files.each_ref().map(|path| path.to_str().unwrap());
+        http(&url, &["--cacert", authority, "--cert", certificate, "--key", key]).await.0 == 200
+    };
+    let [mut of_laptop, mut of_desk, mut of_thief] = [&laptop, &desk, &leaked].map(|own| dial(own));
+    for holder in [&mut of_laptop, &mut of_desk, &mut of_thief] {
+        assert!(holder.is_answered().await);
+    }
+    assert!(etcd_admits(&laptop).await);
+
+    succeed(&mut certs(&secrets, "--revoke secrets/machines/laptop/node.pem")).await;
+    until("the open link ends", async || of_laptop.0.is_broken().then_some(())).await;
+    assert!(!dial(&laptop).is_answered().await && !etcd_admits(&laptop).await);
+    assert!(of_desk.is_answered().await && of_thief.is_answered().await);
+    let older = fs::read(secrets.join("revoked.crl")).unwrap();
+
+    // The nodes' own links were opened with the certificate that has leaked.
+    assert!(complaint(&mut certs(&secrets, "--revoke secrets/node.pem")).await.contains("in use"));
+    succeed(&mut certs(&secrets, "")).await;
+    until_all_log("reloaded certificates").await;
+    succeed(&mut certs(&secrets, "--revoke secrets/replaced.pem")).await;
+    until_all_log("total=2").await;
+    until("the open link ends", async || of_thief.0.is_broken().then_some(())).await;
+    assert!(!etcd_admits(&leaked).await && etcd_admits(&desk).await);
+    load.until_more(200).await;
+
+    let newest = fs::read(secrets.join("revoked.crl")).unwrap();
+    for (list, why) in [(&older[..], "out of date"), (&newest[..99], "damaged")] {
+        fs::write(secrets.join("revoked.crl"), list).unwrap();
+        until_all_log(why).await;
+        assert!(!dial(&leaked).is_answered().await && dial(&desk).is_answered().await);
+    }
+    fs::write(secrets.join("revoked.crl"), newest).unwrap();
+    let writer = cluster.until_healthy().await.writer().name.clone();
+    cluster.kill(&[&writer, "store-a1"]).await;
+    cluster.start(&["store-a1"]).await;
+    load.until_more(200).await;
+    until("the node is back", async || dial(&desk).is_answered().await.then_some(())).await;
+    assert!(!dial(&leaked).is_answered().await);
+    load.finish().await;
+}
