@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use crate::cpu_time::CpuTime;
 use crate::loops::Loop;
 use crate::naps;
+use crate::tcp::SocketHandle;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(40);
 /// More loops are used once those in use run for this much of the time, on average.
@@ -180,6 +181,7 @@ impl Drop for LoopAssignment {
 pub struct MovableStream {
     /// The stream is `None` after a failed move.
     stream: Option<TcpStream>,
+    handle: SocketHandle,
     watcher: usize,
     assignment: Arc<LoopAssignment>,
 }
@@ -187,7 +189,12 @@ pub struct MovableStream {
 impl MovableStream {
     /// `stream` is watched by the loop that is now assigned.
     pub fn new(stream: TcpStream, assignment: Arc<LoopAssignment>) -> Self {
-        Self { stream: Some(stream), watcher: assignment.index.load(Relaxed), assignment }
+        let (handle, watcher) = (SocketHandle::new(&stream), assignment.index.load(Relaxed));
+        Self { stream: Some(stream), handle, watcher, assignment }
+    }
+
+    pub fn handle(&self) -> SocketHandle {
+        self.handle.clone()
     }
 
     #[inline]
@@ -197,9 +204,19 @@ impl MovableStream {
             && let Some(stream) = self.stream.take()
         {
             let _inside = self.assignment.events.handle().enter();
+            // A move that fails closes the socket, and so must leave the handle empty.
+            let mut handle = self.handle.lock();
+            let descriptor = handle.take();
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+            *handle = descriptor;
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl Drop for MovableStream {
+    fn drop(&mut self) {
+        *self.handle.lock() = None;
     }
 }
 

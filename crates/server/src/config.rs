@@ -22,7 +22,7 @@ pub struct Config {
     pub max_connections: usize,
     /// At most this many sockets are open, with those of clients that are logging in or leaving.
     pub max_sockets: usize,
-    /// How long a client has from being accepted to the end of its authentication.
+    /// How long a client has to begin, and then to log in. Its waits for a turn do not count.
     pub login_timeout: Duration,
     /// The most event loops to use. Each has a thread.
     pub threads: usize,

@@ -25,6 +25,8 @@ use tokio::time::{Sleep, sleep_until, timeout};
 use crate::balancer::LoopAssignment;
 use crate::client::Client;
 use crate::login::Handshake;
+use crate::login_queue::LoginQueue;
+use crate::login_record::Attempt;
 use crate::loops::{ConnectionTask, RequestCount};
 use crate::outbox::Outbox;
 use crate::prefetch::Prefetcher;
@@ -64,14 +66,16 @@ pub async fn serve(
     peer: SocketAddr,
     slot: PendingSlot,
     socket: OwnedSemaphorePermit,
+    queue: &LoginQueue,
     shared: &Arc<Shared>,
     assignment: &Arc<LoopAssignment>,
 ) {
-    let admitted = Box::pin(timeout(
-        shared.config.login_timeout,
-        login::admit(stream, peer, shared, assignment),
-    ));
-    let Some(Ok(Some((handshake, session)))) = slot.during(admitted).await else { return };
+    let (mut attempt, arrival) = (Attempt::new(peer), slot.arrival());
+    let admitted = Box::pin(login::admit(stream, &mut attempt, queue, arrival, shared, assignment));
+    let Some(admitted) = slot.during(admitted).await else {
+        return attempt.record("too many clients are logging in");
+    };
+    let Some((handshake, session)) = admitted else { return };
     let (backend, request_count) = (session.backend().clone(), Arc::new(RequestCount::default()));
     let connection = converse(
         handshake,
@@ -103,6 +107,7 @@ async fn converse(
     _socket: OwnedSemaphorePermit,
 ) {
     let backend = session.backend().clone();
+    let _registration = shared.sockets.register(backend.pid, handshake.socket);
     // Only this task ever locks it. It is shared by the requests and the loop that polls them.
     let socket = Mutex::new(Socket::new(
         handshake.stream,

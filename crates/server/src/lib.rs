@@ -13,6 +13,8 @@ mod event_loop;
 mod gate;
 mod listener;
 mod login;
+mod login_queue;
+mod login_record;
 mod loops;
 mod naps;
 mod outbox;
@@ -24,12 +26,14 @@ mod requests;
 mod socket;
 mod stages;
 mod stats;
+mod tcp;
+mod vanished;
 mod watchdog;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_catalog as catalog;
@@ -42,6 +46,7 @@ use tokio::task::JoinHandle;
 pub use config::{Certificate, Config, Superuser, Tls};
 pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
+pub use login_record::LOGIN_LOG;
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
 /// Returns the settings for an engine whose keys are SQL's.
 pub fn engine_config(cache_bytes: usize) -> ledgerline_engine::Config {
@@ -69,10 +74,12 @@ struct Shared {
     node: Arc<SharedState>,
     loops: loops::Loops,
     authenticator: login::Authenticator,
+    sockets: vanished::ClientSockets,
     gate: gate::Gate,
     catalog_reader: Arc<catalog_reader::CatalogReader>,
     pressure: overload::Pressure,
     stages: Arc<stages::StageTimes>,
+    password_requests: AtomicU64,
     has_catalog: AtomicBool,
     is_closing: AtomicBool,
 }
@@ -97,9 +104,11 @@ impl Server {
             config,
             loops,
             authenticator,
+            sockets: vanished::ClientSockets::default(),
             gate: gate::Gate::default(),
             catalog_reader: Arc::default(),
             stages,
+            password_requests: AtomicU64::new(0),
             has_catalog: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
         });
@@ -115,6 +124,7 @@ impl Server {
         };
         chores.spawn(shared.clone().bootstrap_when_writer());
         chores.spawn(shared.clone().remind_old_sessions());
+        chores.spawn(vanished::keep_watch(shared.node.clone(), shared.sockets.clone()));
         chores.spawn(shared.node.clone().keep_sampling());
         chores.spawn(shared.node.clone().keep_sizing());
         chores.spawn(keep_up_slots(SlotUpkeep::new(shared.node.clone())));
@@ -135,6 +145,11 @@ impl Server {
 
     pub fn stats(&self) -> Stats {
         self.shared.stats()
+    }
+
+    /// How many logins have got as far as the request for a password.
+    pub fn password_requests(&self) -> u64 {
+        self.shared.password_requests.load(Ordering::Relaxed)
     }
 
     /// How many requests and subscriptions' workers are in the slow pool.

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::real::PendingConnections;
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
-use crate::{Shared, connection};
+use crate::login_queue::LoginQueue;
+use crate::{Shared, connection, tcp};
 
 /// The queue of connections to accept is long, because after a failover every client of the old
 /// writer arrives at once.
@@ -19,9 +20,8 @@ const BACKLOG: i32 = 8192;
 const MAX_LOGINS: usize = 10_000;
 /// Out of file descriptors, say. Trying again at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-/// A client whose machine died must not keep its locks for long.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+/// How often a full port looks whether its logins have made room.
+const ROOM_POLL: Duration = Duration::from_millis(5);
 
 pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
@@ -35,7 +35,15 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
     let pending = PendingConnections::new(MAX_LOGINS);
     let sockets = Arc::new(Semaphore::new(shared.config.max_sockets.min(Semaphore::MAX_PERMITS)));
+    let queues = Vec::from_iter(shared.loops.logins.loops().iter().map(LoginQueue::start));
     loop {
+        // A newcomer to a full port pushes out an old login. While the node is behind, those are the
+        // ones that it is serving, so newcomers wait in the kernel's queue.
+        while (pending.is_full() || sockets.available_permits() == 0)
+            && queues.iter().any(|queue| queue.is_behind())
+        {
+            tokio::time::sleep(ROOM_POLL).await;
+        }
         let accepted =
             listener.accept().await.and_then(|(stream, peer)| Ok((stream.into_std()?, peer)));
         let (stream, peer) = match accepted {
@@ -53,16 +61,15 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
         let slot = pending.enter(peer.ip());
         let assignment = shared.loops.balancer.assign_for_login();
         let shared = shared.clone();
-        shared.loops.logins.emptiest().spawn(async move {
-            let tuned = stream
-                .set_nodelay(true)
-                .and_then(|()| SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE));
+        let queue = queues[slot.arrival() as usize % queues.len()].clone();
+        queue.events().clone().spawn(async move {
+            let tuned = tcp::tune(SockRef::from(&stream));
             let watched_by_its_seat = |()| {
                 let _inside = assignment.events.handle().enter();
                 TcpStream::from_std(stream)
             };
             if let Ok(stream) = tuned.and_then(watched_by_its_seat) {
-                connection::serve(stream, peer, slot, socket, &shared, &assignment).await;
+                connection::serve(stream, peer, slot, socket, &queue, &shared, &assignment).await;
             }
         });
     }

@@ -2,26 +2,27 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use ledgerline_catalog::ScramVerifier;
 use ledgerline_sql::session::{Interrupt, Session};
 use ledgerline_value::{Result, SqlError, bail, error};
-use parking_lot::Mutex;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::balancer::{LoopAssignment, MovableStream};
+use crate::login_queue::LoginQueue;
+use crate::login_record::Attempt;
 use crate::loops::Loop;
 use crate::replies::Replies;
 use crate::requests::{Fields, MAX_SMALL_MESSAGE_BYTES, take_frame, violation};
 use crate::socket::Stream;
+use crate::tcp::SocketHandle;
 use crate::{Config, Shared, Superuser, Tls};
 
 // What a first message has in place of a protocol version.
@@ -39,21 +40,18 @@ const ALPN_NAME: &str = "postgresql";
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
 
-/// Every failed login is counted, but an outsider must not be able to fill the log.
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-
 /// Holds what all logins share.
 pub struct Authenticator {
     /// Makes up a steady salt for each name that is no role's, until the volume has a key for that.
     decoy_key: RandomState,
     /// A role, and the verifier to use in place of its own.
     overridden: Option<(String, ScramVerifier)>,
-    last_warning: Mutex<Option<Instant>>,
 }
 
 /// A client that has not logged in yet.
 pub struct Handshake {
     pub stream: Box<dyn Stream>,
+    pub socket: SocketHandle,
     pub input: BytesMut,
     pub replies: Replies,
     is_secure: bool,
@@ -81,17 +79,7 @@ impl Authenticator {
         {
             tracing::warn!(%error, "this certificate does not allow SCRAM channel binding");
         }
-        Authenticator { decoy_key: RandomState::new(), overridden, last_warning: Mutex::default() }
-    }
-
-    /// Logs a failed login, unless one was logged lately. Give `user` only if it is a role, since
-    /// people type passwords in its place.
-    fn warn_of_failure(&self, peer: SocketAddr, user: Option<&str>) {
-        let mut last = self.last_warning.lock();
-        if last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
-            *last = Some(Instant::now());
-            tracing::warn!(peer = %peer.ip(), user, "a login failed");
-        }
+        Authenticator { decoy_key: RandomState::new(), overridden }
     }
 
     /// Returns the role's SCRAM secret, or a decoy if it has none. A role that does not exist fails
@@ -125,21 +113,50 @@ impl Authenticator {
 /// or only came to cancel.
 pub async fn admit(
     stream: TcpStream,
-    peer: SocketAddr,
+    attempt: &mut Attempt,
+    queue: &LoginQueue,
+    arrival: u64,
     shared: &Shared,
     assignment: &Arc<LoopAssignment>,
 ) -> Option<(Handshake, Session)> {
-    // A client may begin TLS at once, without asking first. Its first byte shows that.
-    let mut first = [0];
-    stream.peek(&mut first).await.ok()?;
-    let mut handshake = Handshake {
-        stream: Box::new(MovableStream::new(stream, assignment.clone())),
+    // The first bytes show whether the client begins TLS at once, or only comes to cancel.
+    let (limit, mut first) = (shared.config.login_timeout, [0; 8]);
+    timeout(limit, stream.peek(&mut first)).await.ok()?.ok().filter(|&count| count > 0)?;
+    attempt.is_open = true;
+    let stream = MovableStream::new(stream, assignment.clone());
+    let handshake = Handshake {
+        socket: stream.handle(),
+        stream: Box::new(stream),
         input: BytesMut::new(),
         replies: Replies::default(),
         is_secure: false,
         scram: ScramServerAuth::new(),
     };
-    if first == [TLS_HANDSHAKE] {
+    let is_tls = first[0] == TLS_HANDSHAKE;
+    let steps = Box::pin(negotiate(handshake, is_tls, attempt, shared, assignment));
+    // A cancel in the clear costs next to nothing, and is of no use if it is late.
+    let outcome = if !is_tls && first[4..] == CANCEL_REQUEST.to_be_bytes() {
+        timeout(limit, steps).await.ok()
+    } else {
+        queue.run(arrival, limit, steps).await
+    };
+    match &outcome {
+        None => attempt.record("the client took too long"),
+        // A client that was turned away with an error has had its line.
+        Some(None) => attempt.record("TLS could not be set up"),
+        Some(Some(_)) => {}
+    }
+    outcome.flatten()
+}
+
+async fn negotiate(
+    mut handshake: Handshake,
+    is_tls: bool,
+    attempt: &mut Attempt,
+    shared: &Shared,
+    assignment: &Loop,
+) -> Option<(Handshake, Session)> {
+    if is_tls {
         handshake = handshake.secure(shared.config.tls.as_ref()?).await?;
     }
     // Answer requests for encryption until a startup message or a cancel request comes.
@@ -152,6 +169,7 @@ pub async fn admit(
         requests += 1;
         match (packet.get_i32(), &shared.config.tls) {
             (CANCEL_REQUEST, _) => {
+                attempt.is_open = false;
                 cancel(shared, Fields(&packet));
                 // libpq takes TLS that ends without `close_notify` for a failure of the cancel.
                 return handshake.stream.shutdown().await.ok().and(None);
@@ -165,7 +183,9 @@ pub async fn admit(
                 handshake.flush().await.ok()?;
             }
             (version, _) => {
-                break handshake.log_in(version, Fields(&packet), peer, shared, assignment).await;
+                break handshake
+                    .log_in(version, Fields(&packet), attempt, shared, assignment)
+                    .await;
             }
         }
     };
@@ -173,7 +193,7 @@ pub async fn admit(
     match outcome {
         Ok(session) => Some((handshake, session)),
         Err(error) => {
-            tracing::debug!(%peer, %error, "a client was turned away");
+            attempt.record_error(&error);
             handshake.replies.error(&error, true);
             handshake.flush().await.ok()?;
             handshake.stream.shutdown().await.ok().and(None)
@@ -263,16 +283,21 @@ impl Handshake {
         &mut self,
         version: i32,
         fields: Fields<'_>,
-        peer: SocketAddr,
+        attempt: &mut Attempt,
         shared: &Shared,
         assignment: &Loop,
     ) -> Result<Session> {
         let startup = self.read_startup(version, fields)?;
+        // A login that is refused before its role is looked up is named by what the node knew before.
+        let known = shared.node.catalogs.newest_cached();
+        if known.is_some_and(|catalog| catalog.role_named(&startup.user).is_some()) {
+            attempt.role = Some(startup.user.clone());
+        }
         if !self.is_secure && shared.config.tls.as_ref().is_some_and(|tls| tls.required) {
             return Err(error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
                 .with_hint("Connect with sslmode=require, or stricter."));
         }
-        let mut session = Session::new(&shared.node, Some(peer));
+        let mut session = Session::new(&shared.node, Some(attempt.peer));
         refuse_if_closing(shared)?;
         let look_up_role = async {
             shared.bootstrap().await;
@@ -280,11 +305,11 @@ impl Handshake {
             session.verifier(&startup.user).await
         };
         let verifier = shared.gate.pass(shared.config.login_timeout / 2, look_up_role).await?;
+        attempt.role = session.knows_role(&startup.user).then(|| startup.user.clone());
         let secret = shared.authenticator.secret(&session, &startup.user, verifier);
-        if !self.authenticate(secret).await? {
+        shared.password_requests.fetch_add(1, Ordering::Relaxed);
+        if !self.authenticate(secret, attempt).await? {
             assignment.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
-            let role = Some(&*startup.user).filter(|name| session.knows_role(name));
-            shared.authenticator.warn_of_failure(peer, role);
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{}\"", startup.user);
         }
         self.replies.authentication(0, &[]);
@@ -342,12 +367,13 @@ impl Handshake {
     }
 
     /// Checks whether the client knows the password.
-    async fn authenticate(&mut self, secret: ScramSecret) -> Result<bool> {
+    async fn authenticate(&mut self, secret: ScramSecret, attempt: &mut Attempt) -> Result<bool> {
         let mut scram = self.scram.clone();
         scram.set_channel_binding_supported(self.is_secure);
         let offered =
             if scram.supports_channel_binding() { &[SCRAM_PLUS, SCRAM][..] } else { &[SCRAM] };
         let initial = self.challenge(10, format!("{}\0\0", offered.join("\0")).as_bytes()).await?;
+        attempt.has_answered = true;
         let mut fields = Fields(&initial);
         let (mechanism, length) = (fields.string()?, fields.i32()?);
         let first = fields.bytes(length as usize)?;

@@ -46,6 +46,10 @@ pub struct Loops {
 pub struct Lane(Arc<[Arc<EventLoop>]>);
 
 impl Lane {
+    pub fn loops(&self) -> &[Arc<EventLoop>] {
+        &self.0
+    }
+
     pub fn task_count(&self) -> usize {
         self.0.iter().map(|event_loop| event_loop.task_count()).sum()
     }

@@ -146,7 +146,7 @@ impl Db {
             || self.engine.check_readable().is_ok() && self.volume.status().serving;
         loop {
             let outcome = match claims_to_serve() {
-                true => Some(health::probe(&own_port).await),
+                true => Some(health::probe(&own_port, &self.server).await),
                 false => None,
             };
             let passed = outcome == Some(Ok(()));

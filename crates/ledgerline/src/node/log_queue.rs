@@ -2,20 +2,22 @@
 //!
 //! One thread writes them, and only that thread can be stuck. Whoever logs one of the node's own lines
 //! waits for it to be written, so that a crash just afterwards does not lose it, but only while writes
-//! are prompt. Nobody waits for a line about a session, since clients decide how many there are.
+//! are prompt. Nobody waits for a line about a session or a login, since clients decide how many there are.
 
 use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_server::SESSION_LOG;
+use ledgerline_server::{LOGIN_LOG, SESSION_LOG};
 use parking_lot::{Condvar, Mutex};
 use tracing_subscriber::fmt::MakeWriter;
 
 /// Lines about sessions that find this much waiting are dropped.
 const MAX_SESSION_BYTES: usize = 4 << 20;
+/// Failed logins have more room, so that no session can hide them.
+const MAX_LOGIN_BYTES: usize = MAX_SESSION_BYTES + (2 << 20);
 /// The node's own lines have more room, so that no client can crowd them out.
-const MAX_QUEUED_BYTES: usize = MAX_SESSION_BYTES + (1 << 20);
+const MAX_QUEUED_BYTES: usize = MAX_LOGIN_BYTES + (1 << 20);
 /// Nobody waits for a write that has taken this long. It is far less than a lease.
 const PATIENCE: Duration = Duration::from_millis(50);
 
@@ -31,7 +33,15 @@ pub struct LineWriters(pub Arc<LogQueue>);
 
 pub struct LineWriter<'a> {
     queue: &'a LogQueue,
-    is_of_session: bool,
+    subject: Subject,
+}
+
+/// What a line is about.
+#[derive(Clone, Copy, PartialEq)]
+enum Subject {
+    Session,
+    Login,
+    Node,
 }
 
 #[derive(Default)]
@@ -56,8 +66,12 @@ impl LogQueue {
         self.state.lock().dropped
     }
 
-    fn push(&self, line: &[u8], is_of_session: bool) {
-        let room = if is_of_session { MAX_SESSION_BYTES } else { MAX_QUEUED_BYTES };
+    fn push(&self, line: &[u8], subject: Subject) {
+        let room = match subject {
+            Subject::Session => MAX_SESSION_BYTES,
+            Subject::Login => MAX_LOGIN_BYTES,
+            Subject::Node => MAX_QUEUED_BYTES,
+        };
         let mut state = self.state.lock();
         if state.queued.len() >= room {
             state.dropped += 1;
@@ -67,7 +81,7 @@ impl LogQueue {
         state.accepted += 1;
         self.has_lines.notify_one();
         let number = state.accepted;
-        while !is_of_session && state.written < number {
+        while subject == Subject::Node && state.written < number {
             let spent = state.writing_since.map_or(Duration::ZERO, |since| since.elapsed());
             let Some(left) = PATIENCE.checked_sub(spent) else { return };
             self.has_written.wait_for(&mut state, left);
@@ -99,18 +113,23 @@ impl<'a> MakeWriter<'a> for LineWriters {
     type Writer = LineWriter<'a>;
 
     fn make_writer(&'a self) -> LineWriter<'a> {
-        LineWriter { queue: &self.0, is_of_session: false }
+        LineWriter { queue: &self.0, subject: Subject::Node }
     }
 
     fn make_writer_for(&'a self, event: &tracing::Metadata<'_>) -> LineWriter<'a> {
-        LineWriter { queue: &self.0, is_of_session: event.target() == SESSION_LOG }
+        let subject = match event.target() {
+            SESSION_LOG => Subject::Session,
+            LOGIN_LOG => Subject::Login,
+            _ => Subject::Node,
+        };
+        LineWriter { queue: &self.0, subject }
     }
 }
 
 /// Each write is one whole line.
 impl Write for LineWriter<'_> {
     fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
-        self.queue.push(line, self.is_of_session);
+        self.queue.push(line, self.subject);
         Ok(line.len())
     }
 
@@ -130,7 +149,7 @@ mod tests {
         let (mut reader, writer) = std::io::pipe().unwrap();
         let queue = LogQueue::start(writer).unwrap();
         let (line, count) = ([b'x'; 4096], 5000);
-        (0..count).for_each(|_| queue.push(&line, false));
+        (0..count).for_each(|_| queue.push(&line, Subject::Node));
         let kept = (count - queue.dropped_lines()) as usize * line.len();
         assert!((MAX_QUEUED_BYTES..3 * MAX_QUEUED_BYTES).contains(&kept));
         reader.read_exact(&mut vec![0; kept]).unwrap();

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_host::real::HALT_TARGET;
-use ledgerline_server::SESSION_LOG;
+use ledgerline_server::{LOGIN_LOG, SESSION_LOG};
 use parking_lot::Mutex;
 use tracing::Level;
 use tracing::field::Field;
@@ -79,7 +79,7 @@ impl Recent {
 impl<S: tracing::Subscriber> Layer<S> for Recent {
     fn on_event(&self, event: &tracing::Event<'_>, _: Context<'_, S>) {
         let level = *event.metadata().level();
-        if level > Level::INFO || event.metadata().target() == SESSION_LOG {
+        if level > Level::INFO || [SESSION_LOG, LOGIN_LOG].contains(&event.metadata().target()) {
             return;
         }
         // A node that halts ends as soon as it has said why.

@@ -14,6 +14,7 @@ mod console;
 mod crowds;
 mod differential;
 mod exported_snapshots;
+mod failed_logins;
 mod failover;
 mod formats;
 mod giving_up;

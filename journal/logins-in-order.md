@@ -1,0 +1,25 @@
+# A crowd of logins is served in order
+
+**Decision.** Of the logins that can take a step, the oldest goes first, and at most 16 steps of a loop are under way. The time that a login waits for its turn does not count against its 10 s.
+
+**Problem.** All handshakes advanced together, each with 10 s from its accept. Once the crowd's work passed 10 s, nearly all expired together and came back.
+
+In the trial 9,600 clients log in by TLS and SCRAM to a writer that runs for a quarter of each 20 ms, and retry. The control has only 96 under way at a time.
+The builds have the `edit` profile, and the machine's 32 cores were crowded, so compare only within a row.
+
+| Build | Machine's load | Control: all in after | The crowd: in after 10 s | All in after | Failed attempts, of one client process in six |
+|---|---|---|---|---|---|
+| Before | 33 at the start | 41 s | 40 | Never: 627 after 60 s | 5,983 |
+| Oldest first | 78 at the start | 51 s | 2,501 | 40 s | 0 |
+
+| Option | Verdict |
+|---|---|
+| A few hundred permits, each held for a whole login | Not built. A few hundred silent clients would hold them all, and distant ones would lower the rate |
+| The same, with a permit lost after some silence | Not built. 10,000 silent clients would still cost seconds |
+| A turn for each poll | **Chosen.** A login that waits for its client holds nothing |
+
+- **The first version handed out 16 turns in each pass of the loop,** and did not wait for them to end. With handshakes of 30 ms, 80 of the test's 200 logins still timed out. A long poll makes the watchdog
+  give the loop to another thread, which went on handing out turns. Turns are now counted until they end.
+- **The node's health check is a login too,** and in order it comes last. It now passes if other logins reached the password while it waited. Otherwise a load balancer would drop a writer that is working through its crowd.
+- **A full port** pushes out its oldest logins, which are now the ones being served. So while the queue is behind, newcomers wait in the kernel's backlog instead. No trial had more than 10,000.
+- A cancel request in the clear skips the queue. One over TLS cannot be told from a login, and waits.
