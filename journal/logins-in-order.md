@@ -1,6 +1,7 @@
 # A crowd of logins is served in order
 
 **Decision.** Of the logins that can take a step, the oldest goes first, and at most 16 steps of a loop are under way. The time that a login waits for its turn does not count against its 10 s.
+The threads of logins have a niceness of 5.
 
 **Problem.** All handshakes advanced together, each with 10 s from its accept. Once the crowd's work passed 10 s, nearly all expired together and came back.
 
@@ -10,7 +11,8 @@ The builds have the `edit` profile, and the machine's 32 cores were crowded, so 
 | Build | Machine's load | Control: all in after | The crowd: in after 10 s | All in after | Failed attempts, of one client process in six |
 |---|---|---|---|---|---|
 | Before | 33 at the start | 41 s | 40 | Never: 627 after 60 s | 5,983 |
-| Oldest first | 78 at the start | 51 s | 2,501 | 40 s | 0 |
+| Oldest first, the first version below | 78 at the start | 51 s | 2,501 | 40 s | 0 |
+| Oldest first, with turns counted | 109 at the end | 29 s | 3,754 | 24 s | 0 |
 
 | Option | Verdict |
 |---|---|
@@ -23,3 +25,15 @@ The builds have the `edit` profile, and the machine's 32 cores were crowded, so 
 - **The node's health check is a login too,** and in order it comes last. It now passes if other logins reached the password while it waited. Otherwise a load balancer would drop a writer that is working through its crowd.
 - **A full port** pushes out its oldest logins, which are now the ones being served. So while the queue is behind, newcomers wait in the kernel's backlog instead. No trial had more than 10,000.
 - A cancel request in the clear skips the queue. One over TLS cannot be told from a login, and waits.
+
+## Payments come first
+Logins already had loops of their own, but those competed for a core as equals. Here the writer is bound to one core, which other work on the machine shares, and takes 500 payments a second while the same crowd arrives.
+The three builds ran side by side on different cores, twice, at loads of 157 and 139. The figures are noisy, and the first table was measured without the niceness.
+
+| Build | Payments' median, ms | Their p99, ms | Logged in after 19 s |
+|---|---|---|---|
+| Before | 19.5 and 4.8 | 138 and 17.7 | 2,231 and all |
+| Oldest first | 23 and 5.2 | 140 and 19.5 | 7,117 and all |
+| The same, with a niceness of 5 (**chosen**) | 10.2 and 3.8 | 63 and 13.8 | 4,512 and 8,312 |
+
+The order by itself gains payments nothing. The niceness does, and costs logins about a third of their rate where other programs want the core too. It does nothing under a CPU quota, which stops all threads alike.

@@ -51,6 +51,8 @@ thread_local! {
 
 pub struct EventLoop {
     name: &'static str,
+    /// What the loop's threads add to the process's niceness.
+    niceness: i32,
     /// The reactor is `None` only while the loop is being dropped.
     reactor: Option<Runtime>,
     queue: Mutex<Queue>,
@@ -94,7 +96,11 @@ struct Spares {
 struct Registration(Arc<EventLoop>, usize);
 
 impl EventLoop {
-    pub fn start(name: &'static str, alarm: Arc<Alarm>) -> io::Result<Arc<EventLoop>> {
+    pub fn start(
+        name: &'static str,
+        niceness: i32,
+        alarm: Arc<Alarm>,
+    ) -> io::Result<Arc<EventLoop>> {
         let mut reactor = Builder::new_current_thread();
         reactor.thread_name(name).thread_stack_size(STACK_BYTES).enable_all();
         reactor.max_blocking_threads(MAX_BLOCKING_THREADS);
@@ -106,6 +112,7 @@ impl EventLoop {
         });
         let event_loop = Arc::new(EventLoop {
             name,
+            niceness,
             reactor: Some(reactor.build()?),
             queue: Mutex::default(),
             turn: AtomicU64::new(0),
@@ -225,6 +232,10 @@ impl EventLoop {
         let thread = std::thread::Builder::new().name(self.name.into()).stack_size(STACK_BYTES);
         thread.spawn(move || {
             let _inside = event_loop.handle().enter();
+            if event_loop.niceness > 0 {
+                // On Linux niceness belongs to the thread. A refusal costs only speed.
+                rustix::process::nice(event_loop.niceness).ok();
+            }
             event_loop.cpu.add_this_thread();
             while event_loop.wait_for_vacancy() {
                 event_loop.run();
@@ -370,7 +381,7 @@ mod tests {
     #[test]
     fn a_task_behind_many_that_do_not_yield_waits_for_few_of_them_and_starves_none() {
         const STUCK: usize = 8;
-        let event_loop = EventLoop::start("test", Arc::default()).unwrap();
+        let event_loop = EventLoop::start("test", 0, Arc::default()).unwrap();
         let (gate, (sender, started)) = (Arc::new(RwLock::new(())), mpsc::channel());
         let closed = gate.write();
         let spawn_stuck = |number| {

@@ -23,6 +23,10 @@ use crate::watchdog::{self, Alarm};
 /// turns, since one long turn may only mean that the thread was preempted.
 const LONG_REQUEST: Duration = Duration::from_millis(1);
 
+/// Where they share a core, a loop of logins gets a third as much of it as a loop of statements.
+/// Any less, and a login that holds a lock of the catalog would keep statements waiting for long.
+const LOGIN_NICENESS: i32 = 5;
+
 /// Ends the threads when dropped.
 #[derive(Default)]
 pub struct Threads {
@@ -80,9 +84,10 @@ pub struct RequestCount(AtomicU32);
 
 pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops)> {
     let mut threads = Threads::default();
-    for (name, count) in [("sql", count), ("sql-slow", count), ("sql-login", count.div_ceil(2))] {
+    let logins = ("sql-login", count.div_ceil(2), LOGIN_NICENESS);
+    for (name, count, niceness) in [("sql", count, 0), ("sql-slow", count, 0), logins] {
         for _ in 0..count {
-            threads.loops.push(EventLoop::start(name, threads.alarm.clone())?);
+            threads.loops.push(EventLoop::start(name, niceness, threads.alarm.clone())?);
         }
     }
     watchdog::start(threads.loops.clone(), threads.alarm.clone(), node.clone(), count)?;
