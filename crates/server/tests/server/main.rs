@@ -57,6 +57,7 @@ mod outcomes;
 mod panics;
 mod parallel;
 mod parallel_maintenance;
+mod partition_maintenance;
 mod passed_over_rows;
 mod purges;
 mod raw;

@@ -121,8 +121,12 @@ impl Context {
     ///
     /// A statement locks only the table that it names. So to keep writers out, this locks the table's
     /// partitions and its ancestors too. Readers of the ancestors go on, with their snapshots.
+    /// Most of the ancestors' writers never touch the partition, so the statement waits outside their queue.
     pub(super) async fn lock_object(&mut self, oid: Oid, mode: LockMode) -> Result<()> {
-        self.lock_all(self.locks_for(oid, mode), Queueing::AtOnce).await
+        let locks_ancestors =
+            mode >= LockMode::Share && self.catalog.ancestors(oid).next().is_some();
+        let queueing = if locks_ancestors { Queueing::WhenFree } else { Queueing::AtOnce };
+        self.lock_all(self.locks_for(oid, mode), queueing).await
     }
 
     /// Does the same for several relations, but keeps nobody waiting behind a transaction that is slow to end.
@@ -161,11 +165,12 @@ impl Context {
         TableLocks::new(&tables, &ancestors)
     }
 
-    /// Locks a partitioned table that is to gain a partition. Its other partitions stay free.
+    /// Locks a partitioned table that is to gain a partition. Its other partitions stay free, and its writers
+    /// go on while the statement waits for an older one.
     pub(super) async fn lock_members(&mut self, oid: Oid) -> Result<()> {
         let tables = [oid].into_iter().chain(self.catalog.ancestors(oid).map(|it| it.oid));
         let tables: Vec<_> = tables.map(|oid| (oid, RESHAPE, LockMode::Exclusive)).collect();
-        self.lock_all(TableLocks::new(&[], &tables), Queueing::AtOnce).await
+        self.lock_all(TableLocks::new(&[], &tables), Queueing::WhenFree).await
     }
 
     /// Claims a partition and all above it, for a statement that may change each in turn. Going upwards
