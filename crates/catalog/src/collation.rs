@@ -1,12 +1,12 @@
-//! Text sorts by its bytes, so only the collations that do the same can be asked for. Which one was
-//! is kept for dumps, which may go to a server whose default is another.
+//! Text sorts by its bytes, so only the collations that do the same can be asked for. The default has
+//! the letters of the database's locale, and the others have those of ASCII.
 
-use ledgerline_value::{Category, Result, SqlError, Type, bail};
+use ledgerline_value::{Category, Locale, Result, SqlError, Type, bail};
 use serde::{Deserialize, Serialize};
 
-use crate::Oid;
+use crate::{Catalog, Column, Oid};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Collation {
     Default,
     C,
@@ -32,6 +32,11 @@ impl Collation {
         Ok(Some(collation))
     }
 
+    /// Whether it has the letters of ASCII, whatever the database's locale.
+    pub fn is_c(self) -> bool {
+        self != Collation::Default
+    }
+
     pub fn oid(self) -> Oid {
         match self {
             Collation::Default => 100,
@@ -46,5 +51,20 @@ impl Collation {
             Collation::C => "C",
             Collation::Posix => "POSIX",
         }
+    }
+}
+
+impl Catalog {
+    /// Returns the locale that says what the letters of a column's values are.
+    pub fn locale_of(&self, column: &Column) -> Locale {
+        let of_name = (*column.ty.innermost() == Type::Name).then_some(Collation::C);
+        match column.collation.or(self.domain_collation(&column.ty)).or(of_name) {
+            None | Some(Collation::Default) => self.database().ctype,
+            Some(Collation::C | Collation::Posix) => Locale::C,
+        }
+    }
+
+    pub fn have_same_letters(&self, one: &Column, other: &Column) -> bool {
+        self.locale_of(one) == self.locale_of(other)
     }
 }

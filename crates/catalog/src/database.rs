@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_engine::{Transaction, TreeId};
-use ledgerline_value::{Result, error};
+use ledgerline_value::{Locale, Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{encode, is_default};
@@ -58,6 +58,12 @@ pub struct Database {
     /// Whether it has ever had a subscription. The writer need not read the other databases' catalogs.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_subscribed: bool,
+    /// Its `LC_COLLATE`, which is only shown, since all our locales sort alike.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub collate: Locale,
+    /// Its `LC_CTYPE`. It never changes, since the keys of indexes depend on it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ctype: Locale,
 }
 
 impl DatabaseId {
@@ -118,6 +124,8 @@ impl Database {
             decoy_key: None,
             captured: None,
             has_subscribed: false,
+            collate: Locale::C,
+            ctype: Locale::C,
         }
     }
 

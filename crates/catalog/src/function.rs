@@ -140,6 +140,7 @@ impl Function {
             ty: parameter.ty.clone(),
             typmod: NO_TYPMOD,
             column: None,
+            is_collated_c: false,
         });
         Type::record_of(fields.collect::<Vec<_>>())
     }

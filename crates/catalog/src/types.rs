@@ -65,6 +65,7 @@ impl Relation {
             ty: column.ty.clone(),
             typmod: column.typmod,
             column: Some(id),
+            is_collated_c: column.collation.is_some_and(crate::Collation::is_c),
         };
         let fields: Arc<[Field]> = self.live_columns().map(field).collect();
         if self.oid < FIRST_USER_OID {

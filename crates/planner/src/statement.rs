@@ -6,7 +6,7 @@ use ledgerline_catalog::Oid;
 use ledgerline_value::{Result, Type, Value};
 use pg_query::NodeEnum;
 
-use crate::bind::{Binder, Found, collations};
+use crate::bind::{Binder, Found};
 use crate::expr::Expr;
 use crate::logical::{Branch, Table, Write};
 use crate::plan::{Company, PlanNode, Planner, Subject, WritePlan};
@@ -123,6 +123,8 @@ pub struct ResultColumn {
     pub typmod: i32,
     /// The table and `attnum` that it comes straight from, or zeros.
     pub origin: (Oid, i16),
+    /// Its collation, if that is not its type's.
+    pub collation: Option<ledgerline_catalog::Collation>,
 }
 
 /// Takes a `SELECT`, `INSERT`, `UPDATE`, `DELETE` or `MERGE`. The binder's settings decide whose
@@ -133,13 +135,6 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
         NodeEnum::SelectStmt(select) => {
             let query = binder.select(select)?;
             let (branch, outputs) = binder.branch(query)?;
-            let derive =
-                |_| collations::of_outputs(binder.env.catalog, &binder.found, &branch, &outputs);
-            if let Some(derived) = binder.found.references.as_ref().map(derive)
-                && let Some(choices) = &mut binder.found.choices
-            {
-                choices.output_collations = derived;
-            }
             (BoundBody::Query(Arc::new(branch)), Some(outputs))
         }
         statement => {
@@ -148,10 +143,10 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
         }
     };
     let mut planner = Planner::new(binder.env, binder.found.names.len());
+    let columns =
+        outputs.map(|all| all.into_iter().map(|output| describe(&binder, output)).collect());
     let mut found = binder.found;
     let param_types = found.param_types()?;
-    let columns =
-        outputs.map(|all| all.into_iter().map(|output| describe(&found, output)).collect());
 
     let (command, is_by_key) = match &body {
         BoundBody::Query(_) => (Command::Select, false),
@@ -193,7 +188,8 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
     })
 }
 
-fn describe(found: &Found, (name, expr): (String, Expr)) -> ResultColumn {
+fn describe(binder: &Binder<'_>, (name, expr): (String, Expr)) -> ResultColumn {
+    let (found, collation) = (&binder.found, binder.collation_to_declare(&expr));
     let origin = expr.as_column().and_then(|id| {
         let views = found.views.iter().rev();
         let views = views.map(|(view, ids)| (view, ids.iter().position(|it| *it == Some(id))));
@@ -202,5 +198,11 @@ fn describe(found: &Found, (name, expr): (String, Expr)) -> ResultColumn {
         let (relation, at) = views.chain(tables).find_map(|(it, at)| Some((it, at?)))?;
         (relation.columns.get(at)?.ty == expr.ty).then_some((relation.oid, at as i16 + 1))
     });
-    ResultColumn { name, ty: expr.ty, typmod: expr.typmod, origin: origin.unwrap_or_default() }
+    ResultColumn {
+        name,
+        ty: expr.ty,
+        typmod: expr.typmod,
+        origin: origin.unwrap_or_default(),
+        collation,
+    }
 }

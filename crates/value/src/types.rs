@@ -343,11 +343,20 @@ pub struct Field {
     /// modifier it takes no part in equality. It is not stored, as row types come from the catalog.
     #[serde(skip)]
     pub column: Option<usize>,
+    /// Whether its text has the collation C or POSIX. This too is neither compared nor stored.
+    #[serde(skip)]
+    pub is_collated_c: bool,
 }
 
 impl Field {
     pub fn new(name: impl Into<String>, ty: Type) -> Field {
-        Field { name: name.into(), ty, typmod: crate::NO_TYPMOD, column: None }
+        Field {
+            name: name.into(),
+            ty,
+            typmod: crate::NO_TYPMOD,
+            column: None,
+            is_collated_c: false,
+        }
     }
 }
 

@@ -445,7 +445,7 @@ impl Binder<'_> {
                 return Err(SqlError::unsupported(format!("{name} with these arguments")));
             }
             Callee::Builtin(function) => self.with_filled_row_tested(applied(
-                function,
+                self.in_locale_of(function, &args),
                 args,
                 row_type(&function.columns, returns),
             ))?,
@@ -577,6 +577,7 @@ impl Binder<'_> {
             let allowed = self.env.catalog.require(role, &**function, Privileges::EXECUTE);
             allowed.or_else(|denial| self.deny(denial))?;
         }
+        self.require_default_collation(&args)?;
         self.note_use(function.oid);
         self.rely_on(|it| _ = it.add(function.oid));
         self.found.calls_routines = true;

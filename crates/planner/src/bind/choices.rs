@@ -27,10 +27,6 @@ pub struct Choices {
     pub spellings: BTreeMap<Location, BTreeSet<String>>,
     /// Whether any of those is a date or a time.
     pub has_local_time: bool,
-    /// The operands of `COLLATE`, of which their expressions keep no trace.
-    pub(super) collates: BTreeMap<Location, ledgerline_catalog::Collation>,
-    /// The collation of each output of a query, where it is not that of the output's type.
-    pub output_collations: Vec<Option<ledgerline_catalog::Collation>>,
     /// Whether a row is converted as only stored SQL may: to a named type that is not its table's ancestor.
     pub casts_unrelated_row: bool,
     /// The literals that were read as something other than a time or a name, and must stay as they are.

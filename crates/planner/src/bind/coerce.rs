@@ -41,6 +41,13 @@ impl Binder<'_> {
     /// Casts `expr` to `ty`, or returns `None` if there is no such cast. Literals and parameters of
     /// unknown type take the type.
     pub fn try_coerce(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Option<Expr>> {
+        let collation =
+            if expr.ty == Type::Unknown { expr.collation } else { self.collation_of(&expr) };
+        let converted = self.convert(expr, ty, how)?;
+        Ok(converted.map(|converted| converted.with_collation(collation)))
+    }
+
+    fn convert(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Option<Expr>> {
         if expr.ty == *ty || (*ty == Type::Record && matches!(expr.ty, Type::Composite(_))) {
             return Ok(Some(expr));
         }

@@ -1,27 +1,72 @@
-//! The collation that PostgreSQL gives each column of a view.
+//! The collation that PostgreSQL gives each expression, and the locale that follows from it.
 //!
-//! It changes no order here. But a dump may first create a view from its columns' types alone, and
-//! PostgreSQL then accepts the real query only if their collations are the same.
+//! In a database of `C.UTF-8`, `lower(name)` folds `É`, and `lower(name COLLATE "C")` does not. The binder
+//! notes a collation on each expression, and chooses the variant of `lower` for that of its arguments. The
+//! plan then holds the choice, so nothing that runs it needs to know of locales.
+//!
+//! A `COLLATE` in the same expression outweighs a column's collation, which outweighs the default.
 
-use ledgerline_catalog::{Catalog, Collation, Object, Relation};
+use ledgerline_catalog::{Collation, Object};
 use ledgerline_value::stack::with_stack;
-use ledgerline_value::{Category, Result, Type, state};
-use rustc_hash::{FxHashMap, FxHashSet};
+use ledgerline_value::{Builtin, Category, Locale, Result, SqlError, Type, state};
+use pg_query::NodeEnum;
 
-use super::{Binder, Found, Location};
-use crate::expr::{ColId, Expr, Kind};
-use crate::logical::{Branch, Logical};
+use super::{Binder, Found};
+use crate::expr::{Expr, Kind};
 
-#[derive(Clone, Copy)]
-struct Derived {
-    collation: Collation,
-    /// Whether it is from a `COLLATE` in the same expression, and so overrides a column's.
-    is_explicit: bool,
+/// An expression's collation, and where it comes from. The weakest is first. It is flat so that it fits
+/// in the byte that an [`Expr`] has to spare.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Derived {
+    Default,
+    /// The type `name` has the collation C.
+    OfName,
+    // A column or a domain was declared with these.
+    DeclaredC,
+    DeclaredPosix,
+    // The expression has a `COLLATE` with these.
+    ExplicitDefault,
+    ExplicitC,
+    ExplicitPosix,
 }
 
-fn implicit(collation: Option<Collation>) -> Option<Derived> {
-    let collation = collation.filter(|it| *it != Collation::Default)?;
-    Some(Derived { collation, is_explicit: false })
+impl Derived {
+    pub(super) fn declared(collation: Collation) -> Derived {
+        Derived::explicit(collation).implicit()
+    }
+
+    pub(super) fn explicit(collation: Collation) -> Derived {
+        match collation {
+            Collation::Default => Derived::ExplicitDefault,
+            Collation::C => Derived::ExplicitC,
+            Collation::Posix => Derived::ExplicitPosix,
+        }
+    }
+
+    /// Returns what is left of it when the value is read from a column.
+    fn implicit(self) -> Derived {
+        match self {
+            Derived::ExplicitDefault => Derived::Default,
+            Derived::ExplicitC => Derived::DeclaredC,
+            Derived::ExplicitPosix => Derived::DeclaredPosix,
+            implicit => implicit,
+        }
+    }
+
+    fn collation(self) -> Collation {
+        match self {
+            Derived::Default | Derived::ExplicitDefault => Collation::Default,
+            Derived::OfName | Derived::DeclaredC | Derived::ExplicitC => Collation::C,
+            Derived::DeclaredPosix | Derived::ExplicitPosix => Collation::Posix,
+        }
+    }
+}
+
+impl Expr {
+    /// Whether a record's field that holds its value has the letters of ASCII in any database.
+    pub(super) fn is_collated_c(&self) -> bool {
+        self.collation.is_some_and(|derived| derived.collation() != Collation::Default)
+    }
 }
 
 fn is_collatable(ty: &Type) -> bool {
@@ -29,10 +74,6 @@ fn is_collatable(ty: &Type) -> bool {
 }
 
 impl Binder<'_> {
-    pub(super) fn is_collated(&mut self, expr: &Expr) -> bool {
-        self.choices().is_some_and(|it| it.collates.contains_key(&expr.location))
-    }
-
     /// Binds a query with grouping sets. If its clauses match only without their `COLLATE`s, it is bound
     /// again without those. PostgreSQL rejects such a query, but stored SQL and its dumps may have one.
     pub(super) fn dropping_collates_if_needed<T>(
@@ -65,169 +106,111 @@ impl Binder<'_> {
         bound.or(Err(error))
     }
 
-    /// Call before an expression takes another location, since its `COLLATE` is found by that.
-    pub(super) fn keep_collate(&mut self, expr: &Expr, location: Location) {
-        if let Some(choices) = self.choices()
-            && let Some(&collation) = choices.collates.get(&expr.location)
-            && location >= 0
-            && is_collatable(&expr.ty)
-        {
-            choices.collates.insert(location, collation);
+    /// Notes the collation of `expr`, which has just been bound from `node`.
+    pub(super) fn collated(&self, mut expr: Expr, node: &NodeEnum) -> Expr {
+        // A literal has a collation only once it has a type.
+        if expr.ty == Type::Unknown {
+            return expr;
         }
-    }
-}
-
-struct Derivation<'a> {
-    catalog: &'a Catalog,
-    found: &'a Found,
-    columns: FxHashMap<ColId, Option<Collation>>,
-    /// The ids of the CTEs and subqueries that have been walked.
-    seen: FxHashSet<usize>,
-}
-
-/// Returns the collation of each output, or `None` where it is that of the output's type.
-pub(crate) fn of_outputs(
-    catalog: &Catalog,
-    found: &Found,
-    query: &Branch,
-    outputs: &[(String, Expr)],
-) -> Vec<Option<Collation>> {
-    let (columns, seen) = Default::default();
-    let mut derivation = Derivation { catalog, found, columns, seen };
-    // A view's columns come first, as the locations inside it are of another text.
-    for (view, ids) in &found.views {
-        derivation.define_all(ids.iter().copied(), view);
-    }
-    derivation.walk(&query.query);
-    let collation = |(id, (_, output)): (&ColId, &(String, Expr))| {
-        let usual = derivation.of_type(&output.ty).unwrap_or(Collation::Default);
-        derivation.columns.get(id)?.filter(|it| *it != usual)
-    };
-    query.columns.iter().zip(outputs).map(collation).collect()
-}
-
-impl Derivation<'_> {
-    fn column(&self, id: ColId) -> Option<Collation> {
-        self.columns.get(&id).copied().flatten().filter(|it| *it != Collation::Default)
-    }
-
-    fn of_type(&self, ty: &Type) -> Option<Collation> {
-        let of_name = (*ty.innermost() == Type::Name).then_some(Collation::C);
-        self.catalog.domain_collation(ty).or(of_name)
-    }
-
-    fn define(&mut self, id: ColId, collation: Option<Collation>) {
-        self.columns.entry(id).or_insert(collation);
-    }
-
-    fn define_all(&mut self, ids: impl Iterator<Item = Option<ColId>>, relation: &Relation) {
-        for (id, column) in ids.zip(&relation.columns) {
-            if let Some(id) = id {
-                self.define(id, column.collation.or(self.of_type(&column.ty)));
+        let derived = self.collation_of(&expr);
+        expr.collation = match node {
+            NodeEnum::ColumnRef(_) => derived.map(Derived::implicit),
+            NodeEnum::TypeCast(_) => {
+                self.env.catalog.domain_collation(&expr.ty).map(Derived::declared).or(derived)
             }
-        }
+            _ => derived,
+        };
+        expr
     }
 
-    fn compute<'e>(&mut self, id: ColId, values: impl IntoIterator<Item = &'e Expr>) {
-        let derived = self.strongest(values, None);
-        self.define(id, derived.map(|it| it.collation));
-    }
-
-    fn combine(&mut self, ids: &[ColId], branches: &[Branch]) {
-        for (at, id) in ids.iter().enumerate() {
-            self.define(*id, branches.iter().find_map(|it| self.column(*it.columns.get(at)?)));
-        }
-    }
-
-    fn walk(&mut self, node: &Logical) {
-        node.inputs().into_iter().for_each(|input| with_stack(|| self.walk(input)));
-        match node {
-            Logical::Scan(table) => {
-                self.define_all(table.columns.iter().copied().map(Some), &table.relation)
-            }
-            Logical::System { relation, columns } => {
-                self.define_all(columns.iter().copied().map(Some), relation)
-            }
-            Logical::Values { rows, columns } => {
-                for (at, id) in columns.iter().enumerate() {
-                    self.compute(*id, rows.iter().filter_map(|row| row.get(at)));
-                }
-            }
-            Logical::Cte { cte, columns } => {
-                if let Some(body) = cte.body.as_ref().filter(|_| self.seen.insert(cte.id)) {
-                    with_stack(|| self.walk(&body.query));
-                }
-                self.combine(columns, cte.body.as_slice());
-            }
-            Logical::Compute { exprs, .. }
-            | Logical::Aggregate { calls: exprs, .. }
-            | Logical::Window { calls: exprs, .. } => {
-                exprs.iter().for_each(|(id, value)| self.compute(*id, [value]));
-            }
-            Logical::Expand { calls, .. } => {
-                for call in calls {
-                    call.columns.iter().for_each(|id| self.compute(*id, [&call.call]));
-                }
-            }
-            Logical::Append { branches, columns } => self.combine(columns, branches),
-            Logical::Recursive { branches, columns, .. } => self.combine(columns, &branches[..]),
-            _ => {}
-        }
-    }
-
-    fn strongest<'e>(
-        &mut self,
+    /// Returns the collation of a column that holds the values of these expressions.
+    pub(super) fn column_collation<'e>(
+        &self,
         values: impl IntoIterator<Item = &'e Expr>,
-        operand: Option<Derived>,
     ) -> Option<Derived> {
-        let all = values.into_iter().filter_map(|it| with_stack(|| self.expr(it, operand)));
-        all.min_by_key(|it| !it.is_explicit)
+        self.strongest(values).map(Derived::implicit)
     }
 
-    /// `operand` is what the enclosing [`Kind::Let`] has derived.
-    fn expr(&mut self, expr: &Expr, operand: Option<Derived>) -> Option<Derived> {
+    /// Returns the collation that a table's or a view's column must declare to be like `output`.
+    pub(crate) fn collation_to_declare(&self, output: &Expr) -> Option<Collation> {
+        let collation = self.collation_of(output)?.collation();
+        (collation != self.collation_of_type(&output.ty).collation()).then_some(collation)
+    }
+
+    /// Returns the variant of a built-in for the collation of its arguments.
+    pub(super) fn in_locale_of<'e>(
+        &self,
+        function: &'static Builtin,
+        args: impl IntoIterator<Item = &'e Expr>,
+    ) -> &'static Builtin {
+        let locale = self.env.catalog.database().ctype;
+        if locale == Locale::C {
+            return function;
+        }
+        match self.strongest(args).map_or(Collation::Default, Derived::collation) {
+            Collation::Default => function.in_locale(locale),
+            Collation::C | Collation::Posix => function,
+        }
+    }
+
+    /// In PostgreSQL a routine's variables take the collation of its arguments. Here its body is bound
+    /// once for all calls, in the database's locale.
+    pub fn require_default_collation(&self, args: &[Expr]) -> Result<()> {
+        if self.env.catalog.database().ctype == Locale::C {
+            return Ok(());
+        }
+        let Some(derived @ (Derived::DeclaredC | Derived::DeclaredPosix)) =
+            self.column_collation(args)
+        else {
+            return Ok(());
+        };
+        let name = derived.collation().name();
+        Err(SqlError::unsupported(format_args!(
+            "passing text of collation \"{name}\" to a routine"
+        ))
+        .with_hint("Add COLLATE \"default\" to the argument."))
+    }
+
+    fn strongest<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Derived> {
+        values.into_iter().filter_map(|value| self.collation_of(value)).max()
+    }
+
+    /// Returns `None` for a type that has no collation.
+    pub(super) fn collation_of(&self, expr: &Expr) -> Option<Derived> {
         if !is_collatable(&expr.ty) {
             return None;
         }
-        if let Some(&collation) = self.found.choices.as_ref()?.collates.get(&expr.location) {
-            return Some(Derived { collation, is_explicit: true });
+        if expr.collation.is_some() {
+            return expr.collation;
         }
-        // A cast that changes no value has only replaced the call's type.
-        let declared = match &expr.kind {
-            Kind::Call(function) => &function.signature.returns,
-            Kind::System(function) => &function.signature.returns,
-            Kind::Routine(function) => &function.returns,
-            _ => &expr.ty,
+        let inputs = match (&expr.kind, &expr.args[..]) {
+            (Kind::Field(at), [row]) => {
+                let declared = self.field_collation(&row.ty, *at);
+                return declared.or_else(|| Some(self.collation_of_type(&expr.ty)));
+            }
+            (Kind::Let, [_, body]) => std::slice::from_ref(body),
+            (Kind::Aggregate(call), args) => &args[..call.arguments.min(args.len())],
+            (Kind::Window(call), args) => &args[..call.arguments.min(args.len())],
+            (_, args) => args,
         };
-        let of_type = implicit(self.of_type(&expr.ty).or(self.of_type(declared)));
-        let derived = match (&expr.kind, &expr.args[..]) {
-            (Kind::Column(id), _) => implicit(self.column(*id)),
-            (Kind::Operand, _) => operand,
-            (Kind::Let, [value, body]) => {
-                let value = self.strongest([value], operand);
-                self.strongest([body], value)
-            }
-            (Kind::Subquery(query), _) => {
-                if self.seen.insert(query.id) {
-                    self.walk(&query.body.query);
-                }
-                implicit(query.body.columns.first().and_then(|id| self.column(*id)))
-            }
-            (Kind::Field(at), [row]) => implicit(self.of_field(&row.ty, *at)),
-            (Kind::Aggregate(call), args) => {
-                self.strongest(args.iter().take(call.arguments), operand)
-            }
-            (Kind::Window(call), args) => self.strongest(args.iter().take(call.arguments), operand),
-            (_, args) => self.strongest(args, operand),
-        };
-        derived.or(of_type)
+        with_stack(|| self.strongest(inputs)).or_else(|| Some(self.collation_of_type(&expr.ty)))
     }
 
-    fn of_field(&self, row: &Type, at: usize) -> Option<Collation> {
+    fn collation_of_type(&self, ty: &Type) -> Derived {
+        match self.env.catalog.domain_collation(ty) {
+            Some(collation) => Derived::declared(collation),
+            None if *ty.innermost() == Type::Name => Derived::OfName,
+            None => Derived::Default,
+        }
+    }
+
+    /// Returns the collation of a row type's field, unless that is left to the field's type.
+    pub(super) fn field_collation(&self, row: &Type, at: usize) -> Option<Derived> {
         let Type::Composite(row) = row.base() else { return None };
-        let Object::Relation(relation) = self.catalog.type_definition(row.oid)? else {
-            return None;
+        let field = row.fields.get(at)?;
+        let Some(Object::Relation(relation)) = self.env.catalog.type_definition(row.oid) else {
+            return (field.is_collated_c && field.ty != Type::Name).then_some(Derived::DeclaredC);
         };
-        relation.columns[relation.column_id(&row.fields.get(at)?.name)?].collation
+        relation.columns[relation.column_id(&field.name)?].collation.map(Derived::declared)
     }
 }

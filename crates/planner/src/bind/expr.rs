@@ -26,6 +26,7 @@ pub(super) fn row_of(values: Vec<Expr>) -> Expr {
         ty: if value.ty == Type::Unknown { Type::Text } else { value.ty.clone() },
         typmod: value.typmod,
         column: None,
+        is_collated_c: value.is_collated_c(),
     });
     let fields: std::sync::Arc<[Field]> = fields.collect();
     Expr::new(Kind::Row(fields.clone()), values, Type::record_of(fields))
@@ -79,8 +80,7 @@ impl Binder<'_> {
         }
         let expr = bound.map_err(|error| error.at(location))?;
         self.rely_on(|it| it.add_type(&expr.ty));
-        self.keep_collate(&expr, location);
-        Ok(expr.at(location))
+        Ok(self.collated(expr, node).at(location))
     }
 
     pub(super) fn exprs(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {
@@ -495,7 +495,7 @@ impl Binder<'_> {
         Ok(Binder::fit(self.coerce(call, &ty, Coercion::Explicit)?, function.typmod, true))
     }
 
-    /// Binds a `COLLATE` clause. It changes no order, since text always sorts by its bytes.
+    /// Binds a `COLLATE` clause. It may change the letters, but text always sorts by its bytes.
     fn collate(&mut self, clause: &CollateClause) -> Result<Expr> {
         let arg = self.operand(&clause.arg)?;
         let ty = arg.ty.innermost();
@@ -505,9 +505,7 @@ impl Binder<'_> {
         self.dropped_collate = true;
         let collation =
             ledgerline_catalog::Collation::named(&strings(&clause.collname), &Type::Text)?;
-        if let Some(choices) = self.choices().filter(|_| arg.location >= 0) {
-            choices.collates.extend(collation.map(|it| (arg.location, it)));
-        }
+        let arg = arg.with_collation(collation.map(super::collations::Derived::explicit));
         // A grouping set may have `a` and not `a COLLATE "C"`, so there the two must differ.
         let is_of_sets = self.levels.last().is_some_and(|level| level.keeps_casts)
             || self.is_read_from_sets(&arg);

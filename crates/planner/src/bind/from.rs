@@ -9,6 +9,7 @@ use pg_query::protobuf::{Alias, JoinExpr, JoinType, Node, RangeFunction, RangeVa
 
 use super::choices::Meaning;
 use super::coerce::uncast;
+use super::collations::Derived;
 use super::limits::check_width;
 use super::select::LockRequest;
 use super::{Binder, ExprContext, Item, Query, each, inner, malformed, naming, required, strings};
@@ -58,7 +59,8 @@ pub(super) fn check_names(earlier: &[Item], later: &[Item]) -> Result<()> {
 /// Returns an item for a relation whose columns, by position, have these ids.
 pub(super) fn item_of(relation: &Relation, name: &str, ids: &[ColId]) -> Item {
     let column = |(at, column): (usize, &ledgerline_catalog::Column)| {
-        (column.name.clone(), Expr::column(ids[at], column.ty.clone()).with_typmod(column.typmod))
+        let value = Expr::column(ids[at], column.ty.clone()).with_typmod(column.typmod);
+        (column.name.clone(), value.with_collation(column.collation.map(Derived::declared)))
     };
     Item {
         row_type: Some(relation.row_type()),
@@ -334,11 +336,17 @@ impl Binder<'_> {
             let scalar = [Field::new(name, call.ty.clone())];
             let mut columns = Vec::new();
             for Field { name, ty, typmod, .. } in fields.as_deref().unwrap_or(&scalar) {
+                let collation = match fields {
+                    Some(_) => self.field_collation(&call.ty, columns.len()),
+                    None => self.column_collation([&call]),
+                };
                 columns.push(self.new_column(name));
                 self.note_field(&call.ty, name, columns.last().copied().filter(|_| !is_renamed));
                 item.columns.push((
                     name.clone(),
-                    Expr::column(columns[columns.len() - 1], ty.clone()).with_typmod(*typmod),
+                    Expr::column(columns[columns.len() - 1], ty.clone())
+                        .with_typmod(*typmod)
+                        .with_collation(collation),
                 ));
             }
             calls.push(SetCall { call, columns, fields, on_demand: false });
@@ -374,11 +382,16 @@ impl Binder<'_> {
             (false, true) => Ok(()),
             (true, false) => {
                 let fields = each!(definitions, ColumnDef).map(|column| {
+                    if column.coll_clause.is_some()
+                        && self.env.catalog.database().ctype != ledgerline_value::Locale::C
+                    {
+                        return Err(SqlError::unsupported("COLLATE in a column definition list"));
+                    }
                     let (ty, typmod) =
                         self.env.catalog.resolve_type(&self.path, required(&column.type_name)?)?;
                     self.found.resolved.push(ty.oid());
                     self.rely_on(|it| it.add_type(&ty));
-                    Ok(Field { name: column.colname.clone(), ty, typmod, column: None })
+                    Ok(Field { typmod, ..Field::new(&column.colname, ty) })
                 });
                 let fields: std::sync::Arc<[Field]> = fields.collect::<Result<_>>()?;
                 call.ty = Type::record_of(fields.clone());

@@ -69,7 +69,8 @@ impl Binder<'_> {
                 "cannot compare records whose columns differ in type or number"
             );
         }
-        Ok((chosen.target, self.coerce_all(args, &chosen.args)?, chosen.returns))
+        let args = self.coerce_all(args, &chosen.args)?;
+        Ok((self.in_locale_of(chosen.target, &args), args, chosen.returns))
     }
 
     pub(super) fn operator(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
@@ -326,8 +327,8 @@ impl Binder<'_> {
             None if array.ty == Type::Unknown => Type::Unknown,
             None => bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"),
         };
-        let (operator, mut args, ty) =
-            self.resolve_operator(name, vec![left, Expr::null(element.clone())])?;
+        let item = Expr::null(element.clone()).with_collation(array.collation);
+        let (operator, mut args, ty) = self.resolve_operator(name, vec![left, item])?;
         if ty != Type::Bool {
             bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }

@@ -126,6 +126,7 @@ impl Item {
             ty: expr.ty.clone(),
             typmod: expr.typmod,
             column: None,
+            is_collated_c: expr.is_collated_c(),
         };
         let anonymous = || Type::record_of(self.columns.iter().map(field).collect::<Vec<_>>());
         let ty = self.row_type.clone().unwrap_or_else(anonymous);

@@ -392,9 +392,7 @@ impl Binder<'_> {
             _ => "?column?".to_owned(),
         };
         let id = self.new_column(&name);
-        // Readers that differ only in `COLLATE` share the column, so that stays with their references.
-        let location = if self.is_collated(expr) { -1 } else { expr.location };
-        computed.push((id, expr.clone().at(location)));
+        computed.push((id, expr.clone()));
         id
     }
 
@@ -633,11 +631,10 @@ impl Binder<'_> {
         let mut computed = Vec::new();
         let mut columns = Vec::new();
         for (name, expr) in &mut outputs {
-            // A view's column that has its own collation must be told from its source.
-            let is_collated = self.is_collated(expr);
+            expr.collation = self.column_collation([&*expr]);
             let id = expr
                 .as_column()
-                .filter(|id| made.contains(*id) && !is_collated)
+                .filter(|id| made.contains(*id))
                 .unwrap_or_else(|| self.new_column(name));
             let value = std::mem::replace(expr, expr.stored_in(id));
             computed.extend((value.as_column() != Some(id)).then_some((id, value)));

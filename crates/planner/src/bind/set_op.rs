@@ -28,6 +28,7 @@ impl Binder<'_> {
         }
         let mut outputs = Vec::new();
         for at in 0..width {
+            let collation = self.column_collation(rows.iter().map(|row| &row[at]));
             let (column, ty, typmod) =
                 self.unify("VALUES", rows.iter().map(|row| row[at].clone()).collect())?;
             for (row, value) in rows.iter_mut().zip(column) {
@@ -35,7 +36,7 @@ impl Binder<'_> {
             }
             let name = format!("column{}", at + 1);
             let column = Expr::column(self.new_column(&name), ty).with_typmod(typmod);
-            outputs.push((name, column));
+            outputs.push((name, column.with_collation(collation)));
         }
         Ok(Query { logical: Logical::Values { rows, columns: ids(&outputs) }, outputs })
     }
@@ -71,8 +72,8 @@ impl Binder<'_> {
             let (mut both, ty, typmod) = self.unify(operation, vec![a.clone(), b.clone()])?;
             *b = both.remove(1);
             *a = both.remove(0);
-            outputs
-                .push((name.clone(), Expr::column(self.new_column(name), ty).with_typmod(typmod)));
+            let column = Expr::column(self.new_column(name), ty).with_typmod(typmod);
+            outputs.push((name.clone(), column.with_collation(self.column_collation([&*a, &*b]))));
         }
         Ok(([self.branch(left)?.0, self.branch(right)?.0], outputs))
     }

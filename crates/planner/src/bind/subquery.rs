@@ -24,6 +24,10 @@ impl Binder<'_> {
         let names = std::mem::take(&mut self.subquery_names);
         let mut query = self.subquery(link)?;
         self.subquery_names = names;
+        for (_, output) in &mut query.outputs {
+            output.collation = self.column_collation([&*output]);
+        }
+        let collation = query.outputs.first().and_then(|(_, output)| output.collation);
         let mut left = Vec::new();
         let mut typmod = ledgerline_value::NO_TYPMOD;
         // The kind of subquery decides the test, the result's type and how many columns are
@@ -71,7 +75,10 @@ impl Binder<'_> {
             }
             _ => return Err(malformed()),
         };
-        Ok(self.as_expr(query, test, left, ty, start)?.with_typmod(typmod))
+        Ok(self
+            .as_expr(query, test, left, ty, start)?
+            .with_typmod(typmod)
+            .with_collation(collation))
     }
 
     /// Returns a subquery's one row, as a record.

@@ -26,6 +26,7 @@ use ledgerline_value::{
 };
 pub(crate) use simplify::{cannot_fail, demanded_of, simplified};
 
+use crate::bind::collations::Derived;
 use crate::logical::{Subquery, WindowCall};
 use crate::plan::Subplan;
 
@@ -45,11 +46,13 @@ pub struct Expr {
     /// Whether it is a call that may write, as the plan makes it just once for each row that should
     /// have it (`plan/fence.rs`). A rewritten expression is not.
     pub is_fenced: bool,
+    /// Its collation, once the binder has derived it. Only the binder reads it.
+    pub(crate) collation: Option<Derived>,
     /// The levels of the tree that it heads, those of its subqueries' operators included.
     depth: u16,
     /// The number of nodes, which is what a copy of the expression takes. A subquery is shared, and
-    /// counts as one.
-    size: u32,
+    /// counts as one. Three bytes hold more than a statement may have, and keep the struct small.
+    size: [u8; 3],
 }
 
 #[derive(Clone)]
@@ -149,7 +152,8 @@ impl Expr {
         };
         let depth = args.iter().map(Expr::depth).fold(within, usize::max) + 1;
         let depth = u16::try_from(depth).unwrap_or(u16::MAX);
-        let size = args.iter().fold(1u32, |size, arg| size.saturating_add(arg.size));
+        let nodes = 1 + args.iter().map(Expr::size).sum::<usize>();
+        let [size @ .., _] = (nodes.min(0xff_ffff) as u32).to_le_bytes();
         Expr {
             kind,
             args,
@@ -158,6 +162,7 @@ impl Expr {
             location: -1,
             waits,
             is_fenced: false,
+            collation: None,
             depth,
             size,
         }
@@ -192,6 +197,10 @@ impl Expr {
         Expr { location, ..self }
     }
 
+    pub(crate) fn with_collation(self, collation: Option<Derived>) -> Expr {
+        Expr { collation, ..self }
+    }
+
     pub fn fenced(self, is_fenced: bool) -> Expr {
         Expr { is_fenced, ..self }
     }
@@ -221,9 +230,10 @@ impl Expr {
         self.with_kind(Kind::Column(id), Vec::new())
     }
 
-    /// Returns another expression of the same type and location.
+    /// Returns another expression of the same type, collation and location.
     pub(crate) fn with_kind(&self, kind: Kind, args: Vec<Expr>) -> Expr {
-        Expr::new(kind, args, self.ty.clone()).with_typmod(self.typmod).at(self.location)
+        let Expr { typmod, location, collation, .. } = *self;
+        Expr { typmod, location, collation, ..Expr::new(kind, args, self.ty.clone()) }
     }
 
     pub fn as_column(&self) -> Option<ColId> {
@@ -249,7 +259,8 @@ impl Expr {
     }
 
     pub fn size(&self) -> usize {
-        self.size as usize
+        let [low, middle, high] = self.size;
+        u32::from_le_bytes([low, middle, high, 0]) as usize
     }
 
     pub fn depth(&self) -> usize {
@@ -276,7 +287,8 @@ impl Expr {
         replace: &mut impl FnMut(&Expr) -> Result<Option<Expr>, E>,
     ) -> Result<Expr, E> {
         if let Some(replaced) = replace(self)? {
-            return Ok(replaced);
+            let collation = self.collation.or(replaced.collation);
+            return Ok(replaced.with_collation(collation));
         }
         let args = ledgerline_value::stack::with_stack(|| {
             self.args.iter().map(|arg| arg.rewrite(replace)).collect::<Result<_, E>>()

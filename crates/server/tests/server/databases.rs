@@ -331,3 +331,48 @@ async fn a_drop_that_a_failover_took_back_makes_no_error_fatal() {
     assert_eq!(ask(&session, "SELECT 1 / 0").await, "22012");
     assert_eq!(ask(&session, "SELECT count(*) FROM t").await, "0");
 }
+
+#[tokio::test]
+async fn a_locale_or_a_collation_is_honoured_or_refused() {
+    let node = Node::writer();
+    let admin = enter(&node, "postgres").await;
+    for (options, answer) in [
+        ("LC_CTYPE 'en_US.UTF-8'", "0A000"),
+        ("LC_COLLATE 'de_DE'", "0A000"),
+        ("LOCALE 'pg_c_utf8'", "0A000"),
+        ("LOCALE_PROVIDER icu", "0A000"),
+        ("TEMPLATE template0 LOCALE_PROVIDER builtin LOCALE 'C.UTF-8'", "0A000"),
+        ("TEMPLATE template0 LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'", "0A000"),
+        ("LOCALE 'C.UTF-8'", "22023"),
+        ("TEMPLATE template0 LC_COLLATE 'POSIX' LOCALE 'C.utf8'", ""),
+    ] {
+        assert_eq!(ask(&admin, &format!("CREATE DATABASE d {options}")).await, answer, "{options}");
+    }
+    assert_eq!(ask(&admin, "CREATE DATABASE e TEMPLATE d LC_CTYPE 'C'").await, "22023");
+    let client = enter(&node, "d").await;
+    run(
+        &client,
+        r#"CREATE TABLE t (c text COLLATE "C") PARTITION BY LIST (lower(c)); CREATE TABLE other (c text);
+           CREATE TYPE pair AS (c text); CREATE PROCEDURE p(text) LANGUAGE sql AS 'SELECT 1';
+           CREATE FUNCTION f(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)'"#,
+    )
+    .await;
+    for (sql, answer) in [
+        ("SHOW lc_collate", "C"),
+        ("SHOW lc_ctype", "C.UTF-8"),
+        ("SELECT lower('É')", "é"),
+        (r#"SELECT lower('É' COLLATE "C.utf8")"#, "0A000"),
+        ("SELECT f(c) FROM t", "0A000"),
+        (r#"SELECT f(c COLLATE "default") FROM (SELECT 'É' COLLATE "C" AS c) s"#, "é"),
+        (r#"CALL p('É' COLLATE "C")"#, "0A000"),
+        ("DO 'DECLARE v t.c%TYPE; BEGIN END'", "0A000"),
+        (r#"SELECT * FROM json_to_record('{}') AS r (c text COLLATE "C")"#, "0A000"),
+        (r#"ALTER TYPE pair ALTER ATTRIBUTE c TYPE text COLLATE "C""#, "0A000"),
+        ("ALTER TABLE t ATTACH PARTITION other DEFAULT", "42P21"),
+        (r"SELECT 'e' || chr(769) ~ 'e\M'", "0A000"),
+        (r"SELECT 'émile' ~ '^\w{1,255}$'", "t"),
+    ] {
+        assert_eq!(ask(&client, sql).await, answer, "{sql}");
+    }
+    assert_eq!(ask(&admin, "SELECT lower('É')").await, "É");
+}

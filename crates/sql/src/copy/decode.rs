@@ -446,7 +446,7 @@ mod tests {
             rows in prop::collection::vec([prop::option::of("[aN.,\"\\\\\t\r\né]{0,5}"), prop::option::of("[\\\\.\"]{0,2}")], 0..6),
             piece in 1..9usize,
         ) {
-            let column = ResultColumn { name: String::new(), ty: Type::Text, typmod: -1, origin: (0, 0) };
+            let column = ResultColumn { name: String::new(), ty: Type::Text, typmod: -1, origin: (0, 0), collation: None };
             let mut encoder = Encoder::new(Options::new(format, 2));
             let mut data = Vec::new();
             if format == Format::Binary {

@@ -105,7 +105,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "pg_database",
             "oid oid, datname name, datdba oid, encoding int4=6, datlocprovider char=c, \
              datistemplate bool, datallowconn bool, datconnlimit int4, datfrozenxid xid=0, \
-             datminmxid xid=0, dattablespace oid=1663, datcollate text=C, datctype text=C, \
+             datminmxid xid=0, dattablespace oid=1663, datcollate text, datctype text, \
              daticulocale text=null, datcollversion text=null, datacl _aclitem",
             |cx| {
                 let rows = cx.catalog.databases().map(|it| {
@@ -116,6 +116,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                         it.is_template,
                         !it.refuses_connections,
                         shown_limit(it.connection_limit),
+                        it.collate.name(),
+                        it.ctype.name(),
                         acl(&cx.catalog, &**it)
                     ]
                 });

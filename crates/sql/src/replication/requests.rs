@@ -122,7 +122,7 @@ impl Session {
     fn send_row(&self, names: [&str; 4], row: &[Value], out: &mut impl Output) -> Result<()> {
         let column = |(name, value): (&str, &Value)| {
             let ty = if matches!(value, Value::Int(_)) { Type::Int4 } else { Type::Text };
-            ResultColumn { name: name.into(), ty, typmod: -1, origin: (0, 0) }
+            ResultColumn { name: name.into(), ty, typmod: -1, origin: (0, 0), collation: None }
         };
         let columns: Vec<_> = names.into_iter().zip(row).map(column).collect();
         out.describe(&columns, &Formats::default());

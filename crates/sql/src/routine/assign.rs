@@ -82,6 +82,7 @@ pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Val
         ty: column.ty.clone(),
         typmod: column.typmod,
         column: None,
+        is_collated_c: column.collation.is_some_and(ledgerline_catalog::Collation::is_c),
     };
     Value::record(columns.iter().map(field).collect(), values).bounded()
 }

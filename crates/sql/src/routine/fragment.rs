@@ -431,7 +431,9 @@ impl Variant {
     fn fits(&self, cx: &Context, frame: &[Value]) -> bool {
         let same = |(slot, ty): &(Slot, Type)| match (ty, &frame[*slot]) {
             (Type::Composite(shape), Value::Record(record)) => {
+                let mut pairs = shape.fields.iter().zip(&*record.fields);
                 same_fields(&shape.fields, &record.fields)
+                    && pairs.all(|(old, new)| old.is_collated_c == new.is_collated_c)
             }
             (ty, value) => *ty == Type::Record && value.is_null(),
         };

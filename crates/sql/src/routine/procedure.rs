@@ -75,6 +75,7 @@ impl ProcedureCall {
         let given: Vec<(Option<&str>, &Node)> = call.args.iter().map(split_name).collect();
         let exprs = given.iter().map(|(_, node)| binder.call_argument(node));
         let exprs = exprs.collect::<Result<Vec<_>>>()?;
+        binder.require_default_collation(&exprs)?;
         let types: Vec<_> = exprs.iter().map(|expr| expr.ty.clone()).collect();
         let (procedure, order) =
             choose(cx, &call.funcname, &given, &types).map_err(|error| error.at(call.location))?;

@@ -364,7 +364,7 @@ impl Frame<'_> {
         if let Form::Scalar(scalar) = &variant.form {
             let name = String::new();
             let ty = scalar.ty.clone();
-            let columns = [ResultColumn { name, ty, typmod: -1, origin: (0, 0) }];
+            let columns = [ResultColumn { name, ty, typmod: -1, origin: (0, 0), collation: None }];
             self.check_shape(cx, &columns)?;
             let value = scalar.eval(cx, &self.values).await?;
             return self.item(cx, &columns, vec![value]);

@@ -316,6 +316,8 @@ impl Context {
             "transaction_isolation" => session.modes.isolation,
             "transaction_read_only" => on_off(session.modes.read_only || self.is_standby()),
             "transaction_deferrable" => on_off(session.modes.deferrable),
+            "lc_collate" => self.catalog.database().collate.name(),
+            "lc_ctype" => self.catalog.database().ctype.name(),
             "in_hot_standby" => on_off(self.is_standby()),
             "is_superuser" => {
                 on_off(self.catalog.is_superuser(settings.role.unwrap_or(settings.session_role)))

@@ -7,6 +7,7 @@ mod args;
 mod array;
 mod bits;
 mod bytes;
+mod case;
 mod compare;
 mod crypto;
 mod decimal;
@@ -51,7 +52,9 @@ pub use partition_hash::PartitionHash;
 pub(crate) use registry::Registry;
 pub use send::send;
 
-use crate::{Aggregate, Cast, Coercion, Context, Field, Resolved, Result, Signature, Type, Value};
+use crate::{
+    Aggregate, Cast, Coercion, Context, Field, Locale, Resolved, Result, Signature, Type, Value,
+};
 
 /// A longer list is sorted before it is searched again and again, since a call cannot be cancelled.
 const MAX_SCANNED: usize = 32;
@@ -105,6 +108,19 @@ pub struct Builtin {
 }
 
 impl Builtin {
+    /// Returns its variant for a locale, which is itself unless it depends on what the letters are.
+    /// [`functions`] and [`operators`] list those of the locale C.
+    pub fn in_locale(&'static self, locale: Locale) -> &'static Builtin {
+        let variants = match locale {
+            Locale::C => return self,
+            Locale::CUtf8 => C_UTF8_REGISTRY.get(self.name),
+        };
+        variants
+            .iter()
+            .find(|variant| variant.signature.params == self.signature.params)
+            .unwrap_or(self)
+    }
+
     /// Returns the volatility of a call with arguments of these types.
     pub fn volatility_with<'a>(&self, args: impl Iterator<Item = &'a Type>) -> Volatility {
         if !self.casts_to_text {
@@ -174,6 +190,34 @@ impl Comparison {
     }
 }
 
+/// A locale as a type, so that each variant of a built-in is a plain function.
+trait InLocale {
+    const LOCALE: Locale;
+}
+
+struct C;
+struct CUtf8;
+
+impl InLocale for C {
+    const LOCALE: Locale = Locale::C;
+}
+
+impl InLocale for CUtf8 {
+    const LOCALE: Locale = Locale::CUtf8;
+}
+
+/// Registers the built-ins that depend on the locale.
+fn in_locale<L: InLocale>(registry: &mut Registry) {
+    case::register::<L>(registry);
+    pattern::register_in::<L>(registry);
+}
+
+static C_UTF8_REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+    let mut registry = Registry::default();
+    in_locale::<CUtf8>(&mut registry);
+    registry
+});
+
 static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
     let mut registry = Registry::default();
     for register in [
@@ -186,6 +230,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         crypto::register,
         format::register,
         pattern::register,
+        in_locale::<C>,
         time::register,
         time_fields::register,
         time_format::register,

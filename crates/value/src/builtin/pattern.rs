@@ -3,28 +3,21 @@
 use std::rc::Rc;
 
 use super::array::collect;
-use super::regex::{Flags, Match, Regex, compile};
-use super::{Args, Registry, rows};
+use super::regex::{Flags, Match, Regex, compile_for};
+use super::{Args, InLocale, Registry, rows};
 use crate::interrupt::checkpoint;
 use crate::value::check_size;
-use crate::{Result, Value, bail, error};
+use crate::{Locale, Result, Value, bail, error};
 
 /// A match may take as many steps as the product of the two lengths.
 const MAX_LIKE_STEPS: usize = 4 * crate::MAX_VALUE_BYTES;
 const LIKE_STEPS_PER_CHECKPOINT: usize = 4096;
 
 pub(super) fn register(r: &mut Registry) {
-    // Register the operators for `LIKE`, `ILIKE` and regular expressions.
     for ty in ["text", "name", "bpchar"] {
         let operands = format!("({ty}, text) bool");
-        r.scalar(format!("~~{operands}"), |_, a| Ok(like(a, false)?.into()));
-        r.scalar(format!("!~~{operands}"), |_, a| Ok((!like(a, false)?).into()));
-        r.scalar(format!("~~*{operands}"), |_, a| Ok(like(a, true)?.into()));
-        r.scalar(format!("!~~*{operands}"), |_, a| Ok((!like(a, true)?).into()));
-        r.scalar(format!("~{operands}"), |_, a| Ok(is_match(a, "")?.into()));
-        r.scalar(format!("!~{operands}"), |_, a| Ok((!is_match(a, "")?).into()));
-        r.scalar(format!("~*{operands}"), |_, a| Ok(is_match(a, "i")?.into()));
-        r.scalar(format!("!~*{operands}"), |_, a| Ok((!is_match(a, "i")?).into()));
+        r.scalar(format!("~~{operands}"), |_, a| Ok(like(a.str(0)?, a.str(1)?, false)?.into()));
+        r.scalar(format!("!~~{operands}"), |_, a| Ok((!like(a.str(0)?, a.str(1)?, false)?).into()));
     }
     // Register the functions to which the parser turns `ESCAPE` and `SIMILAR TO`.
     r.scalar("like_escape(text, text) text", |_, a| {
@@ -34,42 +27,67 @@ pub(super) fn register(r: &mut Registry) {
         similar_to_regex(a.str(0)?, escape_char(a.optional_str(1).unwrap_or("\\"))?)
             .map(Value::from)
     });
+}
+
+pub(super) fn register_in<L: InLocale>(r: &mut Registry) {
+    // Register the operators for `ILIKE` and regular expressions.
+    for ty in ["text", "name", "bpchar"] {
+        let operands = format!("({ty}, text) bool");
+        r.scalar(format!("~~*{operands}"), |_, a| Ok(ilike(a, L::LOCALE)?.into()));
+        r.scalar(format!("!~~*{operands}"), |_, a| Ok((!ilike(a, L::LOCALE)?).into()));
+        r.scalar(format!("~{operands}"), |_, a| Ok(is_match(a, "", L::LOCALE)?.into()));
+        r.scalar(format!("!~{operands}"), |_, a| Ok((!is_match(a, "", L::LOCALE)?).into()));
+        r.scalar(format!("~*{operands}"), |_, a| Ok(is_match(a, "i", L::LOCALE)?.into()));
+        r.scalar(format!("!~*{operands}"), |_, a| Ok((!is_match(a, "i", L::LOCALE)?).into()));
+    }
 
     // Register the functions that take a pattern.
-    r.scalar("substring(text, text) text", |_, a| first_group(a.str(0)?, a.str(1)?));
+    r.scalar("substring(text, text) text", |_, a| first_group(L::LOCALE, a.str(0)?, a.str(1)?));
     r.scalar("substring(text, text, text) text", |_, a| {
-        first_group(a.str(0)?, &similar_to_regex(a.str(1)?, escape_char(a.str(2)?)?)?)
+        first_group(L::LOCALE, a.str(0)?, &similar_to_regex(a.str(1)?, escape_char(a.str(2)?)?)?)
     });
-    r.scalar("regexp_like(text, text, text?) bool", |_, a| Ok(once(a)?.is_match(a.str(0)?).into()));
+    r.scalar("regexp_like(text, text, text?) bool", |_, a| {
+        Ok(once(a, L::LOCALE)?.is_match(a.str(0)?).into())
+    });
     r.scalar("regexp_substr(text, text) text", |_, a| {
-        let found = once(a)?.matches(a.str(0)?, false).next().transpose()?;
+        let found = once(a, L::LOCALE)?.matches(a.str(0)?, false).next().transpose()?;
         Ok(found.map(|found| found.groups[0]).into())
     });
     r.scalar("regexp_count(text, text) int4", |_, a| {
-        once(a)?
+        once(a, L::LOCALE)?
             .matches(a.str(0)?, false)
             .map(|found| found.map(|_| 1))
             .sum::<Result<_>>()
             .map(Value::Int)
     });
     r.scalar("regexp_match(text, text, text?) text[]", |_, a| {
-        Ok(once(a)?.matches(a.str(0)?, true).next().transpose()?.map(groups).into())
+        Ok(once(a, L::LOCALE)?.matches(a.str(0)?, true).next().transpose()?.map(groups).into())
     });
     r.set("regexp_matches(text, text, text?) text[]", |_, a| {
-        let (regex, limit) = repeated(a, 2)?;
+        let (regex, limit) = repeated(a, 2, L::LOCALE)?;
         collect_all(regex.matches(a.str(0)?, true).take(limit).map(|found| found.map(groups)))
             .map(rows)
     });
-    r.scalar("regexp_replace(text, text, text, text?) text", |_, a| replace(a));
-    r.scalar("regexp_split_to_array(text, text, text?) text[]", |_, a| split(a).map(Value::array));
-    r.set("regexp_split_to_table(text, text, text?) text", |_, a| split(a).map(rows));
+    r.scalar("regexp_replace(text, text, text, text?) text", |_, a| replace(a, L::LOCALE));
+    r.scalar("regexp_split_to_array(text, text, text?) text[]", |_, a| {
+        split(a, L::LOCALE).map(Value::array)
+    });
+    r.set("regexp_split_to_table(text, text, text?) text", |_, a| split(a, L::LOCALE).map(rows));
+}
+
+fn ilike(args: &[Value], locale: Locale) -> Result<bool> {
+    let (text, pattern) = (args.str(0)?, args.str(1)?);
+    if locale == Locale::C || text.is_ascii() && pattern.is_ascii() {
+        return like(text, pattern, true);
+    }
+    like(&locale.lowercase(text), &locale.lowercase(pattern), false)
 }
 
 /// Matches text against a `LIKE` pattern. On a mismatch only the latest `%` need take more, so this
 /// neither recurses nor allocates.
-fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
-    let mut text = args.str(0)?.chars();
-    let mut pattern = args.str(1)?.chars();
+fn like(text: &str, pattern: &str, ignore_ascii_case: bool) -> Result<bool> {
+    let mut text = text.chars();
+    let mut pattern = pattern.chars();
     let mut retry = None;
     for steps in 1..=MAX_LIKE_STEPS {
         if steps % LIKE_STEPS_PER_CHECKPOINT == 0 {
@@ -92,7 +110,7 @@ fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
                 })?;
                 wanted == '_'
                     || literal == found
-                    || (ignore_case && literal.eq_ignore_ascii_case(&found))
+                    || (ignore_ascii_case && literal.eq_ignore_ascii_case(&found))
             }
             None if text.as_str().is_empty() => return Ok(true),
             None => false,
@@ -100,7 +118,8 @@ fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
         if !matched {
             let Some((from, after_percent)) = &mut retry else { return Ok(false) };
             from.next();
-            *from = skip_to_candidate(from.as_str(), after_percent.as_str(), ignore_case).chars();
+            *from =
+                skip_to_candidate(from.as_str(), after_percent.as_str(), ignore_ascii_case).chars();
             text = from.clone();
             pattern = after_percent.clone();
         }
@@ -180,22 +199,23 @@ fn similar_to_regex(pattern: &str, escape: Option<char>) -> Result<String> {
     Ok(out + ")$")
 }
 
-fn is_match(args: &[Value], flags: &str) -> Result<bool> {
-    Ok(compile(args.str(1)?, Flags::parse(flags)?)?.is_match(args.str(0)?))
+fn is_match(args: &[Value], flags: &str, locale: Locale) -> Result<bool> {
+    Ok(compile_for(args.str(0)?, args.str(1)?, Flags::parse(locale, flags)?)?
+        .is_match(args.str(0)?))
 }
 
 /// Returns the second argument compiled, and how many matches the flags ask for.
-fn repeated(args: &[Value], flags_at: usize) -> Result<(Rc<Regex>, usize)> {
-    let flags = Flags::parse(args.optional_str(flags_at).unwrap_or(""))?;
-    Ok((compile(args.str(1)?, flags)?, if flags.global { usize::MAX } else { 1 }))
+fn repeated(args: &[Value], flags_at: usize, locale: Locale) -> Result<(Rc<Regex>, usize)> {
+    let flags = Flags::parse(locale, args.optional_str(flags_at).unwrap_or(""))?;
+    Ok((compile_for(args.str(0)?, args.str(1)?, flags)?, if flags.global { usize::MAX } else { 1 }))
 }
 
-fn once(args: &[Value]) -> Result<Rc<Regex>> {
-    let flags = Flags::parse(args.optional_str(2).unwrap_or(""))?;
+fn once(args: &[Value], locale: Locale) -> Result<Rc<Regex>> {
+    let flags = Flags::parse(locale, args.optional_str(2).unwrap_or(""))?;
     if flags.global {
         bail!(INVALID_PARAMETER_VALUE, "this function does not support the \"global\" option");
     }
-    compile(args.str(1)?, flags)
+    compile_for(args.str(0)?, args.str(1)?, flags)
 }
 
 /// Returns the groups, or the whole match if there are none.
@@ -205,13 +225,17 @@ fn groups(found: Match) -> Value {
     )
 }
 
-fn first_group(text: &str, pattern: &str) -> Result<Value> {
-    let found = compile(pattern, Flags::default())?.matches(text, true).next().transpose()?;
+fn first_group(locale: Locale, text: &str, pattern: &str) -> Result<Value> {
+    let found = compile_for(text, pattern, Flags::parse(locale, "")?)?
+        .matches(text, true)
+        .next()
+        .transpose()?;
     Ok(found.and_then(|found| found.groups[usize::from(found.groups.len() > 1)]).into())
 }
 
-fn replace(args: &[Value]) -> Result<Value> {
-    let (text, replacement, (regex, limit)) = (args.str(0)?, args.str(2)?, repeated(args, 3)?);
+fn replace(args: &[Value], locale: Locale) -> Result<Value> {
+    let (text, replacement, (regex, limit)) =
+        (args.str(0)?, args.str(2)?, repeated(args, 3, locale)?);
     let mut out = String::new();
     let mut copied = 0;
     for found in regex.matches(text, replacement.contains('\\')).take(limit) {
@@ -235,9 +259,9 @@ fn replace(args: &[Value]) -> Result<Value> {
 
 /// Splits text at the matches of a regular expression. Empty matches split nothing at either end,
 /// or just after another match.
-fn split(args: &[Value]) -> Result<Vec<Value>> {
+fn split(args: &[Value], locale: Locale) -> Result<Vec<Value>> {
     let text = args.str(0)?;
-    let regex = once(args)?;
+    let regex = once(args, locale)?;
     let mut last_end = 0;
     let separators = regex.matches(text, false).map(|found| found.map(|found| found.range));
     let separators = separators.filter(|found| {

@@ -7,17 +7,22 @@ use std::iter::Peekable;
 use std::ops::Range;
 use std::rc::Rc;
 use std::str::Chars;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use regex_automata::util::syntax;
 use regex_automata::{Input, MatchKind, meta};
 
 use super::regex_choice::{self, Chooser, Greed, Part, Repeat, Token};
 use crate::interrupt::{checkpoint, in_background_unpausable};
-use crate::{Result, SqlError, bail, error};
+use crate::locale::CharSet;
+use crate::{Locale, Result, SqlError, bail, error};
 
 const CACHED_PER_THREAD: usize = 32;
 const MAX_COMPILED_BYTES: usize = 1 << 20;
+/// A class of all Unicode's letters takes tens of kilobytes, and `\w{1,255}` has a copy for each repeat.
+const MAX_COMPILED_UNICODE_BYTES: usize = 16 << 20;
+/// Reading such a class takes a while, and cannot be interrupted.
+const MAX_UNICODE_CLASSES: usize = 256;
 const BYTES_PER_STATE: usize = 64;
 /// A search cannot be interrupted, so one that may take this many steps runs on another thread.
 const BACKGROUND_STEPS: usize = 16 << 20;
@@ -29,11 +34,12 @@ pub(super) struct Flags {
     ignore_case: bool,
     by_line: bool,
     literal: bool,
+    locale: Locale,
 }
 
 impl Flags {
-    pub fn parse(letters: &str) -> Result<Flags> {
-        let mut flags = Flags::default();
+    pub fn parse(locale: Locale, letters: &str) -> Result<Flags> {
+        let mut flags = Flags { locale, ..Flags::default() };
         for letter in letters.chars() {
             match letter {
                 'g' => flags.global = true,
@@ -54,7 +60,22 @@ impl Flags {
     }
 }
 
-pub(super) fn compile(pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
+/// Compiles a pattern that is about to be searched for in `text`.
+pub(super) fn compile_for(text: &str, pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
+    // The library finds the edges of words by its own `\w`, which also has combining marks, for example.
+    static DISPUTED: LazyLock<CharSet> =
+        LazyLock::new(|| CharSet::new(&format!(r"[\w~~{}]", Locale::CUtf8.class("word"))));
+    let regex = compile(pattern, flags)?;
+    if regex.has_unicode_edges
+        && let Some(c) = text.chars().find(|&c| !c.is_ascii() && DISPUTED.contains(c))
+    {
+        return Err(refused(&format!("finding the edge of a word beside U+{:04X}", u32::from(c)))
+            .with_hint("Use \\W, ^ and $ in place of \\y, \\m and \\M."));
+    }
+    Ok(regex)
+}
+
+fn compile(pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
     thread_local! {
         static CACHE: RefCell<VecDeque<(String, Flags, Rc<Regex>)>> = RefCell::default();
     }
@@ -78,17 +99,26 @@ fn build(mut pattern: &str, mut flags: Flags) -> Result<Regex> {
     let input = pattern.chars().peekable();
     let out = String::new();
     let tokens = Vec::new();
-    let mut translator = Translator { input, out, tokens, flags };
+    let mut translator =
+        Translator { input, out, tokens, flags, classes: 0, has_unicode_edges: false };
     translator.run()?;
     let leftmost = engine(&translator.out, flags, MatchKind::LeftmostFirst)?;
     let size = leftmost.memory_usage() / BYTES_PER_STATE;
-    Ok(Regex { leftmost, size, flags, whole: regex_choice::parse(translator.tokens) })
+    Ok(Regex {
+        leftmost,
+        size,
+        flags,
+        has_unicode_edges: translator.has_unicode_edges,
+        whole: regex_choice::parse(translator.tokens),
+    })
 }
 
 pub(super) fn engine(translated: &str, flags: Flags, kind: MatchKind) -> Result<meta::Regex> {
     let syntax =
         syntax::Config::new().multi_line(flags.by_line).dot_matches_new_line(!flags.by_line);
-    let config = meta::Config::new().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES));
+    let limit =
+        if flags.locale == Locale::C { MAX_COMPILED_BYTES } else { MAX_COMPILED_UNICODE_BYTES };
+    let config = meta::Config::new().match_kind(kind).nfa_size_limit(Some(limit));
     meta::Builder::new().configure(config).syntax(syntax).build(translated).map_err(|_| invalid())
 }
 
@@ -98,6 +128,8 @@ pub(super) struct Regex {
     /// Roughly its number of states, which at worst are all visited for each byte.
     size: usize,
     flags: Flags,
+    /// Whether it looks for the edges of words in a locale other than C.
+    has_unicode_edges: bool,
     /// The whole expression as a tree of parts, with its number of groups.
     whole: Result<(Part, usize)>,
 }
@@ -170,6 +202,9 @@ struct Translator<'a> {
     /// The same translation as `out`, divided into tokens.
     tokens: Vec<Token>,
     flags: Flags,
+    /// How many named classes have been written.
+    classes: usize,
+    has_unicode_edges: bool,
 }
 
 impl Translator<'_> {
@@ -221,20 +256,60 @@ impl Translator<'_> {
 
     fn literal(&mut self, c: char) {
         self.out.push('[');
-        self.range(c, c);
+        self.single(c);
         self.out.push(']');
     }
 
-    /// Writes a range of characters. Case is folded here, since the C locale knows only ASCII's.
+    fn push_range(&mut self, from: char, to: char) {
+        self.out.push_str(&format!("\\x{{{:x}}}-\\x{{{:x}}}", u32::from(from), u32::from(to)));
+    }
+
+    /// Writes a member of a class. Case is folded here, since the library does not know our locales. As in
+    /// PostgreSQL, a letter stands for its two cases, so the title case `ǅ` does not match itself.
+    fn single(&mut self, c: char) {
+        let Flags { locale, ignore_case, .. } = self.flags;
+        if ignore_case {
+            self.push_range(locale.lower(c), locale.lower(c));
+            self.push_range(locale.upper(c), locale.upper(c));
+        } else {
+            self.push_range(c, c);
+        }
+    }
+
     fn range(&mut self, from: char, to: char) {
-        let mut push =
-            |from: u32, to: u32| self.out.push_str(&format!("\\x{{{from:x}}}-\\x{{{to:x}}}"));
-        push(from.into(), to.into());
-        if self.flags.ignore_case {
-            for letter in (from..=to.min('z')).filter(char::is_ascii_alphabetic).map(u32::from) {
-                push(letter ^ 0x20, letter ^ 0x20);
+        self.push_range(from, to);
+        if !self.flags.ignore_case {
+            return;
+        }
+        checkpoint();
+        let (locale, range) = (self.flags.locale, from..=to);
+        for &letter in locale.cased().iter().filter(|letter| range.contains(letter)) {
+            for other in [locale.lower(letter), locale.upper(letter)] {
+                if !range.contains(&other) {
+                    self.push_range(other, other);
+                }
             }
         }
+    }
+
+    fn named_class(&mut self, name: &str, is_negated: bool) -> Result<Option<char>> {
+        self.classes += 1;
+        if self.flags.locale != Locale::C && self.classes > MAX_UNICODE_CLASSES {
+            bail!(
+                INVALID_REGULAR_EXPRESSION,
+                "regular expression has more than {MAX_UNICODE_CLASSES} named classes"
+            );
+        }
+        let class = self.flags.locale.class(name);
+        self.out.push_str(&if is_negated { format!("[^{class}]") } else { class });
+        Ok(None)
+    }
+
+    fn word_edge(&mut self, edge: &str) -> Result<Option<char>> {
+        self.has_unicode_edges = self.flags.locale != Locale::C;
+        let unicode = if self.has_unicode_edges { "u" } else { "-u" };
+        self.out.push_str(&format!("(?{unicode}:{edge})"));
+        Ok(None)
     }
 
     /// Gives the character that an escape stands for, or writes out its class or constraint.
@@ -243,15 +318,13 @@ impl Translator<'_> {
         let special = match c {
             'd' => "[[:digit:]]",
             'D' => "[[:^digit:]]",
-            's' => "[[:space:]]",
-            'S' => "[[:^space:]]",
-            'w' => "[[:word:]]",
-            'W' => "[[:^word:]]",
+            's' | 'S' => return self.named_class("space", c == 'S'),
+            'w' | 'W' => return self.named_class("word", c == 'W'),
             'A' => "\\A",
             'Z' => "\\z",
-            'y' => "(?-u:\\b)",
-            'm' => "(?-u:\\b{start})",
-            'M' => "(?-u:\\b{end})",
+            'y' => return self.word_edge("\\b"),
+            'm' => return self.word_edge("\\b{start}"),
+            'M' => return self.word_edge("\\b{end}"),
             'u' => {
                 let code =
                     u32::from_str_radix(&self.input.by_ref().take(4).collect::<String>(), 16);
@@ -279,11 +352,15 @@ impl Translator<'_> {
             if let Some(from) = self.class_member()? {
                 let mut ahead = self.input.clone();
                 let is_range = ahead.next() == Some('-') && ahead.next() != Some(']');
-                let to = match is_range {
-                    true => self.input.next().and(self.class_member()?).ok_or_else(invalid)?,
-                    false => from,
-                };
-                self.range(from, to);
+                if is_range {
+                    let to = self.input.next().and(self.class_member()?).ok_or_else(invalid)?;
+                    self.range(from, to);
+                } else {
+                    self.single(from);
+                }
+            }
+            if self.out.len() > MAX_COMPILED_UNICODE_BYTES {
+                return Err(invalid());
             }
             if self.input.next_if_eq(&']').is_some() {
                 self.out.push(']');
@@ -304,8 +381,7 @@ impl Translator<'_> {
                     .find(|known| name == format!(":{known}:"))
                     .ok_or_else(invalid)?;
                 let folded = self.flags.ignore_case && matches!(name, "lower" | "upper");
-                self.out.push_str(&format!("[:{}:]", if folded { "alpha" } else { name }));
-                Ok(None)
+                self.named_class(if folded { "alpha" } else { name }, false)
             }
             (c, _) => Ok(Some(c)),
         }

@@ -1,4 +1,4 @@
-//! Functions on text. Lengths and positions count characters; case is that of the C locale.
+//! Functions on text. Lengths and positions count characters.
 
 use std::ops::Range;
 
@@ -36,9 +36,6 @@ pub(super) fn register(r: &mut Registry) {
     }
     r.scalar("bit_length(text) int4", |_, a| Ok((8 * a.str(0)?.len() as i64).into()))
         .constant_time();
-    r.scalar("lower(text) text", |_, a| Ok(a.str(0)?.to_ascii_lowercase().into()));
-    r.scalar("upper(text) text", |_, a| Ok(a.str(0)?.to_ascii_uppercase().into()));
-    r.scalar("initcap(text) text", |_, a| Ok(initcap(a.str(0)?).into()));
     r.scalar("reverse(text) text", |_, a| {
         Ok(a.str(0)?.chars().rev().inspect(|_| checkpoint()).collect::<String>().into())
     });
@@ -211,15 +208,6 @@ fn text_bytes(args: &[Value]) -> usize {
 /// Returns the second argument of `repeat` or `lpad`.
 fn count(args: &[Value]) -> usize {
     args[1].as_int().unwrap_or(0).max(0) as usize
-}
-
-fn initcap(text: &str) -> String {
-    let mut in_word = false;
-    let change = |c: char| match std::mem::replace(&mut in_word, c.is_ascii_alphanumeric()) {
-        true => c.to_ascii_lowercase(),
-        false => c.to_ascii_uppercase(),
-    };
-    text.chars().inspect(|_| checkpoint()).map(change).collect()
 }
 
 fn chr(code: i64) -> Result<Value> {

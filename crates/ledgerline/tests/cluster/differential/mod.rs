@@ -8,6 +8,7 @@ mod expression;
 mod generated;
 mod isolation;
 mod literal;
+mod locales;
 mod migration;
 mod migrations;
 mod partitions;

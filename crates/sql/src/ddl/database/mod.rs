@@ -39,13 +39,14 @@ pub(super) async fn create(cx: &mut Context, statement: &CreatedbStmt) -> Result
     }
     let id = DatabaseId(cx.draw_shared_oid().await?.oid());
     let mut database = Database::new(id, &statement.dbname, cx.path.role);
-    let template = options::for_new(cx, &mut database, &statement.options)?;
+    let (template, locales) = options::for_new(cx, &mut database, &statement.options)?;
     let template = cx.catalog.find_database(&template).cloned().map_err(|_| {
         error!(INVALID_CATALOG_NAME, "template database \"{template}\" does not exist")
     })?;
     if !template.is_template && cx.require_owner(&*template).is_err() {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to copy database \"{}\"", template.name);
     }
+    locales.apply(&mut database, &template)?;
     have_alone(cx, &template, "source database", false).await?;
     database.default_grants = template.default_grants.clone();
     cx.save(database).await?;

@@ -1,17 +1,68 @@
 //! The options of `CREATE DATABASE` and `ALTER DATABASE`.
 
-use ledgerline_catalog::{Database, View};
-use ledgerline_value::{Result, SqlError, bail, error};
+use ledgerline_catalog::{Database, DatabaseId, View};
+use ledgerline_value::{Locale, Result, SqlError, bail, error};
 use pg_query::protobuf::{DefElem, Node};
 
 use crate::Context;
 use crate::ddl::syntax::{connection_limit, options, text_option};
 
-/// These all sort text by its code points, as every database here does.
-const LOCALES: [&str; 4] = ["c", "posix", "cutf8", "pgcutf8"];
+/// The locales that `CREATE DATABASE` names. One that it leaves out is the template's.
+#[derive(Default)]
+pub(super) struct Locales {
+    both: Option<Locale>,
+    collate: Option<Locale>,
+    ctype: Option<Locale>,
+    builtin: Option<Locale>,
+    has_builtin_provider: bool,
+}
 
-/// Applies `CREATE DATABASE`'s options, and returns the name of the template.
-pub(super) fn for_new(cx: &Context, database: &mut Database, list: &[Node]) -> Result<String> {
+impl Locales {
+    /// Only `template0` may be copied into another locale, since any other may have indexes.
+    pub fn apply(&self, database: &mut Database, template: &Database) -> Result<()> {
+        database.collate = self.collate.or(self.both).unwrap_or(template.collate);
+        database.ctype = self.ctype.or(self.both).unwrap_or(template.ctype);
+        // The built-in provider's C.UTF-8 has other classes of characters than libc's.
+        let is_all_c =
+            database.ctype == Locale::C && self.builtin.or(self.both) != Some(Locale::CUtf8);
+        if (self.has_builtin_provider || self.builtin.is_some()) && !is_all_c {
+            return Err(
+                SqlError::unsupported("C.UTF-8 with the provider builtin").with_hint(LOCALE_HINT)
+            );
+        }
+        for (what, new, old) in [
+            ("collation", database.collate, template.collate),
+            ("LC_CTYPE", database.ctype, template.ctype),
+        ] {
+            if new != old && template.id != DatabaseId::TEMPLATE0 {
+                let (new, old) = (new.name(), old.name());
+                return Err(error!(
+                    INVALID_PARAMETER_VALUE,
+                    "new {what} ({new}) is incompatible with the {what} of the template database ({old})"
+                )
+                .with_hint(format!("Use the same {what} as in the template database, or use template0 as template.")));
+            }
+        }
+        Ok(())
+    }
+}
+
+const LOCALE_HINT: &str =
+    "A database has the encoding UTF8, and the locale C or C.UTF-8 of the provider libc.";
+
+/// Returns `None` for `DEFAULT`.
+fn locale(option: &DefElem) -> Result<Option<Locale>> {
+    let find = |name: String| Locale::named(&name).ok_or_else(|| refused(option, &name));
+    text_option(option).map(find).transpose()
+}
+
+/// Applies `CREATE DATABASE`'s options, and returns the name of the template, and the locales.
+pub(super) fn for_new(
+    cx: &Context,
+    database: &mut Database,
+    list: &[Node],
+) -> Result<(String, Locales)> {
+    let mut locales = Locales::default();
     let mut template = "template1".to_owned();
     for option in options(list)? {
         let value = text_option(option);
@@ -25,10 +76,14 @@ pub(super) fn for_new(cx: &Context, database: &mut Database, list: &[Node]) -> R
             }
             ("template", Some(name)) => template = name,
             ("encoding", _) => require_one_of(option, &["utf8", "unicode", "6"])?,
-            ("locale" | "lc_collate" | "lc_ctype" | "builtin_locale", _) => {
-                require_one_of(option, &LOCALES)?
+            ("locale", _) => locales.both = locale(option)?,
+            ("lc_collate", _) => locales.collate = locale(option)?,
+            ("lc_ctype", _) => locales.ctype = locale(option)?,
+            ("builtin_locale", _) => locales.builtin = locale(option)?,
+            ("locale_provider", Some(name)) if name.eq_ignore_ascii_case("builtin") => {
+                locales.has_builtin_provider = true
             }
-            ("locale_provider", _) => require_one_of(option, &["libc", "builtin"])?,
+            ("locale_provider", _) => require_one_of(option, &["libc"])?,
             ("tablespace", _) => require_one_of(option, &["pgdefault"])?,
             // Both give the same copy.
             ("strategy", _) => require_one_of(option, &["wallog", "filecopy"])?,
@@ -38,7 +93,7 @@ pub(super) fn for_new(cx: &Context, database: &mut Database, list: &[Node]) -> R
             _ => apply(database, option)?,
         }
     }
-    Ok(template)
+    Ok((template, locales))
 }
 
 pub(super) fn for_existing(database: &mut Database, list: &[Node]) -> Result<()> {
@@ -77,7 +132,10 @@ fn require_one_of(option: &DefElem, allowed: &[&str]) -> Result<()> {
     if allowed.iter().any(|it| it.eq_ignore_ascii_case(&plain)) {
         return Ok(());
     }
+    Err(refused(option, &value))
+}
+
+fn refused(option: &DefElem, value: &str) -> SqlError {
     let name = option.defname.to_uppercase();
-    Err(SqlError::unsupported(format_args!("a database with {name} \"{value}\""))
-        .with_hint("Every database has the encoding UTF8 and the locale C. Leave the option out."))
+    SqlError::unsupported(format_args!("a database with {name} \"{value}\"")).with_hint(LOCALE_HINT)
 }

@@ -486,7 +486,8 @@ pub(super) fn columns_of_query(plan: &Plan, names: &[&str]) -> Result<Vec<Column
         if !output.ty.innermost().is_reg() {
             check_storable(name, &output.ty)?;
         }
-        push_column(&mut columns, Column::new(name, output.ty.clone(), output.typmod))?;
+        let column = Column::new(name, output.ty.clone(), output.typmod);
+        push_column(&mut columns, Column { collation: output.collation, ..column })?;
     }
     Ok(columns)
 }

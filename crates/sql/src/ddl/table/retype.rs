@@ -123,7 +123,10 @@ async fn retype_table(
     }
 
     // Even if the values are the same, a check may make something else of them in their new type.
-    let has_new_type = |id: &ColumnId| old.columns[*id].ty != table.columns[*id].ty;
+    let has_new_type = |id: &ColumnId| {
+        let (old, new) = (&old.columns[*id], &table.columns[*id]);
+        old.ty != new.ty || !cx.catalog.have_same_letters(old, new)
+    };
     let is_untested =
         |Check { oid, expression: StoredSql { columns, .. }, .. }: &Check| match on_whole_row
             .contains(oid)

@@ -47,7 +47,10 @@ pub(in crate::ddl) async fn alter(
                 cx.catalog.resolve_type(&cx.path, required(&definition.type_name)?)?;
             table::check_storable(&command.name, &new)?;
             let collation = table::collation_of(definition, &new)?;
-            ty.columns[id] = Column { ty: new, typmod, collation, ..ty.columns[id].clone() };
+            let field = Column { ty: new, typmod, collation, ..ty.columns[id].clone() };
+            let has_new_letters = !cx.catalog.have_same_letters(&ty.columns[id], &field);
+            refuse(has_new_letters, "changing the collation of a field")?;
+            ty.columns[id] = field;
         }
         _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is a composite type", ty.name),
     }

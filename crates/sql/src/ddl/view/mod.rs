@@ -113,11 +113,8 @@ pub(super) fn define(
     if !plan.param_types.is_empty() {
         bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
     }
-    let mut columns = columns_of_query(&plan, aliases)?;
+    let columns = columns_of_query(&plan, aliases)?;
     let choices = required(&plan.choices)?;
-    for (column, collation) in columns.iter_mut().zip(&choices.output_collations) {
-        column.collation = *collation;
-    }
     if !required(&plan.references)?.row_types().is_empty()
         && let Some(expanded) = view_rows::without_stars(query, choices)
     {

@@ -1,7 +1,7 @@
 //! The three ways to give a variable's type.
 
 use ledgerline_catalog::parse::parse_expression;
-use ledgerline_value::{Result, Type, bail};
+use ledgerline_value::{Result, SqlError, Type, bail};
 use pg_query::NodeEnum;
 
 use crate::Context;
@@ -34,6 +34,13 @@ pub fn of_column(cx: &Context, names: &[String]) -> Result<(Type, i32)> {
     };
     let relation = cx.catalog.resolve_relation(&cx.path, schema, table)?;
     match relation.column_id(column).map(|id| &relation.columns[id]) {
+        Some(column)
+            if column.collation.is_some()
+                && cx.catalog.locale_of(column) != cx.catalog.database().ctype =>
+        {
+            Err(SqlError::unsupported("%TYPE of a column that has its own collation")
+                .with_hint("Name the column's type."))
+        }
         Some(column) => Ok((column.ty.clone(), column.typmod)),
         None => {
             bail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{table}\" does not exist")

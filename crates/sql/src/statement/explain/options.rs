@@ -62,7 +62,13 @@ impl Options {
     /// There is no type `xml`, so that format comes as text.
     pub fn column(&self) -> ResultColumn {
         let ty = if self.format == Some(Format::Json) { Type::Json } else { Type::Text };
-        ResultColumn { name: "QUERY PLAN".into(), ty, typmod: NO_TYPMOD, origin: (0, 0) }
+        ResultColumn {
+            name: "QUERY PLAN".into(),
+            ty,
+            typmod: NO_TYPMOD,
+            origin: (0, 0),
+            collation: None,
+        }
     }
 }
 

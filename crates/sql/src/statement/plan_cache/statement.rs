@@ -423,7 +423,13 @@ pub fn inner(query: &Option<Box<pg_query::Node>>) -> Result<&NodeEnum> {
 }
 
 pub fn column(name: &str, ty: &Type) -> ResultColumn {
-    ResultColumn { name: name.to_owned(), ty: ty.clone(), typmod: -1, origin: (0, 0) }
+    ResultColumn {
+        name: name.to_owned(),
+        ty: ty.clone(),
+        typmod: -1,
+        origin: (0, 0),
+        collation: None,
+    }
 }
 
 /// pgjdbc, asyncpg and Rails prepare the statement again only if the error names this routine.

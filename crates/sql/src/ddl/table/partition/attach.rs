@@ -113,6 +113,11 @@ fn check_alike(cx: &Context, parent: &Relation, table: &Relation) -> Result<()> 
                 DATATYPE_MISMATCH,
                 "child table \"{child}\" has different type for column \"{name}\""
             );
+        } else if !cx.catalog.have_same_letters(own, wanted) {
+            bail!(
+                COLLATION_MISMATCH,
+                "child table \"{child}\" has different collation for column \"{name}\""
+            );
         } else if wanted.not_null && !own.not_null {
             bail!(DATATYPE_MISMATCH, "column \"{name}\" in child table must be marked NOT NULL");
         } else if wanted.generated && !own.generated {
