@@ -32,6 +32,7 @@ and of those that text search reads.
 
 ## What the generated comparison found
 A domain's collation was lost when a column that came from `*` was converted to `text` for a `UNION`. Conversions now carry the collation.
+Further probes found that `NULLIF` took only its first operand's collation, and a `FULL JOIN`'s merged column neither side's. The generator now draws both.
 
 ## What is left
 - In PostgreSQL a routine's variables take the collation of the call's arguments. Bodies here are bound once, so a call with text collated C is refused.

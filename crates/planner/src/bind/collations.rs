@@ -171,7 +171,10 @@ impl Binder<'_> {
         .with_hint("Add COLLATE \"default\" to the argument."))
     }
 
-    fn strongest<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Derived> {
+    pub(super) fn strongest<'e>(
+        &self,
+        values: impl IntoIterator<Item = &'e Expr>,
+    ) -> Option<Derived> {
         values.into_iter().filter_map(|value| self.collation_of(value)).max()
     }
 

@@ -476,10 +476,16 @@ impl Binder<'_> {
                         pair.swap_remove(1)
                     } else {
                         self.level().merged.swapped.push((left_side, pair[1].clone()));
-                        pair.swap_remove(0)
+                        let collation = self.column_collation([&pair[1]]);
+                        pair.swap_remove(0).with_collation(collation)
                     }
                 }
-                [true, true] => Expr::new(Kind::Coalesce, pair, ty).with_typmod(typmod),
+                [true, true] => {
+                    let collation = self.column_collation(&pair);
+                    Expr::new(Kind::Coalesce, pair, ty)
+                        .with_typmod(typmod)
+                        .with_collation(collation)
+                }
                 _ => pair.swap_remove(usize::from(left_nullable)),
             };
             if has_sets && uncast(&value).as_column().is_some() {

@@ -109,7 +109,8 @@ impl Binder<'_> {
             AexprNullif => {
                 // `NULLIF(a, b)` becomes `CASE WHEN a = b THEN NULL ELSE a END`.
                 let right = self.expr(right)?;
-                self.null_if(left, right)
+                let collation = self.strongest([&left, &right]);
+                Ok(self.null_if(left, right)?.with_collation(collation))
             }
             AexprIn => {
                 let list = items(&operation.rexpr)?;

@@ -77,7 +77,7 @@ fn operand(rng: &mut SmallRng, depth: u32) -> String {
         8 => format!("(SELECT max(x) FROM (VALUES ({inner}), (plain)) v (x))"),
         9 => format!("({inner} || '{}')", text(rng, 2)),
         10 => format!("{}({inner})", one_of(rng, &["lower", "upper", "initcap"])),
-        _ => inner,
+        _ => format!("nullif(plain, {inner} || 'x')"),
     }
 }
 
@@ -117,6 +117,7 @@ fn query(rng: &mut SmallRng) -> String {
             "(WITH w AS MATERIALIZED (SELECT * FROM seen) SELECT * FROM w) s",
             "(SELECT id, plain COLLATE \"C\" AS c, plain, coded, named, pair, list FROM words GROUP BY id, words.plain, coded, named, pair, list) s",
             "words JOIN (SELECT id, plain FROM words) other USING (id, plain)",
+            "words FULL JOIN (SELECT id, c AS plain FROM words) other USING (id, plain)",
         ],
     );
     let first = rng.random_range(0..50);
