@@ -180,7 +180,7 @@ mod tests {
             digest(|c| Locale::CUtf8.upper(c).into()),
             digest(|c| sets.iter().fold(0, |bits, set| bits << 1 | u32::from(set.contains(c)))),
         ];
-        assert_eq!(found, [6324911164786733563, 14457646622943134427, 11896003472120848880]);
+        assert_eq!(found, [11015989563236486000, 2973896118637514838, 17949220261218399326]);
     }
 
     /// Text search takes these straight from the libraries in every locale, and its vectors are stored.
@@ -191,6 +191,6 @@ mod tests {
             digest(|c| u32::from(c.is_alphabetic()) << 1 | u32::from(c.is_alphanumeric())),
             digest(|c| c.general_category() as u32),
         ];
-        assert_eq!(found, [11015989563236486000, 2973896118637514838, 17949220261218399326]);
+        assert_eq!(found, [6324911164786733563, 14457646622943134427, 11896003472120848880]);
     }
 }
