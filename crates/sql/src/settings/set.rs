@@ -317,6 +317,8 @@ impl Context {
                 on_off(self.transaction.modes.read_only || self.is_standby())
             }
             "transaction_deferrable" => on_off(self.transaction.modes.deferrable),
+            "lc_collate" => self.catalog.database().collate.name(),
+            "lc_ctype" => self.catalog.database().ctype.name(),
             "in_hot_standby" => on_off(self.is_standby()),
             "is_superuser" => {
                 on_off(self.catalog.is_superuser(settings.role.unwrap_or(settings.session_role)))
