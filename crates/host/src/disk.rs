@@ -36,10 +36,6 @@ pub trait Disk: Send + Sync {
     fn serial(&self, name: &str) -> Option<u64>;
     /// What tells this file from a copy that has taken its name, even in the same folder.
     fn birth(&self, name: &str) -> Birth;
-    /// `None` if the file is missing, or the file system keeps no times.
-    fn times(&self, _name: &str) -> Option<FileTimes> {
-        None
-    }
     /// This folder's memo of that name. An error says why the machine cannot keep one.
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>>;
     /// The memo of that name which every folder and process of the machine shares.
@@ -57,16 +53,6 @@ pub struct Birth {
     pub fingerprint: Option<u64>,
     /// Tells the file from others that have had its inode's number.
     pub generation: Option<u64>,
-}
-
-/// In nanoseconds since 1970, by the file system's clock. They are good only for comparing with each other.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct FileTimes {
-    pub born: Option<i128>,
-    /// Of the last write, unless a tool has set it since.
-    pub written: i128,
-    /// Of the last write, or change of the file's times, owner, mode or names. No tool can set it.
-    pub changed: i128,
 }
 
 /// A few bytes in the machine's memory. They outlive the process but not the machine's boot, and no

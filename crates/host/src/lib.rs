@@ -22,7 +22,7 @@ use std::time::Duration;
 
 pub use backoff::{Backoff, DialFailure, Outage, Redials, jitter};
 pub use bad_frames::BadFrames;
-pub use disk::{Birth, Disk, File, FileTimes, KernelCache, Memo, RandomReader};
+pub use disk::{Birth, Disk, File, KernelCache, Memo, RandomReader};
 pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
 pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};

@@ -234,7 +234,6 @@ impl Leader {
         };
         leader.quorum.set_layout(&leader.state.layout);
         leader.adopt_layout();
-        leader.roster.set_predates_witnesses(leader.state.store_mark.is_some());
         if !leader.state.history.cuts().is_empty() {
             leader.roster.start_looking();
         }

@@ -335,9 +335,6 @@ pub struct Report {
     pub segments: Vec<SegmentReport>,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub continuity: Continuity,
-    /// If its folder is a copy, the last boot before the node found that (R9).
-    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub copied_after: Option<BootNumber>,
 }
 
 impl Report {

@@ -271,9 +271,9 @@ pub struct Doubt {
     pub doubtful: Vec<String>,
     /// Those whose disks are below their local marks.
     pub old: Vec<String>,
-    /// Several of the doubtful disks of some group are in folders that are known to be copies.
+    /// The nodes that have started on an empty directory, and whose former disks are waited for.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub copied: bool,
+    pub emptied: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -378,10 +378,6 @@ impl fmt::Display for Blockage {
                 Some((4, 5)) => {
                     "recovery waits for a fifth copy, as several of the four restarted unseen,"
                 }
-                Some((_, 6)) if self.doubt.as_ref().is_some_and(|it| it.copied) => {
-                    "recovery waits for all six copies, as several data folders were put back from \
-                     copies,"
-                }
                 Some((_, 6)) => {
                     "recovery waits for every silent node, as three or more of the others restarted \
                      unseen,"
@@ -414,16 +410,23 @@ impl fmt::Display for Blockage {
         if !self.nodes.is_empty() {
             write!(f, "; these nodes would help: {}", abridge(self.nodes.iter().cloned()))?;
         }
-        if let Some(Doubt { doubtful, old, copied, .. }) = &self.doubt {
+        if let Some(Doubt { doubtful, old, emptied, .. }) = &self.doubt {
+            if !emptied.is_empty() {
+                write!(
+                    f,
+                    "; {} started on an empty directory, so mount the former disk and restart, or, if \
+                     it will never run again, `ledgerline declare-lost {}`",
+                    abridge(emptied.iter().cloned()),
+                    emptied.join(" ")
+                )?;
+            }
             // Not abridged, since the command is there to be run.
             let names = [&doubtful[..], old].concat().join(" ");
             if old.is_empty() {
-                // These are known to be copies, so what matters is their age.
-                let age = if *copied { " from before the cluster last stopped" } else { "" };
                 write!(
                     f,
                     "; if too few can return, and none of the following disks was put back to a \
-                     copy{age}, "
+                     copy, "
                 )?;
             } else {
                 let old = abridge(old.iter().cloned());

@@ -14,13 +14,13 @@ use ledgerline_protocol::message::{Reply, ReplyBody, Request, RequestBody};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::trust::name;
 use ledgerline_protocol::trust::name::{
-    Applicant, Folder, JournalBirth, Namesake, Surroundings, Times, Verdict,
+    Applicant, Folder, JournalBirth, Namesake, Surroundings, Verdict,
 };
-use ledgerline_protocol::{BootNumber, NodeId, codec};
+use ledgerline_protocol::{NodeId, codec};
 use serde::de::DeserializeOwned;
 
 use crate::format::files::{
-    IDENTITY, LoadError, ORIGIN, SURROUNDINGS, journal_file, manifest_file, read_small,
+    IDENTITY, LoadError, ORIGIN, SURROUNDINGS, journal_file, read_small,
     replace_small,
 };
 use crate::{Config, StartError};
@@ -140,29 +140,22 @@ pub async fn await_adoption(host: &Host, store: &dyn meta::Store, key: &str, con
     }
 }
 
-/// Makes this folder the original. If it is a copy, or has ever been found to be, gives the last boot
-/// before that: it may be an old one until a writer has checked a later boot (R9).
+/// Makes this folder the original.
 pub async fn note_folder(
     host: &Host,
     folder: &dyn Disk,
     config: &Config,
     disk: NodeId,
-    last_boot: BootNumber,
-) -> Result<Option<BootNumber>, LoadError> {
-    let Some(found) = read_folder(folder, config, disk).await? else { return Ok(None) };
-    let (origin, surroundings) = (found.next_origin(), found.next_surroundings(disk, last_boot));
+) -> Result<(), LoadError> {
+    let Some(found) = read_folder(folder, config, disk).await? else { return Ok(()) };
+    let (origin, surroundings) = (found.next_origin(), found.next_surroundings(disk));
     if found.origin != Some(origin) {
         replace_small(host, folder, ORIGIN, &origin).await.inspect_err(warn).ok();
-    }
-    if found.is_newly_copied() {
-        tracing::warn!(
-            "the data folder is a copy; recovery allows for its being old until a writer has checked it"
-        );
     }
     if surroundings != found.before {
         replace_small(host, folder, SURROUNDINGS, &surroundings).await.inspect_err(warn).ok();
     }
-    Ok(surroundings.copied_after)
+    Ok(())
 }
 
 /// `None` if the file system can tell nothing.
@@ -174,13 +167,7 @@ async fn read_folder(
     let Some(now) = surroundings(folder, config, disk) else { return Ok(None) };
     let origin = read_if_whole(folder, ORIGIN).await?;
     let before = read_if_whole(folder, SURROUNDINGS).await?.unwrap_or_default();
-    let times = Times {
-        identity: folder.times(IDENTITY),
-        surroundings: folder.times(SURROUNDINGS),
-        journal: folder.times(&journal_file(disk)),
-        manifest: folder.times(&manifest_file(disk)),
-    };
-    Ok(Some(Folder { origin, before, now, times }))
+    Ok(Some(Folder { origin, before, now }))
 }
 
 /// A full disk is no reason not to start, and the next start tries again.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_meta::{self as meta, Put, Store};
+use ledgerline_protocol::NodeId;
 use ledgerline_protocol::archiving::veto::ArchiveEnd;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
@@ -64,6 +65,33 @@ pub async fn declare_lost(store: &dyn Store, name: &str) -> Result<(), Error> {
     amend(store, name, |entry| {
         if !entry.condemned.contains(&entry.id) {
             entry.condemned.push(entry.id);
+        }
+    })
+    .await
+}
+
+/// Returns the disks that the node has left for another, and that the volume may still wait for (R9).
+pub async fn former_disks(store: &dyn Store, name: &str) -> Result<Vec<NodeId>, Error> {
+    let entry = meta::read::<Registration>(store, &format!("{STORAGE_PREFIX}{name}")).await?;
+    let volume = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
+    let Some((entry, volume)) = entry.zip(volume) else { return Ok(Vec::new()) };
+    let (entry, nodes) = (entry.value, volume.value.layout.nodes);
+    let named = nodes.into_iter().filter(|(_, node)| node.name == name).map(|(disk, _)| disk);
+    Ok(named.filter(|disk| *disk != entry.id && !entry.condemned.contains(disk)).collect())
+}
+
+/// States that these former disks of the node will never run again. One on which the node has started
+/// again meanwhile is spared.
+pub async fn declare_former_lost(
+    store: &dyn Store,
+    name: &str,
+    disks: &[NodeId],
+) -> Result<(), Error> {
+    amend(store, name, |entry| {
+        for disk in disks {
+            if *disk != entry.id && !entry.condemned.contains(disk) {
+                entry.condemned.push(*disk);
+            }
         }
     })
     .await

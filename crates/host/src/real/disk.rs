@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use super::uncached::Uncached;
 use super::vmclock::VmClock;
 use super::{memo, random_reads, uncached};
-use crate::{Birth, Disk, File, FileTimes, KernelCache, Memo, RandomReader};
+use crate::{Birth, Disk, File, KernelCache, Memo, RandomReader};
 
 /// A file system that reports no size is full only when it refuses a write.
 const FREE_BYTES_IF_UNKNOWN: u64 = 1 << 50;
@@ -241,18 +241,6 @@ impl Disk for Folder {
     fn birth(&self, name: &str) -> Birth {
         let Ok(file) = self.open_file(name, OFlags::RDONLY) else { return Birth::default() };
         Birth { fingerprint: fingerprint_of(&file), generation: generation_of(&file) }
-    }
-
-    fn times(&self, name: &str) -> Option<FileTimes> {
-        let status = self.open_file(name, OFlags::RDONLY).ok()?.metadata().ok()?;
-        let nanos = |seconds, nanos| i128::from(seconds) * 1_000_000_000 + i128::from(nanos);
-        let born =
-            status.created().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Some(FileTimes {
-            born: born.filter(|it| !it.is_zero()).map(|it| it.as_nanos() as i128),
-            written: nanos(status.mtime(), status.mtime_nsec()),
-            changed: nanos(status.ctime(), status.ctime_nsec()),
-        })
     }
 
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {

@@ -1,6 +1,6 @@
 //! Operators' commands that change a running cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -191,29 +191,41 @@ pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
     .await
 }
 
-/// The disk of a node that runs is not lost, and the verdict cannot be taken back.
+/// The disk on which a node runs is not lost, and the verdict cannot be taken back. So the word for a running
+/// node covers only the disks that it has left.
 pub async fn declare_lost(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    let mut verdicts = BTreeMap::new();
     outlast_silence(async || {
         let status = observe_current(observer).await?;
         for name in names {
             let node = status.node(name)?;
             ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
+            let former = admin::former_disks(&*observer.meta, name).await?;
+            let is_running = is_running(observer, node).await;
             ensure!(
-                !is_running(observer, node).await,
+                !is_running || !former.is_empty(),
                 "{name} is running; `ledgerline remove` takes a running node out"
             );
-            let mut own = status.disks.iter().flatten().filter(|disk| disk.name == *name);
-            let is_heard =
-                own.any(|it| matches!(it.state, StorageState::Up | StorageState::DiskFull));
+            let is_heard = status.disks.iter().flatten().any(|disk| {
+                disk.name == *name
+                    && (!is_running || former.contains(&disk.id))
+                    && matches!(disk.state, StorageState::Up | StorageState::DiskFull)
+            });
             ensure!(!is_heard, Unconfirmed::Stopped(name.clone()));
             admin::check_no_loss(&*observer.meta, name).await?;
+            verdicts.insert(name, (former, is_running));
         }
         Ok(())
     })
     .await?;
-    for name in names {
-        admin::declare_lost(&*observer.meta, name).await?;
-        println!("{name} has lost its vote. Empty its folder before it starts again.");
+    for (name, (former, is_running)) in verdicts {
+        admin::declare_former_lost(&*observer.meta, name, &former).await?;
+        if is_running {
+            println!("The former disk of {name} has lost its vote. Never mount it again.");
+        } else {
+            admin::declare_lost(&*observer.meta, name).await?;
+            println!("{name} has lost its vote. Empty its folder before it starts again.");
+        }
     }
     Ok(())
 }

@@ -149,8 +149,8 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
-    /// State that these storage nodes' disks will never run again, so that repair need not wait for
-    /// them. It cannot be undone. If such a disk does run, acknowledged commits can be lost
+    /// State that these storage nodes' disks will never run again, so that nothing waits for
+    /// them. For a node that runs on an empty directory, this means its former disk. It cannot be undone. If such a disk does run, acknowledged commits can be lost
     DeclareLost {
         #[arg(required = true)]
         names: Vec<String>,

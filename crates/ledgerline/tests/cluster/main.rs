@@ -26,7 +26,6 @@ mod main_job;
 mod monitoring;
 mod notify;
 mod operations;
-mod overwritten;
 mod pgbouncer;
 mod repair;
 mod replicas;

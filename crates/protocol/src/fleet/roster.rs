@@ -89,8 +89,6 @@ pub struct Roster {
     vouching: bool,
     /// Recovery has found no cut yet, so the disks that answer may still be exchanged for newer copies.
     is_looking: bool,
-    /// The metadata is from a release whose changes of voters had no witnesses (R13).
-    predates_witnesses: bool,
 }
 
 impl Contact {
@@ -111,14 +109,7 @@ impl Roster {
             attentive_since: now,
             vouching: false,
             is_looking: false,
-            predates_witnesses: false,
         }
-    }
-
-    /// A single voter may then be the only one to know that the metadata is old, so an empty disk does
-    /// not answer for it.
-    pub fn set_predates_witnesses(&mut self, predates_witnesses: bool) {
-        self.predates_witnesses = predates_witnesses;
     }
 
     /// Until [`Self::start_counting`], a disk's frames raise its mark, but say nothing against a copy
@@ -289,7 +280,7 @@ impl Roster {
     }
 
     pub fn start_vouching(&mut self) {
-        (self.vouching, self.predates_witnesses) = (true, false);
+        self.vouching = true;
         for contact in self.contacts.values_mut() {
             (contact.mark.checked, contact.mark.last_checked) = (true, None);
         }
@@ -325,19 +316,15 @@ impl Roster {
         }
     }
 
-    /// Whether a writer has checked some boot of the node that is later than `boot`.
-    pub fn is_checked_after(&self, node: NodeId, boot: BootNumber) -> bool {
-        self.get(node).and_then(|contact| contact.mark.latest_checked()) > Some(boot)
-    }
-
     /// Whether this is the latest boot that we know, of a disk that is not condemned.
     pub fn is_current(&self, node: NodeId, boot: BootNumber) -> bool {
         self.get(node).is_some_and(|contact| !contact.condemned && contact.mark.boot == boot)
     }
 
-    /// Whether the disk has been condemned, or its node has started on another.
+    /// Whether the disk has been condemned. A disk whose node has started on another is not lost: it may
+    /// only be unmounted, and have the last copy of a commit.
     pub fn is_lost(&self, node: NodeId) -> bool {
-        self.get(node).is_some_and(|it| it.condemned || it.superseded && !self.predates_witnesses)
+        self.get(node).is_some_and(|contact| contact.condemned)
     }
 
     /// Whether the node has answered lately, so that it can be asked for its files.

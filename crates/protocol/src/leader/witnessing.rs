@@ -220,7 +220,7 @@ impl Leader {
             needed: READ_QUORUM + OLD_DISKS,
             doubtful: Vec::from_iter(doubtful),
             old: Vec::new(),
-            copied: false,
+            emptied: Vec::new(),
         })
     }
 }

@@ -22,12 +22,6 @@ pub fn replies_needed(doubtful: usize) -> usize {
     READ_QUORUM + doubtful.min(OLD_DISKS)
 }
 
-/// The same when `copied` of the doubtful ones are in folders that are known to be copies. Two of those
-/// use up the allowance for old disks, so the next doubtful one is allowed for too.
-pub fn replies_needed_with_copies(doubtful: usize, copied: usize) -> usize {
-    replies_needed(doubtful) + usize::from(copied >= OLD_DISKS && doubtful > OLD_DISKS)
-}
-
 /// What a leader knows of one boot's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Trust {
@@ -39,8 +33,6 @@ pub enum Trust {
     Restarted,
     /// It restarted unseen, and may have lost what it acknowledged after its last recorded mark.
     Doubtful,
-    /// It is doubtful, and its folder is a copy that no writer has checked. So it may well be old.
-    Copied,
     /// Its machine remembers more of it than it has. It has no vote until a cut is made without it.
     Old,
 }

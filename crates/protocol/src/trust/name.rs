@@ -3,7 +3,6 @@
 //! A copy of a node can have every byte that the node has, and the node may be silent just then. So a name
 //! is bound to something that a copy does not take along, the machine's id, and only an operator moves it.
 
-use ledgerline_host::FileTimes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::is_default;
@@ -12,8 +11,6 @@ use crate::{BootNumber, NodeId};
 
 /// What stands for the fingerprint of a folder that has shown none.
 pub const NO_FINGERPRINT: u64 = 0;
-/// A node fills a new file within this time, unless it stalls. A restore comes later.
-const LONGEST_FIRST_WRITE_NANOS: i128 = 10_000_000_000;
 
 /// Digests of the ids that a machine shows. The default shows none, and binds no name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +32,7 @@ pub struct Applicant {
     pub address: String,
 }
 
-/// What a copy of the folder's files does not take along, or not always (R9, R16).
+/// What a copy of the folder's files does not take along, or not always (R16).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Surroundings {
@@ -45,7 +42,7 @@ pub struct Surroundings {
     pub serial: Option<u64>,
     /// The address of the metadata store, if that is one of the cluster's own nodes.
     pub own_store: Option<String>,
-    /// The last boot before the fingerprint or the journal's birth changed, if either ever has.
+    /// Ignored. Stored values may have it.
     pub copied_after: Option<BootNumber>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub journal: Option<JournalBirth>,
@@ -68,16 +65,6 @@ pub struct Folder {
     pub origin: Option<u64>,
     pub before: Surroundings,
     pub now: Surroundings,
-    pub times: Times,
-}
-
-/// The times of four of a folder's files. A copy that is written over them changes no birth, but shows here.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Times {
-    pub identity: Option<FileTimes>,
-    pub surroundings: Option<FileTimes>,
-    pub journal: Option<FileTimes>,
-    pub manifest: Option<FileTimes>,
 }
 
 /// A process that answers under the name at another address.
@@ -190,46 +177,17 @@ impl Folder {
         (is_copy || self.is_journal_copied()) && !has_copied_store
     }
 
-    /// Whether the files are new since the last start, so that they may be from any time before it (R9).
-    pub fn is_newly_copied(&self) -> bool {
-        differ(self.before.fingerprint, self.now.fingerprint)
-            || self.is_journal_copied()
-            || self.is_overwritten()
-    }
-
-    /// A node writes a disk's identity only before its surroundings, writes a manifest only as it makes the file, and
-    /// never sets its journal's times. A tool that copies breaks one of those. A new owner or mode looks the same, so this only adds doubt.
-    fn is_overwritten(&self) -> bool {
-        let Times { identity, surroundings, journal, manifest } = self.times;
-        let is_same_disk =
-            self.before.journal.zip(self.now.journal).is_some_and(|(was, is)| was.disk == is.disk);
-        let noted = surroundings.and_then(|it| it.born).filter(|_| is_same_disk);
-        let is_written_since = |it: FileTimes| noted.is_some_and(|noted| it.written > noted);
-        // A power cut may garble the birth of a file that was just synced, so one outside the disk's life is ignored.
-        let disk_born = identity.and_then(|it| it.born);
-        let is_written_again = |it: FileTimes| {
-            let born = it.born.filter(|&born| disk_born.is_some_and(|disk| disk <= born));
-            born.is_some_and(|born| it.written - born > LONGEST_FIRST_WRITE_NANOS)
-        };
-        identity.is_some_and(is_written_since)
-            || manifest.is_some_and(|it| is_written_since(it) && is_written_again(it))
-            || journal.is_some_and(|it| it.changed > it.written)
-    }
-
     /// What to record as the origin at this start.
     pub fn next_origin(&self) -> u64 {
         self.now.fingerprint.or(self.origin).unwrap_or(NO_FINGERPRINT)
     }
 
-    /// What to record as the surroundings of `disk` at the start that follows `last_boot`.
-    pub fn next_surroundings(&self, disk: NodeId, last_boot: BootNumber) -> Surroundings {
+    /// What to record as the surroundings of `disk` at this start.
+    pub fn next_surroundings(&self, disk: NodeId) -> Surroundings {
         let (before, mut next) = (&self.before, self.now.clone());
         next.fingerprint = next.fingerprint.or(before.fingerprint);
-        // Under old metadata the boots' numbers may have gone back.
-        next.copied_after = before.copied_after.map(|boot| boot.min(last_boot));
-        if self.is_newly_copied() {
-            next.copied_after = Some(last_boot);
-        } else if let Some(known) = before.journal.filter(|it| it.disk == disk) {
+        let is_copy = differ(before.fingerprint, self.now.fingerprint) || self.is_journal_copied();
+        if let Some(known) = before.journal.filter(|journal| journal.disk == disk && !is_copy) {
             // What this machine does not show, the next one may.
             let shown = next.journal.get_or_insert(known);
             shown.fingerprint = shown.fingerprint.or(known.fingerprint);

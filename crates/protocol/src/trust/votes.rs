@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::doubt::{OLD_DISKS, Trust, replies_needed, replies_needed_with_copies};
+use super::doubt::{OLD_DISKS, Trust, replies_needed};
 use super::generation::voters;
 use crate::fleet::roster::Roster;
 use crate::layout::{COPIES, Members, READ_QUORUM};
@@ -36,8 +36,6 @@ pub(crate) struct Tally {
     whole: usize,
     restarted: usize,
     doubtful: usize,
-    /// These are among the doubtful.
-    copied: usize,
     old: usize,
     /// The voters that have not reported, though their disks may still exist.
     silent: usize,
@@ -51,10 +49,6 @@ impl FromIterator<Trust> for Tally {
                 Trust::Whole => tally.whole += 1,
                 Trust::Restarted => tally.restarted += 1,
                 Trust::Doubtful => tally.doubtful += 1,
-                Trust::Copied => {
-                    tally.doubtful += 1;
-                    tally.copied += 1;
-                }
                 Trust::Old => tally.old += 1,
             }
         }
@@ -85,8 +79,7 @@ impl Tally {
 
     fn needed(&self) -> usize {
         // One of the restarted disks may have been written off while it was stopped, beside any that is old.
-        let least = replies_needed_with_copies(self.doubtful, self.copied)
-            .max(replies_needed(self.doubtful + self.restarted.min(1)));
+        let least = replies_needed(self.doubtful + self.restarted.min(1));
         if self.may_hide_a_commit() { least.max(self.votes() + self.silent) } else { least }
     }
 
@@ -118,11 +111,7 @@ impl Tally {
 }
 
 pub(super) fn trust(node: NodeId, report: &Report, roster: &Roster) -> Trust {
-    let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
-    match roster.trust(node, report.boot.number, report.continuity) {
-        Trust::Doubtful if is_copied => Trust::Copied,
-        trust => trust,
-    }
+    roster.trust(node, report.boot.number, report.continuity)
 }
 
 /// What would end the wait of the groups that have three replies and need more.
@@ -138,7 +127,7 @@ pub(crate) fn doubt_by<'a>(
     trust: impl Fn(NodeId) -> Option<Trust>,
 ) -> Option<Doubt> {
     let (mut worst, mut doubtful, mut old) = (None, BTreeSet::new(), BTreeSet::new());
-    let mut copied = false;
+    let mut emptied = BTreeSet::new();
     for group in groups {
         let tally = Tally::by(group, roster, &trust);
         if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
@@ -146,14 +135,18 @@ pub(crate) fn doubt_by<'a>(
         }
         let needed = tally.needed();
         worst = worst.max(Some((needed - tally.votes(), needed)));
-        copied |= tally.copied >= OLD_DISKS;
         for &node in group {
-            let Some(trust) = trust(node) else { continue };
             let name = || layout.nodes[&node].name.clone();
+            let Some(trust) = trust(node) else {
+                if roster.get(node).is_some_and(|contact| contact.superseded && !contact.condemned) {
+                    emptied.insert(name());
+                }
+                continue;
+            };
             match trust {
                 Trust::Restarted if tally.votes() <= READ_QUORUM => _ = doubtful.insert(name()),
                 Trust::Whole | Trust::Restarted => {}
-                Trust::Doubtful | Trust::Copied => _ = doubtful.insert(name()),
+                Trust::Doubtful => _ = doubtful.insert(name()),
                 Trust::Old if tally.votes() < READ_QUORUM => _ = old.insert(name()),
                 // A word for the doubtful ones is enough, and may be true.
                 Trust::Old => {}
@@ -166,6 +159,6 @@ pub(crate) fn doubt_by<'a>(
         needed,
         doubtful,
         old,
-        copied,
+        emptied: Vec::from_iter(emptied),
     })
 }

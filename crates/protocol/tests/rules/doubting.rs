@@ -20,6 +20,8 @@ enum Fate {
     Silent,
     /// It has started on an empty disk.
     Emptied,
+    /// The same, and an operator has declared the former disk lost.
+    Lost,
     Running,
     Killed,
     Rebooted,
@@ -28,11 +30,6 @@ enum Fate {
     RebootedAndPutBack,
     /// Its local mark is as old as the copy: the machine was put back too, or the disk ran elsewhere.
     KilledAndPutBackToItsMark,
-    /// The copy is in a new folder.
-    RebootedInAnOldCopy,
-    RebootedInAFreshCopy,
-    /// A writer had checked the copy before the commit.
-    RebootedInACheckedCopy,
 }
 
 /// Whether the cut keeps the commit, or why there is none `millis` after the replies.
@@ -45,10 +42,11 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
     for (index, (member, fate)) in layout.groups[0].iter().zip(fates).enumerate() {
         let (number, boots, began_old) = match fate {
             Silent => continue,
-            Emptied => {
+            Emptied | Lost => {
                 let name = layout.nodes[&member.voter.node].name.clone();
                 let mut entry = registrations(6).remove(&name).unwrap();
                 entry.id = NodeId(100);
+                entry.condemned.extend((fate == Lost).then_some(member.voter.node));
                 roster.handle_registrations(&layout, &[(name, entry)].into());
                 continue;
             }
@@ -56,21 +54,11 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
             Killed | KilledAndPutBackToItsMark => (2, 1, false),
             KilledAndPutBack => (2, 0, true),
             Rebooted | RebootedAndPutBack => (2, 0, false),
-            RebootedInAnOldCopy | RebootedInAFreshCopy | RebootedInACheckedCopy => (2, 0, false),
-        };
-        let copied_after = match fate {
-            RebootedInAnOldCopy | RebootedInAFreshCopy => Some(1),
-            RebootedInACheckedCopy => Some(0),
-            _ => None,
         };
         let boot = Boot { number: BootNumber(number), ..Boot::default() };
         roster.check(at(0), member.voter.node, boot, JournalPosition(0));
         let continuity = Continuity { boots, began_old };
-        let has_it = index < 4
-            && matches!(
-                fate,
-                Running | Killed | Rebooted | RebootedInAFreshCopy | RebootedInACheckedCopy
-            );
+        let has_it = index < 4 && matches!(fate, Running | Killed | Rebooted);
         let header = BatchHeader { lsn: commit, previous: Lsn::ZERO, groups: 1 };
         let (above, batches) = (has_it.then_some(commit), Vec::from_iter(has_it.then_some(header)));
         let (segment, above) = (member.voter.id, Vec::from_iter(above));
@@ -82,7 +70,6 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
                 batches,
                 segments,
                 continuity,
-                copied_after: copied_after.map(BootNumber),
                 ..Report::default()
             },
         );
@@ -105,9 +92,12 @@ fn every_cast<const N: usize>(fates: [Fate; N]) -> impl Iterator<Item = [Fate; 6
 
 #[test]
 fn no_commit_is_lost_while_one_disk_that_acknowledged_it_still_has_it() {
-    let all = [Silent, Emptied, Running, Killed, Rebooted, KilledAndPutBack, RebootedAndPutBack];
+    let all =
+        [Silent, Emptied, Lost, Running, Killed, Rebooted, KilledAndPutBack, RebootedAndPutBack];
     for fates in every_cast(all) {
-        if fates[..4].iter().any(|it| matches!(it, Silent | Running | Killed | Rebooted)) {
+        // The disk of a node that has started empty may only be unmounted.
+        let has_it = |fate: &Fate| matches!(fate, Silent | Emptied | Running | Killed | Rebooted);
+        if fates[..4].iter().any(has_it) {
             assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
         }
     }
@@ -116,7 +106,7 @@ fn no_commit_is_lost_while_one_disk_that_acknowledged_it_still_has_it() {
 /// The other copies may be on disks that are replaced now, and come back later.
 #[test]
 fn two_old_disks_make_no_cut_without_a_commit_whatever_has_become_of_the_others() {
-    let all = [Silent, Emptied, Running, Killed, Rebooted, KilledAndPutBack, RebootedAndPutBack];
+    let all = [Silent, Lost, Running, Killed, Rebooted, KilledAndPutBack, RebootedAndPutBack];
     for fates in every_cast(all) {
         if fates.iter().filter(|&&fate| fate == RebootedAndPutBack).count() <= 2 {
             assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
@@ -125,41 +115,10 @@ fn two_old_disks_make_no_cut_without_a_commit_whatever_has_become_of_the_others(
 }
 
 #[test]
-fn three_old_disks_lose_no_commit_if_two_are_in_copied_folders() {
-    const FATES: [Fate; 6] =
-        [Silent, Running, Killed, Rebooted, RebootedAndPutBack, RebootedInAnOldCopy];
-    for number in 0..6_usize.pow(6) {
-        let fates = std::array::from_fn(|node| FATES[number / 6_usize.pow(node as u32) % 6]);
-        let count = |fate| fates.iter().filter(|&&it| it == fate).count();
-        let (noticed, unnoticed) = (count(RebootedInAnOldCopy), count(RebootedAndPutBack));
-        if noticed + unnoticed == 3 && noticed >= 2 {
-            assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
-        }
-    }
-}
-
-/// A known limit (N102): these replies are just those of a power cut that has destroyed one disk.
-#[test]
-#[should_panic(expected = "the commit is lost")]
 fn three_disks_from_snapshots_lose_no_commit_that_an_unmounted_one_has() {
     let old = RebootedAndPutBack;
     let fates = [old, old, old, Emptied, Rebooted, Rebooted];
     assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost");
-}
-
-#[test]
-fn copied_folders_need_all_six_only_until_a_writer_has_checked_them() {
-    let five = |fate| [Emptied, fate, fate, fate, fate, fate];
-    assert_eq!(recover([RebootedInAFreshCopy; 6], 0), Ok(true));
-    assert_eq!(recover(five(RebootedInACheckedCopy), 3000), Ok(true));
-    let one = [Emptied, RebootedInAFreshCopy, Rebooted, Rebooted, Rebooted, Rebooted];
-    assert_eq!(recover(one, 3000), Ok(true));
-
-    let doubt = recover(five(RebootedInAFreshCopy), 60_000).unwrap_err();
-    let (reason, nodes) = (Reason::DoubtfulDisks, Vec::new());
-    let said = Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string();
-    assert!(said.starts_with("recovery waits for all six copies"), "{said}");
-    assert!(said.contains("to a copy from before the cluster last stopped, `ledgerline"), "{said}");
 }
 
 #[test]
@@ -186,7 +145,7 @@ fn two_old_disks_that_fit_their_local_marks_lose_no_commit() {
 /// The restarted disk may have been declared lost meanwhile, which is to have forgotten a change of voters.
 #[test]
 fn an_old_disk_and_one_that_fits_its_local_mark_lose_no_commit_together() {
-    let all = [Silent, Emptied, Running, Killed, RebootedAndPutBack, KilledAndPutBackToItsMark];
+    let all = [Silent, Lost, Running, Killed, RebootedAndPutBack, KilledAndPutBackToItsMark];
     for fates in every_cast(all) {
         let count = |fate| fates.iter().filter(|&&it| it == fate).count();
         if count(RebootedAndPutBack) <= 1 && count(KilledAndPutBackToItsMark) <= 1 {
@@ -202,8 +161,14 @@ fn killed_processes_cost_no_fifth_reply_and_no_grace() {
 }
 
 #[test]
-fn a_power_cut_and_one_dead_disk_cost_a_grace_of_seconds_and_no_operator() {
-    let fates = [Emptied, Rebooted, Rebooted, Rebooted, Rebooted, Rebooted];
+fn a_power_cut_and_one_dead_disk_cost_declare_lost_and_a_grace_of_seconds() {
+    let emptied = [Emptied, Rebooted, Rebooted, Rebooted, Rebooted, Rebooted];
+    let doubt = recover(emptied, 60_000).unwrap_err();
+    let (reason, nodes) = (Reason::DoubtfulDisks, Vec::new());
+    let said = Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string();
+    assert!(said.contains("never run again, `ledgerline declare-lost store-0`"), "{said}");
+
+    let fates = [Lost, Rebooted, Rebooted, Rebooted, Rebooted, Rebooted];
     assert_eq!(recover(fates, 2900), Err(None));
     assert_eq!(recover(fates, 3000), Ok(true));
     assert_eq!(recover([Rebooted; 6], 0), Ok(true));

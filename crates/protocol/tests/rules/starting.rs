@@ -68,7 +68,7 @@ impl NameCase {
             is_empty: false,
             namesakes: Vec::new(),
             has_moved: false,
-            folder: Folder { origin: Some(1), before: now.clone(), now, ..Folder::default() },
+            folder: Folder { origin: Some(1), before: now.clone(), now },
         }
     }
 }
@@ -133,19 +133,6 @@ fn each_start_gets_its_verdict_on_the_name() {
         };
         assert_eq!(name::judge(facts), verdict, "{name}");
     }
-}
-
-#[test]
-fn a_folder_remembers_the_boot_after_which_it_was_copied() {
-    let mut folder = NameCase::new().folder;
-    assert_eq!(folder.next_surroundings(DISK, BootNumber(7)).copied_after, None);
-    folder.now.fingerprint = Some(2);
-    folder.before = folder.next_surroundings(DISK, BootNumber(7));
-    let after = |last_boot| folder.next_surroundings(DISK, last_boot).copied_after;
-    assert_eq!(
-        (after(BootNumber(9)), after(BootNumber(3)), folder.next_origin()),
-        (Some(BootNumber(7)), Some(BootNumber(3)), 2)
-    );
 }
 
 /// All that a disk is judged by. It starts as one that is just at its mark.
@@ -369,34 +356,4 @@ fn a_machine_speaks_for_a_disk_only_from_a_current_mark_of_the_boot_just_before(
         first_mark(Memory::default(), Reach::default(), BootNumber(5), None).boot,
         BootNumber(6)
     );
-}
-
-#[test]
-fn a_manifest_that_was_written_over_shows_a_copy_until_that_is_noted() {
-    let times = |born: i128, written: i128| {
-        let [born, written] = [born, written].map(|seconds| seconds * 1_000_000_000);
-        Some(ledgerline_host::FileTimes { born: Some(born), written, changed: written })
-    };
-    let journal = Some(JournalBirth {
-        disk: ledgerline_protocol::NodeId(1),
-        fingerprint: Some(1),
-        generation: None,
-    });
-    let now = Surroundings { journal, ..Surroundings::default() };
-    for (case, noted, born, written, is_copy) in [
-        ("the node wrote it", 10, 100, 100, false),
-        ("the node was slow", 10, 100, 103, false),
-        ("a restore wrote it", 10, 100, 200, true),
-        ("a power cut garbled its birth", 10, -500, 100, false),
-        ("a start has noted that", 300, 100, 200, false),
-    ] {
-        let times = name::Times {
-            identity: times(0, 0),
-            surroundings: times(noted, noted),
-            journal: times(0, written),
-            manifest: times(born, written),
-        };
-        let folder = Folder { origin: None, before: now.clone(), now: now.clone(), times };
-        assert_eq!(folder.is_newly_copied(), is_copy, "{case}");
-    }
 }

@@ -167,7 +167,7 @@ fn one_node_with_a_later_or_a_rival_generation_ends_the_claim() {
 
 /// Release 0.1.0 could replace three voters with only the other three knowing. Two of those may be old now.
 #[test]
-fn no_empty_disk_answers_for_a_voter_of_metadata_from_before_there_were_witnesses() {
+fn no_empty_disk_answers_for_a_voter_even_under_metadata_from_before_there_were_witnesses() {
     let recover = |state: VolumeState, is_emptied: bool| {
         let mut entries = registrations(6);
         if is_emptied {
@@ -182,7 +182,7 @@ fn no_empty_disk_answers_for_a_voter_of_metadata_from_before_there_were_witnesse
         leader.state().clone()
     };
     let early = VolumeState { store_mark: Some(7), ..state() };
-    assert_eq!(recover(state(), true).history.cuts().len(), 2);
+    assert_eq!(recover(state(), true).history, state().history);
     let waiting = recover(recover(early.clone(), true), true);
     assert_eq!(waiting.history, early.history);
     let opened = recover(early, false);

@@ -157,7 +157,7 @@ async fn start_in_folders(stage: &Stage, fingerprint: u64, dead: &str) {
     stage.power_off(&stage.all());
     set_folders(&stage.of_kind(Kind::Storage), fingerprint);
     let dead = if dead.is_empty() { Vec::new() } else { stage.nodes(dead) };
-    stage.restart_with_dead_disks(&dead);
+    stage.restart_with_dead_disks(&dead).await;
     stage.await_writer().await;
     if dead.iter().all(|node| node.is_running()) {
         stage.demand_six_copies().await;
@@ -182,7 +182,7 @@ async fn wait_for_b2_through_restarts(stage: &Stage, acknowledged: Lsn) {
     for again in [KILL, POWER_CUT, KILL] {
         stage.always("there is no writer", 15 * SECOND, || stage.writer().is_none()).await;
         let said = stage.blockage().unwrap().to_string();
-        assert!(said.contains("all six copies") && said.contains("help: b2;"), "{said}");
+        assert!(said.contains("every silent node") && said.contains("help: b2;"), "{said}");
         let running = Vec::from_iter(stage.all().into_iter().filter(|it| it.is_running()));
         running.iter().for_each(again);
         stage.restart(&running);
@@ -224,7 +224,7 @@ fn three_old_disks_whose_files_were_copied_into_the_old_folders_lose_no_commit()
 }
 
 #[test]
-pub fn a_power_cut_and_a_dead_disk_need_no_operator_whatever_the_files_show_of_their_births() {
+pub fn a_power_cut_and_a_dead_disk_need_only_declare_lost_whatever_the_files_show_of_their_births() {
     play(six_nodes, async |stage| {
         start_in_folders(stage, 1, "").await;
         for shown in [(true, false), (false, true), (true, true), (false, false), (true, true)] {
@@ -240,7 +240,7 @@ pub fn a_power_cut_and_a_dead_disk_need_no_operator_whatever_the_files_show_of_t
 }
 
 #[test]
-pub fn a_power_cut_that_garbles_the_journals_times_of_birth_needs_no_operator() {
+pub fn a_power_cut_that_garbles_the_journals_times_of_birth_stops_no_node() {
     play(six_nodes, async |stage| {
         show(stage, (true, true));
         start_in_folders(stage, 1, "").await;
@@ -266,6 +266,38 @@ pub fn a_cluster_opens_from_a_cold_copy_and_then_survives_a_power_cut_and_a_dead
             assert_eq!(stage.last_cut(), acknowledged);
         }
     });
+}
+
+/// Any three of the four disks that had a commit are restored with no sign of it, and the fourth is not mounted.
+#[test]
+fn an_empty_directory_does_not_answer_for_the_disk_that_has_the_last_copy() {
+    for metadata in [&[][..], &["meta"]] {
+        play(six_nodes, async |stage| {
+            let (mut rng, mut names) = (stage.sim.rng(), vec!["a1", "a2", "b1", "b2"]);
+            rng.shuffle(&mut names);
+            let name = names.pop().unwrap();
+            let acknowledged =
+                put_back(stage, POWER_CUT, &[&names, metadata].concat().join(" "), name).await;
+            let unmounted = stage.nodes(name);
+            let disk = unmounted[0].drive().image();
+            stage.wipe(&unmounted);
+            stage.restart(&unmounted);
+            for _ in 0..3 {
+                stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+                let said = stage.blockage().unwrap().to_string();
+                assert!(said.contains(&format!("`ledgerline declare-lost {name}`")), "{said}");
+                let some = Vec::from_iter(stage.all().into_iter().filter(|_| rng.chance(0.5)));
+                some.iter().for_each(rng.pick(&[KILL, POWER_CUT]));
+                stage.restart(&some);
+            }
+            stage.power_off(&unmounted);
+            unmounted[0].drive().restore(&disk);
+            stage.restart(&unmounted);
+            stage.await_writer().await;
+            assert_eq!(stage.last_cut(), acknowledged);
+            stage.commit().await;
+        });
+    }
 }
 
 #[test]

@@ -182,11 +182,11 @@ fn old_metadata_is_refused_though_a_writer_has_opened_a_new_volume_in_its_place(
 }
 
 #[test]
-pub fn a_power_cut_just_after_the_first_commit_needs_no_operator_with_one_dead_disk() {
+pub fn a_power_cut_just_after_the_first_commit_needs_only_declare_lost_with_one_dead_disk() {
     play_from_the_start(6, six_nodes, async |stage| {
         let acknowledged = stage.commit().await;
         stage.power_off(&stage.all());
-        stage.restart_with_dead_disks(&stage.nodes("a1"));
+        stage.restart_with_dead_disks(&stage.nodes("a1")).await;
         stage.commit().await;
         assert_eq!(stage.last_cut(), acknowledged);
     });
@@ -197,7 +197,7 @@ pub fn a_rebuilt_store_may_restart_before_the_cluster_starts_with_one_dead_disk(
     play(six_nodes, async |stage| {
         let acknowledged = stage.commit().await;
         rebuild_the_store(stage).await;
-        stage.restart_with_dead_disks(&stage.nodes("a1"));
+        stage.restart_with_dead_disks(&stage.nodes("a1")).await;
         stage.commit().await;
         assert_eq!(stage.last_cut(), acknowledged);
     });

@@ -273,11 +273,26 @@ impl Stage {
         WITHHELD.get() != Some(help)
     }
 
-    /// Starts every node, and those of `dead` on the empty disks that an operator has given them.
-    pub fn restart_with_dead_disks(&self, dead: &[Node]) {
+    /// Starts every node, and those of `dead` on the empty disks that an operator has given them. The
+    /// operator declares the dead disks lost once recovery asks for that.
+    pub async fn restart_with_dead_disks(&self, dead: &[Node]) {
         self.wipe(dead);
         let starts = |node: &Node| self.gets(Help::ReplaceDisk) || !dead.contains(node);
         self.restart(&Vec::from_iter(self.all().into_iter().filter(starts)));
+        if self.gets(Help::ReplaceDisk) {
+            self.declare_former_lost(dead).await;
+        }
+    }
+
+    /// Gives an operator's word for the disks that these nodes have left, once recovery asks for it.
+    pub async fn declare_former_lost(&self, nodes: &[Node]) {
+        for name in nodes.iter().map(|node| node.name()) {
+            let emptied = || self.blockage().and_then(|blockage| blockage.doubt).map(|doubt| doubt.emptied);
+            let is_asked = || emptied().is_some_and(|names| names.contains(&name.to_owned()));
+            self.until("recovery asks for declare-lost", is_asked).await;
+            let disks = admin::former_disks(&*self.bystander, name).await.unwrap();
+            admin::declare_former_lost(&*self.bystander, name, &disks).await.unwrap();
+        }
     }
 
     /// Gives an operator's word for these nodes' disks, once recovery asks for it.

@@ -49,13 +49,13 @@ expect_failures! {
 // After a power cut, recovery waits for a machine that stays off (V6).
 expect_failures! {
     Help::ReplaceDisk;
-    doubt::a_power_cut_and_a_dead_disk_need_no_operator_whatever_the_files_show_of_their_births
+    doubt::a_power_cut_and_a_dead_disk_need_only_declare_lost_whatever_the_files_show_of_their_births
         => "never happened: there is a writer",
-    doubt::a_power_cut_that_garbles_the_journals_times_of_birth_needs_no_operator
+    doubt::a_power_cut_that_garbles_the_journals_times_of_birth_stops_no_node
         => "never happened: there is a writer",
     doubt::a_cluster_opens_from_a_cold_copy_and_then_survives_a_power_cut_and_a_dead_disk
         => "never happened: there is a writer",
-    new_stores::a_power_cut_just_after_the_first_commit_needs_no_operator_with_one_dead_disk
+    new_stores::a_power_cut_just_after_the_first_commit_needs_only_declare_lost_with_one_dead_disk
         => "never happened: there is a writer",
     new_stores::a_rebuilt_store_may_restart_before_the_cluster_starts_with_one_dead_disk
         => "never happened: there is a writer",

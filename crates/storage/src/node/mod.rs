@@ -69,8 +69,6 @@ pub struct StorageNode {
     pub queues: Queues,
     boot: Boot,
     local_mark: local_mark::Keeper,
-    /// If the folder is a copy, the last boot before that was found (R9).
-    pub copied_after: Option<BootNumber>,
     hard_state: HardState,
     hard_state_files: HardStateFiles,
     /// Until this boot has an assignment, its journal position does not move (R9).
@@ -127,7 +125,6 @@ impl StorageNode {
         Self {
             boot: Boot { number: boot, position, author: hard_state.admitted.author_at(position) },
             local_mark,
-            copied_after: None,
             hard_state,
             hard_state_files,
             admitted: false,
@@ -309,7 +306,6 @@ impl StorageNode {
                 batches,
                 segments,
                 continuity,
-                copied_after: self.copied_after,
             };
             store.reply(&link, ReplyBody::Report(report));
         }

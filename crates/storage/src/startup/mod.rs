@@ -236,11 +236,7 @@ impl Process {
         let found = loaded.hard_state.reach(loaded.replayed.ring.position());
         let beginning = Mutex::new(Beginning::read(&**disk, config, &identity, found));
         let last_admitted = loaded.hard_state.admitted.number;
-        let marked = volume.as_ref().and_then(|it| it.marks.get(&identity.id)).map(|it| it.boot);
-        let last_boot =
-            registered.map(|it| it.boot).max(marked).unwrap_or_default().max(last_admitted);
-        let copied_after =
-            namesake::note_folder(host, &**disk, config, identity.id, last_boot).await?;
+        namesake::note_folder(host, &**disk, config, identity.id).await?;
         // A number tells the disk's frames and marks from those of its other boots (R9).
         let number = |highest: BootNumber| {
             beginning.lock().number(highest.max(last_admitted), (!is_new).then(|| host.random()))
@@ -253,7 +249,6 @@ impl Process {
         loaded.hard_state.epoch =
             loaded.hard_state.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let mut booted = self.assemble(identity, loaded, local_mark).await?;
-        booted.node.copied_after = copied_after;
         booted.node.refuted =
             suspected_loss.filter(|_| former.is_none()).map(|lost| (lost.cut, host.now()));
         if let Some(Former { identity: Identity { id, .. }, flaw, .. }) = former {
