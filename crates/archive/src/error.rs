@@ -27,6 +27,18 @@ pub enum Error {
          is gone for good"
     )]
     Absent(String, VolumeId),
+    /// The directory lacks the cluster's identity, so it may be a bare mount point.
+    #[error(
+        "{0} is not known as this cluster's archive; mount the directory, and if it is new, or was \
+         written by an earlier release, run `ledgerline init-archive`"
+    )]
+    Uninitialized(String),
+    /// The store has let a put replace an object.
+    #[error(
+        "the archive's store ignores `If-None-Match`, so two writers could mix their histories \
+         there; set `archive` to a store that has conditional writes"
+    )]
+    Unconditional,
     /// The timeline's last term or manifest is not the writer's, so the writer has to resume again.
     #[error("the archive {0} has another writer, or has been emptied, put back or unmounted")]
     Displaced(VolumeId),

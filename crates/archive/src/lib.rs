@@ -10,6 +10,7 @@ mod chain;
 mod collect;
 mod error;
 mod hold;
+mod identity;
 mod layer;
 mod manifests;
 mod merge;

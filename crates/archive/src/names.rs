@@ -1,6 +1,7 @@
 //! The names of objects. Numbers are hexadecimal and of fixed width, so names sort as they do.
 //!
 //! ```text
+//! identities/CLUSTER
 //! volumes/VOLUME
 //! VOLUME/terms/NUMBER
 //! VOLUME/terms/NUMBER-NONCE
@@ -30,6 +31,11 @@ use crate::SiteId;
 use crate::layer::{Kind, Layer, LayerId};
 
 pub const MARKERS: &str = "volumes";
+
+/// Returns the name of a blank object, which says that a directory is this cluster's archive.
+pub fn identity(cluster: u64) -> String {
+    format!("identities/{cluster:016x}")
+}
 
 /// Names one volume's archive among those at a URL. A restored volume has a cluster id of its own,
 /// and a volume that has gone on without some archived commits has a new timeline (R13).

@@ -72,6 +72,25 @@ impl Objects {
         Ok(())
     }
 
+    /// Creates a blank object, and fails unless the store then refuses to create it again. A store that
+    /// overwrites would give one term to two rivals (R18).
+    pub async fn put_blank_exclusively(&self, name: &str) -> Result<(), Error> {
+        let is_refused = || -> BoxFuture<'_, _> {
+            Box::pin(async {
+                match self.store.put(name, BLANK).await {
+                    Err(ObjectError::Exists) => Ok(true),
+                    outcome => outcome.map(|()| false),
+                }
+            })
+        };
+        for _ in 0..2 {
+            if self.call(&self.puts, name, 0, is_refused).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::Unconditional)
+    }
+
     pub async fn get(&self, name: &str) -> Result<Bytes, Error> {
         self.fetch(name, None).await
     }

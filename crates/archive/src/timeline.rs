@@ -1,10 +1,10 @@
 //! Which timeline at a location is a live volume's own, and how it goes on with it or begins another.
 
 use ledgerline_host::Host;
-use ledgerline_protocol::archiving::{ArchiveProgress, Manifest, ManifestId, Standing};
+use ledgerline_protocol::archiving::{ArchiveProgress, Manifest, ManifestId};
 use ledgerline_protocol::{Geometry, History};
 
-use crate::objects::{BLANK, Objects};
+use crate::objects::Objects;
 use crate::term::last_term;
 use crate::volume::read_manifest;
 use crate::{Archive, Error, Location, SiteId, Term, VolumeId, names, volumes};
@@ -43,13 +43,16 @@ impl Owner {
         Ok(ids)
     }
 
-    /// Returns the recorded timeline and what this folder is to it, if the volume has published to a folder.
-    async fn standing(self, objects: &Objects) -> Result<Option<(VolumeId, Standing)>, Error> {
+    /// Fails if the folder is an older copy of the archive, which cannot say where that ends.
+    async fn check_current(self, objects: &Objects, location: &Location) -> Result<(), Error> {
         let Some(progress) = self.progress.filter(|it| Some(it.timeline) == self.timeline) else {
-            return Ok(None);
+            return Ok(());
         };
         let id = VolumeId { cluster: self.cluster, timeline: progress.timeline };
-        Ok(Some((id, progress.standing(last_manifest(objects, id).await?))))
+        if last_manifest(objects, id).await? < Some(progress.reached) {
+            return Err(Error::Absent(location.url.clone(), id));
+        }
+        Ok(())
     }
 
     /// Returns the recorded timeline, unless it is among these.
@@ -88,21 +91,24 @@ impl Archive {
         location: &Location,
         owner: Owner,
     ) -> Result<Option<(VolumeId, Manifest)>, Error> {
+        // A mount can come or go at any time, so the identity must show both before and after.
+        location.check_identity(host, owner.cluster).await?;
+        let end = Self::read_end(host, location, owner).await?;
+        location.check_identity(host, owner.cluster).await?;
+        Ok(end)
+    }
+
+    async fn read_end(
+        host: &Host,
+        location: &Location,
+        owner: Owner,
+    ) -> Result<Option<(VolumeId, Manifest)>, Error> {
         let objects = Objects::new(host, location.store.clone());
         let mut ids = owner.timelines(&objects, location).await?;
         if let Some(id) = owner.absent_from(&ids) {
             return Err(Error::Absent(location.url.clone(), id));
         }
-        if let Some((id, standing)) = owner.standing(&objects).await? {
-            let can_tell = match standing {
-                Standing::Current => true,
-                Standing::Found => has_a_term(&objects, id).await?,
-                Standing::PutBack | Standing::Earlier | Standing::Stray => false,
-            };
-            if !can_tell {
-                return Err(Error::Absent(location.url.clone(), id));
-            }
-        }
+        owner.check_current(&objects, location).await?;
         if ids.len() > 1 {
             // A copy that has no timeline yet is held against that of its original.
             let own = owner.choose(&objects, location, &ids).await?;
@@ -136,20 +142,11 @@ impl Archive {
         (owner, geometry): (Owner, Geometry),
         history: &History,
     ) -> Result<(Self, Option<Manifest>), Error> {
+        location.check_identity(host, owner.cluster).await?;
         let objects = Objects::new(host, location.store.clone());
         let ids = owner.timelines(&objects, location).await?;
         if let Some(id) = owner.absent_from(&ids).filter(|_| location.is_folder()) {
             return Err(Error::Absent(location.url.clone(), id));
-        }
-        if let Some((id, standing)) = owner.standing(&objects).await? {
-            let may_write = match standing {
-                Standing::Current | Standing::PutBack | Standing::Found => true,
-                Standing::Earlier => has_a_term(&objects, id).await?,
-                Standing::Stray => false,
-            };
-            if !may_write {
-                return Err(Error::Absent(location.url.clone(), id));
-            }
         }
         let own = owner.choose(&objects, location, &ids).await?.map(|id| id.timeline);
         let last = ids.last().map(|id| id.timeline).max(owner.timeline).unwrap_or(0);
@@ -182,7 +179,7 @@ impl Archive {
             match &last {
                 // The leader asks several nodes, and they all come to one term.
                 Some(term) if term.history == *history => {
-                    objects.put(&id.term_tag(number, term.nonce), BLANK).await?;
+                    objects.put_blank_exclusively(&id.term_tag(number, term.nonce)).await?;
                     return Ok(Some(term.nonce));
                 }
                 Some(term) if term.is_foreign_to(site, objects, id).await? => return Ok(None),
@@ -208,8 +205,6 @@ impl Archive {
     }
 }
 
-/// Decides for a folder that may be the archive or leftovers. A release without terms left some at any start
-/// before the mount, and this one does only while it has no record.
 async fn has_a_term(objects: &Objects, id: VolumeId) -> Result<bool, Error> {
     Ok(objects.list(&id.terms()).await?.iter().any(|it| names::parse_term(&it.name).is_some()))
 }

@@ -70,6 +70,10 @@ impl Archive {
         id: VolumeId,
         term: Option<u64>,
     ) -> Result<Self, Error> {
+        if term.is_some() {
+            // The mount may have gone just as the term began.
+            location.check_identity(host, id.cluster).await?;
+        }
         let objects = Objects::new(host, location.store.clone());
         let Marker { geometry, key } = read_value(&objects, None, &id.marker()).await?;
         let complaint = match (key, location.key.as_ref().map(Key::fingerprint)) {

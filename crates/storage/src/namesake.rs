@@ -20,8 +20,7 @@ use ledgerline_protocol::{NodeId, codec};
 use serde::de::DeserializeOwned;
 
 use crate::format::files::{
-    IDENTITY, LoadError, ORIGIN, SURROUNDINGS, journal_file, read_small,
-    replace_small,
+    IDENTITY, LoadError, ORIGIN, SURROUNDINGS, journal_file, read_small, replace_small,
 };
 use crate::{Config, StartError};
 

@@ -96,6 +96,12 @@ impl Model {
         Owner { cluster: CLUSTER, site: self.settings.site.id(), timeline: None, progress: None }
     }
 
+    /// Makes the archive one in a directory, and initializes that.
+    pub async fn use_directory(&mut self) {
+        self.settings.location.url = "file:///archive".to_owned();
+        self.settings.location.initialize(&self.host, CLUSTER).await.unwrap();
+    }
+
     /// Opens the archive afresh, with nothing cached.
     pub async fn archive(&self) -> Archive {
         let (location, history) = (&self.settings.location, &History::default());

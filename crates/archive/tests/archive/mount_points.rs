@@ -1,4 +1,4 @@
-//! Every short history of starts with and without the mount, before and after the record of progress begins (R22).
+//! Every short history of starts with and without the mount, before and after an upgrade or a rebuild of the metadata (R22).
 
 use std::collections::BTreeMap;
 
@@ -73,15 +73,29 @@ struct Site<'a> {
 
 impl<'a> Site<'a> {
     async fn after(case: &Case, model: &'a mut Model) -> Self {
-        model.settings.location.url = "file:///archive".to_owned();
+        model.use_directory().await;
         let (hidden, progress, written, end) = Default::default();
         let mut site = Self { model, shown: Mounted, hidden, progress, written, end };
         for &folder in &case.before {
+            // An earlier release wrote to whatever directory it saw.
+            site.show(folder);
+            site.model.use_directory().await;
             assert!(site.write(folder).await);
             (site.progress, site.written) = (None, Vec::new());
-            let is_kept = |name: &String| case.had_terms || !name.contains("/terms/");
+            let is_kept = |name: &String| {
+                !name.starts_with("identities/") && (case.had_terms || !name.contains("/terms/"))
+            };
             site.model.bucket.with_objects(|all| all.retain(|name, _| is_kept(name)));
         }
+        for folder in [Bare, Mounted] {
+            site.show(folder);
+            site.model
+                .bucket
+                .with_objects(|all| all.retain(|name, _| !name.starts_with("identities/")));
+            assert!(!site.write(folder).await, "an archive is written to unasked: {case:?}");
+            assert_eq!(site.end_in(folder).await, None, "{case:?}");
+        }
+        site.model.use_directory().await;
         for &folder in &case.after {
             if case.crash.is_some() {
                 site.write_until(folder, case.crash).await;
@@ -110,14 +124,13 @@ impl<'a> Site<'a> {
         let location = &model.settings.location;
         let (archive, newest) =
             match Archive::resume(&model.host, location, (owner, GEOMETRY), history).await {
-                Err(Error::Absent(..)) => return false,
+                Err(Error::Absent(..) | Error::Uninitialized(_)) => return false,
                 resumed => resumed.unwrap(),
             };
         model.previous = newest.map(|it| it.id);
         for round in 0..2 {
             let manifest = model.pack(1).await;
             model.batch += 1;
-            self.progress = ArchiveProgress::before(self.progress, 1, &manifest).or(self.progress);
             if crash == Some(Crash::BeforeManifest) {
                 break;
             }
@@ -127,7 +140,7 @@ impl<'a> Site<'a> {
                 break;
             }
             if round == 0 {
-                self.progress = Some(ArchiveProgress::with(self.progress, 1, &manifest));
+                self.progress = Some(ArchiveProgress::with(self.progress, 1, manifest.id));
             }
         }
         if folder == Mounted {
@@ -141,7 +154,7 @@ impl<'a> Site<'a> {
     async fn end_in(&mut self, folder: Folder) -> Option<ManifestId> {
         let owner = self.show(folder);
         match Archive::find_end(&self.model.host, &self.model.settings.location, owner).await {
-            Err(Error::Absent(..)) => None,
+            Err(Error::Absent(..) | Error::Uninitialized(_)) => None,
             found => Some(found.unwrap().unwrap().1.id),
         }
     }
@@ -157,61 +170,22 @@ impl<'a> Site<'a> {
     }
 }
 
-impl Case {
-    /// Such leftovers are just what an old copy of the archive would be.
-    fn has_earlier_leftovers_with_a_term(&self) -> bool {
-        self.had_terms && self.before.contains(&Bare) && self.before.last() == Some(&Mounted)
-    }
-
-    fn was_only_ever_in(&self, folder: Folder) -> bool {
-        !self.before.is_empty() && self.before.iter().all(|it| *it == folder)
-    }
-}
-
 #[test]
-fn no_leftovers_count_if_the_record_began_with_the_mount() {
-    let is_chosen = |case: &Case| {
-        case.after[0] == Mounted
-            && !case.was_only_ever_in(Bare)
-            && !case.has_earlier_leftovers_with_a_term()
-    };
-    for_each(is_chosen, async |case, site| {
-        assert!(!site.written.contains(&Bare), "the mount point is written to: {case:?}");
-        site.demand_only_the_mount(case).await;
-    });
-}
-
-#[test]
-fn the_mount_is_continued_beside_leftovers_that_have_a_term_and_end_early() {
-    let is_chosen =
-        |case: &Case| case.after[0] == Mounted && case.has_earlier_leftovers_with_a_term();
-    for_each(is_chosen, async |case, site| {
-        assert!(site.write(Mounted).await, "the archive is disowned: {case:?}");
-        assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
-    });
-}
-
-#[test]
-fn an_archive_that_is_mounted_late_takes_over_from_an_empty_mount_point_for_good() {
-    let is_chosen = |case: &Case| case.after[0] == Bare && case.was_only_ever_in(Mounted);
-    for_each(is_chosen, async |case, site| {
-        if !case.after.contains(&Mounted) {
-            assert_eq!(site.end_in(Mounted).await, site.end.filter(|_| case.had_terms), "{case:?}");
-            assert!(site.write(Mounted).await, "the archive is disowned: {case:?}");
-        }
-        assert!(site.written.is_sorted_by_key(|it| *it == Mounted), "{case:?}");
-        site.demand_only_the_mount(case).await;
-    });
-}
-
-#[test]
-fn leftovers_that_would_be_written_to_answer_no_recovery() {
-    let is_chosen = |case: &Case| {
-        let is_like_the_archive = !case.had_terms && case.was_only_ever_in(Bare)
-            || case.has_earlier_leftovers_with_a_term();
-        is_like_the_archive && !case.after.contains(&Bare)
-    };
-    for_each(is_chosen, async |case, site| assert_eq!(site.end_in(Bare).await, None, "{case:?}"));
+fn only_the_initialized_directory_counts_whatever_was_left_in_the_mount_point() {
+    for_each(
+        |_| true,
+        async |case, site| {
+            assert!(!site.written.contains(&Bare), "the mount point is written to: {case:?}");
+            assert_eq!(site.end_in(Bare).await, None, "{case:?}");
+            if case.before.contains(&Mounted) || case.after.contains(&Mounted) {
+                assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
+            }
+            site.demand_only_the_mount(case).await;
+            // The metadata is rebuilt.
+            site.progress = None;
+            site.demand_only_the_mount(case).await;
+        },
+    );
 }
 
 #[test]
@@ -234,7 +208,7 @@ fn a_copy_from_before_the_metadata_was_rebuilt_is_continued() {
 #[test]
 fn the_archive_answers_recovery_after_a_crash_in_the_first_round() {
     for_each(
-        |case| case.was_only_ever_in(Mounted) && case.after == [Bare] && case.crash.is_some(),
+        |case| case.before.contains(&Mounted) && case.after == [Bare] && case.crash.is_some(),
         async |case, site| {
             assert!(site.write_until(Mounted, case.crash).await);
             assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
@@ -254,31 +228,4 @@ fn a_folder_that_is_put_back_is_continued_and_answers_recovery_only_then() {
         assert!(site.write(Mounted).await, "{case:?}");
         assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
     });
-}
-
-/// W5500. With the folders' names exchanged, this is an archive that is mounted late.
-#[test]
-#[should_panic(expected = "the mount point is written to")]
-fn no_leftovers_count_though_they_were_the_only_archive() {
-    let is_chosen = |case: &Case| case.after == [Mounted] && case.was_only_ever_in(Bare);
-    for_each(is_chosen, async |case, site| site.demand_only_the_mount(case).await);
-}
-
-/// W5500. With the folders' names exchanged, these are leftovers that must not count.
-#[test]
-#[should_panic(expected = "the archive is disowned")]
-fn an_archive_that_is_mounted_late_takes_over_from_leftovers() {
-    let is_chosen = |case: &Case| case.before == [Bare, Mounted] && case.after == [Bare];
-    for_each(is_chosen, async |_, site| {
-        assert!(site.write(Mounted).await, "the archive is disowned")
-    });
-}
-
-/// W5500. Such leftovers are an old copy in all but name.
-#[test]
-#[should_panic(expected = "the mount point is written to")]
-fn no_leftovers_count_though_they_have_a_term_and_end_early() {
-    let is_chosen =
-        |case: &Case| case.after == [Mounted] && case.has_earlier_leftovers_with_a_term();
-    for_each(is_chosen, async |case, site| site.demand_only_the_mount(case).await);
 }

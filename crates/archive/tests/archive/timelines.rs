@@ -163,9 +163,10 @@ fn keys_that_change_within_a_term_count_until_the_next() {
 #[test]
 fn a_folder_that_lacks_the_recorded_timeline_is_neither_believed_nor_written_to() {
     run(0, None, async |model| {
-        model.settings.location.url = "file:///archive".to_owned();
+        model.use_directory().await;
         let (archive, owner) = model.begin().await;
         let mounted = model.bucket.with_objects(std::mem::take);
+        model.use_directory().await;
         let end = Archive::find_end(&model.host, &model.settings.location, owner).await;
         assert!(matches!(end, Err(Error::Absent(..))));
         assert!(matches!(model.resume(owner, &recovered(1)).await, Err(Error::Absent(..))));
@@ -175,9 +176,9 @@ fn a_folder_that_lacks_the_recorded_timeline_is_neither_believed_nor_written_to(
             archive.publish(&manifest(&first_epoch(), lsn(6))).await,
             Err(displaced.clone())
         );
-        assert_eq!(model.count(""), 0);
+        assert_eq!(model.count(""), model.count("identities/"));
 
-        // A volume with no record begins in the mount point, but puts nothing in what is mounted over it.
+        // A volume with no record begins in a mount point that was initialized by mistake, but puts nothing in what is mounted over it.
         let stray = model.resume(model.owner(), &recovered(1)).await.unwrap();
         model.bucket.with_objects(|all| all.clone_from(&mounted));
         assert_eq!(stray.publish(&manifest(&recovered(1), lsn(5))).await, Err(displaced));
@@ -189,7 +190,7 @@ fn a_folder_that_lacks_the_recorded_timeline_is_neither_believed_nor_written_to(
 fn a_timeline_that_has_lost_its_marker_or_its_term_is_continued() {
     for lost in ["volumes/", "/terms/", "/terms/0000000000000001-"] {
         run(0, None, async |model| {
-            model.settings.location.url = "file:///archive".to_owned();
+            model.use_directory().await;
             let (first, owner) = model.begin().await;
             model.delete(lost);
             let (host, location) = (&model.host, &model.settings.location);

@@ -173,6 +173,15 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
+    /// State that the directory which is at the archive's path now is the archive, and not a bare
+    /// mount point. Run it once, on a machine that has the mount
+    InitArchive {
+        /// Begin an archive in a directory that holds no backups of this cluster
+        #[arg(long)]
+        new: bool,
+        #[command(flatten)]
+        cluster: Locate,
+    },
     /// Open a volume whose disks are older than its archive, without the commits that they lack
     OverruleArchive {
         /// The position that `status` names
@@ -297,6 +306,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         Command::Audit(command) => audit::run(command).await,
         Command::Verify(args) => verify::run(*args).await,
         Command::Import(args) => import::run(*args).await,
+        Command::InitArchive { new, cluster } => {
+            backup::init::run(&connect(cluster).await?, new).await
+        }
         Command::Backups(args) => backup::listing::run(args).await,
         Command::Restore(args) => backup::restore::run(*args).await,
         Command::Switchover { to, cluster } => {

@@ -28,6 +28,10 @@ pub struct ArchiveFlags {
 }
 
 impl ArchiveFlags {
+    pub fn names_url(&self) -> bool {
+        self.archive.is_some()
+    }
+
     /// Applies the flags that were given, and says whether that changed anything.
     pub fn apply(&self, cluster: &mut Cluster) -> bool {
         fn set<T: Clone + PartialEq>(setting: &mut Option<T>, flag: &Option<T>) -> bool {

@@ -602,6 +602,7 @@ async fn a_rolling_restart_that_turns_backups_on_can_wait_after_its_first_node()
     let (file, folder) = (cluster.dir.join("cluster.toml"), cluster.site.path("archive"));
     let settings = std::fs::read_to_string(&file).unwrap();
     std::fs::write(&file, format!("archive = 'file://{}'\n{settings}", folder.display())).unwrap();
+    cluster.run("init-archive --new").await;
     cluster.kill(&["store-a1"]).await;
     cluster.start(&["store-a1"]).await;
     cluster

@@ -13,6 +13,7 @@ mod commands;
 mod console;
 mod crowds;
 mod differential;
+mod empty_directories;
 mod exported_snapshots;
 mod failover;
 mod formats;

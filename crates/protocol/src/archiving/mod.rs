@@ -21,7 +21,7 @@ use self::calls::Calls;
 pub use self::message::{
     ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest, ManifestId, Part, Stretch, Survey,
 };
-pub use self::progress::{ArchiveProgress, Standing};
+pub use self::progress::ArchiveProgress;
 use crate::metadata::Registration;
 use crate::recovery::Facts;
 use crate::status::ArchiveStatus;
@@ -313,9 +313,6 @@ impl Archiving {
                     let age = u64::try_from(wall_micros.saturating_sub(manifest.time)).unwrap_or(0);
                     (self.current_at, self.inherited_lag) = (now, Duration::from_micros(age));
                     (self.archived, self.previous) = (manifest.to_tails(), Some(manifest.id));
-                } else {
-                    // It may have begun the archive in a bare mount point. Another node would miss the term.
-                    self.calls.suspect(now, from);
                 }
                 self.enter(now, Step::Resting);
             }

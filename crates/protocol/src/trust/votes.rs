@@ -138,7 +138,8 @@ pub(crate) fn doubt_by<'a>(
         for &node in group {
             let name = || layout.nodes[&node].name.clone();
             let Some(trust) = trust(node) else {
-                if roster.get(node).is_some_and(|contact| contact.superseded && !contact.condemned) {
+                if roster.get(node).is_some_and(|contact| contact.superseded && !contact.condemned)
+                {
                     emptied.insert(name());
                 }
                 continue;

@@ -65,13 +65,7 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
         let segments = vec![SegmentReport { segment, settled: Lsn::ZERO, above }];
         recovery.handle_report(
             member.voter.node,
-            Report {
-                boot,
-                batches,
-                segments,
-                continuity,
-                ..Report::default()
-            },
+            Report { boot, batches, segments, continuity, ..Report::default() },
         );
     }
     let quorum = Quorum::default();

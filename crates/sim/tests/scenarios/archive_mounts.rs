@@ -19,6 +19,12 @@ fn names_in(bucket: &Bucket) -> Vec<String> {
 }
 
 impl Stage {
+    async fn switch_on_and_initialize(&self) {
+        let cluster = ledgerline_meta::cluster_id(&*self.bystander).await.unwrap().unwrap();
+        self.site().location().initialize(&self.bystander_host, cluster).await.unwrap();
+        self.site().switch_on();
+    }
+
     fn unmount_everywhere(&self) -> Bucket {
         let bare = self.sim.bucket();
         self.of_kind(Kind::Storage).iter().for_each(|node| self.site().unmount(node, &bare));
@@ -46,7 +52,7 @@ fn one_machine_that_has_the_mount_is_enough_for_a_veto() {
         let plan = |plan: &mut Plan| plan.archive = Some(ArchivePlan { begins_late, ..FOLDER });
         play_times(1, plan, async |stage| {
             let copy = stage.copy_site().await;
-            stage.site().switch_on();
+            stage.switch_on_and_initialize().await;
             stage.heal_and_audit().await;
             let last = stage.commit().await;
             stage.until_archived(last).await;
@@ -128,6 +134,7 @@ fn a_folder_that_goes_under_running_nodes_shows_as_lag_and_is_named() {
 }
 
 /// Starts the site before its mount and with no record of its archive, as after an upgrade or a rebuild.
+/// The mount point has what an earlier release left there, which ends where the archive does.
 async fn begin_again_in_the_mount_point(stage: &Stage) -> Bucket {
     stage.until_archived(stage.commit().await).await;
     stage.power_off(&stage.of_kind(Kind::Storage));
@@ -137,8 +144,12 @@ async fn begin_again_in_the_mount_point(stage: &Stage) -> Bucket {
         }
     }
     let bare = stage.unmount_everywhere();
+    let mut leftovers = stage.site().bucket.with_objects(|all| all.clone());
+    leftovers.retain(|name, _| !name.starts_with("identities/"));
+    bare.with_objects(|all| all.clone_from(&leftovers));
     stage.restart(&stage.all());
-    stage.until_archived(stage.commit().await).await;
+    stage.always("recovery waits", 30 * SECOND, || stage.writer().is_none()).await;
+    assert!(bare.with_objects(|all| *all == leftovers), "the mount point is written to");
     bare
 }
 
@@ -155,7 +166,7 @@ fn an_archive_without_terms_is_continued_though_the_first_start_came_before_its_
 }
 
 #[test]
-fn what_was_archived_in_the_mount_point_does_not_lift_the_veto() {
+fn what_was_left_in_the_mount_point_does_not_lift_the_veto() {
     play_times(2, in_a_folder, async |stage| {
         let bare = begin_again_in_the_mount_point(stage).await;
         stage.site().mount_everywhere();
@@ -194,7 +205,7 @@ fn a_node_that_starts_during_recovery_is_asked_for_the_archive_before_its_disk_c
     let plan = |plan: &mut Plan| plan.archive = Some(ArchivePlan { begins_late: true, ..FOLDER });
     play_times(4, plan, async |stage| {
         let (copy, storage) = (stage.copy_site().await, stage.of_kind(Kind::Storage));
-        stage.site().switch_on();
+        stage.switch_on_and_initialize().await;
         stage.heal_and_audit().await;
         let last = stage.commit().await;
         stage.until_archived(last).await;
@@ -207,7 +218,7 @@ fn a_node_that_starts_during_recovery_is_asked_for_the_archive_before_its_disk_c
 }
 
 #[test]
-fn the_archive_answers_for_a_site_whose_record_began_in_the_mount_point() {
+fn the_archive_answers_for_a_site_that_first_started_before_its_mount() {
     play_times(2, in_a_folder, async |stage| {
         begin_again_in_the_mount_point(stage).await;
         stage.power_off(&stage.all());

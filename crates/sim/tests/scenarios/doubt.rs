@@ -224,7 +224,8 @@ fn three_old_disks_whose_files_were_copied_into_the_old_folders_lose_no_commit()
 }
 
 #[test]
-pub fn a_power_cut_and_a_dead_disk_need_only_declare_lost_whatever_the_files_show_of_their_births() {
+pub fn a_power_cut_and_a_dead_disk_need_only_declare_lost_whatever_the_files_show_of_their_births()
+{
     play(six_nodes, async |stage| {
         start_in_folders(stage, 1, "").await;
         for shown in [(true, false), (false, true), (true, true), (false, false), (true, true)] {

@@ -287,7 +287,8 @@ impl Stage {
     /// Gives an operator's word for the disks that these nodes have left, once recovery asks for it.
     pub async fn declare_former_lost(&self, nodes: &[Node]) {
         for name in nodes.iter().map(|node| node.name()) {
-            let emptied = || self.blockage().and_then(|blockage| blockage.doubt).map(|doubt| doubt.emptied);
+            let emptied =
+                || self.blockage().and_then(|blockage| blockage.doubt).map(|doubt| doubt.emptied);
             let is_asked = || emptied().is_some_and(|names| names.contains(&name.to_owned()));
             self.until("recovery asks for declare-lost", is_asked).await;
             let disks = admin::former_disks(&*self.bystander, name).await.unwrap();

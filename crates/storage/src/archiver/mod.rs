@@ -19,7 +19,7 @@ use ledgerline_archive::{Archive, Catalog, Settings, SiteId, VolumeId};
 use ledgerline_host::{Instant, Priority};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_meta as meta;
-use ledgerline_protocol::archiving::{Manifest, Survey};
+use ledgerline_protocol::archiving::Survey;
 pub use orders::Order;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -65,8 +65,6 @@ struct Duties {
     noted_site: Option<SiteId>,
     /// The last of an unbroken run of rounds that this node has published, if the metadata has one of them.
     recorded_round: Option<(Epoch, u64)>,
-    /// The first manifest that this node has published and failed to record.
-    unrecorded: Option<Manifest>,
     /// What the last survey listed, until the scrubber has taken it.
     unscrubbed: Option<(VolumeId, Arc<Catalog>)>,
     /// The groups that are in `long_jobs`, or whose job is under way.

@@ -176,7 +176,6 @@ impl Archiver {
         if self.duties.lock().noted_site != Some(site) {
             archive.note_site(site).await?;
         }
-        self.record_beginning(&archive, manifest).await?;
         archive.publish(manifest).await?;
         self.record_progress(&archive, manifest).await;
         let mut duties = self.duties.lock();

@@ -33,36 +33,13 @@ impl Archiver {
         Ok(Owner { cluster, site, timeline, progress })
     }
 
-    /// Records where a folder ends before its first manifest is published.
-    pub(super) async fn record_beginning(
-        &self,
-        archive: &Archive,
-        manifest: &Manifest,
-    ) -> Result<(), Error> {
-        let is_under_way =
-            self.follows_recorded_round(manifest) || self.duties.lock().unrecorded.is_some();
-        if self.settings.location.is_folder() && !is_under_way {
-            archive.check_term().await?;
-            let begin =
-                |recorded| ArchiveProgress::before(recorded, archive.id().timeline, manifest);
-            let key = self.key(ARCHIVE_PROGRESS_PREFIX);
-            // After a failure, `record_progress` makes up for it.
-            _ = self
-                .store
-                .host
-                .timeout(RECORD_PATIENCE, meta::update(&*self.meta, &key, begin))
-                .await;
-        }
-        Ok(())
-    }
-
     fn follows_recorded_round(&self, manifest: &Manifest) -> bool {
         let ManifestId { epoch, round, .. } = manifest.id;
         self.duties.lock().recorded_round == Some((epoch, round.wrapping_sub(1)))
     }
 
     /// Records a manifest that has been published to a folder, unless the round before went there too. After a
-    /// failure the next round tries again, with the manifest that shows where the folder ended.
+    /// failure the next round tries again.
     pub(super) async fn record_progress(&self, archive: &Archive, manifest: &Manifest) {
         if !self.settings.location.is_folder() {
             return;
@@ -70,18 +47,14 @@ impl Archiver {
         let ManifestId { epoch, round, .. } = manifest.id;
         if !self.follows_recorded_round(manifest) {
             let key = self.key(ARCHIVE_PROGRESS_PREFIX);
-            let first =
-                self.duties.lock().unrecorded.get_or_insert_with(|| manifest.clone()).clone();
-            let with =
-                |recorded, it| Some(ArchiveProgress::with(recorded, archive.id().timeline, it));
-            let advance = |recorded| with(with(recorded, &first), manifest);
+            let timeline = archive.id().timeline;
+            let advance = |recorded| Some(ArchiveProgress::with(recorded, timeline, manifest.id));
             let update = meta::update(&*self.meta, &key, advance);
             let Some(Ok(_)) = self.store.host.timeout(RECORD_PATIENCE, update).await else {
                 return;
             };
         }
-        let mut duties = self.duties.lock();
-        (duties.recorded_round, duties.unrecorded) = (Some((epoch, round)), None);
+        self.duties.lock().recorded_round = Some((epoch, round));
     }
 
     pub(super) async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
@@ -144,7 +117,7 @@ impl Archiver {
         let mut duties = self.duties.lock();
         (duties.archive, duties.epoch) = (Some(archive.clone()), epoch);
         (duties.published, duties.survey, duties.noted_site) = (None, None, None);
-        (duties.recorded_round, duties.unrecorded) = (None, None);
+        duties.recorded_round = None;
         Ok(archive)
     }
 

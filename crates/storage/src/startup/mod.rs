@@ -217,7 +217,7 @@ impl Process {
                 Examined::Undecided => {}
             }
         };
-        let Records { cluster, registered, volume, .. } = records;
+        let Records { cluster, volume, .. } = records;
 
         let is_new = sound.is_none();
         // A new disk is registered only once it exists, or a new volume could be laid out on one that
@@ -516,8 +516,21 @@ impl Process {
                     let drawn = self.host.random();
                     let draw = |stored: Option<u64>| stored.is_none().then_some(drawn);
                     self.ask(|| meta::update(&*self.meta, CLUSTER_KEY, draw)).await?;
+                    if self.ask(|| meta::cluster_id(&*self.meta)).await? == Some(drawn) {
+                        self.initialize_archive(drawn).await;
+                    }
                 }
             }
+        }
+    }
+
+    /// To create a cluster with an archive is an operator's word that its directory is mounted. Only the
+    /// node that has drawn the cluster's id acts on that word, so it is acted on once.
+    async fn initialize_archive(&self, cluster: u64) {
+        if let Some(archive) = &self.config.archive
+            && let Err(error) = archive.location.initialize(&self.host, cluster).await
+        {
+            tracing::error!("{error}; once that is fixed, run `ledgerline init-archive`");
         }
     }
 

@@ -1,5 +1,6 @@
-//! The commands that read an archive: `backups` and `restore`.
+//! The commands for an archive: `init-archive`, `backups` and `restore`.
 
+pub mod init;
 pub mod listing;
 mod progress;
 pub mod restore;

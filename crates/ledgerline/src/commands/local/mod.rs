@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 pub use plan::{Shape, ZONES};
 
+use super::backup::init;
 use crate::config::{Cluster, LOCAL_FILE, Node, Role};
 use crate::process::{Process, State, exit_reason};
 use crate::status::control::{ControlReply, ControlRequest};
@@ -49,7 +50,8 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
 pub async fn up(dir: &Path, shape: &Shape) -> anyhow::Result<Cluster> {
     let dir = &std::path::absolute(dir)?;
     let cluster = prepare(dir, || shape.plan(dir)).await?;
-    let mut launch = Launch::new(dir, &cluster);
+    let mut launch =
+        Launch { names_archive: shape.archive_flags.names_url(), ..Launch::new(dir, &cluster) };
     if let Err(error) = launch.wait_until_open().await {
         stop(launch.started.into_values().collect(), Signal::INT).await?;
         return Err(error);
@@ -99,11 +101,13 @@ pub struct Launch<'a> {
     started: BTreeMap<&'a str, Process>,
     /// Started here, and ended already.
     lost: Vec<&'a Node>,
+    /// The command was given `--archive`.
+    names_archive: bool,
 }
 
 impl<'a> Launch<'a> {
     pub fn new(dir: &'a Path, cluster: &'a Cluster) -> Self {
-        Self { dir, cluster, started: BTreeMap::new(), lost: Vec::new() }
+        Self { dir, cluster, started: BTreeMap::new(), lost: Vec::new(), names_archive: false }
     }
 
     pub fn start_role(&mut self, role: Role) -> anyhow::Result<()> {
@@ -174,8 +178,15 @@ impl<'a> Launch<'a> {
         let observer = Observer::connect(self.cluster.clone(), Some(self.dir))?;
         let began = Instant::now();
         let (mut explained, mut writable_since) = (began, None);
+        let mut is_archive_settled = false;
         loop {
             let status = observer.observe(false).await;
+            if !is_archive_settled {
+                // The cluster can run without its archive, and `status` goes on saying what is wrong.
+                let outcome = init::for_up(&observer, self.dir, self.names_archive).await;
+                is_archive_settled =
+                    outcome.inspect_err(|error| eprintln!("warning: {error:#}")).unwrap_or(true);
+            }
             self.note_losses()?;
             self.start_missing(status.writable || began.elapsed() > HEAD_START)?;
             if status.health != Health::Unavailable {

@@ -44,7 +44,7 @@ pub struct Shape {
     #[command(flatten)]
     storage_tuning: StorageTuning,
     #[command(flatten)]
-    archive_flags: ArchiveFlags,
+    pub(super) archive_flags: ArchiveFlags,
     /// Use no TLS, between nodes or for clients
     #[arg(long)]
     no_tls: bool,
