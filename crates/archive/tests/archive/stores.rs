@@ -9,7 +9,7 @@ use ledgerline_archive::{Archive, Error, Location, Target};
 use ledgerline_host::{Listed, Listing, ObjectResult, ObjectStore};
 use ledgerline_simhost::Bucket;
 
-use crate::model::{GROUPS, lsn, run};
+use crate::model::{GEOMETRY, GROUPS, lsn, run};
 
 /// A store that falsifies its listings of manifests.
 struct Falsifying(Bucket, fn(&str, &mut Listing));
@@ -43,6 +43,52 @@ impl ObjectStore for Falsifying {
 
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ObjectResult<()>> {
         self.0.delete(name)
+    }
+}
+
+/// A store that ignores `If-None-Match`.
+struct Overwriting(Bucket);
+
+impl ObjectStore for Overwriting {
+    fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, ObjectResult<()>> {
+        self.0.with_objects(|all| all.remove(name));
+        self.0.put(name, bytes)
+    }
+
+    fn get<'a>(
+        &'a self,
+        name: &'a str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'a, ObjectResult<Bytes>> {
+        self.0.get(name, range)
+    }
+
+    fn list<'a>(
+        &'a self,
+        folder: &'a str,
+        page: Option<&'a str>,
+    ) -> BoxFuture<'a, ObjectResult<Listing>> {
+        self.0.list(folder, page)
+    }
+
+    fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ObjectResult<()>> {
+        self.0.delete(name)
+    }
+}
+
+#[test]
+fn a_store_that_overwrites_is_refused_whether_the_archive_is_new_or_under_way() {
+    for rounds in [0, 2] {
+        run(0, None, async |model| {
+            model.rounds(rounds).await;
+            let store = Arc::new(Overwriting(model.bucket.clone()));
+            let location = Location { store, ..model.settings.location.clone() };
+            for _ in 0..2 {
+                let (volume, history) = ((model.owner(), GEOMETRY), Default::default());
+                let resumed = Archive::resume(&model.host, &location, volume, &history).await;
+                assert_eq!(resumed.err(), Some(Error::Unconditional));
+            }
+        });
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -125,6 +125,8 @@ fn s3(bucket: &str, settings: &[(&str, &str)]) -> Result<AmazonS3, Error> {
     for (key, value) in settings {
         builder = builder.with_config(key.parse()?, *value);
     }
+    // A bucket with an Object Lock retention refuses a put that has no checksum.
+    let builder = builder.with_checksum_algorithm(Checksum::SHA256);
     let builder = builder.with_http_connector(CheckedListings);
     builder.with_bucket_name(bucket).with_disable_bulk_delete(true).build()
 }
@@ -327,6 +329,21 @@ mod tests {
         let outcome =
             tokio::time::timeout(Duration::from_secs(33), bucket.put(&path, "x".into())).await;
         assert!(outcome.is_err(), "{outcome:?}");
+    }
+
+    #[tokio::test]
+    async fn a_put_to_s3_carries_a_checksum() {
+        use tokio::io::{AsyncBufReadExt, BufReader};
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let settings =
+            [("endpoint", &*endpoint), ("access_key_id", "a"), ("secret_access_key", "b")];
+        let bucket = s3("bucket", &settings).unwrap();
+        tokio::spawn(async move { bucket.put(&Path::from("piece"), "x".into()).await });
+        let mut request = BufReader::new(listener.accept().await.unwrap().0);
+        let mut head = String::new();
+        while request.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+        assert!(head.contains("x-amz-checksum-sha256: "), "{head}");
     }
 
     #[tokio::test]
