@@ -28,6 +28,10 @@ pub struct Cut {
     /// The log up to `at` lacks slices that were durable, and an operator has accepted that (R17).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub is_torn: bool,
+    /// Recovery counted on disks that could not show that they had lost nothing. Only such a cut can lack
+    /// a commit, so only a condemned disk that has missed one may have had the last copy (R9).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_unproven: bool,
     /// Its place among all the volume's cuts, from one. [`History::push`] sets it, but leaves it alone
     /// while no cut can have been forgotten.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]

@@ -152,8 +152,11 @@ impl Holdings {
             durable.history = shortened;
         }
         // A later claim may have gone on without the commits of those frames.
+        let has_lost_frames = !is_same_writer && salvaged.has_lost_frames(manifest.as_ref());
+        // A journal that has lost only its end shows no sign of that, so the cuts that it has missed decide.
+        let missed = volume.map_or(&[][..], |volume| volume.history.since(all.history.length()));
         let hides_commits =
-            !is_empty && !is_same_writer && salvaged.has_lost_frames(manifest.as_ref());
+            !is_empty && (has_lost_frames || missed.iter().any(|cut| cut.is_unproven));
         Self { durable, all, bounds_layers, is_certain: is_certain && !hides_commits }
     }
 }

@@ -197,12 +197,8 @@ impl Veto {
             let is_settled = is_known && others().all(|node| self.failed.contains(node));
             return (!is_settled).then_some(Objection::Unanswered);
         }
-        let is_proven = |mark: Mark, report: &Report| {
-            let spans = |checked| report.continuity.spans(checked, report.boot.number);
-            mark.checked || mark.latest_checked().is_some_and(spans)
-        };
         let may_go_on = is_known
-            || has_quorums(reports, facts, is_proven)
+            || has_proven_quorums(reports, facts)
             || self.overruled.contains(&ArchiveEnd::unknown(self.epoch, cut.lsn));
         (!may_go_on).then_some(Objection::Unknown(cut.lsn))
     }
@@ -236,6 +232,15 @@ fn holds(cut: &Tails, history: &History, manifest: &Manifest) -> bool {
     manifest.is_in_log_of(history)
         && lsn <= cut.lsn
         && tails.all(|(group, &tail)| tail <= cut.of(group))
+}
+
+/// Says whether every group has three replies from boots that a writer has checked, or whose local marks
+/// reach back to such a boot.
+pub(crate) fn has_proven_quorums(reports: &Reports, facts: Facts<'_>) -> bool {
+    has_quorums(reports, facts, |mark, report| {
+        let spans = |checked| report.continuity.spans(checked, report.boot.number);
+        mark.checked || mark.latest_checked().is_some_and(spans)
+    })
 }
 
 /// Says whether every group has three replies from disks that `is_current` shows not to have been put back.

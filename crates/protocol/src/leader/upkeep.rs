@@ -83,7 +83,9 @@ impl Leader {
                 let mut history = history.clone();
                 let digest = DurablePoint::of(recovery.cut().expect("it is to be recorded")).digest;
                 let (epoch, nonce) = (self.state.epoch, self.state.leader.nonce);
-                let cut = Cut { epoch, at, nonce, digest, is_torn: recovery.is_torn(), number: 0 };
+                let is_torn = recovery.is_torn();
+                let is_unproven = recovery.is_unproven() && self.is_cluster_upgraded;
+                let cut = Cut { epoch, at, nonce, digest, is_torn, is_unproven, number: 0 };
                 history.push_keeping(cut, self.kept_cuts);
                 history.forget_old(self.cuts_to_keep(), []);
                 self.roster.start_vouching();

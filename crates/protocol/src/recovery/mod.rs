@@ -19,7 +19,7 @@ use ledgerline_log::{GroupId, Lsn};
 use self::cut::{Finding, Reports, Tear, extend_cut, find_cut};
 use self::rebuild::Evidence;
 use self::stall::Stall;
-use crate::archiving::veto::Veto;
+use crate::archiving::veto::{Veto, has_proven_quorums};
 use crate::commit::quorum::Quorum;
 use crate::fleet::roster::{Condition, Roster};
 use crate::layout::{Members, WRITE_QUORUM};
@@ -81,6 +81,8 @@ pub struct Recovery {
     pub veto: Veto,
     /// The last cut that was found starts from that point.
     is_torn: bool,
+    /// The last cut that was found rests on disks that may be old copies.
+    is_unproven: bool,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
 }
@@ -98,6 +100,7 @@ impl Recovery {
             accepted_tear: None,
             veto: Veto::new(is_orderly.then_some(now)),
             is_torn: false,
+            is_unproven: false,
             evidence: None,
         }
     }
@@ -185,6 +188,11 @@ impl Recovery {
         self.is_torn
     }
 
+    /// Whether [`Self::cut`] rests on disks that may be old copies.
+    pub fn is_unproven(&self) -> bool {
+        self.is_unproven
+    }
+
     /// Makes the cut once there are reports enough, or starts over if it is too low or cannot be copied.
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         self.stall.advance(now);
@@ -234,6 +242,7 @@ impl Recovery {
                     tracing::error!(%at, "cutting from a torn durable point, on an operator's word");
                 }
                 self.is_torn = torn_at.is_some();
+                self.is_unproven = !has_proven_quorums(reports, facts);
                 tracing::debug!(cut = %cut.lsn, reports = reports.len(), "found the cut");
                 self.step =
                     Step::Copying { cut, reports: std::mem::take(reports), has_news: false };

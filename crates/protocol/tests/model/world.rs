@@ -195,6 +195,7 @@ impl World {
                 nonce: 0,
                 digest: 0,
                 is_torn: false,
+                is_unproven: false,
                 number: 0,
             });
         }

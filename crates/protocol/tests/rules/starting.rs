@@ -152,7 +152,15 @@ struct DiskCase {
 }
 
 fn second_cut() -> Cut {
-    Cut { epoch: Epoch(2), at: lsn("1/5"), nonce: 0, digest: 0, is_torn: false, number: 0 }
+    Cut {
+        epoch: Epoch(2),
+        at: lsn("1/5"),
+        nonce: 0,
+        digest: 0,
+        is_torn: false,
+        is_unproven: false,
+        number: 0,
+    }
 }
 
 fn loss(durable: &str) -> LostCommits {
@@ -168,6 +176,7 @@ impl DiskCase {
             nonce: 0,
             digest: 0,
             is_torn: false,
+            is_unproven: false,
             number: 0,
         });
         let mut volume = crate::lies::state();

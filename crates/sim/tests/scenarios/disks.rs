@@ -1000,13 +1000,39 @@ fn a_disk_whose_whole_journal_is_damaged_raises_the_alarm_though_its_manifest_is
     keeps_and_reports_a_disk_with_a_bad_journal(|node| damage_journal_from(node, 0));
 }
 
-/// A known limit: it reads as an old copy does (W3101).
 #[test]
-#[should_panic(expected = "there is no alarm")]
 fn a_disk_whose_journal_has_lost_only_its_end_raises_the_alarm() {
     keeps_and_reports_a_disk_with_a_bad_journal(|node| {
         damage_journal_from(node, *frame_blocks(node).last().unwrap())
     });
+}
+
+/// A disk is restored to a copy from before the whole cluster restarted. No commit is lost either way.
+#[test]
+fn an_old_copy_raises_the_alarm_only_if_it_has_missed_a_cut_that_counted_rebooted_machines() {
+    for is_power_cut in [false, true] {
+        play(six_nodes, async |stage| {
+            stage.commit().await;
+            let node = stage.sim.rng().pick(&stage.of_kind(Kind::Storage)).clone();
+            let copy = node.drive().image();
+            for node in stage.all() {
+                if is_power_cut { node.power_off() } else { node.kill() }
+            }
+            stage.heal_and_audit().await;
+            stage.wait(2 * SECOND).await;
+            assert_eq!(
+                stage.recorded().unwrap().history.cuts().last().unwrap().is_unproven,
+                is_power_cut
+            );
+
+            node.power_off();
+            node.drive().restore(&copy);
+            stage.restart(&[node]);
+            stage.wait(20 * SECOND).await;
+            stage.heal_and_audit().await;
+            assert_eq!(stage.gauge("storage_set_aside_disks"), i64::from(is_power_cut));
+        });
+    }
 }
 
 /// The blocks in which frames start, in a journal that has not wrapped.
@@ -1048,7 +1074,7 @@ fn a_journal_with_a_hole_raises_the_alarm_only_after_a_failover() {
     }
 }
 
-/// A known limit: only the journal knew of the commit, so the disk is merely set aside (W220).
+/// A limit of the failure model: only the journal knew of the commit, so the disk is merely set aside.
 #[test]
 #[should_panic(expected = "no loss is reported")]
 fn a_disk_whose_whole_journal_is_damaged_reports_the_loss_of_its_last_commit() {
