@@ -188,12 +188,16 @@ fn an_empty_machine_does_not_answer_for_a_silent_node() {
         new.drive().wipe();
         stage.restart(&Vec::from_iter(stage.all().into_iter().filter(|it| *it != silent)));
         stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
-        adopt(stage, &new).await;
+        assert_eq!(admin::adopt(&*stage.bystander, "a1").await, Ok(new.address()));
+        // The former disk could still be mounted on the new machine.
+        stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+        stage.declare_former_lost(&[silent]).await;
+        stage.until("it has the seats", || is_seated(stage, &new)).await;
         stage.commit().await;
     });
 }
 
-/// A known limit: nothing tells it from the original's machine with a new disk and address (O1).
+/// A limit of the failure model: nothing tells it from the original's machine with a new disk and address.
 #[test]
 #[should_panic(expected = "it has taken the name")]
 fn a_clone_with_the_same_machine_id_does_not_take_the_place_of_an_original_that_is_off() {

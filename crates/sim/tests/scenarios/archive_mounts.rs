@@ -20,7 +20,7 @@ fn names_in(bucket: &Bucket) -> Vec<String> {
 
 impl Stage {
     async fn switch_on_and_initialize(&self) {
-        let cluster = ledgerline_meta::cluster_id(&*self.bystander).await.unwrap().unwrap();
+        let cluster = self.recorded().unwrap().cluster.unwrap();
         self.site().location().initialize(&self.bystander_host, cluster).await.unwrap();
         self.site().switch_on();
     }

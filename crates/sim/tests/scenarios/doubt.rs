@@ -361,13 +361,15 @@ fn killing_processes_while_they_register_needs_no_operator_though_a_zone_stays_a
 }
 
 #[test]
-fn a_power_cut_needs_no_operator_with_one_dead_disk_and_needs_one_with_two() {
+fn a_power_cut_needs_declare_lost_with_one_dead_disk_and_vouch_too_with_two() {
     for (dead, asks) in [("b1", false), ("b1 b2", true)] {
         play(six_nodes, async |stage| {
             let acknowledged = stage.commit().await;
             stage.power_off(&stage.all());
             stage.wipe(&stage.nodes(dead));
             stage.restart(&stage.all());
+            stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+            stage.declare_former_lost(&stage.nodes(dead)).await;
             assert_eq!(stage.within(20 * SECOND, || stage.writer().is_some()).await, !asks);
             if asks {
                 let said = stage.blockage().unwrap().to_string();

@@ -300,7 +300,7 @@ fn a_false_declare_lost_lets_old_metadata_open_and_the_loss_is_reported() {
     });
 }
 
-/// A known limit: what the last test shows is a loss all the same (N101).
+/// A limit of the failure model: what the last test shows is a loss all the same.
 #[test]
 #[should_panic(expected = "the volume goes on without acknowledged commits")]
 fn a_disk_that_was_declared_lost_does_not_confirm_old_metadata_together_with_an_old_disk() {

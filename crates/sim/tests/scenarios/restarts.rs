@@ -109,15 +109,24 @@ fn a_node_that_keeps_restarting_does_not_keep_another_in_doubt() {
     });
 }
 
+/// After a reboot, the missing disk may be the only one that knows of a successor.
 #[test]
 fn a_writer_outlives_a_restart_of_all_storage_with_one_emptied_disk() {
-    play_each(async |stage, stop| {
-        let storage = stage.of_kind(Kind::Storage);
-        storage.iter().for_each(stop);
-        stage.wipe(&stage.nodes("b1"));
-        stage.restart(&storage);
-        stage.commit().await;
-    });
+    for (stop, is_reboot) in STOPS.into_iter().zip([false, true]) {
+        for fleet in FLEETS {
+            play_times(2, fleet, async |stage| {
+                let (storage, epoch) = (stage.of_kind(Kind::Storage), stage.epoch());
+                storage.iter().for_each(stop);
+                stage.wipe(&stage.nodes("b1"));
+                stage.restart(&storage);
+                if is_reboot {
+                    stage.declare_former_lost(&stage.nodes("b1")).await;
+                }
+                stage.commit().await;
+                assert_eq!(stage.epoch(), epoch);
+            });
+        }
+    }
 }
 
 #[test]

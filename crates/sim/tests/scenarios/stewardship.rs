@@ -191,7 +191,8 @@ fn a_writer_may_die_at_any_write_that_puts_the_store_back() {
             stage.power_off(&stage.of_kind(Kind::Database));
             *stage.write_fault.lock() = None;
 
-            if stage.recorded().is_none() {
+            let is_rebuilt = stage.recorded().is_none();
+            if is_rebuilt {
                 stage.restart(&stage.of_kind(Kind::Database));
                 stage.always("no new volume", 5 * SECOND, || stage.recorded().is_none()).await;
                 stage.power_off(&stage.of_kind(Kind::Database));
@@ -205,6 +206,13 @@ fn a_writer_may_die_at_any_write_that_puts_the_store_back() {
                 stage.wipe(&stage.nodes("a1"));
                 stage.restart(&stage.nodes("a1"));
                 stage.wait(SECOND).await;
+            }
+            if disk_is_replaced && is_rebuilt {
+                // Every machine has rebooted, so recovery waits for the former disk.
+                stage.restart(&Vec::from_iter(
+                    stage.all().into_iter().filter(|node| !node.is_running()),
+                ));
+                stage.declare_former_lost(&stage.nodes("a1")).await;
             }
             stage.heal_and_audit().await;
             stage.restart(&stage.of_kind(Kind::Storage));

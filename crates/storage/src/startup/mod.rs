@@ -516,9 +516,7 @@ impl Process {
                     let drawn = self.host.random();
                     let draw = |stored: Option<u64>| stored.is_none().then_some(drawn);
                     self.ask(|| meta::update(&*self.meta, CLUSTER_KEY, draw)).await?;
-                    if self.ask(|| meta::cluster_id(&*self.meta)).await? == Some(drawn) {
-                        self.initialize_archive(drawn).await;
-                    }
+                    self.initialize_archive(drawn).await?;
                 }
             }
         }
@@ -526,12 +524,15 @@ impl Process {
 
     /// To create a cluster with an archive is an operator's word that its directory is mounted. Only the
     /// node that has drawn the cluster's id acts on that word, so it is acted on once.
-    async fn initialize_archive(&self, cluster: u64) {
+    async fn initialize_archive(&self, drawn: u64) -> Result<(), StartError> {
         if let Some(archive) = &self.config.archive
-            && let Err(error) = archive.location.initialize(&self.host, cluster).await
+            && archive.location.is_folder()
+            && self.ask(|| meta::cluster_id(&*self.meta)).await? == Some(drawn)
+            && let Err(error) = archive.location.initialize(&self.host, drawn).await
         {
-            tracing::error!("{error}; once that is fixed, run `ledgerline init-archive`");
+            tracing::error!("{error}; once that is fixed, run `ledgerline init-archive --new`");
         }
+        Ok(())
     }
 
     /// Makes the registration for a name that the metadata store does not know, before its first
