@@ -34,4 +34,6 @@ If the writer is lost, only four of a group answer, and one machine has rebooted
 The two tests of a node that was written off, in `crates/sim/tests/scenarios/written_off.rs`, and `an_old_disk_and_one_that_fits_its_local_mark_lose_no_commit_together` in the protocol's `rules/doubting.rs`.
 The model check has it in `model/rivals.rs`, where that schedule used to be the loss that a mutant had to show.
 `a_disk_that_was_declared_lost_does_not_confirm_old_metadata_together_with_an_old_disk` shows the last row, and is expected to fail.
-So is `checks/known-bugs/N101-four-nodes-that-were-declared-lost-return.py`.
+
+## The verdict
+What remains is now [a stated limit](../stated-limits.md).

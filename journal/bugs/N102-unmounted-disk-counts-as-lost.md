@@ -32,3 +32,7 @@ a new address need a word. Where that is done at every start, as Kubernetes does
 ## Test
 `files_that_are_overwritten_in_place_are_known_for_a_copy_and_no_others_are` in `crates/ledgerline/tests/cluster/overwritten.rs`.
 `three_disks_from_snapshots_lose_no_commit_that_an_unmounted_one_has` in `crates/protocol/tests/rules/doubting.rs` shows what remains, and is expected to fail.
+
+## Closed
+[An empty directory now answers for no disk](../empty-directories.md), so nothing rests on recognising a copy. The fix above and its tests are deleted.
+`an_empty_directory_does_not_answer_for_the_disk_that_has_the_last_copy` in `crates/sim/tests/scenarios/doubt.rs` is the test.

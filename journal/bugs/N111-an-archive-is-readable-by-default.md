@@ -16,5 +16,7 @@ No default can do the rest. A key that the cluster made for itself would be lost
 of clusters that upgrade. Changing a key in place, and encrypting the disks, would be new features.
 
 ## Test
-`a_new_folder_is_closed_to_other_users_and_an_old_one_keeps_its_mode` in `crates/host/src/real/objects.rs`. For the rest,
-`checks/known-bugs/N111-an-archive-is-readable-by-default.py`, which is expected to fail.
+`a_new_folder_is_closed_to_other_users_and_an_old_one_keeps_its_mode` in `crates/host/src/real/objects.rs`.
+
+## The verdict
+What remains is now [a stated limit](../stated-limits.md).

@@ -24,4 +24,6 @@ The reserve is a judgement, and not a measurement. At the [measured](../change-l
 
 ## Test
 `a_slot_is_kept_until_only_the_reserve_is_left` in `crates/sql/src/replication/upkeep.rs`.
-`checks/known-bugs/N132-a-slot-is-lost-while-disks-have-room.py` has disks of 400 MB, and is still expected to fail.
+
+## The verdict
+What remains is now [a stated limit](../stated-limits.md).

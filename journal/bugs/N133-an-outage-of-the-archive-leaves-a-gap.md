@@ -21,3 +21,6 @@ A long outage can take half of the free room. A new writer counts afresh, so it 
 ## Test
 `an_outage_leaves_no_gap_while_the_disks_have_room` in `crates/sim/tests/scenarios/archive_room.rs`. The bug's script could pass when storage had yet to fold.
 This looks at what storage is allowed to fold, in simulated time. `an_outage_that_outlasts_the_room_leaves_no_gap` is beside it, and is expected to fail.
+
+## The verdict
+What remains is now [a stated limit](../stated-limits.md).

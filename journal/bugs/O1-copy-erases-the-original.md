@@ -90,3 +90,6 @@ Clones are mended too: a name moves to another machine only by [`adopt`](../adop
 | A new address waits, unless the firmware's id or the local mark vouches for the machine | A reboot with a new lease, of a container or of a node that cannot read the firmware. |
 | Three voters of a group wait if they move together, as only that many can take a commit away | A stopped cluster that starts at new addresses. Clones that start one at a time pass. |
 | A secret outside the data folder | None, but a clone of the image has it, as it has `/etc/machine-id`. |
+
+## The verdict
+What remains is now [a stated limit](../stated-limits.md).

@@ -6,6 +6,7 @@ Each entry says how its bug showed, the cause, the fix and its test, in the word
 |---|---|
 | Mended | A test fails without the fix. A later rule may have replaced that fix, as the generation did for those of old metadata |
 | Open, partly open | What is left is in [the known issues](../../docs/known-issues.md) |
+| A stated limit | No design closes what is left, and [the failure model](../../docs/promises.md#the-failure-model) or the feature's page states it. [The verdicts](../stated-limits.md) |
 | Allowed | What is left is [a difference](../../docs/sql-differences.md) that PostgreSQL's manual allows, a retryable error, or a bug of PostgreSQL 15 |
 
 Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W140, W192 with W190, and W262 with W260.
@@ -15,7 +16,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | Bug | Status |
 |---|---|
 | [V1: two old disks left half a transaction, and nobody reported it](V1-half-a-transaction-after-old-disks.md) | Mended |
-| [V3: one old disk voted, if its boot's number had not risen](V3-old-disk-in-the-same-boot.md) | **Open:** a limit |
+| [V3: one old disk voted, if its boot's number had not risen](V3-old-disk-in-the-same-boot.md) | A stated limit |
 | [V4: an old disk passed its mark because it had more frames](V4-old-disk-with-more-frames.md) | Mended |
 | [V6: a restart on three copies needs an operator](V6-operator-needed-after-a-restart-on-three-copies.md) | **Open** |
 | [V8: a replica recorded a cut below commits that it had shown](V8-cut-below-what-the-claimant-has-shown.md) | Mended |
@@ -25,7 +26,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W33: recovery advised vouching for disks that it knew to be old, when the others would do](W33-advice-to-vouch-for-old-disks.md) | Mended |
 | [W110: a torn volume could never be opened, and `status` said that it would resume](W110-torn-volume-could-never-be-opened.md) | Mended |
 | [W111: the right disk was condemned after its node had waited on an old copy](W111-right-disk-condemned-after-an-old-copy.md) | Mended |
-| [W150: one old disk that fitted its local mark could lose a commit](W150-one-old-disk-that-fits-its-local-mark.md) | **Open:** a limit |
+| [W150: one old disk that fitted its local mark could lose a commit](W150-one-old-disk-that-fits-its-local-mark.md) | A stated limit |
 | [W151: a kill while nodes registered made recovery need an operator](W151-a-kill-while-nodes-register-needs-an-operator.md) | Mended |
 | [W152: after a rebuild, two old disks could outvote two late nodes](W152-two-old-disks-after-a-rebuild.md) | Mended |
 | [W161: recovery waited for a copy between nodes that could not reach each other](W161-holder-carries-a-kept-batch.md) | Mended |
@@ -40,8 +41,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W620: three disks whose files were copied into the old folders lost commits](W620-files-copied-into-the-old-folder.md) | Mended |
 | [W621: a copy with the original's inode number passed for a move](W621-copy-with-the-same-inode-number.md) | Mended |
 | [W622: a journal with a garbled time of birth passed for a copy](W622-garbled-birth-passed-for-a-copy.md) | Mended |
-| [N102: An unmounted disk counts as a lost one](N102-unmounted-disk-counts-as-lost.md) | **Partly open** |
-| [W3100: A restore of only the changed files is not noticed](W3100-restore-of-changed-files-is-not-noticed.md) | **Partly open** |
+| [N102: An unmounted disk counts as a lost one](N102-unmounted-disk-counts-as-lost.md) | Mended |
+| [W3100: A restore of only the changed files is not noticed](W3100-restore-of-changed-files-is-not-noticed.md) | Mended |
 
 ## Old or cloned metadata
 | Bug | Status |
@@ -92,7 +93,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1600: a repeated `restore` led the operator to empty the restored cluster's folders](W1600-a-repeated-restore-led-to-emptied-folders.md) | Mended |
 | [W1601: acknowledged nodes went on waiting when the right metadata was back](W1601-acknowledged-nodes-waited-though-the-store-was-back.md) | Mended |
 | [W1602: `status` doubted a certain loss, and promised that no disk would be erased](W1602-status-doubted-a-certain-loss.md) | Mended |
-| [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | **Partly open** |
+| [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | A stated limit |
 | [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Partly open** |
 | [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | Mended |
 | [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | Mended |
@@ -128,7 +129,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | Bug | Status |
 |---|---|
 | [D10: the last boot's tasks wrote beside the next boot](D10-old-boot-wrote-beside-the-new.md) | Mended |
-| [O1, O1b, O1c, O2: a copy of a cluster erased or took over the original](O1-copy-erases-the-original.md) | **Partly open** |
+| [O1, O1b, O1c, O2: a copy of a cluster erased or took over the original](O1-copy-erases-the-original.md) | Mended, but for a stated limit |
 | [O5 and O5b: a node worked by path, so a late mount had it delete its real disk](O5-node-worked-by-path.md) | Mended |
 | [W254: a folder could be taken for a copy of itself](W254-folder-taken-for-a-copy-of-itself.md) | Mended |
 | [W471: two kinds of copied folder passed for a move](W471-two-copies-passed-for-moves.md) | Mended |
@@ -194,7 +195,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [D12: one bad bit in the orders turned an idle node's segments into empty voters](D12-older-orders-left-empty-voters.md) | Mended |
 | [W212: `status` said healthy while nodes knew of damaged layers](W212-status-healthy-with-damaged-layers.md) | Mended |
 | [W213: eight layers that could not be fetched stopped the repair of every later group](W213-repairs-starved.md) | Mended |
-| [W220: a condemned disk that cannot speak for its commits was erased](W220-condemned-disk-that-cannot-speak-for-its-commits.md) | **Partly open** |
+| [W220: a condemned disk that cannot speak for its commits was erased](W220-condemned-disk-that-cannot-speak-for-its-commits.md) | Mended, but for a stated limit |
 | [W251: layers were erased on the word of half a journal](W251-layers-erased-on-the-word-of-half-a-journal.md) | Mended |
 | [W252: a disk that was half erased was set aside for good](W252-half-erased-disk-set-aside.md) | Mended |
 | [W253: layers that were set aside did not make way for a copy that was refused](W253-set-aside-layers-kept-from-a-refused-copy.md) | Mended |
@@ -209,7 +210,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W365: layers with the last copy of a commit were erased for their room](W365-last-copy-erased-for-room.md) | **Partly open** |
 | [W366: a former disk's files were erased on the word of old metadata](W366-former-disk-erased-on-the-word-of-old-metadata.md) | Mended |
 | [W368: layers were erased though nobody had been asked about their groups](W368-layers-of-segments-that-the-older-orders-lack.md) | Mended |
-| [W3101: A disk with a ruined journal was erased with no alarm](W3101-ruined-journal-is-erased-with-no-alarm.md) | **Partly open** |
+| [W3101: A disk with a ruined journal was erased with no alarm](W3101-ruined-journal-is-erased-with-no-alarm.md) | Mended |
 | [W3501: a disk beyond a drawn start raised no alarm](W3501-a-disk-beyond-a-drawn-start-raised-no-alarm.md) | Mended |
 | [F4: a storage node that cannot dial its peers is never caught up or replaced, so the loss of a zone stops commits for good](F4-node-that-cannot-dial-peers-is-never-replaced.md) | Mended |
 | [J7: a storage node that is out of descriptors when it is first told to archive panics](J7-first-backup-order-without-descriptors-kills-the-node.md) | Mended |
@@ -758,7 +759,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N118: A PostgreSQL subscriber is stuck for good if the writer fails as a first copy ends](N118-a-lost-reply-stops-a-subscriber-for-good.md) | Mended |
 | [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | **Partly open** |
 | [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | **Partly open** |
-| [N132: A slot is lost at as little as 64 MB](N132-a-slot-is-lost-while-disks-have-room.md) | **Partly open** |
+| [N132: A slot is lost at as little as 64 MB](N132-a-slot-is-lost-while-disks-have-room.md) | A stated limit |
 | [W1701: a password that is given as `import` asks bars the second database](W1701-a-given-password-bars-the-second-database.md) | Mended |
 | [W1704: a column named `system_user` stops an import from PostgreSQL 15](W1704-a-column-named-system-user-stops-an-import.md) | Mended |
 | [W2001: a rollback takes back a suspended portal's move](W2001-a-rollback-moves-a-slot-back.md) | Mended |
@@ -829,7 +830,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [B12: a copy of the disks consumes the original's subscription, which then stops for good](B12-copy-of-disks-takes-the-originals-subscription.md) | Mended |
 | [N127: A start deletes backup history](N127-a-start-deletes-backup-history.md) | Mended |
 | [N128: Damage to a base backup goes unseen](N128-damaged-base-goes-unseen.md) | Mended |
-| [N133: An outage of the object store leaves a permanent gap](N133-an-outage-of-the-archive-leaves-a-gap.md) | **Partly open** |
+| [N133: An outage of the object store leaves a permanent gap](N133-an-outage-of-the-archive-leaves-a-gap.md) | A stated limit |
 | [N134: A restore can expire under itself](N134-a-restore-expires-under-itself.md) | Mended |
 | [W1205: a restore that is run again records the volume on the reports of disks that are gone](W1205-a-restore-trusts-the-reports-of-emptied-disks.md) | Mended |
 | [W1207: a restored superuser's new password has the old one's expiry](W1207-a-restored-superusers-new-password-has-expired.md) | Mended |
@@ -855,7 +856,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W4900: a reboot after a late mount keeps the volume closed](W4900-a-reboot-after-a-late-mount-keeps-the-volume-closed.md) | Mended |
 | [W5300: leftovers from before an upgrade lift the veto](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) | Mended |
 | [W5301: leftovers from before an upgrade are archived to](W5301-leftovers-from-before-an-upgrade-are-archived-to.md) | Mended |
-| [W5500: without a record, a mount cannot be told from its mount point](W5500-a-mount-cannot-be-told-from-its-mount-point.md) | **Open** |
+| [W5500: without a record, a mount cannot be told from its mount point](W5500-a-mount-cannot-be-told-from-its-mount-point.md) | Mended |
 | [W5900: a node that archives outgrows its memory](W5900-an-archiving-node-outgrows-its-memory.md) | **Open** |
 | [W6300: an older copy of the archive is refused for good](W6300-an-older-copy-of-the-archive-is-refused-for-good.md) | Mended |
 | [W6301: a crash before the first record disowns the archive](W6301-a-crash-before-the-first-record-disowns-the-archive.md) | Mended |
@@ -921,7 +922,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Y24: a domain's check was validated as the caller](Y24-domain-validated-as-the-caller.md) | Mended |
 | [Y25: rights on one table reached its partition tree](Y25-rights-reached-a-partition-tree.md) | Mended |
 | [Z2: an upsert took a row that its view hides](Z2-an-upsert-took-a-hidden-row.md) | Mended |
-| [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | **Partly open** |
+| [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | A stated limit |
 | [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | **Open** |
 | [N113: Row security and column privileges shipped after a partial review](N113-a-barrier-views-own-cast-quotes-a-hidden-row.md) | Mended |
 | [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | Mended |

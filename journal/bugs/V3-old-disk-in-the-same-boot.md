@@ -94,3 +94,6 @@ opens, like any other, where three used to do.
 ## Since then
 This is the [one stated limit](../put-back-with-memory.md), where further attempts on its proof are recorded.
 A second reader has [tried to refute it](../put-back-with-memory.md#a-second-readers-attempts), and it stands: the commit has no copy left, and to stay closed is to need an operator whenever a zone, a node and the writer are lost.
+
+## The verdict
+What remains is now [a stated limit](../stated-limits.md).

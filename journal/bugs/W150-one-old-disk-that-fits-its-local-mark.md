@@ -46,3 +46,6 @@ of [V6](V6-operator-needed-after-a-restart-on-three-copies.md).
 ## Since then
 This is part of the [one stated limit](../put-back-with-memory.md). A stay on another machine now takes [`adopt`](../adopt.md).
 A second reader has [tried to refute the limit](../put-back-with-memory.md#a-second-readers-attempts). It stands for two disks that both fit their marks. One that fits its mark and one that is doubtful now need five replies, and lose nothing.
+
+## The verdict
+What remains is now [a stated limit](../stated-limits.md).

@@ -93,3 +93,6 @@ Every disk that is set aside [pages as a possible loss](../set-aside-disks.md), 
 **Still open,** and `a_disk_whose_whole_journal_is_damaged_reports_the_loss_of_its_last_commit` is expected to fail. In it the commit's other three copies and the metadata are put back, and every frame of the last journal is destroyed.
 No byte that can still be read depends on whether that commit was made. So `CommitsLost` could be raised only by raising it for every disk with a ruined journal, which stops that node's repair until an operator acknowledges a loss
 that almost never happened. `DiskSetAside` was thought to page for that set of disks, and did not if the manifest was whole. [It now does](W3101-ruined-journal-is-erased-with-no-alarm.md), unless the journal has lost only its end.
+
+## The verdict
+What remains is now [a stated limit](../stated-limits.md).

@@ -25,4 +25,7 @@ A node that stalls for 10 s between making a manifest and filling it, and does n
 
 ## Test
 `a_manifest_that_was_written_over_shows_a_copy_until_that_is_noted` in `crates/protocol/tests/rules/starting.rs`.
-`checks/known-bugs/W3100-restore-of-changed-files-is-not-noticed.py` shows what remains, and is expected to fail.
+
+## Closed
+[An empty directory now answers for no disk](../empty-directories.md), so nothing rests on recognising a copy. The fix above and its tests are deleted.
+`an_empty_directory_does_not_answer_for_the_disk_that_has_the_last_copy` in `crates/sim/tests/scenarios/doubt.rs` is the test.

@@ -26,3 +26,9 @@ Damage in the part of a journal that is in use, together with a failover, now pa
 ## Test
 `a_disk_whose_whole_journal_is_damaged_raises_the_alarm_though_its_manifest_is_whole` and `a_journal_with_a_hole_raises_the_alarm_only_after_a_failover` in `crates/sim/tests/scenarios/disks.rs`.
 `a_disk_whose_journal_has_lost_only_its_end_raises_the_alarm` is expected to fail.
+
+## Closed
+A cut now records `is_unproven` if some group had fewer than three replies from boots that a writer had checked, or that local marks led back to one. A condemned disk that has missed such a cut is set aside, and pages.
+The field is written only once every node has this release. A restart of processes that local marks vouch for does not count: that would page for any copy from before an ordinary `down` and `up`.
+The cost is a needless page for a disk that is restored to a copy from before a power cut. The expected failure is now a plain test, and
+`an_old_copy_raises_the_alarm_only_if_it_has_missed_a_cut_that_counted_rebooted_machines` has both sides of the rule. A journal that is emptied or deleted, on a disk with no layers, still raises nothing, as it is an empty disk.

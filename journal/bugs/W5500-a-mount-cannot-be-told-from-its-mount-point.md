@@ -22,3 +22,6 @@ None. No rule over the folders' contents can mend a row without bringing its twi
 
 ## Test
 `no_leftovers_count_though_they_were_the_only_archive`, `no_leftovers_count_though_they_have_a_term_and_end_early` and `an_archive_that_is_mounted_late_takes_over_from_leftovers` in `crates/archive/tests/archive/mount_points.rs` are expected to fail.
+
+## Closed
+[The archive now has an identity](../archive-identity.md). The three expected failures are among the histories of `only_the_initialized_directory_counts_whatever_was_left_in_the_mount_point`.
