@@ -200,12 +200,13 @@ pub async fn declare_lost(observer: &Observer, names: &[String]) -> anyhow::Resu
         for name in names {
             let node = status.node(name)?;
             ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
-            let former = admin::former_disks(&*observer.meta, name).await?;
+            let former = admin::former_disks(&*observer.meta, name).await;
             let is_running = is_running(observer, node).await;
             ensure!(
-                !is_running || !former.is_empty(),
+                !is_running || former.as_ref().is_ok_and(|disks| !disks.is_empty()),
                 "{name} is running; `ledgerline remove` takes a running node out"
             );
+            let former = former?;
             let is_heard = status.disks.iter().flatten().any(|disk| {
                 disk.name == *name
                     && (!is_running || former.contains(&disk.id))

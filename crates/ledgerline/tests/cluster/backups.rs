@@ -619,6 +619,7 @@ async fn a_rolling_restart_cannot_go_on_once_a_new_archive_that_does_not_work_is
     std::fs::write(folder.join("volumes"), "not a folder").unwrap();
     let settings = std::fs::read_to_string(&file).unwrap();
     std::fs::write(&file, format!("archive = 'file://{}'\n{settings}", folder.display())).unwrap();
+    cluster.run("init-archive --new").await;
     cluster.kill(&["store-a1"]).await;
     cluster.start(&["store-a1"]).await;
     let is_all_that_is_wrong = |it: &ledgerline_testbed::Status| {

@@ -52,13 +52,13 @@ async fn a_word_for_a_stopped_node_is_refused_and_counts_for_the_others() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn status_offers_an_empty_folder_for_one_dead_disk_and_that_needs_no_word() {
+async fn status_offers_declare_lost_for_one_dead_disk_and_that_needs_no_other_word() {
     let cluster = stopped_cluster_with_unproven_disks().await;
     cluster.start(&["meta"]).await;
     cluster.start_together(&[&ZONES_A_AND_B[..], &["store-c1", "db-1"]].concat()).await;
-    let offers =
-        |it: &ledgerline_testbed::Status| it.complaints().contains("dead on an empty folder");
-    cluster.until_status("it offers an empty folder", offers).await;
+    let offers = |it: &ledgerline_testbed::Status| it.complaints().contains("declare-lost NAME");
+    cluster.until_status("it offers declare-lost", offers).await;
+    cluster.run("declare-lost store-c2").await;
     std::fs::remove_dir_all(cluster.data("store-c2")).unwrap();
     cluster.start(&["store-c2"]).await;
     cluster.until_status("the volume opens", |status| status.writable).await;
