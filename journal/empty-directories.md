@@ -22,3 +22,7 @@ It now condemns the disks that the node has left, and for a running node only th
 ## Tests
 The scenarios that opened unaided now demand that `status` names the node, and play `declare-lost` and nothing else. The exhaustive test of recovery's replies counts an emptied node's disk as one that still has the commit.
 Planted bug 52 restores the old rule. The random faults never return a disk whose node has run empty beside three old ones, so it is for the scenarios.
+With it, the new scenario fails with `CutKeepsCommits`, and two of the rules' tests lose the commit.
+
+Nine scenarios, one test of real processes and the outside checker's `power-cut-dead-disk` had opened unaided, and now play the command. On a crowded machine 250 fresh seeds and 60 with an archive passed.
+One wrong guess: an extra read of the store at a cluster's creation moved every scenario's timing, and a flush then hid W220's expected failure. The read is now made only for an archive in a directory.
