@@ -150,8 +150,8 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
-    /// State that these storage nodes' disks will never run again, so that repair need not wait for
-    /// them. It cannot be undone. If such a disk does run, acknowledged commits can be lost
+    /// State that these storage nodes' disks will never run again, so that nothing waits for
+    /// them. For a node that runs on an empty directory, this means its former disk. It cannot be undone. If such a disk does run, acknowledged commits can be lost
     DeclareLost {
         #[arg(required = true)]
         names: Vec<String>,
@@ -171,6 +171,15 @@ pub enum Command {
     AcceptTear {
         /// The position that `status` names
         at: ledgerline_log::Lsn,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// State that the directory which is at the archive's path now is the archive, and not a bare
+    /// mount point. Run it once, on a machine that has the mount
+    InitArchive {
+        /// Begin an archive in a directory that holds no backups of this cluster
+        #[arg(long)]
+        new: bool,
         #[command(flatten)]
         cluster: Locate,
     },
@@ -304,6 +313,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         Command::Audit(command) => audit::run(command).await,
         Command::Verify(args) => verify::run(*args).await,
         Command::Import(args) => import::run(*args).await,
+        Command::InitArchive { new, cluster } => {
+            backup::init::run(&connect(cluster).await?, new).await
+        }
         Command::Backups(args) => backup::listing::run(args).await,
         Command::Restore(args) => backup::restore::run(*args).await,
         Command::Switchover { to, cluster } => {

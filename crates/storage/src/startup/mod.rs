@@ -217,7 +217,7 @@ impl Process {
                 Examined::Undecided => {}
             }
         };
-        let Records { cluster, registered, volume, .. } = records;
+        let Records { cluster, volume, .. } = records;
 
         let is_new = sound.is_none();
         // A new disk is registered only once it exists, or a new volume could be laid out on one that
@@ -236,11 +236,7 @@ impl Process {
         let found = loaded.hard_state.reach(loaded.replayed.ring.position());
         let beginning = Mutex::new(Beginning::read(&**disk, config, &identity, found));
         let last_admitted = loaded.hard_state.admitted.number;
-        let marked = volume.as_ref().and_then(|it| it.marks.get(&identity.id)).map(|it| it.boot);
-        let last_boot =
-            registered.map(|it| it.boot).max(marked).unwrap_or_default().max(last_admitted);
-        let copied_after =
-            namesake::note_folder(host, &**disk, config, identity.id, last_boot).await?;
+        namesake::note_folder(host, &**disk, config, identity.id).await?;
         // A number tells the disk's frames and marks from those of its other boots (R9).
         let number = |highest: BootNumber| {
             beginning.lock().number(highest.max(last_admitted), (!is_new).then(|| host.random()))
@@ -253,7 +249,6 @@ impl Process {
         loaded.hard_state.epoch =
             loaded.hard_state.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let mut booted = self.assemble(identity, loaded, local_mark).await?;
-        booted.node.copied_after = copied_after;
         booted.node.refuted =
             suspected_loss.filter(|_| former.is_none()).map(|lost| (lost.cut, host.now()));
         if let Some(Former { identity: Identity { id, .. }, flaw, .. }) = former {
@@ -521,9 +516,23 @@ impl Process {
                     let drawn = self.host.random();
                     let draw = |stored: Option<u64>| stored.is_none().then_some(drawn);
                     self.ask(|| meta::update(&*self.meta, CLUSTER_KEY, draw)).await?;
+                    self.initialize_archive(drawn).await?;
                 }
             }
         }
+    }
+
+    /// To create a cluster with an archive is an operator's word that its directory is mounted. Only the
+    /// node that has drawn the cluster's id acts on that word, so it is acted on once.
+    async fn initialize_archive(&self, drawn: u64) -> Result<(), StartError> {
+        if let Some(archive) = &self.config.archive
+            && archive.location.is_folder()
+            && self.ask(|| meta::cluster_id(&*self.meta)).await? == Some(drawn)
+            && let Err(error) = archive.location.initialize(&self.host, drawn).await
+        {
+            tracing::error!("{error}; once that is fixed, run `ledgerline init-archive --new`");
+        }
+        Ok(())
     }
 
     /// Makes the registration for a name that the metadata store does not know, before its first
