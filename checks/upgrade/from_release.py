@@ -1,6 +1,7 @@
 """Moves a loaded cluster from the last release to this build, a node at a time, with faults while the two are mixed.
 
-All nodes but one are upgraded, then put back, and then all are upgraded. Meanwhile clients transfer money, read every node and run DDL,
+Storage and metadata nodes are upgraded, put back and upgraded again. So are the replicas, but without faults, since a failover
+would raise the catalog's version. The writer goes last, and the old release must then refuse the volume. Meanwhile clients transfer money, read every node and run DDL,
 a program reads a slot, and PostgreSQL both subscribes and publishes. At the end all of those, and restores from the encrypted archive,
 must agree with what the clients were told. It ends with PASS, or lists what failed and keeps its folder.
 """
@@ -109,6 +110,7 @@ class Cluster:
         self.nodes = {node["name"]: node for node in self.status()["nodes"]}
         self.binaries = dict.fromkeys(self.nodes, old)
         self.dsn: str = self.status()["dsn"]
+        self.is_moving_writer = False
 
     def status(self) -> dict[str, Any]:
         return json.loads(run(self.new, "status", "--json", "--dir", self.folder).stdout)
@@ -193,7 +195,9 @@ class Load:
                 code = error.sqlstate or "lost"
                 self.errors[code] += 1
                 is_demoted = code == "0A000" and "in recovery" in str(error)
-                require(is_demoted or EXPECTED_ERRORS.fullmatch(code), f"{step.__name__} got {code}: {error}")
+                # The old writer refuses the volume between its switchover and its end.
+                is_shut_out = code == "55000" and "the volume's catalog has format" in str(error) and self.cluster.is_moving_writer
+                require(is_demoted or is_shut_out or EXPECTED_ERRORS.fullmatch(code), f"{step.__name__} got {code}: {error}")
 
     def end(self) -> None:
         self.ending.set()
@@ -292,16 +296,53 @@ def define(dsn: str, other: str) -> None:
 def upgrade(load: Load, fault_share: float) -> list[float]:
     """Returns a moment from each step."""
     cluster = load.cluster
-    *first, last = cluster.draw.sample(sorted(cluster.nodes), len(cluster.nodes))
-    steps = [(name, binary) for binary in (cluster.new, cluster.old, cluster.new) for name in cluster.draw.sample(first, len(first))]
     moments = []
-    for name, binary in [*steps, (last, cluster.new)]:
+
+    def move(name: str, binary: str) -> None:
         moments.append(time.time())
         cluster.move(name, binary)
+
+    databases = sorted(name for name, node in cluster.nodes.items() if node.get("dsn"))
+    others = sorted(cluster.nodes.keys() - set(databases))
+    for binary in (cluster.new, cluster.old, cluster.new):
+        for name in cluster.draw.sample(others, len(others)):
+            move(name, binary)
+            if cluster.draw.random() < fault_share:
+                cluster.strike()
+            load.await_streams()
+    writer = cluster.writer()
+    for binary in (cluster.new, cluster.old, cluster.new):
+        for name in databases:
+            if name != writer:
+                move(name, binary)
+                load.await_streams()
+    cluster.is_moving_writer = True
+    move(writer, cluster.new)
+    cluster.is_moving_writer = False
+    with connect(cluster.dsn) as link:
+        # A subscription of 0.2.0 waits for this.
+        link.execute("ALTER SUBSCRIPTION inward ENABLE")
+    for _ in databases:
         if cluster.draw.random() < fault_share:
             cluster.strike()
         load.await_streams()
     return moments
+
+
+def judge_going_back(cluster: Cluster) -> None:
+    """Every node of the stopped cluster starts on the old release, which must let no client in."""
+
+    def is_refused() -> bool:
+        try:
+            connect(cluster.dsn).close()
+        except psycopg.OperationalError as error:
+            return "the volume's catalog has format" in str(error)
+        raise AssertionError("the old release has opened the upgraded volume")
+
+    cluster.binaries = dict.fromkeys(cluster.nodes, cluster.old)
+    cluster.start(*cluster.nodes)
+    require(until(is_refused), "the old release does not say why it refuses the volume")
+    cluster.stop(signal.SIGKILL, *cluster.nodes)
 
 
 def judge_restores(load: Load, root: Path, moments: list[float], port: int) -> None:
@@ -347,6 +388,7 @@ def main() -> None:
         must(args.binary, "verify", "--dir", cluster.folder)
         must(args.binary, "down", "--dir", cluster.folder)
         judge_restores(load, root, moments[::4], args.port + 100)
+        judge_going_back(cluster)
         for log in cluster.folder.glob("logs/*.log"):
             require("panicked" not in log.read_text(errors="replace"), f"{log.name} has a panic")
         say(f"{len(load.acknowledged)} transfers, {len(load.unknown)} unknown, {load.reads} reads; errors {dict(load.errors)}")

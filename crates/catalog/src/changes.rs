@@ -79,9 +79,10 @@ impl Catalog {
     pub async fn put(
         self: &mut Arc<Self>,
         txn: &mut Transaction,
-        object: Object,
+        mut object: Object,
         is_exempt: bool,
     ) -> Result<()> {
+        self.note_built_indexes(&mut object);
         let (oid, value) = (object.oid(), self.encode_object(&object)?);
         let key = self.database.key_of(&object);
         let growth = self.growth_with(oid, plain_bytes(&value), is_exempt)?;
@@ -166,7 +167,7 @@ impl CatalogCache {
                 it.objects.iter().copied().collect(),
                 newest.stored.len(),
             ),
-            None => Header::new(next),
+            None => Header::new(next, previous.migrations),
         };
         self.check_volume(txn, catalog, [before, header.generation]).await?;
         txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()

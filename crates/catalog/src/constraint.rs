@@ -44,6 +44,12 @@ pub struct Index {
     pub inherits: Option<Oid>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub method: IndexMethod,
+    /// The version of the functions that computed its entries, if it has an expression (`index_version.rs`).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub functions_version: u8,
+    /// Whether it is outdated, and the migration could not rebuild it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_failed_upgrade: bool,
 }
 
 /// How far an index has been built. A concurrent build passes through these in order, and a drop

@@ -42,6 +42,7 @@ pub(crate) async fn load(
         let object = match stored.binary_search_by_key(&oid, |(oid, _)| *oid) {
             Ok(at) => {
                 let mut object = decode(&stored[at].1)?;
+                crate::migrations::move_to_fields(&mut object);
                 follow_system_changes(&mut object, system)?;
                 Some(object)
             }

@@ -117,7 +117,7 @@ pub struct Table {
     /// The table's triggers, in name order, which is the order in which they fire.
     pub triggers: Vec<Trigger>,
     /// `WITH (fillfactor = …)` and the like: they tune PostgreSQL's heap and change no answer, so
-    /// they are only kept for dumps. `partition/former.rs` adds some of its own.
+    /// they are only kept for dumps.
     pub options: Vec<String>,
     pub on_commit: OnCommit,
     pub materialized: Option<Materialized>,
@@ -139,6 +139,9 @@ pub struct Table {
     /// neither check them nor carry out their actions.
     #[serde(default, skip_serializing_if = "is_default")]
     pub disabled_keys: Vec<Oid>,
+    /// The former ancestors whose columns are in another order (`partition/former.rs`).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub detached_from: Vec<Oid>,
 }
 
 /// A materialized view is a table that only its query may fill.
@@ -458,6 +461,7 @@ impl Table {
             unlogged: false,
             rules: Vec::new(),
             disabled_keys: Vec::new(),
+            detached_from: Vec::new(),
         }
     }
 

@@ -21,6 +21,9 @@ pub struct Slot {
     pub confirmed: u64,
     /// The id of the cluster that made it. A volume that is restored from a backup has another.
     pub cluster: Option<u64>,
+    /// Whether its client has dropped it, and may not have heard so (`sql/src/replication/lingering.rs`).
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub is_dropped: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::EngineResult;
 use crate::amend::Sources;
-use crate::encoding::{CATALOG_VERSION, decode, encode};
+use crate::encoding::{CATALOG_VERSION, OLDEST_CATALOG_VERSION, decode, encode};
+use crate::migrations::MIGRATIONS;
 use crate::{
-    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Function, Index,
-    Object, Oid, Position, Relation, Role, Schema, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Index, Object,
+    Oid, Position, Relation, Role, Schema, ScramVerifier,
 };
 
 /// The key of the catalog's header. It sorts before every object, whose key is its oid.
@@ -36,6 +37,9 @@ pub(crate) struct Header {
     /// The last commits of DDL, the newest first, with none missing between them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     recent: Vec<Step>,
+    /// How many migrations have finished (`migrations.rs`).
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(crate) migrations: u32,
 }
 
 /// What one commit did to the catalog.
@@ -49,12 +53,13 @@ struct Step {
 }
 
 impl Header {
-    pub(crate) fn new(next: Position) -> Header {
+    pub(crate) fn new(next: Position, migrations: u32) -> Header {
         Header {
             generation: rand::random(),
             next_oid: next.oid(),
             oid_laps: next.laps(),
             recent: Vec::new(),
+            migrations,
         }
     }
 
@@ -67,7 +72,7 @@ impl Header {
             listed += step.objects.len();
             listed <= most
         });
-        Header { recent: recent.collect(), ..Header::new(next) }
+        Header { recent: recent.collect(), ..Header::new(next, self.migrations) }
     }
 
     /// The objects that may differ from those of an earlier generation, if that is a recent one.
@@ -136,28 +141,9 @@ impl Catalog {
     }
 
     pub fn is_withheld(&self, index: &Index) -> bool {
-        self.withheld.contains(&index.tree) || self.may_hold_json_of_ids(index)
-    }
-
-    /// Whether an index may be on the JSON of a transaction id or an oid, in which release 0.2.0 wrote
-    /// a number where later ones write a string. Only a user's function can call that immutable.
-    pub fn may_hold_json_of_ids(&self, index: &Index) -> bool {
-        let is_id = |ty: &Type| ty.any_part(&mut Type::is_json_string_of_digits);
-        let names_id_type = |function: &Function| {
-            let body = function.body.to_lowercase();
-            let mut words = body.split(|c: char| !c.is_alphanumeric() && c != '_');
-            let is_parameter = |word| function.parameters.iter().any(|it| it.name == word);
-            words.any(|word| matches!(word, "xid" | "xid8") && !is_parameter(word))
-        };
-        let uses = index.expressions().flat_map(|it| &it.uses);
-        let mut called = uses.filter_map(|&oid| self.function(oid)).peekable();
-        let reads_id = |(table, _): (&Arc<Relation>, _)| {
-            table.live_columns().any(|(id, it)| is_id(&it.ty) && index.reads(id))
-        };
-        called.peek().is_some()
-            && (called.any(|it| it.types().any(is_id) || names_id_type(it))
-                || self.index(index.oid).is_some_and(reads_id))
-            && self.functions().any(|it| it.body.to_lowercase().contains("json"))
+        self.withheld.contains(&index.tree)
+            || index.has_earlier_version()
+                && self.index(index.oid).is_none_or(|(table, _)| self.is_outdated(table, index))
     }
 
     /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
@@ -170,7 +156,7 @@ impl Catalog {
         let schema = seen.relation(table).map(|table| table.schema);
         let versions = seen.relation(table).zip(newest.relation(table));
         if (newest.relation(table) == seen.relation(table)
-            || versions.is_some_and(|(was, is)| has_only_renamed_indexes(was, is)))
+            || versions.is_some_and(|(was, is)| is_written_alike(was, is)))
             && schema.is_none_or(|it| newest.schema_name(it) == seen.schema_name(it))
             && newest.references_to(table) == seen.references_to(table)
             && seen.has_same_partitions(newest, table)
@@ -323,7 +309,8 @@ impl Catalog {
             return Ok(missing);
         }
         let readable = |table: &Relation| -> Vec<TreeId> {
-            let indexes = table.indexes().filter(|index| index.valid).map(|index| index.tree);
+            let is_readable = |index: &&Index| index.valid && !self.is_outdated(table, index);
+            let indexes = table.indexes().filter(is_readable).map(|index| index.tree);
             indexes.chain(table.table().map(|table| table.tree)).collect()
         };
         let tables: Vec<_> = tables.iter().flat_map(|&oid| self.partition_tree(oid)).collect();
@@ -419,11 +406,15 @@ fn has_renamed_label(was: &EnumType, is: &EnumType) -> bool {
 }
 
 /// A write can name an index only as a constraint, so the names of the others change nothing for it.
-fn has_only_renamed_indexes(was: &Relation, is: &Relation) -> bool {
+/// Nor does a migration that has found an index to be sound.
+fn is_written_alike(was: &Relation, is: &Relation) -> bool {
     let (mut undone, Some(old)) = (is.clone(), was.table()) else { return false };
     let indexes = undone.table_mut().into_iter().flat_map(|table| &mut table.indexes);
-    for (index, old) in indexes.zip(&old.indexes).filter(|(it, _)| it.constraint.is_none()) {
-        index.name.clone_from(&old.name);
+    for (index, old) in indexes.zip(&old.indexes) {
+        index.functions_version = old.functions_version;
+        if index.constraint.is_none() {
+            index.name.clone_from(&old.name);
+        }
     }
     undone == *was
 }
@@ -441,7 +432,7 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
     if txn.get(&snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()?.is_some() {
         return Ok(());
     }
-    let header = Header::new(Position::new(0, FIRST_USER_OID));
+    let header = Header::new(Position::new(0, FIRST_USER_OID), MIGRATIONS);
     if txn.insert(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?.is_some() {
         return Ok(());
     }
@@ -461,7 +452,6 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
     {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
     }
-    crate::Doubts::none(None).write(&mut txn).await?;
     txn.commit().await.sql()?.wait().await.sql()
 }
 
@@ -500,11 +490,11 @@ pub(crate) fn decode_header(stored: Option<&[u8]>) -> Result<Header> {
         bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
     };
     let (&format, header) = bytes.split_first().unwrap_or((&0, &[]));
-    if format != CATALOG_VERSION {
+    if !(OLDEST_CATALOG_VERSION..=CATALOG_VERSION).contains(&format) {
         bail!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the volume's catalog has format {format}, and this program reads format \
-             {CATALOG_VERSION}"
+            "the volume's catalog has format {format}, and this program reads formats \
+             {OLDEST_CATALOG_VERSION} to {CATALOG_VERSION}"
         );
     }
     decode(header)
@@ -527,7 +517,7 @@ async fn read_relation(
 #[cfg(feature = "testing")]
 pub async fn set_oid_counter(engine: &Arc<Engine>, laps: u32, next_oid: Oid) {
     let mut txn = engine.connect(0).begin(Isolation::ReadCommitted);
-    let header = Header::new(Position::new(laps, next_oid));
+    let header = Header::new(Position::new(laps, next_oid), MIGRATIONS);
     txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.expect("this is the writer");
     let ticket = txn.commit().await.expect("this is the writer");
     ticket.wait().await.expect("this is the writer");

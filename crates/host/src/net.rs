@@ -50,10 +50,6 @@ pub trait Route: Send + Sync {
     fn is_refused(&self) -> bool {
         self.is_broken()
     }
-    /// Whether the peer has been found to run a release that is too old to work with this one.
-    fn is_outdated(&self) -> bool {
-        false
-    }
 }
 
 pub trait Network: Send + Sync {

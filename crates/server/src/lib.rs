@@ -34,9 +34,7 @@ use std::time::Duration;
 
 use ledgerline_catalog as catalog;
 use ledgerline_engine::{Engine, Role};
-use ledgerline_sql::session::{
-    HorizonUpkeep, Interrupt, Launcher, Session, SharedState, SlotUpkeep,
-};
+use ledgerline_sql::session::{HorizonUpkeep, Interrupt, Launcher, SharedState, SlotUpkeep};
 use tokio::task::JoinHandle;
 
 pub use config::{Certificate, Config, Superuser, Tls};
@@ -273,39 +271,30 @@ impl Shared {
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
         self.has_catalog.store(true, Ordering::Release);
-        // A replica goes on trying, since it may become the writer before any other has done this.
-        while let Err(error) = Session::new(&self.node, None).upgrade_catalog().await {
-            tracing::debug!(%error, "the catalog could not be upgraded yet");
-            tokio::time::sleep(BOOTSTRAP_POLL).await;
-        }
-        self.mend_what_earlier_releases_stored().await;
+        self.migrate_when_writer().await;
     }
 
-    async fn mend_what_earlier_releases_stored(&self) {
-        const REST: Duration = Duration::from_secs(1);
+    /// A replica goes on waiting, since it may become the writer before any other has finished.
+    async fn migrate_when_writer(&self) {
         const LONGEST_PAUSE: Duration = Duration::from_secs(60);
         let report = |index: &str, error: &ledgerline_value::SqlError| {
             let state = error.state.as_str();
             tracing::warn!(
                 ?index,
                 state,
-                "an outdated index could not be rebuilt; run `ledgerline verify`"
+                "an outdated index could not be rebuilt; run `ledgerline verify`, and REINDEX it"
             );
         };
-        let mut definitions = ledgerline_sql::DefinitionUpkeep::default();
-        let (mut indexes, mut pause) = (ledgerline_sql::IndexUpkeep::default(), BOOTSTRAP_POLL);
+        let (mut failures, mut pause) = (0, BOOTSTRAP_POLL);
         loop {
-            pause = if self.node.engine.role() != Role::Writer {
-                BOOTSTRAP_POLL
-            } else if let Err(error) = (indexes.carry_on(&self.node).await)
-                .and(definitions.step(&self.node).await)
-                .and(indexes.step(&self.node, report).await)
-            {
-                tracing::debug!(%error, "what an earlier release stored could not be mended yet");
-                LONGEST_PAUSE.min(pause * 2)
+            if self.node.engine.role() != Role::Writer {
+                (failures, pause) = (0, BOOTSTRAP_POLL);
+            } else if let Err(error) = ledgerline_sql::migrate(&self.node, failures, report).await {
+                tracing::debug!(%error, "the volume's migrations have not finished");
+                (failures, pause) = (failures + 1, LONGEST_PAUSE.min(pause * 2));
             } else {
-                REST
-            };
+                return;
+            }
             tokio::time::sleep(pause).await;
         }
     }

@@ -65,10 +65,8 @@ pub struct ExecState {
     /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
     pub(crate) emptied_trees: FxHashSet<TreeId>,
     /// What statements that read with a pinned snapshot are planned without: the indexes that such a
-    /// snapshot was found to lack, and the `doubted_indexes`.
+    /// snapshot was found to lack.
     pub(crate) newer_indexes: AvoidedIndexes,
-    /// See `statement/doubted_indexes.rs`.
-    doubted_indexes: AvoidedIndexes,
     /// The types and functions that a `SERIALIZABLE` transaction has used.
     pub(crate) relied_on: Mutex<Definitions>,
     /// The snapshots that the transaction has exported.
@@ -112,16 +110,10 @@ impl ExecState {
         (self.transaction_id, self.id_snapshot) = (None, None);
         self.new_labels.clear();
         self.emptied_trees.clear();
-        (self.newer_indexes, self.doubted_indexes) = Default::default();
+        self.newer_indexes = AvoidedIndexes::default();
         self.relied_on = Mutex::default();
         self.exports.clear();
         self.deferred.end_transaction();
-    }
-
-    /// Keeps all the transaction's later statements from reading these indexes.
-    pub(crate) fn avoid_indexes(&mut self, trees: Vec<TreeId>) {
-        self.newer_indexes.add(trees.clone());
-        self.doubted_indexes.add(trees);
     }
 
     /// Forgets all but the values that `currval` gives.
@@ -240,11 +232,8 @@ impl Context {
 
     #[inline]
     fn unreadable_indexes(&self) -> &AvoidedIndexes {
-        if self.exec.pinned.is_some() {
-            &self.exec.newer_indexes
-        } else {
-            &self.exec.doubted_indexes
-        }
+        static NONE: AvoidedIndexes = AvoidedIndexes { trees: Vec::new(), variant: 0 };
+        if self.exec.pinned.is_some() { &self.exec.newer_indexes } else { &NONE }
     }
 
     /// Changes whenever plans must be made again, other than for the role, the path or a setting.

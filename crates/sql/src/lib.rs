@@ -20,8 +20,7 @@ mod system_object;
 pub mod testing;
 mod verify;
 
-pub use crate::ddl::upgrades::outdated_indexes::IndexUpkeep;
-pub use crate::ddl::upgrades::system_shapes::DefinitionUpkeep;
+pub use crate::ddl::upgrades::migrate;
 pub use ledgerline_planner::ResultColumn;
 pub use pg_catalog::catalog as system_catalog;
 

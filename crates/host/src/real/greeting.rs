@@ -1,7 +1,7 @@
 //! The first bytes on a connection, sent by both sides in the clear, so that a mismatch of
 //! versions or of TLS settings can be named. Nothing is negotiated, so nothing can be downgraded.
 
-use std::{fmt, io};
+use std::io;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -9,21 +9,6 @@ use tokio::net::TcpStream;
 use crate::WIRE_VERSION;
 
 const MAGIC: [u8; 5] = *b"LDGRL";
-
-#[derive(Debug)]
-pub(super) struct Outdated {
-    version: u16,
-    in_force: u16,
-}
-
-impl fmt::Display for Outdated {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { version, in_force } = self;
-        write!(f, "the peer speaks wire version {version}, and this node version {in_force}")
-    }
-}
-
-impl std::error::Error for Outdated {}
 
 /// Each side names the newest version that it reads, and refuses a peer that could not read what it
 /// sends, which is `in_force`. So whether a newer release can work with this one is for that to say.
@@ -36,7 +21,7 @@ pub(super) async fn exchange(socket: &mut TcpStream, tls: bool, in_force: u16) -
     let mismatch = if magic != MAGIC {
         "the peer is not a Ledgerline node".to_owned()
     } else if version < in_force {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, Outdated { version, in_force }));
+        format!("the peer speaks wire version {version}, and this node version {in_force}")
     } else if tls && their_tls == 0 {
         "this node requires TLS, and the peer has no certificates".to_owned()
     } else if !tls && their_tls != 0 {

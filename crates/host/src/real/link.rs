@@ -82,8 +82,6 @@ pub(super) struct Channel {
     broken: AtomicBool,
     /// The last attempt to connect was refused.
     pub(super) refused: AtomicBool,
-    /// Some attempt has met a peer whose wire version is too old.
-    pub(super) outdated: AtomicBool,
     /// Signalled when a sender leaves bytes for the task to write.
     backlog: Notify,
     pub(super) abandoned: Notify,
@@ -212,10 +210,6 @@ impl Route for Handle {
         self.0.broken.load(Relaxed)
     }
 
-    fn is_outdated(&self) -> bool {
-        self.0.outdated.load(Relaxed)
-    }
-
     fn is_refused(&self) -> bool {
         self.0.refused.load(Relaxed)
     }
@@ -235,7 +229,6 @@ impl Channel {
             queued_bytes: AtomicUsize::new(0),
             broken: AtomicBool::new(false),
             refused: AtomicBool::new(false),
-            outdated: AtomicBool::new(false),
             backlog: Notify::new(),
             abandoned: Notify::new(),
             traffic,

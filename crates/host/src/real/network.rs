@@ -255,9 +255,6 @@ impl Endpoint {
             if error.kind() == io::ErrorKind::InvalidData {
                 self.complain(address, &error);
             }
-            if error.get_ref().is_some_and(|cause| cause.is::<greeting::Outdated>()) {
-                channel.outdated.store(true, Relaxed);
-            }
             // Classify the failure, and pause for as long as that kind calls for before redialling.
             let failure = match error.kind() {
                 io::ErrorKind::TimedOut if in_handshake => DialFailure::HandshakeTimedOut,

@@ -116,23 +116,18 @@ fn only_renames(select: &SelectStmt) -> bool {
         && outputs.all(|it| matches!(it.node, Some(NodeEnum::ColumnRef(_))))
 }
 
-/// Whether a view was defined over a subquery that is not as the catalog writes one, and as a dump may
-/// therefore have it: with a list of the view's names, or with some columns of a table that has no alias.
+/// Whether a view was defined over a subquery, other than the one in which the catalog gives a query the
+/// list of the view's names.
 fn has_own_subquery(select: &SelectStmt) -> bool {
     let Some(source) = each!(select.from_clause, RangeSubselect).next() else { return false };
-    let inside = source.subquery.as_ref().and_then(|it| it.node.as_ref());
-    let (Some(alias), Some(NodeEnum::SelectStmt(inside))) = (&source.alias, inside) else {
-        return true;
-    };
-    if alias.aliasname == "view" && !alias.colnames.is_empty() {
-        return with_stack(|| has_own_subquery(inside));
+    match (&source.alias, source.subquery.as_ref().and_then(|query| query.node.as_ref())) {
+        (Some(alias), Some(NodeEnum::SelectStmt(inside)))
+            if alias.aliasname == "view" && !alias.colnames.is_empty() =>
+        {
+            with_stack(|| has_own_subquery(inside))
+        }
+        _ => true,
     }
-    let has_star = each!(inside.target_list, ResTarget).flat_map(|it| &it.val).any(|it| {
-        matches!(&it.node, Some(NodeEnum::ColumnRef(it)) if each!(it.fields, AStar).count() > 0)
-    });
-    has_star
-        || !alias.colnames.is_empty()
-        || !each!(inside.from_clause, RangeVar).any(|it| it.alias.is_none())
 }
 
 fn parse_select(sql: &str) -> Result<Box<SelectStmt>> {

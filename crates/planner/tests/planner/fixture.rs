@@ -238,6 +238,8 @@ impl TableBuilder {
         };
         Index {
             deletes_only: false,
+            functions_version: ledgerline_catalog::FUNCTIONS_VERSION,
+            has_failed_upgrade: false,
             method: Default::default(),
             oid: self.next_oid,
             name: name.into(),

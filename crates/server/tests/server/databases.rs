@@ -278,6 +278,7 @@ async fn a_volume_of_one_database_gains_the_standard_ones_and_they_are_as_open_a
             let key = oid.parse::<u32>().unwrap().to_be_bytes();
             transaction.delete(TreeId::CATALOG, &key).await.unwrap();
         }
+        ledgerline_catalog::migrations::set_earlier_format(&mut transaction).await;
         transaction.commit().await.unwrap().wait().await.unwrap();
 
         let new = Node::start(volume.replica(), volume.clone(), |_| {});

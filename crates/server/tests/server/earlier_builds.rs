@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::encoding::encode;
 use ledgerline_catalog::{
-    Catalog, CatalogCache, Doubts, Function, KeySource, Object, RelationKind,
+    Catalog, CatalogCache, Function, KeySource, Object, RelationKind, migrations,
 };
 use ledgerline_engine::testing::MemoryVolume;
 use ledgerline_engine::{Engine, Isolation, TreeId};
@@ -22,13 +22,21 @@ async fn upgraded(schema: &str) -> Node {
     rewritten((CAST, ""), schema).await
 }
 
+/// The same, with indexes that the migration has let pass, as it does those of an empty table.
+async fn upgraded_with_current_indexes(schema: &str) -> Node {
+    let mark = |table: &mut ledgerline_catalog::Table| {
+        table.indexes.iter_mut().for_each(ledgerline_catalog::Index::mark_current);
+    };
+    altered((CAST, ""), schema, mark).await
+}
+
 /// A server on `schema`, with `part` replaced in each of its definitions behind SQL's back.
 pub async fn rewritten((part, by): (&str, &str), schema: &str) -> Node {
     altered((part, by), schema, |_| {}).await
 }
 
 /// The same, and each table is changed by `alter`.
-async fn altered(
+pub async fn altered(
     edit: (&str, &str),
     schema: &str,
     alter: fn(&mut ledgerline_catalog::Table),
@@ -48,7 +56,6 @@ pub async fn unserved(
     let Node { engine, volume, server } = node;
     drop(server);
     let mut transaction = engine.connect(0).begin(Isolation::ReadCommitted);
-    transaction.delete(TreeId::SLOTS, Doubts::KEY).await.unwrap();
     let mut catalog = Arc::<Catalog>::default();
     CatalogCache::new(ledgerline_sql::system_catalog())
         .refresh(&mut transaction, &mut catalog)
@@ -68,6 +75,7 @@ pub async fn unserved(
         match &mut relation.kind {
             RelationKind::View(view) => texts.extend([&mut view.query.sql, &mut view.original]),
             RelationKind::Table(table) => {
+                table.indexes.iter_mut().for_each(|index| index.functions_version = 0);
                 alter(table);
                 texts.extend(table.checks.iter_mut().map(|check| &mut check.expression.sql));
                 for key in table.indexes.iter_mut().flat_map(|index| &mut index.keys) {
@@ -87,6 +95,7 @@ pub async fn unserved(
         let value = encode(&Object::Relation(Arc::new(relation)));
         transaction.put(TreeId::CATALOG, &key, &value).await.unwrap();
     }
+    migrations::set_earlier_format(&mut transaction).await;
     transaction.commit().await.unwrap().wait().await.unwrap();
     (engine, volume)
 }
@@ -194,7 +203,7 @@ async fn an_index_on_a_function_with_such_a_nullif_admits_no_duplicate() {
         let function = format!(
             "FUNCTION age_of(d date, at timestamp, since date) RETURNS text IMMUTABLE {body}"
         );
-        let node = upgraded(&format!(
+        let node = upgraded_with_current_indexes(&format!(
             "CREATE {function}; CREATE TABLE t (d date, at timestamp, since date);
              CREATE UNIQUE INDEX ON t (age_of(d, at, since)); {INSERT}"
         ))
@@ -221,7 +230,7 @@ async fn an_index_that_reaches_such_a_nullif_indirectly_admits_no_duplicate() {
              CREATE OR REPLACE FUNCTION age_of(d date, at timestamp, since date) RETURNS text
                  IMMUTABLE LANGUAGE plpgsql AS $$ DECLARE age text; BEGIN {body}; RETURN age; END $$"
         );
-        let node = upgraded(&format!(
+        let node = upgraded_with_current_indexes(&format!(
             "{functions}; CREATE TABLE t (d date, at timestamp, since date);
              CREATE UNIQUE INDEX ON t (age_of(d, at, since)); {INSERT}"
         ))

@@ -85,24 +85,12 @@ async fn a_checked_index_stays_in_use_after_a_failover() {
     assert!(searches_index(&successor.client().await).await);
 }
 
-/// Commits in a term without a server, as release 0.2.0 does, or a writer that dies at once.
+/// Commits in a term without a server, as a writer does that dies at once.
 async fn write_without_a_record(node: &Node) {
     let engine = node.volume.writer();
     let mut write = engine.connect(0).begin(Isolation::ReadCommitted);
     write.create_tree().await.unwrap();
     write.commit().await.unwrap().wait().await.unwrap();
-}
-
-#[tokio::test]
-async fn a_writer_that_leaves_no_record_puts_the_index_in_doubt_again() {
-    let (node, _) = upgraded("").await;
-    let replica = node.replica();
-    let client = replica.client().await;
-    until(async || searches_index(&client).await).await;
-    write_without_a_record(&node).await;
-    assert!(!searches_index(&client).await);
-    node.volume.promote(&node.engine);
-    until(async || searches_index(&client).await).await;
 }
 
 #[tokio::test]
@@ -117,21 +105,16 @@ async fn a_volume_that_this_release_has_made_is_never_in_doubt() {
 
 #[tokio::test]
 async fn a_sound_index_that_rests_on_settings_stays_unique_and_takes_writes() {
-    for (stored, own, part) in [
-        ("DATABASE ledgerline SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'Asia/Tokyo'", "0"),
-        ("DATABASE ledgerline SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'UTC'", "0"),
-        ("ROLE admin SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'Asia/Tokyo'", "0"),
-        ("ROLE admin SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'UTC'", "0"),
-        (
-            "DATABASE ledgerline SET app.other = 0",
-            "app.year = 0",
-            "current_setting('app.year')::int",
-        ),
+    for (stored, own) in [
+        ("DATABASE ledgerline SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'Asia/Tokyo'"),
+        ("DATABASE ledgerline SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'UTC'"),
+        ("ROLE admin SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'Asia/Tokyo'"),
+        ("ROLE admin SET TimeZone = 'Asia/Tokyo'", "TimeZone = 'UTC'"),
     ] {
         let schema = format!(
             "ALTER {stored}; SET {own};
              CREATE FUNCTION due(n int) RETURNS timestamptz IMMUTABLE LANGUAGE plpgsql
-                 AS $$ BEGIN RETURN make_timestamptz(n + {part}, 1, 1, 0, 0, 0); END $$;
+                 AS $$ BEGIN RETURN make_timestamptz(n, 1, 1, 0, 0, 0); END $$;
              CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE UNIQUE INDEX ON t (due(n))"
         );
         let node = rewritten(("", ""), &schema).await;
@@ -168,4 +151,55 @@ async fn nor_does_one_whose_function_now_refuses_a_row() {
     let node = rewritten((" + 1", ""), &schema).await;
     let client = node.client().await;
     assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (1)").await), "55000");
+}
+
+#[tokio::test]
+async fn nor_does_one_that_the_writer_cannot_compute() {
+    let schema = "SET app.shift = 0;
+        CREATE FUNCTION shifted(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN n + current_setting('app.shift')::int; END $$;
+        CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE UNIQUE INDEX i ON t (shifted(n + 1000))";
+    for (cure, outcome) in [
+        ("REINDEX INDEX i", Some("23505")),
+        ("REINDEX INDEX CONCURRENTLY i", Some("23505")),
+        ("REINDEX TABLE t", Some("23505")),
+        ("DROP INDEX i", None),
+    ] {
+        let node = rewritten((" + 1000", ""), schema).await;
+        assert_eq!(
+            code(node.client().await.batch_execute("INSERT INTO t VALUES (1)").await),
+            "55000"
+        );
+        let successor = node.successor(Config::with_cache(16 << 20));
+        let client = successor.client().await;
+        ask(&client, "SET app.shift = 0").await;
+        assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (1)").await), "55000");
+        assert_eq!(ask(&client, "SELECT n FROM t WHERE shifted(n) = 1").await, "1");
+        ask(&client, cure).await;
+        let inserted = client.batch_execute("INSERT INTO t VALUES (1)").await;
+        assert_eq!(inserted.is_err().then(|| code(inserted)).as_deref(), outcome, "{cure}");
+    }
+}
+
+#[tokio::test]
+async fn words_in_another_function_do_not_turn_an_index_off() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let schema = "CREATE FUNCTION shown(oid) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE TABLE t (id oid); CREATE INDEX by_shown ON t (shown(id));
+        CREATE FUNCTION other() RETURNS int LANGUAGE sql AS 'SELECT 1 /* no json here */'";
+    ask(&client, schema).await;
+    let plan = ask(&client, "EXPLAIN SELECT * FROM t WHERE shown(id) = '1'").await;
+    assert!(plan.contains("by_shown"), "{plan}");
+}
+
+#[tokio::test]
+async fn an_index_that_no_changed_function_reaches_is_read_before_any_migration() {
+    let schema = "CREATE TYPE state AS ENUM ('open'); CREATE TABLE t (email text, s state);
+        CREATE UNIQUE INDEX by_email ON t (lower(email)) WHERE s = 'open'";
+    let (_engine, volume) = unserved(("", ""), schema, |_| {}).await;
+    let replica = Node::start(volume.replica(), volume, |_| {});
+    let search = "EXPLAIN SELECT * FROM t WHERE lower(email) = 'a' AND s = 'open'";
+    let plan = ask(&replica.client().await, search).await;
+    assert!(plan.contains("by_email"), "{plan}");
 }

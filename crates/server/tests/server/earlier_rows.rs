@@ -1,6 +1,6 @@
 //! What release 0.2.0 stored about row values keeps its meaning, and its indexes follow their functions.
 
-use crate::earlier_builds::{problems, rewritten, until_sound};
+use crate::earlier_builds::{altered, problems, rewritten, until_sound};
 use crate::node::{Node, ask, code};
 
 /// `back` has the fields of `t` in the other order, and the definitions cast the one to the other.
@@ -134,19 +134,21 @@ async fn a_concurrent_detach_keeps_casts_by_name() {
 }
 
 #[tokio::test]
-async fn a_view_as_an_earlier_release_dumps_it_takes_writes() {
-    let node = Node::writer();
+async fn a_former_ancestor_that_was_stored_as_an_option_keeps_casts_by_name() {
+    let schema =
+        "CREATE TABLE top (a int, b int) PARTITION BY LIST (a); CREATE TABLE t (b int, a int) WITH (fillfactor = 50);
+        ALTER TABLE top ATTACH PARTITION t FOR VALUES IN (1); INSERT INTO top VALUES (1, 2);
+        CREATE VIEW v AS SELECT (t::top).a FROM t; ALTER TABLE top DETACH PARTITION t";
+    let node = altered(("", ""), schema, |table| {
+        let ancestors = std::mem::take(&mut table.detached_from);
+        table.options.extend(ancestors.iter().map(|oid| format!("detached_from={oid}")));
+    });
+    let node = node.await;
     let client = node.client().await;
-    let dump = "CREATE TABLE t (id int, added int);
-        CREATE VIEW v AS SELECT * FROM (SELECT id FROM public.t) a WHERE id > 0 WITH CHECK OPTION";
-    client.batch_execute(dump).await.unwrap();
-    assert_eq!(ask(&client, "INSERT INTO v VALUES (1) RETURNING id").await, "1");
-}
-
-#[tokio::test]
-async fn a_detached_table_as_an_earlier_release_dumps_it_restores() {
-    let node = Node::writer();
-    let dump = "CREATE TABLE t (id int) WITH (detached_from='16404', fillfactor='50', detached_from='16400');
-        SELECT reloptions FROM pg_class WHERE relname = 't'";
-    assert_eq!(ask(&node.client().await, dump).await, "{fillfactor=50}");
+    for change in ["", "COMMENT ON TABLE t IS 'saved again'"] {
+        client.batch_execute(change).await.unwrap();
+        assert_eq!(ask(&client, "TABLE v").await, "1");
+        let options = "SELECT reloptions FROM pg_class WHERE relname = 't'";
+        assert_eq!(ask(&client, options).await, "{fillfactor=50}");
+    }
 }

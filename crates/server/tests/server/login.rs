@@ -87,6 +87,7 @@ async fn a_volume_without_a_key_for_made_up_salts_is_given_one_by_its_next_write
         .put(TreeId::CATALOG, &keyless.oid().to_be_bytes(), &encode(&keyless))
         .await
         .unwrap();
+    ledgerline_catalog::migrations::set_earlier_format(&mut transaction).await;
     transaction.commit().await.unwrap().wait().await.unwrap();
 
     // Both start as replicas, as all nodes do.

@@ -42,6 +42,7 @@ mod login;
 mod long_lists;
 mod lost_advisory_locks;
 mod memory;
+mod migrations;
 mod monitoring;
 mod moving_rows;
 mod newer_indexes;

@@ -1,5 +1,6 @@
 //! A subscription stores what the source's clients could store, and stops exactly where it says.
 
+use ledgerline_engine::{Config, Isolation, TreeId};
 use tokio_postgres::Client;
 
 use crate::node::{ask, until, until_answer};
@@ -152,4 +153,26 @@ async fn a_stop_lsn_holds_back_a_later_copy_while_the_other_tables_reach_it() {
     assert!(error.contains("not been copied"), "{error}");
     ask(&ours, "ALTER SUBSCRIPTION s SET (stop_lsn = NONE)").await;
     until_answer(&ours, IDS, "1 2").await;
+}
+
+/// Release 0.2.0 stored no site, so its volume cannot be told from a copy.
+#[tokio::test]
+async fn a_subscription_without_a_site_leaves_the_slot_alone_until_it_is_enabled() {
+    let ([source, node], [theirs, ours]) = pair("CREATE TABLE t (id int PRIMARY KEY)").await;
+    subscribe(&ours, &source.dsn(), "").await;
+    let found = ask(&ours, "SELECT oid, subname FROM pg_subscription").await;
+    let (oid, name) = found.split_once('|').unwrap();
+    let key = [&[1][..], &oid.parse::<u32>().unwrap().to_be_bytes(), &[0xff]].concat();
+    let mut transaction = node.volume.writer().connect(0).begin(Isolation::ReadCommitted);
+    transaction.delete(TreeId::SLOTS, &key).await.unwrap();
+    transaction.commit().await.unwrap().wait().await.unwrap();
+
+    let successor = node.successor(Config::with_cache(16 << 20));
+    let ours = successor.client().await;
+    ask(&theirs, "INSERT INTO t VALUES (1)").await;
+    let is_stopped = "SELECT last_error LIKE '%release 0.2.0%' FROM pg_stat_subscription_stats";
+    until_answer(&ours, is_stopped, "t").await;
+    assert_eq!(ask(&ours, "SELECT count(*) FROM t").await, "0");
+    ask(&ours, &format!("ALTER SUBSCRIPTION {name} ENABLE")).await;
+    until_answer(&ours, IDS, "1").await;
 }

@@ -67,7 +67,7 @@ impl Context {
         self.save_object(object, true).await
     }
 
-    async fn save_object(&mut self, object: Object, is_exempt: bool) -> Result<()> {
+    pub(super) async fn save_object(&mut self, object: Object, is_exempt: bool) -> Result<()> {
         self.refuse_nested_ddl(object.oid())?;
         // Rules that have only the rights of PUBLIC have no role to own an object or default privileges.
         if self.runs_as_public()

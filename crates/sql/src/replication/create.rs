@@ -57,6 +57,7 @@ impl Context {
             state: SlotState::Creating,
             confirmed,
             cluster: begin_aside(&node).cluster(),
+            is_dropped: false,
         };
         let hold = self.edit_slots(|cx, slots| add(cx, slots, slot)).await?;
 
@@ -124,7 +125,7 @@ pub(super) async fn position_with_snapshot(node: &SharedState) -> Result<(u64, S
 }
 
 fn add(cx: &Context, slots: &mut Vec<Slot>, slot: Slot) -> Result<Arc<Hold>> {
-    if slots.iter().any(|other| other.name == slot.name) {
+    if slots.iter().any(|other| other.name == slot.name && !lingers(other)) {
         bail!(DUPLICATE_OBJECT, "replication slot \"{}\" already exists", slot.name);
     }
     cx.session.node.slot_holders.deadlines.remove_due(slots);

@@ -2,8 +2,7 @@
 //!
 //! PostgreSQL 15 drops such a slot before it commits the end of the copy. If it does not hear the reply, it
 //! asks for the slot's stream for ever. So the slot is hidden, and keeps its changes until the client has
-//! ended its connection in good order. It is stored as a temporary slot under a name that no client can
-//! give, which release 0.2.0 takes for gone.
+//! ended its connection in good order.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -15,7 +14,6 @@ use ledgerline_value::panics::Mutex;
 use crate::Context;
 use crate::session::Session;
 
-const SUFFIX: &str = "-dropped";
 /// How long one writer waits for a subscriber whose connection was lost.
 const PATIENCE: Duration = Duration::from_secs(60 * 60);
 
@@ -32,12 +30,12 @@ impl Deadlines {
 }
 
 pub(super) fn lingers(slot: &Slot) -> bool {
-    slot.name.ends_with(SUFFIX)
+    slot.is_dropped
 }
 
 /// Whether this is what is left of a slot that had the name.
 pub(super) fn lingers_as(slot: &Slot, name: &str) -> bool {
-    slot.name.strip_suffix(SUFFIX) == Some(name)
+    slot.is_dropped && slot.name == name
 }
 
 fn is_of_first_copy(slot: &Slot) -> bool {
@@ -54,9 +52,7 @@ impl Context {
             return self.drop_held_slot(&hold).await;
         }
         self.commit_to_slots(|slots| {
-            let slot = hold.find_in(slots)?;
-            slot.name.push_str(SUFFIX);
-            slot.is_temporary = true;
+            hold.find_in(slots)?.is_dropped = true;
             Ok(())
         })
         .await?;
@@ -71,7 +67,7 @@ impl Context {
         self.edit_slots(|cx, slots| {
             let mut own = slots.iter_mut().filter(|it| it.database == cx.catalogs.database());
             if let Some(slot) = own.find(|it| lingers_as(it, name)) {
-                (slot.name, slot.is_temporary) = (name.to_owned(), false);
+                slot.is_dropped = false;
             }
             Ok(())
         })

@@ -63,8 +63,9 @@ impl Holders {
     /// Reads the list, less the slots that have ended with their sessions.
     fn decode(&self, stored: Option<&[u8]>, cluster: Option<u64>) -> Result<Vec<Slot>> {
         let mut slots: Vec<Slot> = stored.map_or(Ok(Vec::new()), decode)?;
+        slots.iter_mut().for_each(Slot::move_to_fields);
         let lasts = |slot: &Slot| !slot.is_temporary && slot.state != SlotState::Creating;
-        slots.retain(|slot| lasts(slot) || lingers(slot) || self.of(slot).is_some());
+        slots.retain(|slot| lasts(slot) || self.of(slot).is_some());
         // A restored slot's consumer may have commits that this volume lacks, and its position would
         // not show that, since this volume's positions have leapt past it.
         for slot in &mut slots {

@@ -46,7 +46,6 @@ pub struct SharedState {
     pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
-    pub(crate) indexes: crate::statement::KnownIndexes,
     pub(crate) samples: crate::statistics::Samples,
     pub(super) exports: Exports,
     pub(crate) slot_holders: crate::replication::Holders,
@@ -160,7 +159,6 @@ impl SharedState {
             exports: Exports::default(),
             slot_holders: Default::default(),
             monitor: Default::default(),
-            indexes: Default::default(),
             subscribers: Default::default(),
             open_ids: Default::default(),
         })

@@ -74,18 +74,6 @@ impl Session {
         hmac::sign(&key, user.as_bytes()).as_ref().first_chunk().copied()
     }
 
-    /// Succeeds once the volume durably has all that a new one does. Only the writer can add that.
-    pub async fn upgrade_catalog(mut self) -> Result<()> {
-        let cx = &mut self.cx;
-        cx.begin();
-        cx.refresh_catalog().await?;
-        if crate::ddl::upgrades::upgrade::is_needed(&cx.catalog) {
-            crate::ddl::upgrades::upgrade::run(cx).await?;
-        }
-        cx.commit().await?;
-        cx.session.owed.ticket.wait().await.sql()
-    }
-
     /// Call once the client has proved that it is `user`.
     pub async fn log_in(
         &mut self,

@@ -1,7 +1,7 @@
 //! Compiling a statement once, so that it can be run many times.
 
-mod doubted_indexes;
 pub(crate) mod explain;
+mod outdated_indexes;
 pub(crate) mod plan_cache;
 mod prefetch;
 mod run;
@@ -26,7 +26,6 @@ use pg_query::protobuf::TypeName;
 use crate::Context;
 use crate::exec::modify::InUse;
 
-pub(crate) use doubted_indexes::KnownIndexes;
 pub(crate) use prefetch::{KeysToPrefetch, MAX_KEY_TEMPLATES};
 pub use run::{Outcome, Portal, execute};
 pub(crate) use run::{execute_failing_late, execute_on_latest};
@@ -51,7 +50,7 @@ pub struct Plan {
     generation: u64,
     path: SearchPath,
     locks: Vec<(Oid, LockMode)>,
-    doubtable: Vec<doubted_indexes::Candidate>,
+    outdated: Vec<outdated_indexes::OutdatedIndex>,
     /// The tables that it reads or writes.
     tables: Vec<Oid>,
     /// Whether it names one table, and never looks at that. The session's DDL may then change it.
@@ -148,7 +147,7 @@ impl Plan {
             references: None,
             choices: None,
             locks: Vec::new(),
-            doubtable: Vec::new(),
+            outdated: Vec::new(),
             failure: None,
             secured_table: None,
             tuning: None,
@@ -289,7 +288,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         generation: cx.plan_generation(),
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
-        doubtable: doubted_indexes::candidates(&cx.catalog, &found.locks),
+        outdated: outdated_indexes::written_with(&cx.catalog, &found.locks),
         locks: std::mem::take(&mut found.locks),
         reads_views: found.reads_views,
         secured_table: found.secured_table.take(),

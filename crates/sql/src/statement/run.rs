@@ -174,9 +174,6 @@ impl Plan {
                     false => Box::pin(cx.snapshot_with_catalog()).await?,
                 });
             }
-            if let Some(snapshot) = state.snapshot.as_ref().filter(|_| !self.doubtable.is_empty()) {
-                Box::pin(cx.avoid_doubted(&self.doubtable, snapshot)).await?;
-            }
         }
         if cx.relied_on().is_some() && self.is_current(cx) {
             cx.rely_on(&self.definitions);
@@ -207,9 +204,9 @@ impl Plan {
 
     #[inline]
     pub(crate) async fn lock_tables(&self, cx: &mut Context) -> Result<()> {
-        if !self.doubtable.is_empty() {
+        if !self.outdated.is_empty() {
             let only_deletes = self.modifies == Some("DELETE") && self.writes.is_empty();
-            Box::pin(cx.wait_for_doubted(&self.doubtable, only_deletes)).await?;
+            Box::pin(cx.wait_for_outdated(&self.outdated, only_deletes)).await?;
         }
         for &(oid, mode) in &self.locks {
             cx.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()?;

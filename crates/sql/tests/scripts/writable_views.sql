@@ -152,6 +152,8 @@ CREATE TABLE kept (id int);
 CREATE VIEW kept_1 AS SELECT * FROM (SELECT * FROM kept) kept;
 CREATE VIEW kept_2 (n) AS SELECT id FROM (SELECT id FROM kept k) s;
 CREATE VIEW kept_3 AS SELECT n FROM (SELECT id FROM kept WHERE id > 0) s (n);
+CREATE VIEW kept_5 AS SELECT * FROM (SELECT id FROM kept) kept;
+DELETE FROM kept_5;
 DELETE FROM kept_1;
 UPDATE kept_2 SET n = 1;
 INSERT INTO kept_3 VALUES (1);

@@ -4,7 +4,6 @@
 
 pub mod inspect;
 mod load;
-mod old_release;
 mod quarantine;
 pub mod restore;
 
@@ -83,11 +82,6 @@ pub enum StartError {
          store, and rebuild it from new ones"
     )]
     Misdescribed,
-    #[error(
-        "the node at {0} runs release 0.1.0, which cannot work with this one; start this node on \
-         0.1.0 again, or stop every node first"
-    )]
-    OldRelease(String),
     #[error(transparent)]
     Metadata(#[from] meta::Error),
     #[error("cannot read the data folder")]
@@ -282,7 +276,6 @@ impl Process {
             let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
             let volume = volume.map(|it| it.value);
             check_zone(&config.zone, volume.as_ref())?;
-            old_release::refuse(host, volume.as_ref()).await?;
 
             let known = Whereabouts::of(config, registered.as_ref(), volume.as_ref());
             let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));

@@ -125,11 +125,6 @@ fn every_catalog_object_is_pinned() {
         catalog::encoding::encode,
         catalog::encoding::decode,
     );
-    format.stored::<catalog::Doubts, _>(
-        "Doubts",
-        catalog::encoding::encode,
-        catalog::encoding::decode,
-    );
     format.stored::<catalog::IdHorizon, _>(
         "IdHorizon",
         catalog::encoding::encode,

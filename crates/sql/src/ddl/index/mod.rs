@@ -39,6 +39,8 @@ pub(super) fn unbuilt(name: &str, keys: Vec<IndexKey>) -> Index {
         nulls_not_distinct: false,
         valid: true,
         deletes_only: false,
+        functions_version: 0,
+        has_failed_upgrade: false,
         predicate: None,
         constraint: None,
         options: Vec::new(),

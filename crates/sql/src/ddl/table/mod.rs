@@ -78,10 +78,7 @@ pub(super) async fn new_table(
     if !cx.should_create(if_not_exists, |cx| cx.require_free(schema, name.name))? {
         return Ok(None);
     }
-    // A node of release 0.2.0 dumps the catalog's own notes of a detach, whose oids mean nothing here.
-    let is_note = |it: &Node| matches!(&it.node, Some(NodeEnum::DefElem(it)) if it.defname == "detached_from");
-    let storage: Vec<_> = storage.iter().filter(|it| !is_note(it)).cloned().collect();
-    let options = storage_options(&storage)?;
+    let options = storage_options(storage)?;
     let unlogged = unlogged::is_declared(cx, target, schema)?;
     let table =
         Table { options, on_commit, unlogged, ..Table::new(cx.txn.create_tree().await.sql()?) };

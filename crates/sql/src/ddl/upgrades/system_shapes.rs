@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use ledgerline_catalog::mentions::{self, Kind};
 use ledgerline_catalog::parse::{Mode, parse};
-use ledgerline_catalog::{DatabaseId, FIRST_USER_OID, Function, Object, Relation};
-use ledgerline_log::Epoch;
+use ledgerline_catalog::{FIRST_USER_OID, Function, Object, Relation};
 use ledgerline_planner::bind::Binder;
 use ledgerline_value::{Result, Type};
 
-use super::outdated_indexes::{newest_catalog, term_and_version};
+use super::find_work;
 use crate::Context;
 use crate::ddl::attempt;
 use crate::ddl::definition::meaning;
@@ -48,36 +47,27 @@ const EARLIER_SHAPES: [Shape; 3] = [
     ),
 ];
 
-/// The last term in which a node has mended them all.
-#[derive(Default)]
-pub struct DefinitionUpkeep(Option<Epoch>);
-
-impl DefinitionUpkeep {
-    /// Call now and then on the writer.
-    pub async fn step(&mut self, node: &Arc<SharedState>) -> Result<()> {
-        let (epoch, _) = term_and_version(node)?;
-        if self.0 == Some(epoch) {
+pub(super) async fn migrate(node: &Arc<SharedState>) -> Result<()> {
+    loop {
+        let mut work = find_work(node, all_mended).await?;
+        if work.is_empty() {
             return Ok(());
         }
-        let first = newest_catalog(&mut Session::in_background(node, DatabaseId::FIRST).cx).await?;
-        for database in first.databases().map(|it| it.id).collect::<Vec<_>>() {
+        work.dedup_by_key(|(database, _)| *database);
+        for (database, _) in work {
             let cx = &mut Session::in_background(node, database).cx;
-            let catalog = newest_catalog(cx).await?;
-            if !cx.with_catalog(catalog, all_mended).is_empty() {
-                cx.begin();
-                cx.txn.client().set_lock_timeout(Some(LOCK_TIMEOUT));
-                attempt::run(cx, &(), |cx, ()| Box::pin(save_mended(cx))).await?;
-                cx.commit().await?;
-            }
+            cx.begin();
+            cx.txn.client().set_lock_timeout(Some(LOCK_TIMEOUT));
+            attempt::run(cx, &(), |cx, ()| Box::pin(save_mended(cx))).await?;
+            cx.commit().await?;
         }
-        self.0 = Some(epoch);
-        Ok(())
     }
 }
 
 async fn save_mended(cx: &mut Context) -> Result<()> {
     for object in all_mended(cx) {
-        cx.save(object).await?;
+        // A full catalog must not hold up the later migrations.
+        cx.save_object(object, true).await?;
     }
     Ok(())
 }

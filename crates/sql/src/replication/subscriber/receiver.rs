@@ -126,7 +126,7 @@ async fn read_progress(worker: &mut Worker) -> Result<Resumption> {
     if site::is_restored(&mut worker.session.cx, &worker.run.subscription).await? {
         return Err(error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the subscription was restored from a backup, or copied with the disks"
+            "the subscription was restored from a backup, copied with the disks, or made by release 0.2.0"
         )
         .with_hint("If no other cluster reads its slot, run ALTER SUBSCRIPTION ... ENABLE."));
     }

@@ -1,5 +1,6 @@
 //! Whether a subscription's slot is this cluster's to read. A restored volume has another cluster id. A copy
-//! of the disks keeps the id, so the site is stored too, under a key that the last release ignores.
+//! of the disks keeps the id, so the site is stored too. Release 0.2.0 stored none, so nothing tells its
+//! volume from a copy, and its subscriptions wait for `ALTER SUBSCRIPTION … ENABLE`.
 
 use ledgerline_catalog::Subscription;
 use ledgerline_log::site::{Site, SiteId};
@@ -16,7 +17,7 @@ pub(crate) async fn is_restored(cx: &mut Context, subscription: &Subscription) -
     let stored =
         Progress { subscription: subscription.oid, table: None }.read_site(&mut cx.txn).await?;
     Ok(subscription.is_restored_in(cx.txn.cluster())
-        || stored.is_some_and(|it| it.is_other_than(here(cx))))
+        || stored.is_none_or(|site| site.is_other_than(here(cx))))
 }
 
 /// Records that the subscription belongs to the site as it is now.

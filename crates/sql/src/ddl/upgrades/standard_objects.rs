@@ -1,19 +1,21 @@
 //! Giving an older volume what a new one has: the secret behind the salts of roles that do not exist,
 //! and the standard databases.
 
+use std::sync::Arc;
+
 use ledgerline_catalog::{Catalog, Database, DatabaseId, PUBLIC, Privileges};
 use ledgerline_value::Result;
 
 use crate::Context;
 use crate::ddl::attempt;
-
-pub(crate) fn is_needed(catalog: &Catalog) -> bool {
-    catalog.first_database().decoy_key.is_none() || !has_standard_databases(catalog)
-}
+use crate::session::{Session, SharedState};
 
 /// It runs as DDL, so that it neither undoes nor is undone by another change.
-pub(crate) async fn run(cx: &mut Context) -> Result<()> {
-    attempt::run(cx, &(), |cx, ()| Box::pin(add_missing(cx))).await
+pub(super) async fn add(node: &Arc<SharedState>) -> Result<()> {
+    let cx = &mut Session::in_background(node, DatabaseId::FIRST).cx;
+    cx.begin();
+    attempt::run(cx, &(), |cx, ()| Box::pin(add_missing(cx))).await?;
+    cx.commit().await
 }
 
 fn has_standard_databases(catalog: &Catalog) -> bool {
