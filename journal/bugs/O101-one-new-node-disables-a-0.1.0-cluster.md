@@ -14,3 +14,6 @@ While the volume's value is one that 0.1.0 wrote, a starting storage node first 
 
 ## Test
 `a_storage_node_does_not_register_while_the_first_release_still_runs`, in `crates/storage/src/startup/old_release.rs`.
+
+## Since then
+The check and its test were deleted with the other code that served only older releases ([the gate](../upgrade-gate.md)). So this can happen again to a cluster that still runs 0.1.0. The guide says to stop every node of that release first.

@@ -170,7 +170,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [F2: a switchover gives up a working writer for a replica that cannot open the volume](F2-switchover-to-a-replica-that-cannot-open.md) | Mended |
 | [F3: /writer answers 503, and status says "unavailable", while every commit succeeds](F3-writer-check-fails-while-commits-succeed.md) | Mended |
 | [N117: A stall of all storage and the metadata store for 1.5 s ends every session](N117-a-stall-of-all-storage-and-the-metadata-store-for-1-5-s-ends-every-session.md) | Mended |
-| [O101: one storage node that restarts on 0.2.0 leaves a running 0.1.0 cluster without failover, for good](O101-one-new-node-disables-a-0.1.0-cluster.md) | Mended |
+| [O101: one storage node that restarts on 0.2.0 leaves a running 0.1.0 cluster without failover, for good](O101-one-new-node-disables-a-0.1.0-cluster.md) | **Open** |
 | [O107: `ZoneLost` leaves the zone's etcd member dead while `status` is healthy, so the next lost zone has no failover](O107-zonelost-forgets-the-zones-etcd-member.md) | Mended |
 | [W1000: each automatic hand-over doubles the node's next wait, even if it succeeded](W1000-each-hand-over-doubles-the-next-wait.md) | Mended |
 | [W1001: after a failover takes a `DROP DATABASE` back, any error in that database ends its session on the former writer](W1001-lost-drop-database-makes-every-error-fatal.md) | Mended |
@@ -425,7 +425,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [M110: a field is renamed under an uncommitted index, and the table can then be neither read nor written](M110-field-is-renamed-under-an-index-being-built.md) | Mended |
 | [M115: `REINDEX INDEX` and `ALTER COLUMN … TYPE` fail on an index that they do not concern](M115-ddl-fails-on-an-index-that-it-does-not-name.md) | Mended |
 | [M116: a deleted row is still returned through an expression index](M116-deleted-row-is-still-found-by-its-index.md) | **Partly open** |
-| [S3: a view over a subquery, which is read-only in PostgreSQL, takes writes](S3-read-only-view-takes-writes.md) | **Partly open** |
+| [S3: a view over a subquery, which is read-only in PostgreSQL, takes writes](S3-read-only-view-takes-writes.md) | Mended |
 | [S8: a rewrite leaves a cancelled unique index unbuilt, and duplicates are stored](S8-rewrite-leaves-a-unique-index-unbuilt.md) | Mended |
 | [S9: once its table gains a column, a writable view's dump is refused by PostgreSQL, or restores as read-only](S9-dump-of-a-writable-view-does-not-restore.md) | Mended |
 | [S14: renaming a table's column makes working views fail with `42501` or `55000`](S14-renamed-column-breaks-views.md) | Mended |
@@ -477,7 +477,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W5400: a new label stops payments behind a staging table](W5400-a-new-label-stops-payments-behind-a-staging-table.md) | Mended |
 | [B7: the upgrade from 0.1.0 breaks definitions over `information_schema.routines` and `pg_subscription`](B7-upgrade-breaks-definitions-over-system-views.md) | Mended |
 | [W6111: a replica's dump has old rows and a restarted sequence](W6111-a-replicas-dump-has-old-rows-and-a-restarted-sequence.md) | Mended |
-| [W6200: a node of 0.2.0 misses the rows of an index that a new writer has rebuilt](W6200-an-old-node-misses-rows-of-a-rebuilt-index.md) | **Open** |
+| [W6200: a node of 0.2.0 misses the rows of an index that a new writer has rebuilt](W6200-an-old-node-misses-rows-of-a-rebuilt-index.md) | Mended |
 | [W6202: the upgrade's step for text search leaves stored queries behind](W6202-the-upgrades-step-leaves-saved-searches-behind.md) | **Open** |
 | [W6203: `verify` tells the operator to set a generated column again, which nothing can do](W6203-a-generated-column-cannot-be-set-again.md) | Mended |
 | [W6400: an old node's dump has a private option](W6400-an-old-nodes-dump-has-a-private-option.md) | Mended |
@@ -489,10 +489,10 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6504: two quick failovers put indexes in doubt on a volume that was never upgraded](W6504-two-quick-failovers-doubt-a-volume-that-was-never-upgraded.md) | Mended |
 | [W6505: a foreign key deadlocks with the upgrade's rebuild](W6505-a-foreign-key-deadlocks-with-the-upgrades-rebuild.md) | Mended |
 | [W6802: a dump renames an old starred subquery](W6802-a-dump-renames-an-old-starred-subquery.md) | Mended |
-| [W7200: an index whose rebuild fails admits duplicates](W7200-an-index-whose-rebuild-fails-admits-duplicates.md) | **Partly open** |
+| [W7200: an index whose rebuild fails admits duplicates](W7200-an-index-whose-rebuild-fails-admits-duplicates.md) | Mended |
 | [W7201: the owner's time zone spoils a sound index](W7201-the-owners-time-zone-spoils-a-sound-index.md) | Mended |
 | [W7202: a snapshot does not see its own `setval`](W7202-a-snapshot-does-not-see-its-own-setval.md) | Mended |
-| [W7203: a volume that went back to 0.2.0 keeps outdated indexes](W7203-a-volume-that-went-back-to-0-2-0-keeps-outdated-indexes.md) | **Open** |
+| [W7203: a volume that went back to 0.2.0 keeps outdated indexes](W7203-a-volume-that-went-back-to-0-2-0-keeps-outdated-indexes.md) | Mended |
 | [W7204: a replica's dump restarts a sequence that no table owns](W7204-a-replicas-dump-restarts-a-sequence-that-no-table-owns.md) | **Open** |
 
 ## Volatile calls, and functions that write
@@ -793,7 +793,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6108: `--finish` misses a superuser's default `REVOKE`](W6108-finish-misses-a-superusers-default-revoke.md) | Mended |
 | [W6109: a replication connection writes to the source after the move](W6109-a-replication-connection-writes-to-the-source-after-the-move.md) | Mended |
 | [W6110: the way back drops the rows of a newer partition](W6110-the-way-back-drops-the-rows-of-a-newer-partition.md) | Mended |
-| [W6201: a copy of 0.2.0's disks, on which the upgrade is rehearsed, consumes the original's slot](W6201-an-upgraded-copy-consumes-the-originals-slot.md) | **Open** |
+| [W6201: a copy of 0.2.0's disks, on which the upgrade is rehearsed, consumes the original's slot](W6201-an-upgraded-copy-consumes-the-originals-slot.md) | Mended |
 | [W6600: the way back overrides an operator's `setval`](W6600-the-way-back-overrides-an-operators-setval.md) | Mended |
 | [W6601: the way back skips the sequence of a newer column](W6601-the-way-back-skips-the-sequence-of-a-newer-column.md) | Mended |
 | [W6602: an unused line of the source's settings stops an import](W6602-an-unused-line-of-the-sources-settings-stops-an-import.md) | Mended |

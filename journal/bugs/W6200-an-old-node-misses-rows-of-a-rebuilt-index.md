@@ -11,7 +11,9 @@ After going back, as the guide allows, the writer found none either, and a uniqu
 Only that entry says that going back needs a `REINDEX`: neither the changelog nor the guide does.
 
 ## Fix
-None in the product. The guide now says to upgrade the writer last, and then no node of 0.2.0 runs beside a new writer: since [W2850](W2850-upgrade-outdates-indexes-on-mended-functions.md), a new replica keeps off such an index while the writer is old.
+The first new writer raises the catalog's version, and older nodes then refuse the volume ([the gate](../upgrade-gate.md)). That is the third row below: a stop is better than a duplicate.
+
+At first there was none in the product. The guide said to upgrade the writer last, and then no node of 0.2.0 runs beside a new writer: since [W2850](W2850-upgrade-outdates-indexes-on-mended-functions.md), a new replica keeps off such an index while the writer is old.
 A failover in the middle of the upgrade still shows it. After going back, run `verify`, and `REINDEX` what it names before its table takes writes.
 
 One tree cannot hold what both releases compute, and 0.2.0 cannot be taught to keep off it. These were weighed, and none was built:
@@ -24,4 +26,4 @@ One tree cannot hold what both releases compute, and 0.2.0 cannot be taught to k
 | Compute the old values until the upgrade has ended | Every mended function would need its wrong twin, and would go on storing wrong values. |
 
 ## Test
-`checks/known-bugs/W6200-an-old-node-misses-rows-of-a-rebuilt-index.py`, which is expected to fail.
+`an_interrupted_migration_gives_no_wrong_answer_and_finishes` in `crates/server/tests/server/migrations.rs` checks the version. `checks/upgrade/from_release.py` shows that the real old release refuses it.

@@ -11,8 +11,7 @@ They ran. The original never got the row that the copy took, and its subscriptio
 B12's entry says so, but the guide, the changelog and the known issues do not.
 
 ## Fix
-None was tried. The volume of 0.2.0 has no trace of its site, so its first start on this release reads the same there in the original and in the copy.
-Stopping every subscription at the upgrade would stop the original's too. Keep such a copy from reaching the source, or rehearse on a restore.
+A subscription without a stored site stops, as a restored one does, until `ALTER SUBSCRIPTION … ENABLE`. The volume of 0.2.0 has no trace of its site, so the original's stops too. The changelog has the step.
 
 ## Test
-`checks/known-bugs/W6201-an-upgraded-copy-consumes-the-originals-slot.py`, which is expected to fail.
+`a_subscription_without_a_site_leaves_the_slot_alone_until_it_is_enabled`, in the suite `server`.

@@ -15,3 +15,6 @@ After any other lasting error, or eight passing ones, the writer warns, the inde
 
 ## Test
 `a_sound_index_that_rests_on_settings_stays_unique_and_takes_writes`, in `crates/server/tests/server/earlier_indexes.rs`.
+
+## Since then
+A function that needs a setting which is stored for neither the database nor the owner closes its table again, until `REINDEX`. Letting it through was [W7200](W7200-an-index-whose-rebuild-fails-admits-duplicates.md).

@@ -9,9 +9,8 @@ After an upgrade from 0.2.0, a search missed its row and a unique index admitted
 `IndexUpkeep::step` in `sql/src/ddl/upgrades/outdated_indexes.rs` clears an index after any error but a duplicate. Before the fix of W6500 the table was closed instead.
 
 ## Fix
-In part. A row that the index's function refuses closes the table, as a duplicate does. A rebuild that fails with the database's settings is tried with the owner's.
-After any other error the writer only warns, since closing the table is W6500. Run `verify`, and `REINDEX` what it names before the table takes writes.
+After any lasting error the index is marked as failed. No query reads it, and if it is unique its table takes only `DELETE`, until `REINDEX` or `DROP INDEX` ([the gate](../upgrade-gate.md)).
+So a sound index whose function needs a session's own setting closes its table again, as in W6500. The writer cannot tell it from a stale one.
 
 ## Test
-`nor_does_one_whose_function_now_refuses_a_row` in `crates/server/tests/server/earlier_indexes.rs`.
-`checks/known-bugs/W7200-an-index-whose-rebuild-fails-admits-duplicates.py` shows the rest, and is expected to fail.
+`nor_does_one_that_the_writer_cannot_compute` in `crates/server/tests/server/earlier_indexes.rs`.

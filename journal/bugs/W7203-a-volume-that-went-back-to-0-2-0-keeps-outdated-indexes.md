@@ -9,7 +9,7 @@ This release made a volume, and 0.2.0 opened it and built an index on `make_time
 Since the fix of W6504, the record in `catalog/src/doubts.rs` holds for good on a volume that this release made. Nothing keeps 0.2.0 from writing such a volume.
 
 ## Fix
-None yet. Run `verify`, and `REINDEX` what it names.
+A new volume has catalog version 10, which 0.2.0 refuses. The record is gone, and each index has its own version ([the gate](../upgrade-gate.md)). An index without one is checked, whatever the record said.
 
 ## Test
-`checks/known-bugs/W7203-a-volume-that-went-back-to-0-2-0-keeps-outdated-indexes.py`, which is expected to fail.
+As for [W6200](W6200-an-old-node-misses-rows-of-a-rebuilt-index.md).
