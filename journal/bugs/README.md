@@ -93,7 +93,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1601: acknowledged nodes went on waiting when the right metadata was back](W1601-acknowledged-nodes-waited-though-the-store-was-back.md) | Mended |
 | [W1602: `status` doubted a certain loss, and promised that no disk would be erased](W1602-status-doubted-a-certain-loss.md) | Mended |
 | [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | **Partly open** |
-| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Partly open** |
+| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | Mended |
 | [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | Mended |
 | [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | Mended |
 

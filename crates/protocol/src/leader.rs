@@ -190,6 +190,7 @@ impl Leader {
     ) -> Self {
         let mut recovery = Recovery::new(now, is_orderly || state.history.cuts().is_empty());
         recovery.set_recorded(state.durable);
+        recovery.set_needs_word(state.store_mark.is_some());
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut leader = Self {
             kept_cuts: KEPT_CUTS,

@@ -296,6 +296,8 @@ pub enum Reason {
     ArchiveSilent,
     /// It still has not, and nothing else shows that the disks, which end at this cut, are not old copies.
     ArchiveUnknown(Lsn),
+    /// Release 0.1.0 wrote the metadata, and nothing can show that it is not an old copy (R13).
+    UnwitnessedMetadata,
 }
 
 impl Reason {
@@ -367,6 +369,14 @@ impl fmt::Display for Blockage {
                     f,
                     "the archive cannot be read, and only it can show that the disks, which end at \
                      {cut}, are not old copies, so recovery waits"
+                );
+            }
+            Reason::UnwitnessedMetadata => {
+                let names = self.nodes.join(" ");
+                return write!(
+                    f,
+                    "release 0.1.0 wrote the metadata, so recovery waits for an operator; if neither it \
+                     nor any disk was restored from a copy, `ledgerline vouch {names}`"
                 );
             }
             Reason::TooFewReplies => "recovery waits for 3 of 6 copies",

@@ -320,6 +320,9 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
     // Several causes may hold at once. The first that does is the one reported.
     if let Some(blockage) = findings.blockage {
         let remedy = match blockage.reason {
+            Reason::UnwitnessedMetadata => {
+                "Start every storage node first. See RecoveryWaiting in the runbook."
+            }
             Reason::GrowthNotRecorded => "It resumes by itself once the store answers.",
             Reason::AppliedCommitsMissing => {
                 "It resumes if such a copy returns. Otherwise see RecoveryWaiting in the runbook."

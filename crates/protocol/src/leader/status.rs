@@ -258,6 +258,16 @@ impl Leader {
             });
         }
         let unfenced = recovery.unfenced(self.facts());
+        let unvouched = recovery.unvouched(&self.roster);
+        if unfenced.is_empty() && !unvouched.is_empty() {
+            let name = |node| Some(self.state.layout.nodes.get(node)?.name.clone());
+            return Some(Blockage {
+                reason: Reason::UnwitnessedMetadata,
+                groups: self.state.layout.iter().map(|(group, _)| group).collect(),
+                nodes: Vec::from_iter(BTreeSet::from_iter(unvouched.iter().filter_map(name))),
+                doubt: None,
+            });
+        }
         let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
         let reason = if any(Shortfall::Unreachable) {
             Reason::TooFewReplies

@@ -63,6 +63,13 @@ enum Step {
     Recorded { cut: Tails },
 }
 
+fn unvouched(reports: &Reports, roster: &Roster) -> Vec<NodeId> {
+    let vouched_boot = |node| roster.get(node).and_then(|contact| contact.vouched_boot);
+    let lacking =
+        reports.iter().filter(|(node, report)| vouched_boot(**node) != Some(report.boot.number));
+    lacking.map(|(node, _)| *node).collect()
+}
+
 /// One epoch's attempt to take the volume over.
 #[derive(Clone, Debug)]
 pub struct Recovery {
@@ -83,6 +90,9 @@ pub struct Recovery {
     is_torn: bool,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
+    /// Release 0.1.0 wrote the metadata. It replaced voters without witnesses, so every disk that answers
+    /// may agree with a copy that is old. Only an operator can tell that from an upgrade (R13).
+    needs_word: bool,
 }
 
 impl Recovery {
@@ -99,6 +109,7 @@ impl Recovery {
             veto: Veto::new(is_orderly.then_some(now)),
             is_torn: false,
             evidence: None,
+            needs_word: false,
         }
     }
 
@@ -110,6 +121,19 @@ impl Recovery {
     /// No cut is made below this one either.
     pub fn set_recorded(&mut self, durable: DurablePoint) {
         self.recorded = durable;
+    }
+
+    /// No cut is made until an operator has vouched for every disk that answers.
+    pub fn set_needs_word(&mut self, needs_word: bool) {
+        self.needs_word = needs_word;
+    }
+
+    /// The disks that answer, and for which fencing still needs that word.
+    pub fn unvouched(&self, roster: &Roster) -> Vec<NodeId> {
+        match &self.step {
+            Step::Fencing { reports, .. } if self.needs_word => unvouched(reports, roster),
+            _ => Vec::new(),
+        }
     }
 
     pub fn set_accepted_tear(&mut self, tear: Option<Tear>) {
@@ -203,6 +227,7 @@ impl Recovery {
                 };
                 if tallies().any(|tally| tally.shortfall().is_some())
                     || !awaited(self.evidence.as_ref(), reports, facts.roster).is_empty()
+                    || self.needs_word && !unvouched(reports, facts.roster).is_empty()
                 {
                     *enough_since = None;
                     return;

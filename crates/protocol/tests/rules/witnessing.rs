@@ -185,6 +185,27 @@ fn no_empty_disk_answers_for_a_voter_of_metadata_from_before_there_were_witnesse
     assert_eq!(recover(state(), true).history.cuts().len(), 2);
     let waiting = recover(recover(early.clone(), true), true);
     assert_eq!(waiting.history, early.history);
-    let opened = recover(early, false);
-    assert_eq!((opened.history.cuts().len(), opened.store_mark), (2, None));
+}
+
+/// If all three that knew are restored with the metadata, the cluster looks like one that is being upgraded.
+#[test]
+fn metadata_from_before_there_were_witnesses_opens_only_on_an_operators_word() {
+    let (early, mut entries) = (VolumeState { store_mark: Some(7), ..state() }, registrations(6));
+    let mut leader =
+        Leader::new(at(0), early, entries.clone(), FanOut::Direct, Default::default(), true);
+    let answering = Vec::from_iter(0..6);
+    let mut clock = (0..).step_by(500);
+    for name in Vec::from_iter(entries.keys().cloned()) {
+        for start in clock.by_ref().take(10) {
+            hear(&mut leader, start, &answering, Generation::default());
+        }
+        assert_eq!(leader.state().history, state().history, "{name} has no word yet");
+        let entry = entries.get_mut(&name).unwrap();
+        entry.vouched_boot = Some(entry.boot);
+        leader.handle_registrations(entries.clone());
+    }
+    for start in clock.take(10) {
+        hear(&mut leader, start, &answering, Generation::default());
+    }
+    assert_eq!((leader.state().history.cuts().len(), leader.state().store_mark), (2, None));
 }

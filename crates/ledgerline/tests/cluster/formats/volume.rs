@@ -9,10 +9,11 @@ use std::path::Path;
 
 use ledgerline_archive::ARCHIVE_VERSION;
 use ledgerline_catalog::encoding::CATALOG_VERSION;
+use ledgerline_host::WIRE_VERSION;
 use ledgerline_protocol::codec::METADATA_VERSION;
 use ledgerline_storage::formats::DISK_VERSION;
 use ledgerline_testbed::{
-    Cluster, PATIENCE, Site, connect, ledgerline, query, run, succeed, until,
+    Cluster, PATIENCE, Site, connect, ledgerline, metric, query, run, succeed, until,
 };
 use serde_json::Value;
 use tokio::process::Command;
@@ -113,9 +114,27 @@ async fn start(data: Option<&Path>, flags: &str) -> Cluster {
     if let Some(data) = data {
         copy(data, &cluster.dir.join("data")).await;
     }
-    cluster.run(&format!("up --detach {flags}")).await;
+    let up = format!("up --detach {flags}");
+    tokio::select! {
+        _ = cluster.run(&up) => {}
+        () = vouch_for_first_release(&cluster) => unreachable!("it has no end"),
+    }
     cluster.dsn = cluster.until_healthy().await.dsn;
     cluster
+}
+
+/// Follows the upgrade's steps for a volume of 0.1.0. No other wait is answered.
+async fn vouch_for_first_release(cluster: &Cluster) {
+    loop {
+        let status = run(&mut cluster.command("status")).await.stdout;
+        if let Some((_, rest)) = String::from_utf8_lossy(&status).split_once("release 0.1.0 wrote")
+        {
+            let command =
+                rest.split('`').nth(1).and_then(|quoted| quoted.strip_prefix("ledgerline "));
+            cluster.run(command.expect("the status names a command")).await;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }
 
 fn archive_url(folder: &Path) -> String {
@@ -216,6 +235,12 @@ async fn check_volume(folder: &Path, checks: &str) {
         ["postgres", "template0", "template1"].iter().all(|it| names.contains(it)).then_some(())
     };
     until("the volume has the standard databases", has_all).await;
+
+    for node in &cluster.status().await.nodes {
+        let is_upgraded = async || metric(node, "wire_version").await == f64::from(WIRE_VERSION);
+        until("the node knows that all are upgraded", async || is_upgraded().await.then_some(()))
+            .await;
+    }
 
     // A node that cannot read its disk may start afresh and be repaired, which no query would show.
     for node in cluster.names(|node| node.role == "storage").await {
