@@ -1,7 +1,8 @@
 """Moves a loaded cluster from the last release to this build, a node at a time, with faults while the two are mixed.
 
 Storage and metadata nodes are upgraded, put back and upgraded again. So are the replicas, but without faults, since a failover
-would raise the catalog's version. The writer goes last, and the old release must then refuse the volume. Meanwhile clients transfer money, read every node and run DDL,
+would raise the catalog's version. The writer goes last, and the old release must then refuse the volume.
+Meanwhile clients transfer money, read every node and run DDL,
 a program reads a slot, and PostgreSQL both subscribes and publishes. At the end all of those, and restores from the encrypted archive,
 must agree with what the clients were told. It ends with PASS, or lists what failed and keeps its folder.
 """

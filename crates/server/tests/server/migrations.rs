@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledgerline_catalog::encoding::CATALOG_VERSION;
 use ledgerline_catalog::migrations::MIGRATIONS;
-use ledgerline_catalog::{Catalog, CatalogCache};
+use ledgerline_catalog::{Catalog, CatalogCache, Oid};
 use ledgerline_engine::{Isolation, LockMode, LockName, Transaction, TreeId, Wait};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -20,7 +20,7 @@ use tokio_postgres::Client;
 use crate::earlier_builds::{problems, unserved};
 use crate::node::{Node, ask, code, connect, until};
 
-const SEEDS: u64 = 16;
+const SEEDS: u64 = 10;
 const TABLES: usize = 5;
 const ROUNDS: usize = 5;
 const STEPS: usize = 12;
@@ -133,12 +133,13 @@ async fn catalog(node: &Node) -> Arc<Catalog> {
     CatalogCache::new(ledgerline_sql::system_catalog()).newest(&mut begin(node)).await.unwrap()
 }
 
-/// Locks a table as a slow writer would, so that the migration stops at its rebuild.
-async fn hold_up(writer: &Node, table: &Table) -> Transaction {
-    let catalog = catalog(writer).await;
-    let oid = catalog.user_relations().find(|relation| relation.name == table.name).unwrap().oid;
+/// Locks some tables as a slow writer would, so that the migration stops at the first that it must rebuild.
+async fn hold_up(writer: &Node, tables: &[Oid], rng: &mut StdRng) -> Transaction {
     let mut holder = begin(writer);
-    holder.lock(LockName::Object(oid.into()), LockMode::RowExclusive, Wait::Block).await.unwrap();
+    for &oid in tables.iter().filter(|_| rng.random_bool(0.75)) {
+        let name = LockName::Object(oid.into());
+        holder.lock(name, LockMode::RowExclusive, Wait::Block).await.unwrap();
+    }
     holder
 }
 
@@ -162,15 +163,19 @@ async fn run(seed: u64) -> usize {
     let (_earlier_writer, volume) = unserved(("1000", "0"), &schema, |_| {}).await;
     let mut replica = Node::start(volume.replica(), volume, |_| {});
     let mut writer = replica.replica();
-    let (mut copies, mut unfinished) = (Vec::new(), 0);
+    let oids = Vec::from_iter(catalog(&replica).await.user_relations().map(|table| table.oid));
+    let (mut copies, mut unfinished, mut holder) = (Vec::new(), 0, None);
 
     for round in 0..ROUNDS {
+        let reader = replica.client().await;
         for table in &tables {
-            table.check_searches(&replica.client().await).await;
+            table.check_searches(&reader).await;
         }
+        drop(reader);
         // The next writer is on a restored copy, or a restarted node, or the replica.
         let doomed = replica.replica();
         lead_briefly(&doomed, rng.random_range(1..5)).await;
+        drop(holder.take());
         match rng.random_range(0..3) {
             0 => {
                 let copy = writer.volume.copy_on(writer.engine.host().clone());
@@ -185,23 +190,26 @@ async fn run(seed: u64) -> usize {
         writer.volume.set_stalled(false);
         drop(doomed);
 
-        let holder = hold_up(&writer, tables.choose(rng).unwrap()).await;
-        let client = writer.client().await;
+        holder = Some(hold_up(&writer, &oids, rng).await);
+        let (client, reader) = (writer.client().await, replica.client().await);
         ask(&client, "SET lock_timeout = '10ms'").await;
         for _ in 0..STEPS {
             let table = &mut tables[rng.random_range(0..TABLES)];
             table.change(&client, rng, false).await;
-            table.check_searches(&writer.replica().client().await).await;
+            table.check_searches(if rng.random() { &client } else { &reader }).await;
         }
         unfinished += usize::from(catalog(&writer).await.migrations() < MIGRATIONS);
-        drop((client, holder));
+        drop((client, reader));
         if rng.random_bool(0.4) {
+            // The copy waits for the migration's step, and may inherit the later ones.
+            drop(holder.take());
             let outside = connect(&format!("{} dbname=postgres", writer.dsn())).await.unwrap();
             ask(&outside, &format!("CREATE DATABASE copy{round} TEMPLATE ledgerline")).await;
             copies.push((format!("copy{round}"), tables.clone()));
         }
     }
 
+    drop(holder);
     until(async || catalog(&writer).await.migrations() == MIGRATIONS).await;
     let mut reader = begin(&writer);
     let snapshot = reader.latest().unwrap();

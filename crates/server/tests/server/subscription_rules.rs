@@ -163,7 +163,8 @@ async fn a_subscription_without_a_site_leaves_the_slot_alone_until_it_is_enabled
     let found = ask(&ours, "SELECT oid, subname FROM pg_subscription").await;
     let (oid, name) = found.split_once('|').unwrap();
     let key = [&[1][..], &oid.parse::<u32>().unwrap().to_be_bytes(), &[0xff]].concat();
-    let mut transaction = node.volume.writer().connect(0).begin(Isolation::ReadCommitted);
+    let unserved = node.volume.writer();
+    let mut transaction = unserved.connect(0).begin(Isolation::ReadCommitted);
     transaction.delete(TreeId::SLOTS, &key).await.unwrap();
     transaction.commit().await.unwrap().wait().await.unwrap();
 
