@@ -33,8 +33,14 @@ A takeover of a migrated volume now reads one number. Before, it went through ev
 ## What was run
 The machine was crowded, so there are no timings. `checks/upgrade/from_release.py` moved a loaded cluster from each old build, and then started the old build on the result, which refused it.
 
-RESULTS
+| From | Transfers | Outcome |
+|---|---|---|
+| 0.2.0 (9a1d0d8e) | 13,513 | Passed |
+| 24123688 | 12,007 | Passed, at the second run; see below |
+
+The generated test in `crates/server/tests/server/migrations.rs` passed its 10 seeds and 70 more. With the wait for outdated indexes taken out, its first seed fails.
 
 ## Wrong guesses
 - The first run from 24123688 failed on one read with `55000`. The old writer serves for a moment between its switchover and its end, and by then refuses the volume. That is the design, so the check now allows that one error during that one step.
-- The generated test first expected a search of a partitioned table to use an index that only its partition has. It never does.
+- The generated test first expected a search of a partitioned table to use an index that only its partition has. It did not.
+- It then met a migration under way in only 5 of 60 rounds, since it locked one table, and too late. Locking most tables at the takeover made that 14 of 50.
