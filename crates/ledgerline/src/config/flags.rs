@@ -274,7 +274,8 @@ impl ListenFlags {
 impl MetaFlags {
     pub fn describe(self) -> anyhow::Result<(Cluster, Node)> {
         let node = self.listen.node("meta".to_owned(), Role::Meta, None);
-        checked(self.security.cluster(), Node { data: Some(self.data), ..node })
+        let cluster = Cluster { meta: Some(node.advertised().clone()), ..self.security.cluster() };
+        checked(cluster, Node { data: Some(self.data), ..node })
     }
 }
 

@@ -85,12 +85,18 @@ impl Observer {
     /// False if any node does not answer, or the list of nodes cannot be read.
     pub async fn do_all_nodes_read(&self, wire_version: u16) -> bool {
         let Ok(records) = self.read_records().await else { return false };
+        // The embedded store does not register, and a node that was started with flags has only its address.
+        if let Some(store) = self.cluster.meta.as_ref().filter(|_| self.cluster.etcd.is_empty())
+            && self
+                .report(store, false)
+                .await
+                .is_none_or(|report| report.wire_version < wire_version)
+        {
+            return false;
+        }
         // A node that was removed may still be in the file, which is read only at the start.
-        let store =
-            self.cluster.with_role(Role::Meta).map(|it| KnownNode::listed(it, &self.cluster));
-        let nodes = records.known_nodes().into_iter().chain(store).collect();
-        let seen =
-            self.poll(nodes, &ControlRequest::Report { history: false, overview: false }).await;
+        let request = ControlRequest::Report { history: false, overview: false };
+        let seen = self.poll(records.known_nodes(), &request).await;
         seen.iter().all(|it| it.report.as_ref().is_some_and(|it| it.wire_version >= wire_version))
     }
 
