@@ -178,11 +178,8 @@ impl Context {
 
     #[inline]
     fn unreadable_indexes(&self) -> &AvoidedIndexes {
-        if self.calls.pinned.is_some() {
-            &self.transaction.newer_indexes
-        } else {
-            &self.transaction.doubted_indexes
-        }
+        static NONE: AvoidedIndexes = AvoidedIndexes { trees: Vec::new(), variant: 0 };
+        if self.calls.pinned.is_some() { &self.transaction.newer_indexes } else { &NONE }
     }
 
     /// Changes whenever plans must be made again, other than for the role, the path or a setting.

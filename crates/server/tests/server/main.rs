@@ -46,6 +46,7 @@ mod login_crowds;
 mod long_lists;
 mod lost_advisory_locks;
 mod memory;
+mod migrations;
 mod monitoring;
 mod moving_rows;
 mod newer_indexes;

@@ -43,14 +43,12 @@ pub(crate) struct TransactionState {
     /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
     pub(crate) emptied_trees: FxHashSet<TreeId>,
     /// What statements that read with a pinned snapshot are planned without: the indexes that such a
-    /// snapshot was found to lack, and the `doubted_indexes`.
+    /// snapshot was found to lack.
     pub(crate) newer_indexes: AvoidedIndexes,
     /// The types and functions that a `SERIALIZABLE` transaction has used.
     pub(crate) relied_on: Mutex<Definitions>,
     /// The snapshots that the transaction has exported.
     pub(crate) exports: Vec<crate::session::Export>,
-    /// See `statement/doubted_indexes.rs`.
-    pub(crate) doubted_indexes: AvoidedIndexes,
     /// The table of the last `COPY`, until a stable function reads it.
     pub(crate) unread_load: Option<Oid>,
     /// The checks that wait for the commit, and what `SET CONSTRAINTS` has said.
@@ -105,12 +103,6 @@ impl TransactionState {
     /// Ends what lasts only as long as a savepoint, whether that is released or rolled back to.
     pub(super) fn leave(&mut self, mark: &TransactionMark) {
         self.modes.read_only = mark.read_only;
-    }
-
-    /// Keeps all the transaction's later statements from reading these indexes.
-    pub(crate) fn avoid_indexes(&mut self, trees: Vec<TreeId>) {
-        self.newer_indexes.add(trees.clone());
-        self.doubted_indexes.add(trees);
     }
 }
 
