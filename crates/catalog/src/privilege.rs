@@ -345,6 +345,13 @@ impl Catalog {
         self.is_superuser(role) || self.reaches(role, other, true)
     }
 
+    /// Whether `role` may cancel or end the sessions of the role `login`.
+    pub fn may_signal(&self, role: Oid, login: Oid) -> bool {
+        let is_outranked = self.is_superuser(login) && !self.is_superuser(role);
+        !is_outranked
+            && (self.acts_as(role, login) || self.acts_as(role, crate::predefined::SIGNAL_BACKEND))
+    }
+
     /// Whether `role` is `other` or a member of it. Being a superuser does not count.
     pub fn reaches(&self, role: Oid, other: Oid, inheriting: bool) -> bool {
         role == other || self.roles_reached(role, inheriting).contains(&other)

@@ -63,3 +63,53 @@ async fn other_changes_and_other_roles_sessions_are_waited_for() {
     ask(&clerk, "COMMIT").await;
     ask(&colleague, "COMMIT").await;
 }
+
+#[tokio::test]
+async fn dropping_a_role_ends_its_session_that_is_in_the_way() {
+    let holds = [
+        "ALTER ROLE clerk PASSWORD 'mine'",
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO team",
+    ];
+    join_all(holds.map(async |hold| {
+        let (_node, [clerk, admin]) = held(hold).await;
+        ask(&admin, "SET lock_timeout = '60s'; DROP ROLE clerk").await;
+        assert!(clerk.batch_execute("COMMIT").await.is_err(), "{hold}");
+    }))
+    .await;
+}
+
+/// Each case is what the role `rival` is given, what the clerk leaves open, and what the rival then runs.
+#[tokio::test]
+async fn a_role_ends_no_session_that_it_could_not_signal_or_that_loses_nothing() {
+    let own = "ALTER ROLE clerk SET work_mem = '8MB'";
+    let of_team = "SET ROLE team; ALTER ROLE team SET work_mem = '8MB'";
+    let cases = [
+        ("GRANT team TO rival", of_team, "SET ROLE team; ALTER ROLE team PASSWORD 'new'"),
+        ("ALTER ROLE rival CREATEROLE", of_team, "ALTER ROLE team PASSWORD 'new'"),
+        ("GRANT team TO rival WITH ADMIN OPTION", own, "REVOKE team FROM clerk"),
+        (
+            "GRANT rival TO clerk; ALTER ROLE clerk CREATEROLE",
+            "ALTER ROLE rival NOLOGIN",
+            "ALTER ROLE rival PASSWORD 'new'",
+        ),
+        (
+            "ALTER DATABASE ledgerline OWNER TO rival",
+            "ALTER ROLE clerk IN DATABASE ledgerline SET work_mem = '8MB'",
+            "REVOKE TEMP ON DATABASE ledgerline FROM PUBLIC",
+        ),
+        ("ALTER ROLE rival CREATEROLE; CREATE SCHEMA AUTHORIZATION clerk", own, "DROP ROLE clerk"),
+    ];
+    join_all(cases.map(async |(given, hold, attempt)| {
+        let (node, [clerk, admin]) = held("COMMIT").await;
+        let roles =
+            format!("CREATE USER rival PASSWORD '{PASSWORD}'; ALTER ROLE team PASSWORD 'old'");
+        ask(&admin, &format!("{roles}; {given}")).await;
+        let rival =
+            connect(&node.dsn().replace(&format!("user={USER}"), "user=rival")).await.unwrap();
+        ask(&clerk, &format!("BEGIN; {hold}")).await;
+        let outcome = rival.batch_execute(&format!("SET lock_timeout = '2s'; {attempt}")).await;
+        assert_eq!(code(outcome), "55P03", "{given}; {attempt}");
+        ask(&clerk, "COMMIT").await;
+    }))
+    .await;
+}

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use ledgerline_catalog::EngineResult;
-use ledgerline_catalog::predefined::SIGNAL_BACKEND;
 use ledgerline_engine::usage::WaitEvent;
 use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, bail, error, state};
@@ -103,10 +102,8 @@ fn signal(cx: &mut Context, pid: &Value, why: Interrupt) -> Result<bool> {
 
 impl Context {
     pub(crate) fn require_right_to_signal(&self, backend: &super::Backend) -> Result<()> {
-        let (catalog, own) = (&self.catalog, self.session.role());
         let theirs = backend.activity.lock().role;
-        let outranks = catalog.is_superuser(theirs) && !catalog.is_superuser(own);
-        if outranks || !catalog.acts_as(own, theirs) && !catalog.acts_as(own, SIGNAL_BACKEND) {
+        if !self.catalog.may_signal(self.session.role(), theirs) {
             bail!(
                 INSUFFICIENT_PRIVILEGE,
                 "must be a member of the role whose session is being stopped"

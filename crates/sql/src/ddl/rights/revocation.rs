@@ -5,13 +5,13 @@
 //! `ALTER ROLE clerk NOLOGIN` would wait for as long as the clerk pleased.
 //!
 //! So a change that takes something from a role ends those sessions of the role, and of its members, that
-//! keep it waiting for its claims. It waits for everybody else as any DDL does.
+//! keep it waiting for its claims. It waits for everybody else as any DDL does. Any role can take
+//! something from itself or its members, so only one that could end or manage those sessions' role does this.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_catalog::{Catalog, Claim, Object, Oid, Role};
+use ledgerline_catalog::{Catalog, Claim, Object, Oid, RESHAPE, Role};
 use ledgerline_value::Result;
 
 use crate::Context;
@@ -29,12 +29,32 @@ impl Context {
         if !new.is_shared() {
             return self.take_claims(claims).await;
         }
+        self.claim_past_losers(claims, |catalog, login| loses(catalog, login, new)).await
+    }
+
+    /// Takes the claim that is needed to drop a role.
+    pub(super) async fn claim_dropped_role(
+        &mut self,
+        role: Oid,
+        ends_sessions: bool,
+    ) -> Result<()> {
+        let claims = vec![Claim::on_shared(role, RESHAPE)];
+        self.claim_past_losers(claims, |_, login| ends_sessions && login == role).await
+    }
+
+    /// Takes claims, and ends the sessions in the way whose login role `is_loser`.
+    async fn claim_past_losers(
+        &mut self,
+        claims: Vec<Claim>,
+        is_loser: impl Fn(&Catalog, Oid) -> bool,
+    ) -> Result<()> {
         let (node, own) = (self.session.node.clone(), self.session.backend.clone());
         let (catalog, revoker) = (self.catalog.clone(), self.path.role);
+        let is_ended = |login| may_end(&catalog, revoker, login) && is_loser(&catalog, login);
         tokio::select! {
             biased;
             taken = self.take_claims(claims) => taken,
-            never = end_losers(&node, &own, &catalog, revoker, new) => match never {},
+            never = end_blockers(&node, &own, is_ended) => match never {},
         }
     }
 
@@ -46,21 +66,24 @@ impl Context {
     }
 }
 
-/// Ends the sessions that `own` waits for, if they lose by `new`. Only a superuser ends a superuser's.
-async fn end_losers(
+/// `CREATEROLE` suffices, since such a role can grant itself `pg_signal_backend`.
+fn may_end(catalog: &Catalog, revoker: Oid, login: Oid) -> bool {
+    let manages_roles = catalog.role(revoker).is_some_and(|role| role.create_role);
+    catalog.may_signal(revoker, login) || manages_roles && !catalog.is_superuser(login)
+}
+
+/// Ends the sessions that `own` waits for, if their login role `is_ended`.
+async fn end_blockers(
     node: &SharedState,
     own: &Backend,
-    catalog: &Arc<Catalog>,
-    revoker: Oid,
-    new: &Object,
+    is_ended: impl Fn(Oid) -> bool,
 ) -> Infallible {
     tokio::time::sleep(GRACE).await;
     loop {
         for blocker in own.client.blocking_clients().into_iter().filter_map(|pid| node.backend(pid))
         {
             let login = blocker.activity.lock().role;
-            let outranks = catalog.is_superuser(login) && !catalog.is_superuser(revoker);
-            if !outranks && loses(catalog, login, new) {
+            if is_ended(login) {
                 blocker.interrupt(Interrupt::Terminate);
             }
         }
@@ -72,7 +95,8 @@ async fn end_losers(
 fn loses(catalog: &Catalog, login: Oid, new: &Object) -> bool {
     match (catalog.object(new.oid()), new) {
         (Some(Object::Role(old)), Object::Role(new)) => {
-            is_reduced(old, new) && catalog.reaches(login, old.oid, false)
+            login == old.oid && loses_login(old, new)
+                || loses_rights(old, new) && catalog.reaches(login, old.oid, false)
         }
         (Some(Object::Database(old)), Object::Database(new)) => {
             !catalog.privileges(login, &**new).contains(catalog.privileges(login, &**old))
@@ -81,28 +105,25 @@ fn loses(catalog: &Catalog, login: Oid, new: &Object) -> bool {
     }
 }
 
-/// Whether a role loses an attribute, a membership, or a way to log in.
-fn is_reduced(old: &Role, new: &Role) -> bool {
-    let attributes = |role: &Role| {
-        let Role { superuser, inherit, create_role, create_db, login, .. } = *role;
-        [
-            superuser,
-            inherit,
-            create_role,
-            create_db,
-            login,
-            role.replication,
-            role.bypass_row_security,
-        ]
-    };
+/// Whether a role loses a way to log in, which is nothing to its members.
+fn loses_login(old: &Role, new: &Role) -> bool {
     let expiry = |role: &Role| role.valid_until.unwrap_or(i64::MAX);
     let connections = |role: &Role| role.connection_limit.unwrap_or(u32::MAX);
+    old.login && !new.login
+        || old.verifier.is_some() && old.verifier != new.verifier
+        || expiry(new) < expiry(old)
+        || connections(new) < connections(old)
+}
+
+/// Whether a role loses an attribute or a membership.
+fn loses_rights(old: &Role, new: &Role) -> bool {
+    let attributes = |role: &Role| {
+        let Role { superuser, inherit, create_role, create_db, replication, .. } = *role;
+        [superuser, inherit, create_role, create_db, replication, role.bypass_row_security]
+    };
     let keeps_memberships = old.member_of.iter().all(|had| {
         new.member_of.iter().any(|has| has.role == had.role && (has.admin || !had.admin))
     });
     attributes(old).into_iter().zip(attributes(new)).any(|(had, has)| had && !has)
         || !keeps_memberships
-        || old.verifier.is_some() && old.verifier != new.verifier
-        || expiry(new) < expiry(old)
-        || connections(new) < connections(old)
 }

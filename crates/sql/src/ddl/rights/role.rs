@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use ledgerline_catalog::predefined::is_predefined;
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, Catalog, Claim, DATABASE_OWNER, Database, Membership, Object, Oid,
-    RESHAPE, Role, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_OWNER, Database, Membership, Object, Oid, Role,
+    ScramVerifier,
 };
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error, wire};
 use pg_query::NodeEnum;
@@ -280,8 +280,10 @@ pub(in crate::ddl) async fn drop(cx: &mut Context, statement: &DropRoleStmt) -> 
         if [cx.path.role, cx.session.settings.session_role, cx.session.login_role].contains(&oid) {
             bail!(OBJECT_IN_USE, "current user cannot be dropped");
         }
+        // No session is ended for a statement that is already known to fail.
+        let is_unused = check_unused(cx, &[], oid).is_ok();
         // Other databases' catalogs show all that names the role only once this claim is held.
-        cx.take_claim(Claim::on_shared(oid, RESHAPE)).await?;
+        Box::pin(cx.claim_dropped_role(oid, is_unused)).await?;
         let others = cx.other_catalogs().await?;
         check_unused(cx, &others, oid)?;
         for database in cx.catalog.clone().databases() {
