@@ -72,7 +72,7 @@ async fn a_row_of_another_width_is_refused_wherever_it_meets_a_row_type() {
 }
 
 #[tokio::test]
-async fn only_a_whole_variable_takes_any_row_and_outputs_convert_no_field() {
+async fn only_a_whole_variable_takes_any_row_and_outputs_round_no_field() {
     let node = Node::writer();
     let client = node.client().await;
     ask(&client, SCHEMA).await;
@@ -94,4 +94,14 @@ async fn only_a_whole_variable_takes_any_row_and_outputs_convert_no_field() {
     ] {
         assert_eq!(code(client.batch_execute(script).await), state, "{script}");
     }
+}
+
+#[tokio::test]
+async fn outputs_take_a_field_of_another_type_if_it_reads_the_same() {
+    let node = Node::writer();
+    let script =
+        "CREATE FUNCTION totals(OUT trips int, OUT fares bigint, OUT city text) LANGUAGE sql
+            AS $$SELECT ROW(count(*), sum(n::bigint), 'Oslo'::name) FROM generate_series(1, 3) n$$;
+        SELECT totals()";
+    assert_eq!(ask(&node.client().await, script).await, "(3,6,Oslo)");
 }
