@@ -133,3 +133,27 @@ async fn a_change_of_a_field_waits_for_an_index_that_reaches_it_through_function
     });
     assert_eq!(code(builder.batch_execute("INSERT INTO t VALUES (1.444)").await), "23505");
 }
+
+#[tokio::test]
+async fn a_change_that_leaves_every_stored_result_true_is_accepted() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let rules = [
+        "CREATE TABLE t (n numeric, g numeric GENERATED ALWAYS AS ($) STORED)",
+        "CREATE TABLE t (n numeric, g numeric GENERATED ALWAYS AS ($) STORED) PARTITION BY LIST (n);
+         CREATE TABLE p PARTITION OF t DEFAULT",
+        "CREATE DOMAIN positive AS numeric CHECK (# > 0); CREATE TABLE t (n positive)",
+    ];
+    for (route, rule) in ROUTES.into_iter().flat_map(|route| rules.map(|rule| (route, rule))) {
+        let rule = rule.replace('$', route).replace('#', &route.replace("(n", "(VALUE"));
+        let script = format!(
+            "BEGIN; CREATE TABLE amount (value numeric(9, 2), other int); {FUNCTIONS}; {rule};
+             INSERT INTO t VALUES (0.311); ALTER TABLE amount ALTER other TYPE bigint;
+             ALTER TABLE amount ALTER value TYPE numeric(12, 2)"
+        );
+        ask(&client, &script).await;
+        let rounded = client.batch_execute("ALTER TABLE amount ALTER value TYPE int").await;
+        assert_eq!(code(rounded), "0A000", "{rule}");
+        ask(&client, "ROLLBACK").await;
+    }
+}

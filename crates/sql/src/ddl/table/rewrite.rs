@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledgerline_catalog::row_format::{Layout, Rows};
 use ledgerline_catalog::{Check, ColumnId, EngineResult, Index, Oid, Relation};
 use ledgerline_engine::TreeId;
+use ledgerline_planner::expr::identical;
 use ledgerline_value::{Result, SqlError, state};
 
 use crate::Context;
@@ -21,6 +22,8 @@ use crate::statement::scalar::Scalar;
 pub(in crate::ddl) enum Rule {
     NotNull(ColumnId),
     NotFalse(Box<Scalar>),
+    /// The column holds exactly what the expression gives.
+    Holds(ColumnId, Box<Scalar>),
 }
 
 struct Validation {
@@ -33,7 +36,7 @@ impl Visitor for Validation {
     type Output = ();
 
     fn needs_session(&self) -> bool {
-        matches!(&self.rule, Rule::NotFalse(check) if check.needs_session())
+        matches!(&self.rule, Rule::NotFalse(scalar) | Rule::Holds(_, scalar) if scalar.needs_session())
     }
 
     async fn visit(
@@ -48,6 +51,9 @@ impl Visitor for Validation {
             Rule::NotNull(column) => visit.row[*column].is_null(),
             Rule::NotFalse(check) => {
                 check.eval(visit.run.cx, &visit.row).await?.as_bool() == Some(false)
+            }
+            Rule::Holds(column, value) => {
+                !identical(&value.eval(visit.run.cx, &visit.row).await?, &visit.row[*column])
             }
         };
         if is_broken { Err(self.violation.clone()) } else { Ok(0) }

@@ -216,7 +216,7 @@ pub(in crate::ddl) async fn alter(cx: &mut Context, statement: &AlterDomainStmt)
 }
 
 /// Returns the stored columns of the domain, and of the domains over it.
-fn columns_of(cx: &Context, domain: &Domain) -> Result<Vec<(Arc<Relation>, ColumnId)>> {
+pub(super) fn columns_of(cx: &Context, domain: &Domain) -> Result<Vec<(Arc<Relation>, ColumnId)>> {
     let mut found = Vec::new();
     for table in cx.catalog.user_relations().filter(|it| it.table().is_some()) {
         for (id, column) in table.live_columns().filter(|(_, it)| it.ty.holds(domain.oid)) {
@@ -259,7 +259,12 @@ async fn validate(cx: &mut Context, domain: &Domain, check: Option<&Check>) -> R
 }
 
 /// Compiles a check with a table's column in the place of `VALUE`.
-fn over_column(cx: &Context, domain: &Domain, check: &Check, id: ColumnId) -> Result<Scalar> {
+pub(super) fn over_column(
+    cx: &Context,
+    domain: &Domain,
+    check: &Check,
+    id: ColumnId,
+) -> Result<Scalar> {
     let condition = bind_stored(cx.plan_env(), &domain.value_row(), &check.expression)?;
     let condition = condition.rewrite::<SqlError>(&mut |node| {
         Ok(node.as_column().map(|_| Expr::column(ColId(id), node.ty.clone())))

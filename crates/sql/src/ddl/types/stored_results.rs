@@ -5,21 +5,27 @@
 //! keys, so they miss rows and admit duplicates.
 //!
 //! So each index that such a change can reach is built again. If a field has another type, modifier or
-//! collation, the checks that it reaches are also tested again, and a generated column or a partition key
-//! that it reaches refuses the change. `composite.rs` rewrites the tables that store the type.
+//! collation, the rows are also tested against the checks and generated columns that it reaches, and a
+//! partition key that it reaches refuses the change. `composite.rs` rewrites the tables that store the type.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ledgerline_catalog::{Catalog, Check, Column, Index, KeySource, Oid, Relation, StoredSql};
+use ledgerline_catalog::{
+    Catalog, Check, Column, ColumnId, Domain, Index, KeySource, Oid, Relation, StoredSql,
+};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::bind::bind_generated;
 use ledgerline_value::{Result, SqlError, error};
 
+use super::domain::{columns_of, over_column};
 use crate::Context;
 use crate::ddl::definition::{meaning, stored_sql};
 use crate::ddl::dependency::Item;
 use crate::ddl::table::constraint::validate_check;
+use crate::ddl::table::rewrite::{self, Rule};
 use crate::ddl::{index, maintenance};
+use crate::statement::scalar::Scalar;
 
 /// The relations whose row types a statement has changed.
 #[derive(Default)]
@@ -68,6 +74,41 @@ impl Changes {
     }
 }
 
+/// What a table's rows met before the change, and must still meet.
+#[derive(Clone, Copy)]
+enum Test<'c> {
+    Check(&'c Check),
+    Generated(ColumnId, &'c StoredSql),
+    /// A check of a column's domain.
+    Domain(ColumnId, &'c Domain, &'c Check),
+}
+
+impl Test<'_> {
+    fn item(self, table: Oid) -> Item {
+        match self {
+            Test::Check(check) => Item::Check(table, check.oid),
+            Test::Generated(id, _) | Test::Domain(id, ..) => Item::Column(table, id),
+        }
+    }
+
+    async fn run(self, cx: &mut Context, table: &Relation) -> Result<()> {
+        let (rule, violation) = match self {
+            Test::Check(check) => return validate_check(cx, table, check).await,
+            Test::Generated(id, expression) => {
+                let value = bind_generated(cx.plan_env(), table, id, expression)?;
+                let value = Scalar::new(cx, &value, Vec::new());
+                index::require_immutable(&value, "expression")?;
+                (Rule::Holds(id, Box::new(value)), "some row would compute another value")
+            }
+            Test::Domain(id, domain, check) => (
+                Rule::NotFalse(Box::new(over_column(cx, domain, check, id)?)),
+                "some value would violate a check of its domain",
+            ),
+        };
+        rewrite::verify(cx, table, rule, error!(CHECK_VIOLATION, "{violation}")).await
+    }
+}
+
 /// Call once stored SQL is known to bind after all that was done since `before`.
 pub(in crate::ddl) async fn renew(cx: &mut Context, before: &Catalog) -> Result<()> {
     let changes = Changes::between(before, &cx.catalog);
@@ -76,15 +117,31 @@ pub(in crate::ddl) async fn renew(cx: &mut Context, before: &Catalog) -> Result<
     }
     // Find what is affected, and refuse what cannot be renewed before any table is locked.
     let (catalog, mut affected) = (cx.catalog.clone(), Vec::new());
+    let is_retyped = |expression: &StoredSql| changes.retypes(&catalog, expression);
+    let needs_test = |check: &&Check| check.validated && is_retyped(&check.expression);
+    let mut domain_tests: BTreeMap<Oid, Vec<Test>> = BTreeMap::new();
+    for domain in catalog.domains() {
+        for check in domain.checks.iter().filter(needs_test) {
+            // A value that lies inside an array or a row is never tested again.
+            let columns = columns_of(cx, domain)
+                .map_err(|_| in_the_way(format!("a check of domain {}", domain.name)))?;
+            for (table, id) in columns {
+                domain_tests.entry(table.oid).or_default().push(Test::Domain(id, domain, check));
+            }
+        }
+    }
     for relation in catalog.user_relations() {
         let Some(table) = relation.table() else { continue };
-        let is_retyped = |expression: &StoredSql| changes.retypes(&catalog, expression);
         if relation.partition_key().is_some_and(|key| key.expressions().any(is_retyped)) {
             return Err(in_the_way(format!("the partition key of table {}", relation.name)));
         }
-        for (id, column) in relation.live_columns() {
-            if column.generated && column.default.as_ref().is_some_and(is_retyped) {
-                return Err(in_the_way(Item::Column(relation.oid, id).describe(&cx.namer())));
+        let mut tests = domain_tests.remove(&relation.oid).unwrap_or_default();
+        tests.extend(table.checks.iter().filter(needs_test).map(Test::Check));
+        for (id, column) in relation.live_columns().filter(|(_, column)| column.generated) {
+            if let Some(expression) = &column.default
+                && is_retyped(expression)
+            {
+                tests.push(Test::Generated(id, expression));
             }
         }
         let indexes: Vec<&Index> = table
@@ -92,23 +149,8 @@ pub(in crate::ddl) async fn renew(cx: &mut Context, before: &Catalog) -> Result<
             .iter()
             .filter(|index| changes.outdates(&catalog, relation, index))
             .collect();
-        let checks: Vec<&Check> = table
-            .checks
-            .iter()
-            .filter(|check| check.validated && is_retyped(&check.expression))
-            .collect();
-        if !indexes.is_empty() || !checks.is_empty() {
-            affected.push((relation, indexes, checks));
-        }
-    }
-    // The values of a domain may lie inside arrays and rows, where no check is ever tested again.
-    for domain in catalog.domains() {
-        let is_stored =
-            |it: &Arc<Relation>| it.table().is_some() && it.stores(|ty| ty.oid() == domain.oid);
-        if domain.checks.iter().any(|check| changes.retypes(&catalog, &check.expression))
-            && catalog.user_relations().any(is_stored)
-        {
-            return Err(in_the_way(format!("a check of domain {}", domain.name)));
+        if !indexes.is_empty() || !tests.is_empty() {
+            affected.push((relation, indexes, tests));
         }
     }
     if affected.is_empty() {
@@ -117,12 +159,10 @@ pub(in crate::ddl) async fn renew(cx: &mut Context, before: &Catalog) -> Result<
 
     let tables: Vec<Oid> = affected.iter().map(|(table, ..)| table.oid).collect();
     cx.lock_when_free(&tables, LockMode::AccessExclusive).await?;
-    for (table, indexes, checks) in affected {
-        for check in checks.into_iter().filter(|_| !table.is_partitioned()) {
-            let tested = cx
-                .as_owner_of_rules(table, async |cx| validate_check(cx, table, check).await)
-                .await;
-            tested.map_err(|cause| failed(cx, table, Item::Check(table.oid, check.oid), cause))?;
+    for (table, indexes, tests) in affected {
+        for test in tests.into_iter().filter(|_| !table.is_partitioned()) {
+            let tested = cx.as_owner_of_rules(table, async |cx| test.run(cx, table).await).await;
+            tested.map_err(|cause| failed(cx, table, test.item(table.oid), cause))?;
         }
         for index in indexes {
             let rebuilt = rebuild(cx, table, index).await;
