@@ -325,8 +325,11 @@ impl Planner<'_> {
         let is_merged = table.partitions.is_some() && direction.is_some();
         let merged_by = if is_merged { &need.order[..] } else { &[] };
         wanted.extend(merged_by.iter().map(|(id, _)| *id));
-        let position =
-            |key: &Expr| table.columns.iter().position(|id| Some(*id) == key.as_column());
+        let may_have_leftovers = index.is_some_and(|index| index.may_have_leftovers);
+        let position = |key: &Expr| {
+            let column = key.as_column().filter(|_| !may_have_leftovers)?;
+            table.columns.iter().position(|id| *id == column)
+        };
         let secondary = index.filter(|index| !index.primary && !range.is_gin()).map(|index| {
             index.keys.iter().map(|(key, order)| (position(key), *order)).collect::<Vec<_>>()
         });
@@ -370,6 +373,7 @@ impl Planner<'_> {
             range: Arc::new(self.lower_range(range)?),
             direction: direction.unwrap_or(Direction::Forward),
             decoder,
+            may_have_leftovers,
             invariants: invariants.into(),
             filter: self.lower_in_turn(&quick, &layout)?.map(Arc::new),
             partitions: None,

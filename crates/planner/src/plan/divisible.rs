@@ -22,6 +22,7 @@ impl PlanNode {
                     scan.direction == Direction::Forward
                         && !scan.range.exact
                         && !scan.range.is_gin()
+                        && !scan.may_have_leftovers
                 }
                 Op::Filter(input, _) | Op::Project(input, _) => input.is_divisible(),
                 Op::Join(join) => {

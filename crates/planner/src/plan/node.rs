@@ -158,6 +158,9 @@ pub struct Scan {
     pub range: Arc<KeyRange>,
     pub direction: Direction,
     pub decoder: Decoder,
+    /// Whether the index may have entries that rows have left behind. An entry then gives only a
+    /// row's key, and the row may be gone or have another entry.
+    pub may_have_leftovers: bool,
     /// The filter's operands that cannot change during a statement, such as `now() - $1`. They are
     /// computed once, and read as outer columns.
     pub invariants: Arc<[(ColId, Expr)]>,

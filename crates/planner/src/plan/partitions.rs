@@ -157,7 +157,9 @@ impl Planner<'_> {
                 scan.index.as_ref().map(|_| self.leaf_index(&table.relation, scan.tree, leaf));
             let secondary = index.transpose()?.filter(|index| index.tree != stored.tree);
             let keys = secondary.filter(|index| !index.is_gin()).map(|index| {
-                let ids = index.keys.iter().map(|key| key.column().map(|id| columns.get(id)));
+                let ids = index.keys.iter().map(|key| {
+                    key.column().filter(|_| !scan.may_have_leftovers).map(|id| columns.get(id))
+                });
                 ids.zip(scan.range.orders.iter().copied()).collect::<Vec<_>>()
             });
             let with_key = layout.contains(&table.key);
@@ -170,6 +172,7 @@ impl Planner<'_> {
                 range: scan.range.clone(),
                 direction: scan.direction,
                 decoder: decoder.for_leaf(position, decoded, given),
+                may_have_leftovers: scan.may_have_leftovers,
                 invariants: scan.invariants.clone(),
                 filter: scan.filter.clone(),
                 partitions: None,

@@ -38,6 +38,7 @@ mod key_waits;
 mod large;
 mod large_inputs;
 mod late_interrupts;
+mod leftover_entries;
 mod literals;
 mod login;
 mod long_lists;

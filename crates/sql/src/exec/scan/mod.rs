@@ -5,6 +5,7 @@ pub(super) mod gin;
 pub(super) mod hashed_scan;
 pub(super) mod key_prefixes;
 pub(super) mod partitions;
+mod seen_rows;
 
 use std::ops::Bound;
 
@@ -20,6 +21,7 @@ use self::foresight::{
 };
 use self::gin::Candidates;
 use self::key_prefixes::KeyPrefixes;
+use self::seen_rows::SeenRows;
 use super::gather::Patience;
 use super::{BATCH_ROWS, Feed, Operator, Rest, Run};
 use crate::parallel::Span;
@@ -115,6 +117,7 @@ async fn emit_row(
     run: &mut Run<'_>,
     key: &[u8],
     value: &[u8],
+    seen: Option<&mut SeenRows>,
     out: &mut Rows,
 ) -> Result<()> {
     if !scan.decoder.reads_index() {
@@ -123,8 +126,7 @@ async fn emit_row(
     } else {
         // An index entry gives the row's key. The table is read only if the entry will not do.
         let row_key = scan.decoder.entry(key, value, out)?;
-        let may_be_left_over = scan.table.indexes.iter().any(|it| it.may_have_leftovers);
-        if scan.decoder.needs_value() || may_be_left_over {
+        if scan.decoder.needs_value() || scan.may_have_leftovers {
             let (snapshot, decoder) = (run.state.snapshot(), &scan.decoder);
             let found = run
                 .cx
@@ -132,7 +134,9 @@ async fn emit_row(
                 .get_columns(snapshot, decoder.table, row_key, decoder.columns)
                 .await
                 .sql()?;
-            if found.is_none() && may_be_left_over {
+            if scan.may_have_leftovers
+                && (found.is_none() || seen.is_some_and(|seen| seen.repeats(row_key)))
+            {
                 // This drops the part of a row that the entry gave.
                 out.truncate(out.len());
                 return Ok(());
@@ -196,14 +200,20 @@ fn filter_last_row(scan: &Scan, run: &Run<'_>, out: &mut Rows) -> Result<()> {
     Ok(())
 }
 
-async fn emit_row_at(scan: &Scan, run: &mut Run<'_>, key: &[u8], out: &mut Rows) -> Result<()> {
+async fn emit_row_at(
+    scan: &Scan,
+    run: &mut Run<'_>,
+    key: &[u8],
+    seen: Option<&mut SeenRows>,
+    out: &mut Rows,
+) -> Result<()> {
     let snapshot = run.state.snapshot();
     let found =
         run.cx.txn.get_columns(snapshot, scan.tree, key, scan.decoder.columns).await.sql()?;
     run.cx.session.count(scan.tree, TreeEvent::IndexScan, 1);
     let Some(value) = found else { return Ok(()) };
     run.cx.session.count(scan.tree, TreeEvent::IndexRow, 1);
-    emit_row(scan, run, key, &value, out).await
+    emit_row(scan, run, key, &value, seen, out).await
 }
 
 /// What opening one of the scan's ranges counts as, and what each entry in it does.
@@ -232,7 +242,7 @@ pub async fn read_one(
     out: &mut Rows,
 ) -> Result<()> {
     if encode_exact_key(&scan.range, run, key).await? {
-        emit_row_at(scan, run, key, out).await
+        emit_row_at(scan, run, key, None, out).await
     } else {
         Ok(())
     }
@@ -247,6 +257,8 @@ pub(super) struct Scanning<'p> {
     suffixes: [Vec<u8>; 2],
     cursor: Option<Cursor>,
     candidates: Option<Box<Candidates>>,
+    /// Set if the index may have two entries for a row.
+    seen: Option<Box<SeenRows>>,
     foreseen_prefixes: Foreseen,
     /// The table's rows that have been foreseen for the cursor's entries.
     foreseen_rows: Foreseen,
@@ -271,6 +283,7 @@ impl<'p> Scanning<'p> {
             suffixes: [vec![], vec![]],
             cursor: None,
             candidates: None,
+            seen: None,
             foreseen_prefixes: Foreseen::default(),
             foreseen_rows: Foreseen::default(),
             keys_with_rows: 0,
@@ -293,6 +306,9 @@ impl<'p> Scanning<'p> {
                 self.spans.push(Span::all(self.scan.decoder.table));
             }
             return Ok(());
+        }
+        if self.scan.may_have_leftovers {
+            self.seen = Some(Box::new(SeenRows::new(run.cx)));
         }
         self.prefixes = match self.shared_prefixes.take() {
             Some(shared) => shared,
@@ -366,7 +382,7 @@ impl Operator for Scanning<'_> {
                         self.cursor = None;
                         break;
                     };
-                    emit_row(scan, run, key, value, out).await?;
+                    emit_row(scan, run, key, value, self.seen.as_deref_mut(), out).await?;
                 }
                 // The step that finds the end of the range reads no entry.
                 let entries = work / row_cost - usize::from(self.cursor.is_none());
@@ -392,7 +408,7 @@ impl Operator for Scanning<'_> {
             let Some(prefix) = self.prefixes.pop() else { break };
             run.cx.spend(SEEK_ROWS).await?;
             if scan.range.exact {
-                emit_row_at(scan, run, prefix, out).await?;
+                emit_row_at(scan, run, prefix, self.seen.as_deref_mut(), out).await?;
                 continue;
             }
             run.cx.session.count(scan.tree, events_of(scan).0, 1);

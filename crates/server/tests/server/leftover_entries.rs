@@ -1,0 +1,49 @@
+//! An index whose key and predicate call a replaced function gives only the table's rows, and each once.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::node::{Node, ask};
+
+const LAYOUTS: [&str; 2] = ["", "PARTITION BY LIST (id); CREATE TABLE p PARTITION OF t DEFAULT"];
+const INDEXES: [&str; 3] =
+    ["INDEX ON t (f(a))", "INDEX ON t (f(a), b)", "UNIQUE INDEX ON t (f(a), b, id)"];
+/// `#` is the sign of the function's result.
+const BODIES: [&str; 2] = ["plpgsql AS 'BEGIN RETURN #$1; END'", "sql AS 'SELECT #$1'"];
+const CONDITIONS: [&str; 4] = ["true", "f(a) < 4", "f(a) IN (1, 2, 5)", "b > 100"];
+
+#[tokio::test]
+async fn a_row_that_takes_a_deleted_rows_key_is_returned_once_with_its_own_values() {
+    let node = Node::writer();
+    let client = node.client().await;
+    for seed in 0..60 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let [layout, index, body] =
+            [&LAYOUTS[..], &INDEXES, &BODIES].map(|choices| *choices.choose(random).unwrap());
+        let function =
+            format!("CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE {body}");
+        let script = format!(
+            "BEGIN; {}; CREATE TABLE t (id int PRIMARY KEY, a int, b int) {layout}; CREATE {index} WHERE f(a) > 0;
+             INSERT INTO t SELECT id, id % 5 + 1, id FROM generate_series(1, 30) id; {};
+             DELETE FROM t WHERE id % 2 = 0; UPDATE t SET a = -(id % {}) - 1, b = b + 100;
+             INSERT INTO t SELECT id, -(id % 7), id + 100 FROM generate_series(2, 30, 4) id;
+             CREATE TABLE model AS TABLE t",
+            function.replace('#', "+"),
+            function.replace('#', "-"),
+            random.random_range(1..7)
+        );
+        ask(&client, &script).await;
+        for condition in CONDITIONS {
+            let rows = |table| {
+                format!("SELECT id, b FROM {table} WHERE f(a) > 0 AND {condition} ORDER BY id + 0")
+            };
+            assert_eq!(
+                ask(&client, &rows("t")).await,
+                ask(&client, &rows("model")).await,
+                "{script}; {condition}"
+            );
+        }
+        ask(&client, "ROLLBACK").await;
+    }
+}
