@@ -12,7 +12,7 @@ The same list gives an expression's claims, so a concurrent `CREATE INDEX` and `
 |---|---|
 | Refuse every such change | Simplest, but a type under an index could never be widened in place |
 | Renew in `save`, beside the rewrite of the tables that store the type | Not built. `ALTER TABLE` saves its own copy of the table again, which would bring the dropped tree back |
-| **Renew once the statement's stored SQL is known to bind** | Chosen. Indexes are built again and checks tested. Generated columns, partition keys and domains' checks refuse |
+| **Renew once the statement's stored SQL is known to bind** | Chosen. Indexes are built again and checks tested. Generated columns and domains' checks refused at first, and are now tested too (W8351). Partition keys refuse |
 | Rebuild every index that calls a quoted body | Not built. Each `ADD COLUMN` would lock and read unrelated tables |
 
 Adding or dropping a field rebuilds indexes, but tests no check and computes no generated column again, as the manual already said of checks.
@@ -45,10 +45,11 @@ The rule holds for reading it as a table, for `pg_sequences` and for `pg_sequenc
 Storing settings apart from the role would leave an open change of password in the way (W3903). The earlier objection to ending the holder was that it harms
 innocent sessions. So only a change that takes something away does it, only to sessions whose role loses by it, and only after half a second.
 That is not `deadlock_timeout`, whose default of a second would race with a common `lock_timeout`. The same rule covers a database, which `ALTER ROLE … IN DATABASE` claims.
-A revocation on a table, and `DROP ROLE`, still wait for the role's open DDL on the objects concerned.
+The revoker must also have `CREATEROLE` or the right to signal the session (W8350). `DROP ROLE` ends the role's own sessions, unless this database already shows that it will fail.
+A revocation on a table still waits for open DDL on it, as it did on PostgreSQL 18. Ending the holder would end a load that began with `TRUNCATE` whenever its role lost any privilege there.
 
 ## Five verdicts
-No cure was built for any of these.
+No cure was built for these at first. [A later try](testing/rows-views-and-revocations.md) built one for most of M116.
 
 | Id | PostgreSQL | Verdict |
 |---|---|---|

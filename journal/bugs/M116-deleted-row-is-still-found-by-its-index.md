@@ -26,5 +26,9 @@ Three cures for that were weighed later, and none was built.
 - *Have a scan remember the rows that it has returned.* A large scan of a sound index could run out of memory, and the unique key would stay held.
 - *Search only if a function was replaced since the index was built.* The catalog does not record that, and release 0.2.0 refuses a field that it does not know.
 
+The second was then built, without its failure: `exec/scan/seen_rows.rs` remembers rows while memory is spare, up to 384 MB, and after that notes no more. Such a scan is not
+divided among workers. It also takes no column from an entry, since under `(f(a), b)` it had returned the deleted row's `b`. The cost to a sound index was not measured.
+A held unique key remains, and so does a repeated row in a scan that has run out of memory. Never scanning a range of such an index was rejected, since `(f(a)) WHERE f(a) IS NOT NULL` is common.
+
 ## Test
-`crates/sql/tests/schedules/outdated_entries.txt`, and `each_row_keeps_one_entry_while_its_indexs_function_is_replaced`. What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.
+`crates/server/tests/server/leftover_entries.rs`, `crates/sql/tests/schedules/outdated_entries.txt`, and `each_row_keeps_one_entry_while_its_indexs_function_is_replaced`. What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.

@@ -496,6 +496,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W7204: a replica's dump restarts a sequence that no table owns](W7204-a-replicas-dump-restarts-a-sequence-that-no-table-owns.md) | Mended |
 | [W8300: a field's new scale leaves indexes stale](W8300-a-fields-new-scale-leaves-indexes-stale.md) | Mended |
 | [W8301: a SQL function cuts or pads a row](W8301-a-sql-function-cuts-or-pads-a-row.md) | Mended |
+| [W8351: a harmless change of a field was refused](W8351-a-harmless-change-of-a-field-is-refused.md) | Mended |
+| [W8352: output parameters refused a field of another type](W8352-outputs-refuse-a-field-of-another-type.md) | Mended |
+| [W8353: a type cannot change before its indexed function does](W8353-a-type-cannot-change-before-its-indexed-function.md) | **Open** |
 
 ## Volatile calls, and functions that write
 | Bug | Status |
@@ -934,6 +937,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N120: A new cluster's certificate expires after 365 days](N120-a-default-certificate-stops-the-cluster.md) | Mended |
 | [Y21: Ledgerline's own `pg_dumpall` does not restore the memberships that another role granted](Y21-dumpall-loses-memberships-that-another-role-granted.md) | Mended |
 | [W3903: a role holds up its own revocation](W3903-a-role-holds-up-its-own-revocation.md) | Mended |
+| [W8350: any role could end another's session by a revocation](W8350-any-role-ends-a-session-by-a-revocation.md) | Mended |
 | [W8302: an upsert takes a row that a plain view hides](W8302-an-upsert-takes-a-row-that-a-plain-view-hides.md) | Mended |
 | [W3904: a `NOINHERIT` owner inherits `pg_database_owner`](W3904-a-noinherit-owner-inherits-pg-database-owner.md) | Mended |
 
