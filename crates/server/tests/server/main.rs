@@ -39,6 +39,7 @@ mod key_waits;
 mod large;
 mod large_inputs;
 mod late_interrupts;
+mod leftover_entries;
 mod lifetimes;
 mod literals;
 mod login;
