@@ -20,7 +20,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Failover and repair | [Failover, measured](failover.md); [a quicker failover](quick-failover.md); [one address for the writer](one-address.md); [forgetting cuts](forgetting-cuts.md); [what runs out](running-out.md); [repair, measured](repair.md); [standbys](standbys.md); [handing over unasked](handing-over.md); [taking over warm](warm-takeover.md); [copies that resume](copies.md); [one large segment](large-segments.md) |
 | Which disks to believe | [A node is its disk](a-node-is-its-disk.md); [how many replies](old-disks.md); [waiting for silent nodes](silent-nodes.md); [a name belongs to one machine](adopt.md); [one alarm for disks that are set aside](set-aside-disks.md); [restarts under a writer, and disks that return](restarted-disks.md); [the one limit](put-back-with-memory.md), and [the verdicts that led to it](stated-limits.md); [an empty directory answers for no disk](empty-directories.md); [the rules that these replaced](rules-0.1.0.md) |
 | Which metadata to believe | [One value](one-metadata-value.md); [a generation, in place of a watch](generation.md); [reporting lost commits](lost-commits.md); [lost metadata](lost-metadata.md); [lost during a repair](rebuilding-during-repair.md) |
-| Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md) |
+| Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md); [the archive's memory](archive-memory.md) |
 | Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [failing back](failing-back.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md) |
 | Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md); [the archive's identity](archive-identity.md) |
 | Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md) |
@@ -41,7 +41,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Security | [Whose rights code runs with](owners-code.md); [row security](row-security.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md); [certificates that expire](certificates.md) |
 | Running it | [Health as a client sees it](health.md); [blockers, counts and logs](seeing-sessions.md); [checking tables online](verify.md); [pinning the formats](formats.md); [upgrades without a stop](rolling-upgrades.md); [one gate for upgrades](upgrade-gate.md); [rehearsing the guide](rehearsal.md) |
 | The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md) |
-| Partitions | [One plan for all partitions](partitions.md); [partitions, streams and a large deletion, measured](maintenance-beside-payments.md); [the rules of a write](rules-of-a-write.md) |
+| Partitions | [One plan for all partitions](partitions.md); [partitions, streams and a large deletion, measured](maintenance-beside-payments.md); [the rules of a write](rules-of-a-write.md); [DDL that waits outside the queue](partition-ddl-waits.md) |
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
 | Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md); [changed row types, hidden rows, shown sequences and revocations](rows-views-and-revocations.md) |
 | Parallel work | [One way to split work by key range](key-ranges.md) |

@@ -479,7 +479,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [B7: the upgrade from 0.1.0 breaks definitions over `information_schema.routines` and `pg_subscription`](B7-upgrade-breaks-definitions-over-system-views.md) | Mended |
 | [W6111: a replica's dump has old rows and a restarted sequence](W6111-a-replicas-dump-has-old-rows-and-a-restarted-sequence.md) | Mended |
 | [W6200: a node of 0.2.0 misses the rows of an index that a new writer has rebuilt](W6200-an-old-node-misses-rows-of-a-rebuilt-index.md) | Mended |
-| [W6202: the upgrade's step for text search leaves stored queries behind](W6202-the-upgrades-step-leaves-saved-searches-behind.md) | **Open** |
+| [W6202: the upgrade's step for text search leaves stored queries behind](W6202-the-upgrades-step-leaves-saved-searches-behind.md) | Allowed: a step of the upgrade |
 | [W6203: `verify` tells the operator to set a generated column again, which nothing can do](W6203-a-generated-column-cannot-be-set-again.md) | Mended |
 | [W6400: an old node's dump has a private option](W6400-an-old-nodes-dump-has-a-private-option.md) | Mended |
 | [W6401: a comment on a table's row type gets 42809](W6401-a-comment-on-a-tables-row-type-gets-42809.md) | Mended |
@@ -863,7 +863,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W5300: leftovers from before an upgrade lift the veto](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) | Mended |
 | [W5301: leftovers from before an upgrade are archived to](W5301-leftovers-from-before-an-upgrade-are-archived-to.md) | Mended |
 | [W5500: without a record, a mount cannot be told from its mount point](W5500-a-mount-cannot-be-told-from-its-mount-point.md) | Mended |
-| [W5900: a node that archives outgrows its memory](W5900-an-archiving-node-outgrows-its-memory.md) | **Open** |
+| [W5900: a node that archives outgrows its memory](W5900-an-archiving-node-outgrows-its-memory.md) | Mended |
 | [W6300: an older copy of the archive is refused for good](W6300-an-older-copy-of-the-archive-is-refused-for-good.md) | Mended |
 | [W6301: a crash before the first record disowns the archive](W6301-a-crash-before-the-first-record-disowns-the-archive.md) | Mended |
 | [W6302: a crash as the archive takes over keeps the mount point in use](W6302-a-crash-as-the-archive-takes-over-keeps-the-mount-point.md) | Mended |

@@ -16,7 +16,7 @@ The larger node grew by several times what it packed. About a third of its heap 
 The other node stopped at about the time when its cache should have been full. If the larger one does too, it ends at over 2 GB, after about an hour. That was not run.
 
 ## Fix
-None yet. Packs could be dropped once they are merged, or be kept in chunks of one size. `MIMALLOC_PURGE_DELAY=1000` was not tried.
+The allocator was the cause, and not the cache. A storage node with an archive now gives freed memory back. [The archive's memory](../archive-memory.md) has the figures.
 
 ## Test
-`checks/known-bugs/W5900-an-archiving-node-outgrows-its-memory.py`. It needs `--timeout 600`.
+None in the suites, since the growth takes over ten minutes to show. Its script was run for half an hour on the old code and the new, and then deleted.

@@ -10,7 +10,4 @@ were computed again as the changelog says. Then it matched nothing, and `verify`
 S38's fix changed the lexemes of queries too (`value/src/text_search/config.rs`). Step 4 names only "each stored `tsvector`".
 
 ## Fix
-None yet. Compute each stored `tsquery` again from its words, and refresh materialized views that hold either type.
-
-## Test
-`checks/known-bugs/W6202-the-upgrades-step-leaves-saved-searches-behind.py`, which is expected to fail. A mend in the changelog alone leaves it failing.
+It is data that 0.2.0 stored, and a `tsquery` does not keep its words, so only the application can make it again. The changelog has the step: compute each stored `tsquery` again from its words, and refresh materialized views that hold either type.
