@@ -10,6 +10,7 @@ mod archive;
 mod archive_costs;
 mod archive_damage;
 mod archive_expiry;
+mod archive_maintenance;
 mod archive_mounts;
 mod archive_room;
 mod archive_veto;

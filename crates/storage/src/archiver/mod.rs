@@ -29,6 +29,9 @@ use crate::store::Store;
 
 /// A duty lapses if no order has named it for this long, since another node will have it by then.
 const DUTY_LAPSES_AFTER: Duration = Duration::from_secs(10);
+/// A node that has packed a group in so many rounds, and never twice running, maintains it all the same.
+/// Otherwise six copies that take turns would leave its parts unmerged, and those end as a gap.
+const MOST_LONE_PACKS: u32 = 8;
 
 /// What the archiver's tasks share.
 struct Archiver {
@@ -50,8 +53,8 @@ struct Duties {
     epoch: Epoch,
     /// The groups whose maintenance falls to this node: when it last packed each, and up to which slice.
     groups: BTreeMap<GroupId, (Instant, Lsn)>,
-    /// The slice up to which this node last packed each group, whether or not it maintains it.
-    packed: BTreeMap<GroupId, Lsn>,
+    /// What this node has packed of each group, whether or not it maintains it.
+    packed: BTreeMap<GroupId, Packed>,
     /// An order has told of a gap since upkeep last looked at every group.
     has_gap: bool,
     /// The last order told of one.
@@ -75,16 +78,32 @@ struct Duties {
     queued: Vec<GroupId>,
 }
 
+#[derive(Default)]
+struct Packed {
+    /// The last slice of the last stretch.
+    upto: Lsn,
+    /// How many stretches the node has packed since it last maintained the group.
+    lone_packs: u32,
+}
+
 impl Duties {
     /// Notes that this node has packed these stretches, and takes on the maintenance of each group
     /// whose previous stretch it packed too, or that had none and so may need a base at once.
     ///
     /// When the store pauses, the leader asks all six copies for the same round, one after another.
-    /// Only one is asked for the next, so the other five do not repeat its merges.
+    /// Only one is asked for the next, so the other five do not repeat its merges. If the
+    /// leader goes on changing archivers, [`MOST_LONE_PACKS`] bounds how long the group is neglected.
     fn handle_packed(&mut self, now: Instant, stretches: &[Stretch]) {
         for stretch in stretches {
-            let previous = self.packed.insert(stretch.group, stretch.upto).unwrap_or(Lsn::ZERO);
-            if previous == stretch.after || self.groups.contains_key(&stretch.group) {
+            let packed = self.packed.entry(stretch.group).or_default();
+            let previous = std::mem::replace(&mut packed.upto, stretch.upto);
+            // An order that is repeated after a failure counts once.
+            packed.lone_packs += u32::from(previous != stretch.upto);
+            if previous == stretch.after
+                || packed.lone_packs >= MOST_LONE_PACKS
+                || self.groups.contains_key(&stretch.group)
+            {
+                packed.lone_packs = 0;
                 self.groups.insert(stretch.group, (now, stretch.upto));
             }
         }
