@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_sim::plan::Plan;
-use ledgerline_simhost::Direction;
+use ledgerline_simhost::{Direction, Rng};
 use ledgerline_storage::Limits;
 
 use crate::stage::{MILLISECOND, SECOND, Stage, play_times};
@@ -69,4 +69,37 @@ fn urgent_repair_fills_a_narrow_link_with_copies_and_not_with_repeats() {
         stage.wait(SECOND).await;
         stage.heal_and_audit().await;
     });
+}
+
+/// Loses a zone, a node and 30% of the messages between peers, and gives `judge` the time until the next
+/// commit. A step is repeated only after an empty one has been answered, and either may be lost.
+fn repair_with_lost_messages(judge: impl Fn(Duration)) {
+    play_times(2, many_groups, async |stage| {
+        fill(stage).await;
+        let lost_zone = (stage.writer().unwrap().zone() + 1) % 3;
+        let mut lost = stage.storage_in(lost_zone);
+        lost.extend(stage.storage_in((lost_zone + 1) % 3).pop());
+        let mut random = Rng::new(stage.plan.seed);
+        stage.lose(move |sent| sent.is_between_peers() && random.chance(0.3));
+
+        let began = stage.sim.now();
+        stage.power_off(&lost);
+        stage.commit().await;
+        judge(stage.sim.now() - began);
+        stage.heal_and_audit().await;
+    });
+}
+
+/// This is a known issue: with the second timing, repair outlasts the stage's patience.
+#[test]
+#[should_panic(expected = "never happened: the batch is durable")]
+fn urgent_repair_ends_though_many_messages_are_lost() {
+    repair_with_lost_messages(|took| println!("commits waited for {took:?}"));
+}
+
+/// This is a known issue: a step has few tries, so copies often start again.
+#[test]
+#[should_panic(expected = "commits waited for")]
+fn urgent_repair_is_not_held_up_for_long_by_lost_messages() {
+    repair_with_lost_messages(|took| assert!(took < 50 * SECOND, "commits waited for {took:?}"));
 }

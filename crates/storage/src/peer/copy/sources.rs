@@ -31,6 +31,10 @@ const BULK_BYTES: u32 = 128 << 10;
 /// While a source is answering other steps, a late one is more likely queued than lost. So each
 /// wait may be repeated this many times.
 const WAITS_WHILE_HEARD: u32 = 8;
+/// An empty step costs next to nothing, so it is sent up to so many times, this far apart. Otherwise
+/// its loss would use up one of the few tries of the step that waits for it.
+const DRAIN_TRIES: u32 = 5;
+const DRAIN_PAUSE: Duration = Duration::from_millis(40);
 /// How long a large copy waits for other offers, once it has one.
 const SURVEY_TIME: Duration = Duration::from_millis(50);
 
@@ -78,8 +82,13 @@ pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerRe
 /// one, which makes later answers later still, until the link carries nothing but repeats.
 async fn drain(store: &Store, source: &Peer) {
     let call = store.host.random();
-    let (_open, answer) = source.calls.open(call);
-    source.ask(store, &PeerRequest::Copy { call, step: CopyStep::Trial { length: 0 } });
+    let (_open, mut answer) = source.calls.open(call);
+    for _ in 0..DRAIN_TRIES {
+        source.ask(store, &PeerRequest::Copy { call, step: CopyStep::Trial { length: 0 } });
+        if store.host.timeout(DRAIN_PAUSE, &mut answer).await.is_some() {
+            return;
+        }
+    }
     answer.await.ok();
 }
 
