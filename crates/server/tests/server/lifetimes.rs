@@ -122,7 +122,15 @@ impl Trial {
         }
     }
 
+    /// Returns the reply to an insert that breaks a foreign key, which shows whether that is deferred.
+    async fn probe_constraints(&mut self) -> String {
+        let reply = self.session.query("SAVEPOINT probe; INSERT INTO child VALUES (3)").await;
+        assert!(self.send("ROLLBACK TO probe").await && self.send("RELEASE probe").await);
+        reply
+    }
+
     async fn undone_savepoint(&mut self) {
+        let timing = self.probe_constraints().await;
         let before = self.session.query(VISIBLE).await;
         assert!(self.send("SAVEPOINT outermost").await);
         for _ in 0..self.random.random_range(1..6) {
@@ -131,6 +139,7 @@ impl Trial {
         }
         assert!(self.send("ROLLBACK TO outermost").await && self.send("RELEASE outermost").await);
         self.expect(VISIBLE, &before).await;
+        assert_eq!(self.probe_constraints().await, timing, "{:#?}", self.history);
     }
 
     /// Runs a transaction, and returns those of its statements whose effects last.
@@ -138,6 +147,7 @@ impl Trial {
         let begin = self.pick(&[BEGINS]);
         let (commits, mut lasting) = (self.random.random_bool(0.6), Vec::new());
         let mut is_sound = self.send(begin).await;
+        let mut modes = self.session.query(MODES).await;
         while is_sound && self.random.random_ratio(5, 6) {
             if self.random.random_ratio(1, 3) {
                 self.undone_savepoint().await;
@@ -145,13 +155,19 @@ impl Trial {
             }
             let sql = self.pick(&[LOCAL, LASTING, if commits { &[] } else { DOOMED }]);
             is_sound = self.send(sql).await;
+            if is_sound {
+                modes = self.session.query(MODES).await;
+            }
             if commits && LASTING.contains(&sql) {
                 lasting.push(sql);
             }
         }
         let end = if commits { "COMMIT" } else { "ROLLBACK" };
-        if is_sound && self.random.random_ratio(1, 3) {
-            let modes = self.session.query(MODES).await;
+        if is_sound && self.random.random_ratio(1, 4) {
+            assert!(self.send("SAVEPOINT unreleased").await);
+        }
+        // A failed block chains with the modes that it had when it failed.
+        if self.random.random_ratio(1, 3) {
             assert!(self.send(&format!("{end} AND CHAIN")).await, "{:#?}", self.history);
             self.expect(MODES, &modes).await;
         }
@@ -163,14 +179,15 @@ impl Trial {
 #[tokio::test]
 async fn nothing_outlives_its_savepoint_transaction_or_session() {
     let node = Node::writer();
-    ask(&node.client().await, SCHEMA).await;
+    let owner = node.client().await;
+    ask(&owner, SCHEMA).await;
     let mut listener = node.raw().await;
     listener.query("LISTEN news").await;
     for seed in 0..30 {
         let (random, history) = (StdRng::seed_from_u64(seed), vec![format!("seed {seed}")]);
         let mut trial = Trial { random, session: node.raw().await, history };
         let mut twin = node.raw().await;
-        for _ in 0..8 {
+        for round in 0..8 {
             if trial.random.random_ratio(1, 4) {
                 let divisor = trial.random.random_range(0..2);
                 assert_eq!(trial.send(&format!("CALL in_parts({divisor})")).await, divisor != 0);
@@ -180,6 +197,11 @@ async fn nothing_outlives_its_savepoint_transaction_or_session() {
                 }
             }
             trial.answers_as(&mut twin).await;
+
+            // This label takes the place of any that was rolled back, and must not pass for uncommitted.
+            let label = format!("'mood {seed} {round}'");
+            ask(&owner, &format!("ALTER TYPE mood ADD VALUE {label}")).await;
+            assert!(trial.send(&format!("SELECT {label}::mood")).await, "{:#?}", trial.history);
         }
         for sql in [
             "SELECT pg_advisory_lock(2)",
