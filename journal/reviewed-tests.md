@@ -38,3 +38,12 @@ A model that had written none of these read them. None is weaker than what it re
 | W4601, `standbys-no-vote` | As strict. The same windows are judged by the same rules, and it now demands exactly six voters. The other groups cannot hide a standby that counts, since each keeps five copies too. It takes on trust that every row is in the first group; were that false, it would fail rather than pass. It passed one run. |
 | W4601, `replaced-nodes-return` | As strict. It still demands `old copy` and a closed volume, and now checks that the copied metadata has one group on six nodes. The spare is now a node that the old metadata has never seen, which might have kept the volume closed for another reason. A trial ruled that out: three voters and such a node waited only for the former voters, and opened after `declare-lost`. It passed one run. |
 | N118, `together.py` | Stricter, by reading; the scenarios were not run. The first change made a stuck subscription end the run `OPEN`, where it had passed. The second no longer makes it again, so the run fails after the same 120 s. No other check or limit changed. As before, nothing shows that a run's kill met the end of a first copy. |
+
+## The window of an idle archive's requests
+A model that had not written the change read it. `request_rates` in `archive_costs.rs` now measures 32 idle minutes where it measured 4.
+
+**The old test was wrong.** Collection runs every 160 to 320 s, so a window of 240 s holds anything from none to two of its bursts. The author's ten successive windows gave 0.58 to 0.97 before
+the change of maintenance and 0.58 to 1.18 after, with a mean of 0.90 on both. Its result depended on where the bursts fell, while the manual promises a rate, which a store bills over time.
+
+**The new one is as strict for that promise.** Its limit, seed, workload and start are the same, and it checks the lag for eight times as long. Any steady rise of 0.1 a second fails it,
+where a lucky window could hide 0.4. It is less sensitive to a single burst, since it has about 190 requests to spare in all, where a window had 7 to 100.

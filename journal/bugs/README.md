@@ -611,6 +611,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | Bug | Status |
 |---|---|
 | [W8700: an exception block ended the read-only mode of `verify`](W8700-an-exception-block-ended-read-only-mode.md) | Mended |
+| [W8750: archivers that took turns left a group without maintenance](W8750-rotating-archivers-left-a-group-unmaintained.md) | Mended |
 | [Q2, X12 and the first case of T11: the transactions that a routine begins](Q2-transactions-of-a-routine.md) | Mended |
 | [Q10, Q19 and Q20: three faults in how a routine's results are taken](Q10-results-of-routines.md) | Mended |
 | [U4: `strict_multi_assignment` ignored `:=`](U4-strict-multi-assignment-ignores-assignments.md) | Mended |
@@ -1011,3 +1012,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
 | [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |
+| [W8751: lost messages slow urgent repair more than they did](W8751-lost-messages-slow-urgent-repair.md) | **Open** |
