@@ -18,4 +18,7 @@ But that touches every machine, so `--machine` issues certificates that can be r
 
 The list is in DER, and its signature is checked only to find damage. A list by an authority that is no longer in `ca.pem` counts unchecked, or the documented change of authority would need another step.
 
+`deploy/etcd.env` first named the list by default. etcd then refused everybody wherever the file had not been installed ([W8552](bugs/W8552-the-shipped-etcd-settings-need-a-list.md)).
+The settings are now turned on at the first revocation, which restarts etcd anyway.
+
 **Left open.** etcd checks the list only for new connections, so its members must be restarted. Clients of SQL and HTTPS, and the nodes' etcd client, do not check a server against the list.

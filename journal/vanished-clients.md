@@ -12,8 +12,16 @@ The trial has six storage nodes in network namespaces and 2,000 payments a secon
 | Before | 33 | 18.5 s, until the link came back | 19.1 s | 357 |
 | After | 78 | 1.9 s | 2.6 s | 1,999 |
 
-Twenty idle holders, each with a waiter, were then kept for 20 s behind a link that lost 5, 10, 20 or 30% of packets each way. None was ended at any rate.
-That is no guarantee: Linux answers at most two keepalive probes a second, so a holder has about three chances in each silence, and a link that bad will end one sooner or later.
+A first trial kept twenty idle holders for 20 s behind a link that lost up to 30% of packets, and none was ended. **A second trial contradicted it** ([W8551](bugs/W8551-a-lossy-link-passes-for-a-dead-machine.md)).
+Linux answers at most two keepalive probes a second, so a holder has about three chances in each silence. So a client that misses two probes and then answers now has 10 s for the rest of the wait.
+The table counts the live holders, of 40 at each rate, that were ended within 40 s. Each had a waiter, and each row is one run.
+
+| Packets lost each way | 0 | 2% | 5% | 10% | 20% | 30% |
+|---|---|---|---|---|---|---|
+| Always 2.4 s (load 80) | 0 | 0 | 0 | 2 | 18 | 30 |
+| 10 s once loss has shown (load 156) | 0 | 1 | 0 | 2 | 3 | 5 |
+
+What remains should be clients whose first losses are three answers in a row. No client was ended in the second run's last 18 s. Only a probe that carries data is answered without that limit.
 
 | Option | Verdict |
 |---|---|
@@ -25,5 +33,5 @@ That is no guarantee: Linux answers at most two keepalive probes a second, so a 
 
 - **An unacknowledged reply** suppresses the keepalive, so its repeats count as the probes. `TCP_THIN_LINEAR_TIMEOUTS` spaces the first of them evenly. What that gains by itself was not measured.
 - **A dead machine has many connections.** Found one by one as each got the row, thirty would cost thirty silences. So waiters are probed too, and are ended while somebody is behind them.
-- **A session's advisory lock** is treated like any other, since programs also serialise payments with those. A leader that is elected by one can thus lose it in an outage of 2.4 s. It already could in a failover.
+- **A session's advisory lock** was first treated like any other. That ended an elected leader in an outage of 2.4 s ([W8550](bugs/W8550-a-leader-loses-its-lock-in-a-brief-outage.md)), so waits for one no longer count. The price is that a program which serialises payments with one waits 75 s for a dead holder, as it did before.
 - **Not solved:** a client that vanishes after its window has closed is asked only by the kernel's window probes, whose intervals double. A client behind a live proxy is the proxy's to find.

@@ -930,6 +930,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W3403: the statement that opens the source runs an ordinary role's function](W3403-opening-the-source-runs-an-owners-function.md) | Mended |
 | [Y23: two errors quote rows that a policy hides](Y23-errors-quote-hidden-rows.md) | Mended |
 | [N110: One certificate is the whole cluster, and cannot be revoked](N110-a-replaced-certificate-still-opens-the-cluster.md) | Mended |
+| [W8552: the shipped etcd settings need a revocation list](W8552-the-shipped-etcd-settings-need-a-list.md) | Mended |
+| [W8550: a leader loses its advisory lock in a brief outage](W8550-a-leader-loses-its-lock-in-a-brief-outage.md) | Mended |
+| [W8551: a lossy link passes for a dead machine](W8551-a-lossy-link-passes-for-a-dead-machine.md) | **Open** in part |
 | [N120: A new cluster's certificate expires after 365 days](N120-a-default-certificate-stops-the-cluster.md) | Mended |
 | [Y21: Ledgerline's own `pg_dumpall` does not restore the memberships that another role granted](Y21-dumpall-loses-memberships-that-another-role-granted.md) | Mended |
 | [W3903: a role holds up its own revocation](W3903-a-role-holds-up-its-own-revocation.md) | **Open** |
@@ -1007,6 +1010,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 ## Open, with no attempt yet
 | Bug | Status |
 |---|---|
+| [W8553: a cancel waits behind a crowd that fills the port](W8553-a-cancel-waits-behind-a-crowd-that-fills-the-port.md) | **Open** |
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
 | [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |

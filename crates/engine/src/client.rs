@@ -236,6 +236,11 @@ impl Client {
         self.owner().holds_advisory_lock()
     }
 
+    /// Whether it holds this lock, in any mode, in a way that outlasts its transaction.
+    pub fn holds_for_session(&self, name: LockName) -> bool {
+        self.owner().holds_for_session(name)
+    }
+
     /// Releases a session-level lock once. Returns false if the session did not hold it.
     pub fn unlock_for_session(&self, name: LockName, mode: LockMode) -> bool {
         let was_held = self.engine().locks.unlock_session_name(self.owner(), name, mode);

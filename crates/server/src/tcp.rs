@@ -35,6 +35,7 @@ fn patient(probes_sent: u32) -> TcpKeepalive {
 pub struct SocketHandle(Arc<Mutex<Option<RawFd>>>);
 
 /// The signs of life of a socket's peer.
+#[derive(Clone, Copy)]
 pub struct Signs {
     /// How many packets have come from it. The count wraps around.
     pub packets: u32,

@@ -106,6 +106,10 @@ impl Owner {
         !state.session.is_empty() || state.has_advisory_transaction_lock()
     }
 
+    pub fn holds_for_session(&self, name: LockName) -> bool {
+        self.state.lock().session.keys().any(|&(held, _)| held == name)
+    }
+
     /// Whether its open transaction held an advisory lock when this node stopped being the writer.
     pub fn has_lost_transaction_lock(&self) -> bool {
         let state = self.state.lock();

@@ -31,7 +31,7 @@ pub fn issue(
     } else {
         let expires = secrets::create(folder, hosts, life)?;
         println!(
-            "Wrote {}. Nodes need all of it but ca.key; clients need only ca.pem.",
+            "Wrote {}. Nodes need all of it but ca.key and machines/; clients need only ca.pem.",
             folder.display()
         );
         expires
@@ -49,7 +49,8 @@ pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<()> {
     let count = secrets::revoke(folder, files)?;
     println!("Certificates revoked in {}: {count}.", folder.join("revoked.crl").display());
     println!(
-        "Install that file for every node, etcd member and operator. Then restart etcd's members in turn."
+        "Install that file for every node, etcd member and operator. Then turn on the two CRL_FILE \
+         settings of etcd.env, and restart etcd's members in turn."
     );
     Ok(())
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use axum::Router;
-use axum::extract::Request;
+use axum::extract::{ConnectInfo, Request};
 use axum::middleware::{self, Next};
 use axum::response::Response;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -53,7 +53,7 @@ async fn serve(listener: TcpListener, tls: Option<Current<Https>>, routes: Route
             continue;
         };
         let tls = tls.as_ref().map(Current::get);
-        let routes = routes.clone();
+        let routes = routes.clone().layer(Extension(ConnectInfo(peer)));
         tokio::spawn(pending.enter(peer.ip()).during(async move {
             match tls {
                 None => serve_connection(socket, routes).await,

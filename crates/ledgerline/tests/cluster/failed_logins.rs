@@ -1,6 +1,6 @@
 //! The lines that failed logins leave.
 
-use ledgerline_testbed::{Cluster, query, run, until};
+use ledgerline_testbed::{Cluster, http, query, run, until};
 use rand::prelude::*;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
@@ -51,4 +51,14 @@ async fn each_failed_login_leaves_one_line_with_no_password_and_no_forged_text()
     let line = until("the line is written", async || lines().get(count).cloned()).await;
     assert!(line.contains("TLS could not be set up"), "{line}");
     assert_eq!(lines().len(), count + 1);
+
+    // The console is asked without a token, with its own, and with a wrong one.
+    let api = format!("{}api/status", cluster.status().await.writer().http);
+    assert_eq!(http(&api, &[]).await.0, 401);
+    for (token, code) in [(&*cluster.secret("console-token"), 200), ("hunter2", 401)] {
+        assert_eq!(http(&api, &["-H", &format!("Authorization: Bearer {token}")]).await.0, code);
+    }
+    let line = until("the line is written", async || lines().get(count + 1).cloned()).await;
+    assert!(line.contains("the console's token is wrong"), "{line}");
+    assert_eq!(lines().len(), count + 2);
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::Arc;
 
 use ledgerline_host::Link;
@@ -9,8 +10,14 @@ use ledgerline_host::real::{self, Tls};
 use ledgerline_protocol::message::{Request, RequestBody};
 use ledgerline_protocol::{NodeId, View, codec};
 use ledgerline_testbed::{Cluster, Etcd, Site, complaint, http, ledgerline, succeed, until};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::process::Command;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 fn certs(secrets: &Path, flags: &str) -> Command {
     let mut command = ledgerline(&format!("certs {flags} --out"));
@@ -111,4 +118,69 @@ async fn a_revoked_certificate_loses_its_links_for_good_and_payments_go_on_throu
     until("the node is back", async || dial(&desk).is_answered().await.then_some(())).await;
     assert!(!dial(&leaked).is_answered().await);
     load.finish().await;
+}
+
+/// An HTTPS connection that is kept open between requests.
+struct Browser(BufReader<TlsStream<TcpStream>>);
+
+impl Browser {
+    async fn connect(secrets: &Path, port: u16) -> Option<Self> {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(secrets.join("ca.pem")).unwrap()).unwrap();
+        let config = rustls::ClientConfig::builder_with_provider(real::crypto_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let socket = TcpStream::connect(("127.0.0.1", port)).await.ok()?;
+        let name = real::NODE_NAME.try_into().unwrap();
+        let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await.ok()?;
+        Some(Self(BufReader::new(stream)))
+    }
+
+    fn certificate(&self) -> &CertificateDer<'static> {
+        &self.0.get_ref().get_ref().1.peer_certificates().unwrap()[0]
+    }
+
+    async fn is_answered(&mut self) -> bool {
+        let request = b"HEAD /metrics HTTP/1.1\r\nHost: node\r\n\r\n";
+        let (mut head, mut is_open) = (String::new(), self.0.write_all(request).await.is_ok());
+        while is_open && !head.ends_with("\r\n\r\n") {
+            is_open = self.0.read_line(&mut head).await.is_ok_and(|length| length > 0);
+        }
+        is_open
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_https_connection_outlasts_a_renewal_and_ends_when_its_certificate_is_revoked() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 8").await;
+    let (port, secrets) = (cluster.site.spare_port(2), cluster.dir.join("secrets"));
+    let meta = cluster.status().await.node("meta").address.clone();
+    // HTTP has TLS only if it listens beyond loopback.
+    let mut db = ledgerline(&format!(
+        "db --name exposed --zone b --meta {meta} --listen 127.0.0.1:{port} --http 0.0.0.0:{} --sql 127.0.0.1:{}",
+        port + 1,
+        port + 2
+    ));
+    db.arg("--secrets").arg(&secrets).stderr(Stdio::null());
+    let _db = db.kill_on_drop(true).spawn().unwrap();
+    cluster.until_status("it has joined", |status| status.with_role("replica").len() == 1).await;
+    let mut old = until("it serves", async || Browser::connect(&secrets, port + 1).await).await;
+
+    // Idle connections are closed, so both go on asking.
+    succeed(&mut certs(&secrets, "")).await;
+    let renewed = async || {
+        assert!(old.is_answered().await);
+        let new = Browser::connect(&secrets, port + 1).await?;
+        (new.certificate() != old.certificate()).then_some(new)
+    };
+    let mut new = until("the new certificate is presented", renewed).await;
+    succeed(&mut certs(&secrets, "--revoke secrets/replaced.pem")).await;
+    let has_ended = async || {
+        assert!(new.is_answered().await);
+        (!old.is_answered().await).then_some(())
+    };
+    until("the old connection ends", has_ended).await;
+    assert!(new.is_answered().await);
 }

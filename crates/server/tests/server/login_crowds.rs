@@ -67,8 +67,8 @@ async fn log_in(mut socket: TcpStream, connector: TlsConnector, asks_first: bool
     receive(&mut stream, b'Z').await.map(drop)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_crowd_all_gets_in_past_silent_clients_while_statements_and_cancels_go_on() {
+/// Starts a node whose handshakes are slow, and returns it with a connector that trusts it.
+fn starved_node(max_sockets: usize) -> (Node, TlsConnector) {
     let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let (provider, certificate) = (Arc::new(crypto_provider()), made.cert.der());
     let key = PrivateKeyDer::Pkcs8(made.key_pair.serialize_der().into());
@@ -83,6 +83,7 @@ async fn a_crowd_all_gets_in_past_silent_clients_while_statements_and_cancels_go
     let node = Node::writer_with(|config| {
         config.tls = Some(Tls { certificate: presented.into(), required: false });
         config.login_timeout = LOGIN_TIMEOUT;
+        config.max_sockets = max_sockets;
     });
     let mut roots = rustls::RootCertStore::empty();
     roots.add(certificate.clone()).unwrap();
@@ -92,7 +93,12 @@ async fn a_crowd_all_gets_in_past_silent_clients_while_statements_and_cancels_go
         .with_root_certificates(roots)
         .with_no_client_auth();
     client.resumption = rustls::client::Resumption::disabled();
-    let connector = TlsConnector::from(Arc::new(client));
+    (node, TlsConnector::from(Arc::new(client)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_all_gets_in_past_silent_clients_while_statements_and_cancels_go_on() {
+    let (node, connector) = starved_node(usize::MAX);
     let (payer, mut sleeper) = (node.client().await, node.raw().await);
     sleeper.send(&query("SELECT pg_sleep(600)")).await;
     node.until_statements(1).await;
@@ -117,4 +123,22 @@ async fn a_crowd_all_gets_in_past_silent_clients_while_statements_and_cancels_go
     for mut stalled in silent {
         assert_eq!(stalled.replies().await, "closed");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it is expected to fail, since a full port accepts nobody while its logins are behind"]
+async fn a_cancel_passes_a_crowd_that_fills_the_port() {
+    let (node, connector) = starved_node(CROWD / 2);
+    let mut sleeper = node.raw().await;
+    sleeper.send(&query("SELECT pg_sleep(600)")).await;
+    node.until_statements(1).await;
+    for _ in 0..2 * CROWD {
+        let socket = TcpStream::connect(node.server.local_addr()).await.unwrap();
+        tokio::spawn(log_in(socket, connector.clone(), false));
+    }
+    let before = node.server.password_requests();
+    sleeper.cancel(sleeper.key).await;
+    assert!(sleeper.replies().await.contains("57014"));
+    let served = node.server.password_requests() - before;
+    assert!(served < CROWD as u64 / 4, "the cancel waited for {served} logins");
 }

@@ -25,13 +25,23 @@ fn come_back(client: &Raw) {
     SockRef::from(&client.stream).detach_filter().unwrap();
 }
 
-/// Each way to hold a lock, and a statement that waits for it. `#` stands for the case's number.
-const LOCKS: [(&str, &str); 5] = [
+/// Each way for a transaction to hold a lock, and a statement that waits for it. `#` stands for the
+/// case's number.
+const LOCKS: [(&str, &str); 6] = [
     ("BEGIN; UPDATE t# SET n = n + 1", "UPDATE t# SET n = 100"),
     ("BEGIN; SELECT n FROM t# FOR SHARE", "DELETE FROM t#"),
     ("BEGIN; SELECT n FROM t#", "ALTER TABLE t# ADD m int"),
     ("BEGIN; SELECT pg_advisory_xact_lock(#)", "SELECT pg_advisory_xact_lock(#)"),
+    ("BEGIN; SELECT pg_advisory_xact_lock(#)", "SELECT pg_advisory_lock(#)"),
+    ("SELECT pg_advisory_lock(#); BEGIN; UPDATE t# SET n = n + 1", "UPDATE t# SET n = 100"),
+];
+
+/// The same for a lock that is the session's.
+const SESSION_LOCKS: [(&str, &str); 4] = [
+    ("SELECT pg_advisory_lock(#)", "SELECT pg_advisory_lock(#)"),
     ("SELECT pg_advisory_lock(#)", "SELECT pg_advisory_xact_lock(#)"),
+    ("SELECT pg_advisory_lock_shared(#)", "SELECT pg_advisory_lock(#)"),
+    ("BEGIN; SELECT pg_advisory_lock(#); UPDATE t# SET n = n + 1", "SELECT pg_advisory_lock(#)"),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,7 +55,7 @@ enum Conduct {
     VanishesInStatement,
 }
 
-/// The model: a holder is ended if and only if it has vanished and somebody waits for it.
+/// The model: a holder is ended if and only if it has vanished and somebody waits for its transaction.
 async fn check(node: &Node, case: usize, lock: (&str, &str), conduct: Conduct, has_waiter: bool) {
     let what = format!("{lock:?}, {conduct:?}, with a waiter: {has_waiter}");
     let [hold, wait] = [lock.0, lock.1].map(|sql| sql.replace('#', &case.to_string()));
@@ -74,7 +84,7 @@ async fn check(node: &Node, case: usize, lock: (&str, &str), conduct: Conduct, h
             ask(&other, &wait).await;
         }
     });
-    if has_vanished && has_waiter {
+    if has_vanished && has_waiter && !SESSION_LOCKS.contains(&lock) {
         return timeout(SOON, waiter).await.expect(&what).unwrap();
     }
     if conduct == Conduct::BriefOutages {
@@ -104,7 +114,7 @@ async fn check(node: &Node, case: usize, lock: (&str, &str), conduct: Conduct, h
 async fn a_holder_is_ended_only_if_it_has_vanished_and_another_waits_for_it() {
     use Conduct::*;
     let (node, mut cases) = (Node::writer(), Vec::new());
-    for lock in LOCKS {
+    for lock in LOCKS.into_iter().chain(SESSION_LOCKS) {
         for conduct in
             [Idle, NotReading, BriefOutages, VanishesIdle, VanishesBeforeReply, VanishesInStatement]
         {
@@ -114,6 +124,31 @@ async fn a_holder_is_ended_only_if_it_has_vanished_and_another_waits_for_it() {
         }
     }
     join_all(cases).await;
+}
+
+#[tokio::test]
+async fn a_leader_and_its_candidates_keep_their_places_through_an_outage() {
+    let node = Node::writer();
+    let live = node.client().await;
+    let mut candidates = Vec::new();
+    for count in 1..=3 {
+        let mut candidate = node.raw().await;
+        candidate.send(&query("SELECT pg_advisory_lock(1)")).await;
+        let asked = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'";
+        until_answer(&live, asked, &count.to_string()).await;
+        candidates.push(candidate);
+    }
+    sleep(Duration::from_millis(300)).await;
+    candidates.iter().for_each(vanish);
+    sleep(LONG).await;
+    candidates.iter().for_each(come_back);
+    for candidate in &mut candidates {
+        candidate.send(&query("SELECT pg_advisory_unlock(1)")).await;
+        for _ in 0..2 {
+            let replies = candidate.replies().await;
+            assert!(!replies.contains("FATAL") && !replies.ends_with("closed"), "{replies}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -185,16 +185,21 @@ function draw(status) {
 }
 
 function request(path, method = "GET") {
-  const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.token ?? "")}` };
+  const headers = sessionStorage.token ? { Authorization: `Bearer ${encodeURIComponent(sessionStorage.token)}` } : {};
   return fetch(path, { method, headers, signal: AbortSignal.timeout(5 * POLL_MS) });
 }
 
 async function refresh() {
+  const token = sessionStorage.token;
   const response = await request("api/status").catch(() => null);
   byId("main").classList.toggle("stale", !response?.ok);
   if (response?.status === 401) {
     [byId("login").hidden, byId("main").hidden] = [false, true];
-    byId("login-error").textContent = sessionStorage.token ? "That is not this cluster's token." : "";
+    // The node logs each wrong token, so it is not sent again at every poll.
+    if (token && token === sessionStorage.token) {
+      delete sessionStorage.token;
+      byId("login-error").textContent = "That is not this cluster's token.";
+    }
     setBadge("health", "", "locked");
   } else if (response?.ok) {
     [byId("login").hidden, byId("main").hidden] = [true, false];
