@@ -125,14 +125,20 @@ async fn a_crowd_all_gets_in_past_silent_clients_while_statements_and_cancels_go
     }
 }
 
+/// This fails for now, since a full port accepts nobody while its logins are behind.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "it is expected to fail, since a full port accepts nobody while its logins are behind"]
+#[should_panic(expected = "the cancel waited")]
 async fn a_cancel_passes_a_crowd_that_fills_the_port() {
     let (node, connector) = starved_node(CROWD / 2);
     let mut sleeper = node.raw().await;
     sleeper.send(&query("SELECT pg_sleep(600)")).await;
     node.until_statements(1).await;
-    for _ in 0..2 * CROWD {
+    let at_first = node.server.password_requests();
+    for number in 0..CROWD + CROWD / 4 {
+        // The node falls behind with those that fit, before the rest come.
+        while number == CROWD / 2 && node.server.password_requests() == at_first {
+            tokio::time::sleep(HANDSHAKE).await;
+        }
         let socket = TcpStream::connect(node.server.local_addr()).await.unwrap();
         tokio::spawn(log_in(socket, connector.clone(), false));
     }
