@@ -24,3 +24,7 @@ The code of 811f45ee was tried on real clusters, mostly with a network namespace
 
 ## Not tried
 `deploy/compose`, whose etcd is given no list; `scripts/rehearse.sh`; and cancels over TLS during a crowd, which wait their turn by design.
+
+## The suites
+The 43 cluster tests of access, certificates, logins, the console, HAProxy and health passed. Of the `server` suite's 799, 796 passed. Two tests of `cold_keys` and
+`writes_and_queued_triggers_that_do_not_fit_go_to_disk` failed at loads of 145 to 330, and passed when run by themselves.
