@@ -71,9 +71,10 @@ fn urgent_repair_fills_a_narrow_link_with_copies_and_not_with_repeats() {
     });
 }
 
-/// Loses a zone, a node and 30% of the messages between peers, and gives `judge` the time until the next
-/// commit. A step is repeated only after an empty one has been answered, and either may be lost.
-fn repair_with_lost_messages(judge: impl Fn(Duration)) {
+/// Loses a zone, a node and 30% of the messages between peers. A step is repeated only after an empty one
+/// has been answered, and either may be lost.
+#[test]
+fn urgent_repair_is_not_held_up_for_long_by_lost_messages() {
     play_times(2, many_groups, async |stage| {
         fill(stage).await;
         let lost_zone = (stage.writer().unwrap().zone() + 1) % 3;
@@ -85,21 +86,9 @@ fn repair_with_lost_messages(judge: impl Fn(Duration)) {
         let began = stage.sim.now();
         stage.power_off(&lost);
         stage.commit().await;
-        judge(stage.sim.now() - began);
+        let took = stage.sim.now() - began;
+        println!("commits waited for {took:?}");
+        assert!(took < 50 * SECOND);
         stage.heal_and_audit().await;
     });
-}
-
-/// This is a known issue: with the second timing, repair outlasts the stage's patience.
-#[test]
-#[should_panic(expected = "never happened: the batch is durable")]
-fn urgent_repair_ends_though_many_messages_are_lost() {
-    repair_with_lost_messages(|took| println!("commits waited for {took:?}"));
-}
-
-/// This is a known issue: a step has few tries, so copies often start again.
-#[test]
-#[should_panic(expected = "commits waited for")]
-fn urgent_repair_is_not_held_up_for_long_by_lost_messages() {
-    repair_with_lost_messages(|took| assert!(took < 50 * SECOND, "commits waited for {took:?}"));
 }

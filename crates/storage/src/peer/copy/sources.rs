@@ -17,24 +17,20 @@ use super::plan::bytes_of;
 use crate::peer::{CopyStep, Offered, Peer, PeerReply, PeerRequest};
 use crate::store::Store;
 
-/// The waits for the tries of one step. Then the source counts as silent.
-const PATIENCE: [Duration; 4] = [
-    Duration::from_millis(150),
-    Duration::from_millis(300),
-    Duration::from_millis(600),
-    Duration::from_millis(1500),
-];
-/// As long in all, for large chunks. A whole window of them is asked for again at once, so a source
-/// that pauses for a moment should not be taken to have lost them.
-const BULK_PATIENCE: [Duration; 2] = [Duration::from_millis(750), Duration::from_millis(1800)];
+/// A step that has no answer after this long may be lost. Each further wait is twice as long, up to a limit.
+const FIRST_WAIT: Duration = Duration::from_millis(150);
+const LONGEST_REPEAT_WAIT: Duration = Duration::from_millis(600);
+/// A whole window of large chunks is asked for again at once, so a source whose disk pauses for a
+/// moment should not be taken to have lost them.
+const FIRST_BULK_WAIT: Duration = LONGEST_REPEAT_WAIT;
 const BULK_BYTES: u32 = 128 << 10;
-/// While a source is answering other steps, a late one is more likely queued than lost. So each
+/// An empty step costs next to nothing, so it is repeated sooner.
+const FIRST_DRAIN_WAIT: Duration = Duration::from_millis(20);
+/// A source that answers no step for this long counts as silent.
+const SILENCE: Duration = Duration::from_millis(2550);
+/// While a source is answering other steps, a late one is more likely queued than lost. So that
 /// wait may be repeated this many times.
 const WAITS_WHILE_HEARD: u32 = 8;
-/// An empty step costs next to nothing, so it is sent up to so many times, this far apart. Otherwise
-/// its loss would use up one of the few tries of the step that waits for it.
-const DRAIN_TRIES: u32 = 5;
-const DRAIN_PAUSE: Duration = Duration::from_millis(40);
 /// How long a large copy waits for other offers, once it has one.
 const SURVEY_TIME: Duration = Duration::from_millis(50);
 
@@ -47,32 +43,31 @@ pub struct Offer {
 
 pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerReply, CopyError> {
     let call = store.host.random();
-    let (_open, mut answer) = source.calls.open(call);
-    let waits: &[Duration] = match step {
+    let (_open, answer) = source.calls.open(call);
+    let mut wait = match step {
         CopyStep::Read { length: BULK_BYTES.., .. } | CopyStep::Trial { length: BULK_BYTES.. } => {
-            &BULK_PATIENCE
+            FIRST_BULK_WAIT
         }
-        _ => &PATIENCE,
+        _ => FIRST_WAIT,
     };
-    for (earlier_tries, &patience) in waits.iter().enumerate() {
-        if store.is_stopped() || source.link.is_broken() {
-            break;
-        }
-        let asking = async {
-            if earlier_tries > 0 {
-                drain(store, source).await;
-            }
+    let asking = async {
+        while is_reachable(store, source) {
             source.ask(store, &PeerRequest::Copy { call, step });
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            Ok(answer) = &mut answer => return Ok(answer),
-            () = asking => {}
-            () = silence(store, source, patience) => {}
+            store.host.sleep(wait).await;
+            wait = LONGEST_REPEAT_WAIT.min(2 * wait);
+            drain(store, source).await;
         }
+    };
+    tokio::select! {
+        biased;
+        Ok(answer) = answer => Ok(answer),
+        () = asking => Err(CopyError::Silent),
+        () = silence(store, source) => Err(CopyError::Silent),
     }
-    Err(CopyError::Silent)
+}
+
+fn is_reachable(store: &Store, source: &Peer) -> bool {
+    !store.is_stopped() && !source.link.is_broken()
 }
 
 /// Waits until the source's earlier answers have all come, or are lost. A connection keeps its order, so
@@ -83,20 +78,21 @@ pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerRe
 async fn drain(store: &Store, source: &Peer) {
     let call = store.host.random();
     let (_open, mut answer) = source.calls.open(call);
-    for _ in 0..DRAIN_TRIES {
+    let mut wait = FIRST_DRAIN_WAIT;
+    while is_reachable(store, source) {
         source.ask(store, &PeerRequest::Copy { call, step: CopyStep::Trial { length: 0 } });
-        if store.host.timeout(DRAIN_PAUSE, &mut answer).await.is_some() {
+        if store.host.timeout(wait, &mut answer).await.is_some() {
             return;
         }
+        wait = LONGEST_REPEAT_WAIT.min(2 * wait);
     }
-    answer.await.ok();
 }
 
-/// Waits until the source has answered no step for `patience`, or for a few times that long.
-async fn silence(store: &Store, source: &Peer, patience: Duration) {
+/// Waits until the source has answered no step for [`SILENCE`], or for a few times that long.
+async fn silence(store: &Store, source: &Peer) {
     for _ in 0..WAITS_WHILE_HEARD {
         let answers_before = source.calls.answers_from(source.id);
-        store.host.sleep(patience).await;
+        store.host.sleep(SILENCE).await;
         if source.calls.answers_from(source.id) == answers_before {
             return;
         }
