@@ -173,6 +173,13 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $value }} groups lack a copy, and none is being made" }
 
+      - alert: SlowVoters
+        # The writer moves such seats within seconds, unless it has no prompt node to move them to, or much to copy.
+        expr: sum by (part) (ledgerline_voters_delaying_commits) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Commits wait for {{ $value }} storage nodes with a slow {{ $labels.part }}" }
+
       - alert: StatementPanicked
         expr: increase(ledgerline_statement_panics_total[15m]) > 0
         labels: { severity: ticket }

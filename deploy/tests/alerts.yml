@@ -68,6 +68,15 @@ tests:
       - { <<: *firing, exp_samples: [] }
       - { <<: *firing, eval_time: 18m, exp_samples: [{ labels: '{alertname="CopyMissing"}', value: 1 }] }
 
+  - name: slow voters page only if commits go on waiting for them
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_voters_delaying_commits{instance="db-1",part="disk"}', values: "0 3 0 0 3x16" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 3m, exp_samples: [] }
+      - { <<: *firing, eval_time: 8m, exp_samples: [{ labels: '{alertname="SlowVoters"}', value: 1 }] }
+
   - name: the archive stays behind through a failover
     interval: 1m
     input_series:

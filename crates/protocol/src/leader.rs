@@ -10,6 +10,7 @@ mod repeats;
 mod sending;
 mod slow_links;
 mod status;
+mod timing;
 mod upkeep;
 mod wanted_room;
 mod witnessing;
@@ -33,6 +34,7 @@ use crate::commit::shipping::Shipping;
 use crate::fleet::assignment::Assignments;
 use crate::fleet::catch_up::Budget;
 use crate::fleet::membership::Changes;
+use crate::fleet::promptness::Promptness;
 use crate::fleet::repair::{Repair, RepairPolicy};
 use crate::fleet::roster::{Roster, Verdict};
 use crate::fleet::standby::Standbys;
@@ -122,6 +124,7 @@ pub struct Leader {
     lapse: Lapse,
     fence_check: FenceCheck,
     repair: Repair,
+    promptness: Promptness,
     standbys: Standbys,
     wanted_room: wanted_room::WantedRoom,
     /// The same for any write, even one that no standby is in the way of.
@@ -210,6 +213,7 @@ impl Leader {
             lapse: Lapse::new(now),
             fence_check: FenceCheck::default(),
             repair: Repair::new(now, policy),
+            promptness: Promptness::default(),
             standbys: Standbys::default(),
             wanted_room: Default::default(),
             lacked_room: Default::default(),
@@ -455,6 +459,7 @@ impl Leader {
                     for progress in ack.segments {
                         self.quorum.handle_progress(from, progress);
                     }
+                    self.promptness.handle_acknowledged(now, from, &self.quorum);
                 }
             }
             // The cut lies in an earlier epoch, and only once it is open has this one any batch.
@@ -483,6 +488,7 @@ impl Leader {
             }
             ReplyBody::Echoed { sent, .. } if sent <= now => {
                 self.links.entry(from).or_default().handle_echo(now, sent);
+                self.promptness.handle_echo(from, now.since(sent));
             }
             ReplyBody::Archived { call, outcome } => {
                 if let Phase::Recovering(recovery) = &mut self.phase {

@@ -204,7 +204,10 @@ pub struct StorageStatus {
     pub zone: String,
     pub address: String,
     pub state: StorageState,
+    /// Its disk syncs far more slowly than the others do.
     pub slow: bool,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub lateness: Option<Lateness>,
     pub draining: bool,
     /// Voting segments, and how many of those are filling holes.
     pub segments: u32,
@@ -233,7 +236,32 @@ pub struct StorageStatus {
     pub health: Health,
 }
 
+/// How far a node's acknowledgments lag behind the others'.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lateness {
+    /// The median time from sending it a slice to its acknowledgment, and what the others take.
+    pub takes: Duration,
+    pub usual: Duration,
+    /// The mean round trip of a message that it answers without its disk, once one has been timed.
+    pub echo: Option<Duration>,
+    /// One of its groups is in use, and has no four voters that are prompt.
+    pub delays_commits: bool,
+}
+
 impl StorageStatus {
+    pub fn delays_commits(&self) -> bool {
+        self.lateness.is_some_and(|lateness| lateness.delays_commits)
+    }
+
+    /// Whether its disk is why it is slow, and not its link or its CPU. A slice waits for up to two syncs: the
+    /// one under way, and its own. A starved process also sees its syncs as slow, but then its echoes are too.
+    pub fn is_disk_slow(&self) -> bool {
+        let Some(Lateness { takes, usual, echo, .. }) = self.lateness else { return self.slow };
+        let sync = Duration::from_micros(self.health.fsync_micros.into());
+        let excess = takes.saturating_sub(usual);
+        (self.slow || 3 * sync >= excess) && echo.is_none_or(|echo| echo < usual + excess / 5)
+    }
+
     pub fn is_out_of_room(&self) -> bool {
         self.state == StorageState::DiskFull && self.health.short_of_room
     }

@@ -27,7 +27,7 @@ pub const COLUMN_SEEDS: std::ops::Range<u64> = 370_000_000..380_000_000;
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for
 /// what it once found is run in the edition that found it.
-pub const EDITION: u32 = 6;
+pub const EDITION: u32 = 7;
 
 /// What runs above the volume on the database nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,8 +11,8 @@ use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, S
 use super::observation::{Observation, Records};
 use super::render::{count, size};
 use super::{
-    DbReport, Event, Groups, Health, KEPT_SECONDS, NodeRole, NodeView, Second, Status, Trouble,
-    diagnose, sessions,
+    DbReport, Event, Groups, Health, KEPT_SECONDS, NodeRole, NodeView, Second, SlowPart, Slowness,
+    Status, Trouble, diagnose, sessions,
 };
 use crate::config::secrets::{DATABASE, SUPERUSER};
 use crate::config::{Address, Cluster, Role};
@@ -324,6 +324,7 @@ impl NodeView {
             pid: *pid,
             release: report.as_ref().map(|it| it.release.clone()),
             trouble,
+            slowness: None,
             summary: summary.to_owned(),
             address: known.address.clone(),
             http: known.http.clone(),
@@ -413,11 +414,15 @@ impl NodeView {
             StorageState::Away { .. } => (Some(Trouble::CutOff), "not heard by the writer, "),
             _ if restarted || disk.catching_up => (Some(Trouble::CatchingUp), ""),
             _ if disk.health.short_of_room => (Some(Trouble::NearlyFull), "disk nearly full, "),
-            _ if disk.slow => (Some(Trouble::Slow), "slow, "),
+            _ if disk.slow || disk.lateness.is_some() => (Some(Trouble::Slow), "slow, "),
             _ if disk.draining => (None, "draining, "),
             _ => (None, ""),
         };
         self.trouble = trouble;
+        self.slowness = (trouble == Some(Trouble::Slow)).then(|| Slowness {
+            part: if disk.is_disk_slow() { SlowPart::Disk } else { SlowPart::LinkOrCpu },
+            delays_commits: disk.delays_commits(),
+        });
         self.summary = format!("{note}{}, ", count(disk.segments as usize, "segment"));
         if disk.standbys > 0 {
             self.summary += &format!("{}, ", count(disk.standbys as usize, "standby"));
@@ -431,6 +436,10 @@ impl NodeView {
             (0, behind) => format!("{behind} catching up"),
             (arriving, _) => format!("{arriving} arriving"),
         };
+        if let Some(lateness) = disk.lateness {
+            let [takes, usual] = [lateness.takes, lateness.usual].map(|it| it.as_secs_f64() * 1e3);
+            self.summary += &format!(", acknowledges in {takes:.1} ms (others in {usual:.1})");
+        }
     }
 }
 
@@ -450,6 +459,7 @@ mod tests {
             address: String::new(),
             state: StorageState::Up,
             slow: false,
+            lateness: None,
             draining: false,
             segments: 4,
             segments_behind: 0,
@@ -520,6 +530,30 @@ mod tests {
         assert!(trouble(disk(), 1, 2) == Some(Trouble::CatchingUp));
         let behind = StorageStatus { catching_up: true, ..disk() };
         assert!(trouble(behind, 1, 1) == Some(Trouble::CatchingUp));
+    }
+
+    #[test]
+    fn a_late_node_is_blamed_on_its_disk_only_if_its_syncs_explain_the_delay() {
+        use std::time::Duration;
+
+        use ledgerline_protocol::status::Lateness;
+
+        for (fsync_micros, echo_millis, part) in [
+            (15_000, 1, SlowPart::Disk),
+            (400, 24, SlowPart::LinkOrCpu),
+            (15_000, 12, SlowPart::LinkOrCpu),
+        ] {
+            for delays_commits in [false, true] {
+                let (takes, usual) = (Duration::from_millis(25), Duration::from_millis(1));
+                let mut late = disk();
+                let echo = Some(Duration::from_millis(echo_millis));
+                late.lateness = Some(Lateness { takes, usual, echo, delays_commits });
+                late.health.fsync_micros = fsync_micros;
+                let view = describe(late, 1, 1).1;
+                assert_eq!(view.slowness, Some(Slowness { part, delays_commits }));
+                assert!(view.summary.ends_with("acknowledges in 25.0 ms (others in 1.0)"));
+            }
+        }
     }
 
     #[test]

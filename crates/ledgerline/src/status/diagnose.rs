@@ -12,7 +12,7 @@ use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason, StorageState, 
 
 use super::observation::Records;
 use super::render::count;
-use super::{DbReport, NodeRole, NodeView, Problem, Report, Status, Trouble};
+use super::{DbReport, NodeRole, NodeView, Problem, Report, SlowPart, Slowness, Status, Trouble};
 use crate::config::Cluster;
 
 const NAMED_NODES: usize = 5;
@@ -110,11 +110,11 @@ pub(super) fn problems(
             _ => status.writable || *trouble < Trouble::Stale,
         };
         if let Some(trouble) = node.trouble.filter(is_worth_reporting) {
-            alike.entry((trouble, node.role)).or_default().push(node);
+            alike.entry((trouble, node.role, node.slowness)).or_default().push(node);
         }
     }
-    for ((trouble, role), nodes) in alike {
-        let (state, remedy) = explain(trouble, role);
+    for ((trouble, role, slowness), nodes) in alike {
+        let (state, remedy) = explain(trouble, role, slowness);
         problems.push(problem(format!("{state}: {}.", name_them(status, &nodes)), remedy));
     }
     problems
@@ -405,7 +405,24 @@ fn short_groups(status: &Status) -> Option<Problem> {
     Some(problem(format!("Short of six copies: {}.", parts.join(", ")), remedy))
 }
 
-fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
+fn explain_slowness(slowness: Option<Slowness>) -> (&'static str, &'static str) {
+    let delays = "Commits wait for it until its seats have moved to a prompt node of its zone. \
+                  See SlowVoters in the runbook.";
+    match slowness.map(|slowness| (slowness.part, slowness.delays_commits)) {
+        Some((SlowPart::Disk, true)) => ("Slow disk", delays),
+        Some((SlowPart::LinkOrCpu, true)) => ("Slow link or CPU", delays),
+        Some((SlowPart::LinkOrCpu, false)) => ("Slow link or CPU", "Commits do not wait for it."),
+        Some((SlowPart::Disk, false)) | None => {
+            ("Slow disk", "Commits do not wait for it. It is drained if its syncs stay over 20 ms.")
+        }
+    }
+}
+
+fn explain(
+    trouble: Trouble,
+    role: NodeRole,
+    slowness: Option<Slowness>,
+) -> (&'static str, &'static str) {
     let rebuilt =
         "Caught up on return, or rebuilt on other nodes of the zone after a grace period.";
     let rejoins = "A database node rejoins as a replica, with nothing to copy.";
@@ -427,9 +444,7 @@ fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
         (Trouble::CatchingUp, _) => {
             ("Catching up", "Some commits have fewer than six copies. Stop no other node yet.")
         }
-        (Trouble::Slow, _) => {
-            ("Slow disk", "Commits do not wait for it. It is drained if it stays slow.")
-        }
+        (Trouble::Slow, _) => explain_slowness(slowness),
         (Trouble::RefusingLogins, _) => {
             ("Logins fail", "The node's line says why. See LoginsFailing in the runbook.")
         }

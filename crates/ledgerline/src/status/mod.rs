@@ -313,6 +313,21 @@ pub enum Trouble {
     Recovering,
 }
 
+/// What is slow on a storage node whose trouble is [`Trouble::Slow`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Slowness {
+    pub part: SlowPart,
+    pub delays_commits: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SlowPart {
+    Disk,
+    /// The writer sees only that the time is not spent in the disk's syncs.
+    LinkOrCpu,
+}
+
 #[derive(Clone, Serialize)]
 pub struct NodeView {
     pub name: String,
@@ -322,6 +337,8 @@ pub struct NodeView {
     pub pid: Option<u32>,
     pub release: Option<String>,
     pub trouble: Option<Trouble>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slowness: Option<Slowness>,
     pub summary: String,
     pub address: Address,
     pub http: Option<String>,

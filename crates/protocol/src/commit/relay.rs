@@ -74,6 +74,21 @@ struct Tree {
     unproven_since: Option<Instant>,
 }
 
+impl Tree {
+    fn pass_duty_on(&mut self, now: Instant, roster: &Roster) {
+        let others =
+            self.nodes.iter().filter(|&&node| node != self.relay && roster.answers(now, node));
+        let candidates: Vec<NodeId> = others.take(CANDIDATES - 1).copied().collect();
+        self.turn += 1;
+        (self.waiting_since, self.unproven_since) = (None, None);
+        // With no node of the tree heard from, any is as likely to work as another.
+        let choice = if candidates.is_empty() { &self.nodes } else { &candidates };
+        let relay = choice[self.turn % choice.len()];
+        tracing::debug!(from = ?self.relay, to = ?relay, "routing around a slow relay");
+        self.relay = relay;
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Relays {
     trees: Vec<Tree>,
@@ -181,19 +196,21 @@ impl Relays {
                 now.since(since) > REACHED_WITHIN + patience && tree.nodes.iter().any(is_heard)
             });
             if is_cut_off || tree.waiting_since.is_some_and(|since| now.since(since) > patience) {
-                let others = tree
-                    .nodes
-                    .iter()
-                    .filter(|&&node| node != tree.relay && roster.answers(now, node));
-                let candidates: Vec<NodeId> = others.take(CANDIDATES - 1).copied().collect();
-                tree.turn += 1;
-                (tree.waiting_since, tree.unproven_since) = (None, None);
-                // With no node of the tree heard from, any is as likely to work as another.
-                let choice = if candidates.is_empty() { &tree.nodes } else { &candidates };
-                let relay = choice[tree.turn % choice.len()];
-                tracing::debug!(from = ?tree.relay, to = ?relay, "routing around a slow relay");
-                tree.relay = relay;
+                tree.pass_duty_on(now, roster);
             }
+        }
+    }
+
+    /// Replaces each relay that `is_lagging`. It may be too quick for [`Self::replace_slow`], and yet make
+    /// its whole lane look late.
+    pub fn replace_lagging(
+        &mut self,
+        now: Instant,
+        roster: &Roster,
+        is_lagging: impl Fn(NodeId) -> bool,
+    ) {
+        for tree in self.trees.iter_mut().filter(|tree| is_lagging(tree.relay)) {
+            tree.pass_duty_on(now, roster);
         }
     }
 

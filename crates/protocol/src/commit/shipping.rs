@@ -275,6 +275,11 @@ impl Shipping {
         self.in_flight.front().map(|oldest| &oldest.batch)
     }
 
+    /// The newest batch that has been sent and is not yet durable.
+    pub fn last_sent(&self) -> Option<&Batch> {
+        self.in_flight.iter().nth_back(self.unsent).map(|flight| &flight.batch)
+    }
+
     /// How long the oldest batch in flight has waited.
     pub fn waited(&self, now: Instant) -> Duration {
         self.in_flight.front().map_or(Duration::ZERO, |oldest| now.since(oldest.appended))

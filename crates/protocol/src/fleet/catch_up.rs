@@ -67,7 +67,10 @@ pub fn wants(
                 })
                 .map(|source| source.node)
                 .collect();
-            let slow = |node| roster.get(node).is_some_and(|contact| contact.slow_since.is_some());
+            let slow = |node| {
+                roster.is_avoided(now, node)
+                    || roster.get(node).is_some_and(|contact| contact.slow_since.is_some())
+            };
             sources.sort_by_key(|&node| {
                 (roster.is_suspect(now, node), slow(node), scramble(node, behind.id.0.into()))
             });

@@ -7,6 +7,8 @@ pub mod membership;
 pub mod outlook;
 pub mod placement;
 pub mod progress;
+pub mod promptness;
+pub mod relief;
 pub mod repair;
 pub mod roster;
 pub mod standby;

@@ -83,6 +83,7 @@ mod tests {
             address: String::new(),
             state: StorageState::Up,
             slow: false,
+            lateness: None,
             draining: false,
             segments,
             segments_behind: 0,

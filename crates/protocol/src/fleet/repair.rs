@@ -56,6 +56,7 @@ impl Default for RepairPolicy {
 #[derive(Clone, Debug)]
 pub struct Repair {
     policy: RepairPolicy,
+    began: Instant,
     last_arrival: Instant,
     /// Since when some node has been in every group, although its zone has others enough.
     tied_since: Option<Instant>,
@@ -63,11 +64,17 @@ pub struct Repair {
 
 impl Repair {
     pub fn new(now: Instant, policy: RepairPolicy) -> Self {
-        Self { policy, last_arrival: now, tied_since: None }
+        Self { policy, began: now, last_arrival: now, tied_since: None }
     }
 
     pub fn policy(&self) -> RepairPolicy {
         self.policy
+    }
+
+    /// Whether this leader is old enough to replace a voter that answers. A predecessor that is out of
+    /// touch counts on none being replaced sooner (R9).
+    pub fn has_outlasted_grace(&self, now: Instant) -> bool {
+        now.since(self.began) > URGENT_GRACE
     }
 
     pub fn have_arrivals_settled(&self, now: Instant) -> bool {
@@ -133,16 +140,32 @@ impl Repair {
         roster: &Roster,
         tails: &Tails,
     ) -> bool {
+        let is_tied = self.is_tied(now, layout, roster);
+        self.tied_since = is_tied.then(|| self.tied_since.unwrap_or(now));
+        self.tied_since.is_some_and(|since| now.since(since) > self.policy.tie_grace)
+            && has_few_empty_groups(layout, tails)
+    }
+
+    /// The same, for a tie that is of our own making and so is given no grace.
+    pub fn needs_empty_groups_at_once(
+        &self,
+        now: Instant,
+        layout: &Layout,
+        roster: &Roster,
+        tails: &Tails,
+    ) -> bool {
+        self.is_tied(now, layout, roster) && has_few_empty_groups(layout, tails)
+    }
+
+    /// Whether some node is in every group, although its zone has others enough.
+    fn is_tied(&self, now: Instant, layout: &Layout, roster: &Roster) -> bool {
         let has_spare = |tied: &NodeId| {
             let usable = layout.nodes.iter().filter(|&(&id, node)| {
                 node.zone == layout.nodes[tied].zone && self.is_usable(now, roster, id)
             });
             BTreeSet::from_iter(usable.map(|(_, node)| &node.name)).len() >= UNTYING_GROUPS
         };
-        let is_tied = layout.in_every_group().iter().any(has_spare);
-        self.tied_since = is_tied.then(|| self.tied_since.unwrap_or(now));
-        self.tied_since.is_some_and(|since| now.since(since) > self.policy.tie_grace)
-            && layout.groups.len() - layout.groups_in_use(tails) < UNTYING_GROUPS
+        layout.in_every_group().iter().any(has_spare)
     }
 
     /// Adds learners to `next` where they are needed, and withdraws those that no longer are.
@@ -227,6 +250,7 @@ impl Repair {
                     };
                     let needless = !is_crowded_out
                         && usable(voter.node)
+                        && !roster.is_avoided(now, voter.node)
                         && placer.load(new.node) >= placer.load(voter.node) + 2;
                     if lost || needless {
                         placer.shift(Some(new.node), voter.node);
@@ -257,7 +281,9 @@ impl Repair {
                     .find_map(|at| Some((at?, members[at?].standby?)));
                 let evens_out = |it| may_go && placer.load(voter.node) >= placer.load(it) + 2;
                 let fits = |it| {
-                    room.fits_seat(it, id) || evens_out(it) && room.is_roomier(it, voter.node, id)
+                    let has_room = room.fits_seat(it, id)
+                        || evens_out(it) && room.is_roomier(it, voter.node, id);
+                    has_room && (is_crowded_out || !roster.is_avoided(now, it))
                 };
                 // A standby has nothing to copy, but only the emptiest node evens out the load.
                 let successor = (standby.map(|(_, it)| it.node))
@@ -265,6 +291,10 @@ impl Repair {
                         usable(node) && (must_go || is_crowded_out && !room.is_crowded(node))
                     })
                     .or_else(|| placer.successor_that(next, members, index, fits))
+                    .or_else(|| {
+                        let has_room = |it| must_go && room.fits_seat(it, id);
+                        placer.successor_that(next, members, index, has_room)
+                    })
                     // A tie may end on a node that is only not nearly full, and a lost seat go to any.
                     .or_else(|| {
                         let will_do = |it| must_go || ends_tie && roster.has_room_to_spare(it);
@@ -296,4 +326,8 @@ impl Repair {
             }
         }
     }
+}
+
+fn has_few_empty_groups(layout: &Layout, tails: &Tails) -> bool {
+    layout.groups.len() - layout.groups_in_use(tails) < UNTYING_GROUPS
 }

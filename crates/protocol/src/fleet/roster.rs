@@ -45,6 +45,8 @@ pub struct Contact {
     pub assignment: Option<AssignmentId>,
     pub health: Health,
     pub slow_since: Option<Instant>,
+    /// It has been late to acknowledge, so until then it gets only the seats that no other node can take.
+    avoided_until: Instant,
     pub full_since: Option<Instant>,
     progress: CatchUpProgress,
     pub draining: bool,
@@ -243,6 +245,22 @@ impl Roster {
             contact.slow_since =
                 (contact.health.fsync_micros > limit).then(|| contact.slow_since.unwrap_or(now));
         }
+    }
+
+    pub fn avoid_until(&mut self, node: NodeId, until: Instant) {
+        if let Some(contact) = self.contacts.get_mut(&node) {
+            contact.avoided_until = contact.avoided_until.max(until);
+        }
+    }
+
+    pub fn stop_avoiding(&mut self, node: NodeId) {
+        if let Some(contact) = self.contacts.get_mut(&node) {
+            contact.avoided_until = Instant::default();
+        }
+    }
+
+    pub fn is_avoided(&self, now: Instant, node: NodeId) -> bool {
+        self.get(node).is_some_and(|contact| now < contact.avoided_until)
     }
 
     pub fn resume_after_pause(&mut self, now: Instant) {

@@ -76,6 +76,7 @@ impl Leader {
             self.recipients.handle_sent(now, &parcels);
             let frames = self.appends(now, parcels, false);
             self.send_slices(now, frames);
+            self.time_last_batch(now);
         }
     }
 

@@ -59,7 +59,7 @@ impl Leader {
         self.waited(now).max(if is_late { LATE_FOR } else { Duration::ZERO })
     }
 
-    fn is_lease_late(&self, now: Instant) -> bool {
+    pub(super) fn is_lease_late(&self, now: Instant) -> bool {
         self.working_until <= now + LONGEST_ROUND_TRIP
     }
 

@@ -18,7 +18,7 @@ use crate::trust::votes::Shortfall;
 
 /// A commit that has waited this long is worth explaining.
 const STALL: Duration = Duration::from_millis(500);
-/// A disk that is slow for less than this has had a hiccup, which is not worth reporting.
+/// A node that is slow for less than this has had a hiccup, which is not worth reporting.
 const SLOW_FOR: Duration = Duration::from_secs(2);
 /// Only a drop may use the last of a disk's usable bytes: this fraction of its journal.
 const DROP_SHARE: u64 = 4;
@@ -183,6 +183,12 @@ impl Leader {
             address: node.address.clone(),
             state,
             slow: contact.slow_since.is_some_and(|since| now.since(since) > SLOW_FOR),
+            // A whole zone that is late may be far away, which is no fault until commits wait for it.
+            lateness: self.promptness.lateness(id).filter(|lateness| {
+                lateness.delays_commits
+                    || self.promptness.late_for(now, id) > SLOW_FOR
+                        && self.promptness.has_prompt_neighbour(&self.state.layout, id)
+            }),
             draining: self.repair.is_leaving(now, &self.roster, id),
             segments: 0,
             segments_behind: 0,

@@ -9,6 +9,7 @@ use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Leader, Phase, is_due};
 use crate::commit::relay::Relays;
+use crate::fleet::relief::Relief;
 use crate::fleet::roster::Condition;
 use crate::fleet::standby::room::{Evictions, SpareRoom};
 use crate::fleet::{catch_up, placement};
@@ -113,6 +114,7 @@ impl Leader {
 
     fn review(&mut self, now: Instant) {
         self.roster.judge_speeds(now, |node| self.recipients.is_busy(now, node));
+        self.judge_promptness(now);
         if let Phase::Open(shipping) = &mut self.phase {
             shipping.set_smallest_journal(self.roster.smallest_journal());
         }
@@ -212,9 +214,13 @@ impl Leader {
         if !may_change_voters {
             self.changes.abandon(&mut self.quorum);
         }
+        let mut has_relieved = false;
         // R7: no segment is replaced before there is a cut for its successor to reach.
         if let Some(target) = self.phase.target() {
-            let pressing = !self.is_open() || self.waited(now) > REVIEW || !self.changes.is_empty();
+            let pressing = !self.is_open()
+                || self.waited(now) > REVIEW
+                || !self.changes.is_empty()
+                || self.promptness.are_commits_delayed();
             let recent = self.recent.front().unwrap_or(target);
             if may_change_voters && (pressing || now >= self.due.promotion) {
                 // Any disk has all of an empty group, so a fleet that has started on the wrong folders
@@ -248,6 +254,10 @@ impl Leader {
             let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };
             let (lacked, mut evictions) = (self.lacked_room.bytes(now), Evictions::new());
             let mut room = SpareRoom::new(now, &next, facts, recent, lacked, &mut evictions);
+            let (roster, promptness) = (&self.roster, &self.promptness);
+            let relief = Relief { now, roster, promptness, repair: &self.repair };
+            has_relieved = relief.keep_unseated(layout, &mut next);
+            relief.plan(&mut next, &self.changes, &mut room);
             self.repair.plan(now, &mut next, &self.roster, &self.changes, target, &mut room);
             self.standbys.wanted_room = self.wanted_room.bytes(now);
             self.standbys.plan(now, &mut next, facts, &self.repair, &self.changes, recent);
@@ -265,10 +275,25 @@ impl Leader {
         {
             tracing::info!(groups = next.groups.len(), "the volume gains groups");
         }
+        if has_relieved {
+            self.untie(now, &mut next, &usurpers);
+        }
         if next != self.state.layout {
             next.version += 1;
         }
         next
+    }
+
+    /// Taking a late node's seats can leave its neighbours in every group, and the loss of one of those would
+    /// need an operator while a zone is out (R13). So the empty groups that prevent it go in the same record.
+    fn untie(&self, now: Instant, next: &mut Layout, usurpers: &BTreeSet<NodeId>) {
+        let Phase::Open(shipping) = &self.phase else { return };
+        let homes = self.homes_for_new_groups(now, next, usurpers);
+        while self.repair.needs_empty_groups_at_once(now, next, &self.roster, shipping.durable())
+            && placement::add_stripes(next, 1, |node| homes.contains(&node))
+        {
+            tracing::info!(groups = next.groups.len(), "the volume gains groups");
+        }
     }
 
     /// The usable nodes, less those with little room in a zone that has enough others. Room is judged by the

@@ -10,6 +10,7 @@ mod network;
 mod operator;
 mod past;
 mod process;
+mod slow_voters;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -103,6 +104,10 @@ const FAULTS_OF_THE_PAST: &[(&str, Fault)] = &faults![
 ];
 const PAST_CHANCE: f64 = 0.25;
 
+/// It matters only beside other faults, so some seeds give it a lane of its own.
+const SLOW_VOTERS: &[(&str, Fault)] = &faults![slow_voters::slow_a_voter_in_each_zone];
+const SLOW_VOTERS_CHANCE: f64 = 0.25;
+
 /// The faults that came after the first edition, each with the edition that brought it.
 const LATER_FAULTS: &[(&str, u32)] = &[
     ("restart_store_and_claimant", 2),
@@ -175,7 +180,11 @@ impl Chaos {
             faults.truncate(*rng.pick(&[2, 3, 5, 8, faults.len()]));
             1 + rng.below(4)
         };
-        join_all((0..lanes).map(|_| self.lane(&faults, rng.fork(), end))).await;
+        let mut lanes = Vec::from_iter((0..lanes).map(|_| self.lane(&faults, rng.fork(), end)));
+        if self.world.plan.edition >= 7 && rng.chance(SLOW_VOTERS_CHANCE) {
+            lanes.push(self.lane(SLOW_VOTERS, rng.fork(), end));
+        }
+        join_all(lanes).await;
         self.over.set(true);
     }
 

@@ -86,7 +86,10 @@ impl FleetEvents {
             StorageState::DiskLost => "disk lost",
             _ if node.health.short_of_room => "nearly out of disk space",
             _ if node.draining => "being drained",
-            _ if node.slow => "slow to fsync",
+            _ if node.is_disk_slow() && node.delays_commits() => "slow to fsync, delaying commits",
+            _ if node.delays_commits() => "slow to answer, delaying commits",
+            _ if node.is_disk_slow() => "slow to fsync",
+            _ if node.lateness.is_some() => "slow to answer",
             _ => WELL,
         };
         let mut changes: BTreeMap<&str, Vec<&str>> = BTreeMap::new();

@@ -22,6 +22,8 @@ pub struct Gauges {
     standbys: Gauge,
     standbys_behind: Gauge,
     blocked_groups: Gauge,
+    delaying_disks: Gauge,
+    delaying_links: Gauge,
     replica_lag: Gauge,
     snapshot_age: Gauge,
     snapshot_log: Gauge,
@@ -35,6 +37,10 @@ pub struct Gauges {
 
 impl Gauges {
     pub fn new(metrics: &Metrics) -> Self {
+        let delaying = |part| {
+            let help = "Slow storage nodes that commits wait for, by the part that is slow";
+            metrics.gauge_with("voters_delaying_commits", help, &[("part", part)])
+        };
         let groups = |copies: usize| {
             metrics.gauge_with(
                 "groups",
@@ -62,6 +68,8 @@ impl Gauges {
             standbys_behind: metrics.gauge("standbys_behind", "Standbys that have yet to catch up"),
             blocked_groups: metrics
                 .gauge("blocked_groups", "Groups that a commit or recovery is waiting for"),
+            delaying_disks: delaying("disk"),
+            delaying_links: delaying("link_or_cpu"),
             replica_lag: metrics
                 .gauge("replica_lag_milliseconds", "The lag of the replica furthest behind"),
             snapshot_age: metrics
@@ -106,6 +114,10 @@ impl Gauges {
         self.blocked_groups
             .set(fleet.blockage.as_ref().map_or(0, |blockage| blockage.groups.len() as i64));
         self.learners.set(fleet.storage.iter().map(|node| i64::from(node.learners)).sum());
+        let delaying = fleet.storage.iter().filter(|node| node.delays_commits());
+        let (disks, links): (Vec<_>, Vec<_>) = delaying.partition(|node| node.is_disk_slow());
+        self.delaying_disks.set(disks.len() as i64);
+        self.delaying_links.set(links.len() as i64);
         let standbys = fleet.standbys();
         self.standbys.set(standbys.total.into());
         self.standbys_behind.set((standbys.total - standbys.ready).into());
@@ -135,6 +147,8 @@ impl Gauges {
             &self.standbys,
             &self.standbys_behind,
             &self.blocked_groups,
+            &self.delaying_disks,
+            &self.delaying_links,
             &self.replica_lag,
             &self.loss_reports,
         ];
