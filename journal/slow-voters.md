@@ -13,6 +13,7 @@ With a zone out and 800 of 800 standbys ready, one disk that added 100 ms took t
 | Time heartbeats | Not built. They need no sync. |
 | **Time one slice for each node, at most every 20 ms** | It covers all three causes, and its cost does not grow with the rate of commits: one look-up for each acknowledgment. |
 | A standby as soon as a group has two slow voters | Not built. It would hide the copy's time from a third, at the price of copies that are mostly never used. `standbys = always` does that for those who want it. |
+| Lend the absent zone's seats (3+3) | [Built, and not shipped](lending-seats.md). |
 
 ## What is usual
 A detector is a new way to fail, so each term of the comparison answers one false alarm.
@@ -27,6 +28,9 @@ Seats also move only if some node of that zone is prompt, since a zone may be fa
 So nothing moves when more than half of the busy nodes are slow, or five voters of one group. A link that loses a few packets delays under three quarters of the samples, and is not caught either.
 
 **A wrong guess.** I took a node's own fsync time to tell its disk from its CPU. But a starved process measures its syncs as slow too: one that was paused for 30 ms at a time reported 15.6 ms. Late nodes are now sent echoes, which need no disk.
+
+**A second one.** A node that had delayed commits was kept from new seats only until it was timed as prompt. On real processes, on a machine with a load of over 200, load slowed the other nodes until three disks of 100 ms looked usual.
+Evening out the load then gave them their seats back, and 95 were moved a second time. Such a node now gets no seat for that reason until five minutes after it was last late.
 
 ## Why quick seats are safe now
 [They once lost](standbys.md#why-the-short-wait-lost) for three reasons.

@@ -47,7 +47,7 @@ The node's [ledger](room-ledger.md) also refuses a standby's copy that would tak
 - **The grace is also a timer of R9.** A leader that is out of touch doubts restarts from the soonest time at which a successor replaces a voter. So on three copies, a pause of the writer of 0.3 s made the next restart wait for `vouch`.
 - **A suspicion ignored room.** After 150 ms, a delay that any crowded machine has, a copy began at full speed on a node that might not hold it. Every standby now needs spare room.
 
-Quick seats could still be safe where they leave no node in every group, and the leader is older than the grace. That was not built, and would not help when the writer dies too.
+Quick seats could still be safe where they leave no node in every group, and the leader is older than the grace. That was later built [for slow voters](slow-voters.md), but not for silent ones, and would not help when the writer dies too.
 
 ## The forecast
 A node with 16 MB of layers asks a peer for zeros, twice as many each time, until that takes 25 ms or reaches 8 MB. It does so only while all of that group answer, and soon only hourly.

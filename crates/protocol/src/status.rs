@@ -253,13 +253,13 @@ impl StorageStatus {
         self.lateness.is_some_and(|lateness| lateness.delays_commits)
     }
 
-    /// Whether its disk is why it is slow, and not its link or its CPU. A slice waits for up to two syncs: the
-    /// one under way, and its own. A starved process also sees its syncs as slow, but then its echoes are too.
+    /// Whether its disk is why it is slow, and not its link or its CPU. A slice waits for up to two syncs, and
+    /// their mean takes a while to rise. A starved process also sees its syncs as slow, but then its echoes are too.
     pub fn is_disk_slow(&self) -> bool {
         let Some(Lateness { takes, usual, echo, .. }) = self.lateness else { return self.slow };
         let sync = Duration::from_micros(self.health.fsync_micros.into());
         let excess = takes.saturating_sub(usual);
-        (self.slow || 3 * sync >= excess) && echo.is_none_or(|echo| echo < usual + excess / 5)
+        (self.slow || 8 * sync >= excess) && echo.is_none_or(|echo| echo < usual + excess / 5)
     }
 
     pub fn is_out_of_room(&self) -> bool {

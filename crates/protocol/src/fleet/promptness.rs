@@ -58,7 +58,7 @@ struct Timings {
     samples: VecDeque<Sample>,
     /// The time that the node was held to at the last review.
     usual: Duration,
-    /// The round trips of the last echoes since the node became late.
+    /// The round trips of the last echoes since the node began to lag.
     echoes: VecDeque<Duration>,
 }
 
@@ -146,8 +146,7 @@ impl Promptness {
 
     /// Takes the round trip of an echo, which a node answers without its disk.
     pub fn handle_echo(&mut self, node: NodeId, round_trip: Duration) {
-        if let Some(timings) = self.timings.get_mut(&node).filter(|_| self.late.contains_key(&node))
-        {
+        if let Some(timings) = self.timings.get_mut(&node) {
             timings.echoes.truncate(KEPT_ECHOES - 1);
             timings.echoes.push_front(round_trip);
         }
@@ -176,6 +175,8 @@ impl Promptness {
             let limit = (usual * LATE_FACTOR).max(usual + LEAST_EXCESS);
             if speed.lately_over > limit {
                 self.lagging.insert(node);
+            } else if speed.median <= limit {
+                timings.echoes.clear();
             }
             if speed.mostly_over > limit {
                 let echo = timings.mean_echo();
@@ -183,7 +184,6 @@ impl Promptness {
                 self.late.insert(node, lateness);
                 self.late_since.entry(node).or_insert(now);
             } else if speed.median <= limit && speed.mostly_over > Duration::ZERO {
-                timings.echoes.clear();
                 self.prompt.insert(node);
                 let zone = &layout.nodes[&node].zone;
                 if !self.prompt_zones.contains(zone) {
@@ -286,8 +286,10 @@ impl Promptness {
         self.late.get(&node).copied()
     }
 
-    pub fn late_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.late.keys().copied()
+    /// The nodes that are late, and then those that may soon be.
+    pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
+        let lagging = self.lagging.iter().filter(|node| !self.late.contains_key(node));
+        self.late.keys().chain(lagging).copied()
     }
 
     pub fn late_for(&self, now: Instant, node: NodeId) -> Duration {

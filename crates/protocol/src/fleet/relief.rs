@@ -37,7 +37,7 @@ impl Relief<'_> {
         let usurpers = roster.usurpers(now, next);
         let is_target = |node| {
             repair.is_usable(now, roster, node)
-                && !roster.is_avoided(now, node)
+                && (!roster.is_avoided(now, node) || promptness.is_prompt(node))
                 && !roster.is_suspect(now, node)
                 && !usurpers.contains(&node)
         };

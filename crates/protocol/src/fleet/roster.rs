@@ -253,12 +253,6 @@ impl Roster {
         }
     }
 
-    pub fn stop_avoiding(&mut self, node: NodeId) {
-        if let Some(contact) = self.contacts.get_mut(&node) {
-            contact.avoided_until = Instant::default();
-        }
-    }
-
     pub fn is_avoided(&self, now: Instant, node: NodeId) -> bool {
         self.get(node).is_some_and(|contact| now < contact.avoided_until)
     }

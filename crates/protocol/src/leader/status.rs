@@ -184,8 +184,8 @@ impl Leader {
             state,
             slow: contact.slow_since.is_some_and(|since| now.since(since) > SLOW_FOR),
             // A whole zone that is late may be far away, which is no fault until commits wait for it.
-            lateness: self.promptness.lateness(id).filter(|lateness| {
-                lateness.delays_commits
+            lateness: self.promptness.lateness(id).filter(|_| {
+                self.has_delayed_commits(now, id)
                     || self.promptness.late_for(now, id) > SLOW_FOR
                         && self.promptness.has_prompt_neighbour(&self.state.layout, id)
             }),

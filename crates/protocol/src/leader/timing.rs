@@ -5,13 +5,14 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 
 use super::{Leader, Phase};
+use crate::NodeId;
 use crate::fleet::roster::Condition;
 use crate::layout::Member;
 
-/// A node that has lost all its busy seats is no longer timed. Were it given seats again at once, to even out
-/// the load, commits would soon wait for it again.
+/// A slow node looks prompt whenever load slows the others too, and is not timed once it has no busy seat. Were it
+/// then given its seats back, to even out the load, commits would soon wait for it again.
 const AVOIDED_AFTER_DELAYING: Duration = Duration::from_secs(300);
-const AVOIDED_AFTER_LATENESS: Duration = Duration::from_secs(1);
+const AVOIDED_WHILE_SLOW: Duration = Duration::from_secs(1);
 /// Bounds the messages that a review adds, however many nodes of a large fleet are late.
 const MOST_ECHOES: usize = 24;
 
@@ -36,19 +37,24 @@ impl Leader {
         }
     }
 
+    /// Whether commits have waited for the node, and it has not been prompt for long since.
+    pub(super) fn has_delayed_commits(&self, now: Instant, node: NodeId) -> bool {
+        self.roster.is_avoided(now + AVOIDED_WHILE_SLOW, node)
+    }
+
     pub(super) fn judge_promptness(&mut self, now: Instant) {
         let Phase::Open(shipping) = &self.phase else { return };
         let layout = &self.state.layout;
         let is_up = |node| self.roster.condition(now, node) == Condition::Up;
         self.promptness.judge(now, layout, shipping.durable(), is_up);
         for &node in layout.nodes.keys() {
-            match self.promptness.lateness(node) {
-                Some(lateness) if lateness.delays_commits => {
-                    self.roster.avoid_until(node, now + AVOIDED_AFTER_DELAYING);
-                }
-                Some(_) => self.roster.avoid_until(node, now + AVOIDED_AFTER_LATENESS),
-                None if self.promptness.is_prompt(node) => self.roster.stop_avoiding(node),
-                None => {}
+            let lateness = self.promptness.lateness(node);
+            let has_delayed = self.has_delayed_commits(now, node);
+            let syncs_slowly = self.roster.get(node).is_some_and(|it| it.slow_since.is_some());
+            if lateness.is_some_and(|lateness| lateness.delays_commits || has_delayed) {
+                self.roster.avoid_until(node, now + AVOIDED_AFTER_DELAYING);
+            } else if lateness.is_some() || syncs_slowly {
+                self.roster.avoid_until(node, now + AVOIDED_WHILE_SLOW);
             }
         }
         if self.relays_batches()
@@ -62,7 +68,7 @@ impl Leader {
         }
         // An echo tells a slow disk from a slow link or CPU. While leases are late, `slow_links` sends them.
         if !self.is_lease_late(now) {
-            self.send_frames(self.echoes(now, self.promptness.late_nodes().take(MOST_ECHOES)));
+            self.send_frames(self.echoes(now, self.promptness.suspects().take(MOST_ECHOES)));
         }
     }
 }

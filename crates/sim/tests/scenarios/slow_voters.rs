@@ -121,6 +121,23 @@ fn a_standby_takes_a_slow_voters_seat_within_a_second_while_a_zone_is_out() {
 }
 
 #[test]
+fn a_moment_of_load_on_every_node_gives_no_seat_back_to_the_slow_ones() {
+    play_times(2, fleet(3, 24), async |stage| {
+        let traffic = Traffic::over_all_groups(stage);
+        traffic.run(stage, SECOND).await;
+        let slow = Vec::from_iter(stage.voters(0).into_iter().step_by(2));
+        slow.iter().for_each(|node| slow_down(stage, node, Part::Link, 15 * MILLISECOND));
+        time_to_relief(stage).await;
+        let (before, nodes) = (members(stage), stage.of_kind(Kind::Storage));
+        nodes.iter().for_each(|node| slow_down(stage, node, Part::Disk, 30 * MILLISECOND));
+        traffic.run(stage, 3 * SECOND).await;
+        nodes.iter().for_each(|node| slow_down(stage, node, Part::Disk, MILLISECOND));
+        traffic.run(stage, 3 * SECOND).await;
+        assert!(members(stage) == before);
+    });
+}
+
+#[test]
 fn seating_standbys_never_leaves_a_node_whose_loss_would_need_an_operator() {
     play_times(3, fleet(3, 3), async |stage| {
         lose_a_zone_and_await_standbys(stage).await;

@@ -184,12 +184,16 @@ fn a_writer_that_pauses_does_not_take_its_own_silence_for_the_voters() {
         let (before, writer) = (voters(stage), stage.writer().unwrap());
         stage.power_off(&stage.storage_in(0));
         let slow = 30 * MILLISECOND..31 * MILLISECOND;
-        stage.named("b1").drive().change_conditions(|disk| disk.sync_latency = slow);
+        let node = stage.named("b1");
         for _ in 0..5 {
+            // The node is the last to be heard after each pause. Were it slow for good, it would rightly lose its seats.
+            node.drive().change_conditions(|disk| disk.sync_latency = slow.clone());
             stage.append(0..3);
             writer.pause();
             stage.wait(450 * MILLISECOND).await;
             writer.resume();
+            stage.longest_commit(200 * MILLISECOND).await;
+            node.drive().change_conditions(|disk| *disk = Default::default());
             stage.longest_commit(SECOND).await;
         }
         assert_eq!(voters(stage), before);
