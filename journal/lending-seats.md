@@ -24,10 +24,13 @@ In the simulator, with 12 small groups, a batch every 10 ms and zone a out. Each
 | p99 in the next 5 s | 3.0 ms | 3.0 ms |
 | p99 on 18 nodes whose disks each stall for 100 ms, 1% of the time | 93 ms | 3.0 ms |
 | Commits stop when one more node dies | 2.11 s | 3 ms |
+| Commits stop when zone a resumes from a pause and zone b fails at once | 313 to 463 ms | 463 ms |
+| The same 150 ms later; 1.5 s later | 3 ms; 3 ms | 63 ms; 3 ms |
+| The same three, if the writer is killed too | 66 to 116 ms | 66 to 216 ms |
 
 ## Is it as safe?
 As far as it was checked, yes. A model of one group and two batches, with the shipped `Quorum` and `Changes`, has 253,084 states. In each, every commit is on four recorded voters and outlives any zone and any node.
-Counting any four fails at 3+2+1, as had been argued. With no group left at 2+2+2, the witnesses cannot be found once a second zone fails. The model has no rival leaders or old disks.
+Counting any four fails at 3+2+1, as had been argued. With no group left at 2+2+2, the witnesses cannot be found once a second zone fails. The model has no rival leaders or old disks, and no planted bug was run in the simulator.
 No seed below broke a rule of safety.
 
 ## Why it lost

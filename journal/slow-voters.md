@@ -53,3 +53,13 @@ In the simulator, with nine nodes, 12 small groups and a batch every 10 ms. The 
 | CPU, 100 ms | 0.90, 0.90 | Not run |
 
 The layout did not change in ten simulated minutes of disks that were all slow with a zone out, of a writer short of CPU and bandwidth, or of one hot group.
+
+Real processes ran on one machine of 32 cores with a load of 110 to 260, so their latencies say little. There were nine storage nodes, 400 groups, 1,000 payments a second, and disks that add 100 ms.
+
+| Run | The writer's log | Payments |
+|---|---|---|
+| A zone out, 800 standbys ready, one slow disk | 267 seats moved in 0.2 s from the verdict, and none later | One second had a p99 of 207 ms, and the median second 29 ms, against 31 before. 19 of 141 seconds were over 100 ms, in bursts during which no voter was judged to delay commits. |
+| Three slow disks, load 116 | 127 segments were copied and seated in 1.2 s | Two seconds had a p99 over 200 ms, and the next 15 had 21 to 51. It then rose to 4 s, with no verdict and no repair. |
+| Three slow disks, load 258 | 108 segments were moved | The p99 was 149 ms before the fault, and seconds after it. |
+
+I take the later bursts for the machine's, but no run on a quiet one has shown that.
