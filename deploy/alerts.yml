@@ -46,6 +46,15 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} does not let clients in" }
 
+      - alert: NodeSick
+        # A sick writer hands over within seconds, and may then look well, so a short episode counts.
+        expr: >
+          label_replace(max_over_time(ledgerline_sick_starved[1m]), "sign", "starved of CPU", "", "") == 1
+          or label_replace(max_over_time(ledgerline_sick_narrow_link[1m]), "sign", "on a narrow link", "", "") == 1
+          or label_replace(max_over_time(ledgerline_sick_lossy_link[1m]), "sign", "on a lossy link", "", "") == 1
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is {{ $labels.sign }}, and another database node is not" }
+
       - alert: ZoneLost
         # Only a writer counts copies, and the alert must not clear because the writer is lost too.
         expr: sum(ledgerline_groups{copies=~"[0-4]"}) > 0 or count(max by (zone) (up{job="ledgerline"}) == 0)

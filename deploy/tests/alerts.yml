@@ -251,3 +251,15 @@ tests:
       - { expr: 'count(ALERTS{severity="page"})', eval_time: 2m, exp_samples: [{ labels: '{}', value: 1 }] }
       - { <<: *firing, eval_time: 3m, exp_samples: [] }
       - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="CertificateRefused"}', value: 1 }] }
+
+  - name: a sick node is named with its sign
+    interval: 5s
+    input_series:
+      - { series: 'ledgerline_writable{instance="db-2"}', values: "1x30" }
+      - { series: 'ledgerline_sick_starved{instance="db-1"}', values: "0x30" }
+      - { series: 'ledgerline_sick_narrow_link{instance="db-1"}', values: "0 0 1 0x27" }
+    promql_expr_test:
+      - expr: count by (alertname, instance, sign) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples: [{ labels: '{alertname="NodeSick", instance="db-1", sign="on a narrow link"}', value: 1 }]
+      - { <<: *firing, eval_time: 2m, exp_samples: [] }

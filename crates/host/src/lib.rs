@@ -25,7 +25,7 @@ pub use bad_frames::BadFrames;
 pub use disk::{Birth, Disk, File, FileTimes, KernelCache, Memo, RandomReader};
 pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
-pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
+pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route, Transfer};
 pub use objects::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 pub use stages::{STAGE_SAMPLE, Stage};
 pub use temporary::write_temporary;
@@ -47,6 +47,13 @@ pub trait Runtime: Send + Sync {
     fn random(&self) -> u64;
     /// Returns how many threads can usefully run at once.
     fn cores(&self) -> usize;
+    /// Returns the process's times so far. Only the differences between two readings mean anything.
+    fn processor_times(&self) -> ProcessorTimes {
+        ProcessorTimes::default()
+    }
+    /// Keeps so many new threads computing for a while, to learn from [`Self::processor_times`] how
+    /// much the machine would give.
+    fn keep_busy(&self, _threads: usize, _duration: Duration) {}
     /// Ends the process, as after a failed fsync (R1). The caller must do nothing more: in the
     /// simulator this returns, and the node's tasks are never polled again.
     fn halt(&self, reason: &str);
@@ -54,6 +61,15 @@ pub trait Runtime: Send + Sync {
     fn halt_for_good(&self, reason: &str) {
         self.halt(reason);
     }
+}
+
+/// What a process has had of its machine's processors, and what it has been denied.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProcessorTimes {
+    /// The time for which its threads have run, summed over all of them.
+    pub used: Duration,
+    /// The time for which one thread that needs almost no processor has been kept waiting for one.
+    pub waited: Duration,
 }
 
 /// The exit status of a node that must not be restarted, as `deploy/` tells systemd. A copy that

@@ -54,6 +54,24 @@ pub trait Route: Send + Sync {
     fn is_outdated(&self) -> bool {
         false
     }
+    /// What the connection has carried since this last returned something. It is `None` until the peer's
+    /// machine has acknowledged more.
+    fn take_transfer(&self) -> Option<Transfer> {
+        None
+    }
+}
+
+/// A connection's traffic over some time, as TCP saw it. Neither end's process can make it look worse
+/// by being busy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Transfer {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub sent_packets: u64,
+    /// Those of the sent packets that were retransmissions.
+    pub resent_packets: u64,
+    /// How much longer a round trip now takes than it does on an empty link.
+    pub queueing: Duration,
 }
 
 pub trait Network: Send + Sync {

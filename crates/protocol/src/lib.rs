@@ -18,6 +18,7 @@ pub mod metadata;
 pub mod origin;
 pub mod reads;
 pub mod recovery;
+pub mod sickness;
 pub mod status;
 pub mod trust;
 

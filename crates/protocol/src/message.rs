@@ -33,6 +33,12 @@ pub struct Request {
     pub body: RequestBody,
 }
 
+impl RequestBody {
+    pub fn inquire(id: u64) -> Self {
+        Self::Inquire { id, padding: Bytes::new() }
+    }
+}
+
 impl Message for Request {
     fn encoding(&self) -> Encoding {
         match self.body {
@@ -70,6 +76,9 @@ pub enum RequestBody {
     /// Do you still hear the epoch's leader?
     Inquire {
         id: u64,
+        /// This is ignored. A replica sends it to try its link ([`crate::sickness::Trial`]).
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        padding: Bytes,
     },
     Describe,
 

@@ -12,6 +12,7 @@ use crate::archiving::veto::ArchiveEnd;
 use crate::layout::Segment;
 use crate::message::Health;
 use crate::recovery::cut::Tear;
+use crate::sickness::{Sickness, Vitals};
 use crate::trust::rollback::OldMetadata;
 use crate::{BootNumber, Layout, NodeId};
 
@@ -61,6 +62,12 @@ pub struct NodeStatus {
     /// The oldest snapshot of any database node, if this node is the writer.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub oldest_snapshot: Option<OldestSnapshot>,
+    /// What the node has measured of its own machine.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub vitals: Option<Vitals>,
+    /// Set while another database node's machine is clearly better.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub sickness: Option<Sickness>,
 }
 
 impl NodeStatus {
@@ -104,6 +111,9 @@ pub struct ReplicaStatus {
     /// See [`crate::reads::feed::Probe::is_cold`].
     #[serde(default)]
     pub is_cold: bool,
+    /// See [`crate::reads::feed::Probe::is_sick`].
+    #[serde(default)]
+    pub is_sick: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -259,6 +269,9 @@ pub struct Blockage {
     pub nodes: Vec<String>,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub doubt: Option<Doubt>,
+    /// Work that may end the wait is under way, so an operator should do nothing that cannot be undone.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_progressing: bool,
 }
 
 /// Why three replies are not enough (R9).
@@ -330,6 +343,7 @@ impl Blockage {
             groups,
             nodes: nodes.into_iter().cloned().collect(),
             doubt: None,
+            is_progressing: false,
         })
     }
 }
@@ -399,6 +413,9 @@ impl fmt::Display for Blockage {
                 "recovery waits for the disks from which the metadata was rebuilt"
             }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
+            Reason::FormerVotersMissing if self.is_progressing => {
+                "new copies are being made and seated, and commits wait for 4 of 6 copies"
+            }
             Reason::FormerVotersMissing => {
                 "new copies cannot vote until more of the old ones answer, so commits wait for 4 of 6 \
                  copies"
@@ -441,7 +458,7 @@ impl fmt::Display for Blockage {
                 "; restarting this node before such a copy answers could lose those commits"
             )?;
         }
-        if self.reason == Reason::FormerVotersMissing {
+        if self.reason == Reason::FormerVotersMissing && !self.is_progressing {
             write!(
                 f,
                 "; start one, on an empty folder if need be, or, if its disk will never run "

@@ -25,6 +25,7 @@ mod clock;
 mod disk;
 mod executor;
 mod machine;
+mod meter;
 mod net;
 mod processor;
 mod rng;

@@ -4,11 +4,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ledgerline_host::{Disk, Host, Instant, Metrics, Priority, Runtime};
-use parking_lot::Mutex;
+use ledgerline_host::{Disk, Host, Instant, Metrics, Priority, ProcessorTimes, Runtime};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::clock::Clock;
 use crate::executor::{Executor, TaskSet};
+use crate::meter::Meter;
 use crate::net::Port;
 use crate::{Drive, Net, Rng};
 
@@ -52,6 +53,7 @@ struct ProcessRuntime {
     clock: Arc<Mutex<Clock>>,
     rng: Mutex<Rng>,
     cores: usize,
+    meter: Mutex<Meter>,
 }
 
 impl Machine {
@@ -104,6 +106,7 @@ impl Machine {
                 clock: clock.clone(),
                 rng: Mutex::new(state.rng.fork()),
                 cores: state.cores,
+                meter: Mutex::new(Meter::new(state.cores)),
             }),
         };
         net.set_powered(*id, true);
@@ -147,6 +150,7 @@ impl Machine {
     /// Pauses the process as `SIGSTOP` does. The clock runs on, and messages pile up.
     pub fn pause(&self) {
         if let Some(process) = self.process() {
+            process.runtime.meter().is_paused = true;
             self.0.executor.pause(&process.runtime.tasks);
         }
     }
@@ -162,6 +166,7 @@ impl Machine {
     pub fn resume(&self) {
         self.0.clock.lock().set_stopped(self.0.executor.now(), false);
         if let Some(process) = self.process() {
+            process.runtime.meter().is_paused = false;
             self.0.executor.resume(&process.runtime.tasks);
         }
     }
@@ -173,6 +178,14 @@ impl Machine {
     /// What later processes are told by [`Runtime::cores`].
     pub fn set_cores(&self, cores: usize) {
         self.0.state.lock().cores = cores;
+    }
+
+    /// Has the running process seem to use so many cores, and to be allowed `quota` at most. Neither slows it.
+    pub fn set_processor_use(&self, used: f64, quota: f64) {
+        if let Some(process) = self.process() {
+            let mut meter = process.runtime.meter();
+            (meter.used_cores, meter.quota) = (used, quota);
+        }
     }
 
     /// How many millionths the monotonic clock gains on true time, from now on.
@@ -207,6 +220,15 @@ impl Process {
 
     pub fn is_alive(&self) -> bool {
         self.runtime.tasks.is_alive()
+    }
+}
+
+impl ProcessRuntime {
+    /// The meter, brought up to the present.
+    fn meter(&self) -> MutexGuard<'_, Meter> {
+        let mut meter = self.meter.lock();
+        meter.advance(self.now());
+        meter
     }
 }
 
@@ -248,6 +270,14 @@ impl Runtime for ProcessRuntime {
 
     fn cores(&self) -> usize {
         self.cores
+    }
+
+    fn processor_times(&self) -> ProcessorTimes {
+        self.meter().times
+    }
+
+    fn keep_busy(&self, threads: usize, duration: Duration) {
+        self.meter().busy = (threads, self.now() + duration);
     }
 
     fn halt(&self, reason: &str) {

@@ -218,8 +218,7 @@ async fn read_if_whole<T: DeserializeOwned>(
 
 /// Whether the node hears the writer after now, and before it counts as cut off.
 async fn hears_writer(host: &Host, address: &str, disk: NodeId) -> bool {
-    let question =
-        Request { to: disk, view: Default::default(), body: RequestBody::Inquire { id: 0 } };
+    let question = Request { to: disk, view: Default::default(), body: RequestBody::inquire(0) };
     let began = host.now();
     loop {
         host.sleep(INQUIRE_EVERY).await;

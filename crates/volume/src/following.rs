@@ -1,5 +1,6 @@
 //! The replica's role: follow the writer's feed, and take over if the writer is gone.
 
+mod side_link;
 mod subscribing;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use ledgerline_protocol::trust::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{History, NodeId, codec};
 use tokio::sync::mpsc;
 
+use self::side_link::SideLink;
 use self::subscribing::Loan;
 use crate::asker::Asker;
 use crate::claim::{Claim, ClaimId, Ground};
@@ -55,6 +57,8 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 enum Input {
     /// From the leader of this claim.
     Notice(ClaimId, Delivery),
+    /// From the same, by the side link.
+    NoticeAside(ClaimId, Notice),
     /// An answer that is known to hold.
     Confirmed(Answer),
     Looked {
@@ -81,6 +85,7 @@ struct KnownLeader {
     /// It has finished its commits, and stopped.
     has_released: bool,
     link: Link,
+    side_link: SideLink,
     asker: Arc<Asker>,
     place: Option<ReplicaLocation>,
     suspicion: Suspicion,
@@ -192,6 +197,7 @@ impl Follower<'_> {
                 Ok(notice) => self.handle_notice(now, from, notice).await,
                 Err(cause) => self.node.bad_frames.record::<Notice>(&cause),
             },
+            Input::NoticeAside(from, notice) => self.handle_notice(now, from, notice).await,
             Input::Confirmed(answer) => self.replica.handle_confirmed(&answer),
             Input::Looked { outcome, thoroughly, seen } => {
                 let asked = self.looking_since.take().unwrap_or(now);
@@ -302,6 +308,7 @@ impl Follower<'_> {
                 if let Some(leader) = leader {
                     leader.suspicion.handle_alive(now, stalled_for < STALL);
                     leader.asker.handle_probe_answer(now, sent);
+                    leader.side_link.handle_probe_answer(now, sent);
                 }
             }
             // The asker takes these.
@@ -322,6 +329,7 @@ impl Follower<'_> {
                     self.claim(true);
                 }
             }
+            Notice::Checkup(checkup) => self.node.examination.handle_checkup(now, *checkup),
             Notice::Recovering => {
                 if let Some(leader) = leader {
                     leader.suspicion.handle_alive(now, false);
@@ -410,8 +418,16 @@ impl Follower<'_> {
         let link = asker.link().clone();
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
         let place = self.place(&leader.address);
-        self.leader =
-            Some(KnownLeader { claim, has_released: false, link, asker, place, suspicion });
+        let side_link = SideLink::new(claim, leader.address.clone(), self.inputs.clone());
+        self.leader = Some(KnownLeader {
+            claim,
+            has_released: false,
+            link,
+            side_link,
+            asker,
+            place,
+            suspicion,
+        });
         self.node.shared_status.lock().status.epoch = epoch;
         if leader.name != self.node.config.name {
             tracing::info!("following {} in epoch {}", leader.name, epoch.0);
@@ -444,6 +460,8 @@ impl Follower<'_> {
         }
         let is_cold = !self.replica.compute.is_warm();
         leader.suspicion.set_cold(is_cold);
+        let is_sick = self.node.examination.sickness(now).is_some();
+        leader.suspicion.set_sick(is_sick);
         let probe = Probe {
             claim: leader.claim.nonce,
             reader: self.reader,
@@ -451,6 +469,9 @@ impl Follower<'_> {
             last_resort: self.node.config.last_resort,
             unfit: !self.node.could_take_over(),
             is_cold,
+            is_sick,
+            vitals: self.node.examination.vitals(),
+            passed_trial: self.node.examination.passed_trial(),
             has_claimed: self.won.is_some(),
             sent: now,
             applied: self.replica.freshness.applied(),
@@ -461,6 +482,7 @@ impl Follower<'_> {
             rewind: self.replica.freshness.poll_rewind(now),
             place: leader.place.clone(),
         };
+        leader.side_link.repeat(self.node, now, &probe);
         leader.link.send(codec::encode(&Call::Probe(probe)));
         if leader.link.is_refused() {
             leader.suspicion.handle_refused();
@@ -495,7 +517,7 @@ impl Follower<'_> {
             let (node, inputs, about) = (self.node.clone(), self.inputs.clone(), leader.claim);
             let mut question = node.reader.question();
             for witness in witnesses {
-                node.reader.ask(&map, witness, RequestBody::Inquire { id: question.id });
+                node.reader.ask(&map, witness, RequestBody::inquire(question.id));
             }
             self.node.host.spawn(async move {
                 let collect = async {

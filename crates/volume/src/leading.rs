@@ -33,6 +33,7 @@ use ledgerline_protocol::message::Reply;
 use ledgerline_protocol::reads::confirmation::Panel;
 use ledgerline_protocol::reads::feed::{Map, Notice, Probe};
 use ledgerline_protocol::recovery::failover;
+use ledgerline_protocol::sickness::comparison::Comparison;
 use ledgerline_protocol::status::Role;
 use ledgerline_protocol::trust::rollback::Revision;
 use parking_lot::Mutex;
@@ -74,6 +75,7 @@ pub enum Input {
     /// A storage node's reply, with the time at which it was read.
     Reply(Bytes, Instant),
     Probe(Link, Probe),
+    ProbeAside(Link, Probe),
     Recorded(Version),
     Registrations(Registrations),
     /// The metadata store still has this epoch.
@@ -125,6 +127,7 @@ struct LeaderDriver<'a> {
     first_reply: Option<Instant>,
     lease_end: Instant,
     isolation: Isolation,
+    comparison: Comparison,
     hand_over: Option<HandOver>,
     retirement: Option<Retirement>,
     restoration: Restoration,
@@ -182,6 +185,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         first_reply: None,
         lease_end: Instant::default(),
         isolation: Isolation::default(),
+        comparison: Comparison::default(),
         hand_over: None,
         retirement: None,
         restoration: Restoration::NotNeeded,
@@ -276,10 +280,21 @@ impl LeaderDriver<'_> {
             Input::Probe(link, probe) => {
                 self.isolation.handle_probe(&probe);
                 self.advance_hand_over(&link, &probe);
+                self.answer_vitals(now, &link, &probe);
                 let latest_round = self.leader.latest_round();
                 match &self.publisher {
-                    Some(it) => it.send(publisher::Input::Probe { link, probe, latest_round }),
+                    Some(it) => it.send(publisher::Input::Probe {
+                        link,
+                        probe: Box::new(probe),
+                        latest_round,
+                    }),
                     None => drop(link.send(codec::encode(&Notice::Recovering))),
+                }
+            }
+            Input::ProbeAside(link, probe) => {
+                if probe.claim == self.leader.state().leader.nonce {
+                    self.advance_hand_over(&link, &probe);
+                    self.answer_vitals(now, &link, &probe);
                 }
             }
             Input::Recorded(version) => {
@@ -315,6 +330,9 @@ impl LeaderDriver<'_> {
         self.review_snapshots(now);
         self.leader.tick(now);
         self.batch_bytes.store(self.leader.batch_bytes(), Relaxed);
+        if self.leader.is_shipping_bulk() {
+            self.comparison.handle_bulk(now);
+        }
         self.watch_for_isolation();
         if self.leader.has_outgrown_journals(now) {
             return Flow::Break(

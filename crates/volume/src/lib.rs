@@ -31,6 +31,7 @@ mod reader;
 mod recorder;
 mod replica;
 mod restore;
+mod vitals;
 mod volume_key;
 
 use std::io;
@@ -119,6 +120,8 @@ impl Volume {
         node.reader.start();
         node.host.spawn(reach::watch_store(node.clone()));
         node.host.spawn(reach::watch_storage(node.clone()));
+        let vitals = Box::pin(vitals::watch(node.clone()));
+        node.host.runtime.spawn_dedicated("vitals", Priority::Foreground, vitals);
         let roles = async move {
             namesake::refuse(&node).await;
             let mut replica = Box::new(Replica::new(node.clone(), compute));

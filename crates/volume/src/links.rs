@@ -1,10 +1,15 @@
 //! Links to storage nodes, dialled on first use.
 
+use std::sync::{Arc, Weak};
+
 use bytes::Bytes;
-use ledgerline_host::{Host, Inbox, Link};
+use ledgerline_host::{Host, Inbox, Link, Route};
 use ledgerline_protocol::message::Request;
 use ledgerline_protocol::{Layout, NodeId, codec};
 use rustc_hash::FxHashMap;
+
+/// Links that can be measured for as long as their owner keeps them open.
+pub type WeakLinks = Vec<(NodeId, Weak<dyn Route>)>;
 
 pub struct Links {
     host: Host,
@@ -37,6 +42,10 @@ impl Links {
         requests
             .filter_map(|it| Some((self.open.get(&it.to)?.1.clone(), codec::encode(&it))))
             .collect()
+    }
+
+    pub fn downgrade(&self) -> WeakLinks {
+        self.open.iter().map(|(&node, (_, link))| (node, Arc::downgrade(link))).collect()
     }
 
     /// Dials these nodes, and closes every other link.

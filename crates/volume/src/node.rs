@@ -21,6 +21,7 @@ use crate::feed_inbox::FeedInbox;
 use crate::leading::Input;
 use crate::points::Points;
 use crate::reader::Reader;
+use crate::vitals::Examination;
 use crate::{Config, HandOverError};
 
 /// The pauses between attempts to reach the metadata store.
@@ -73,6 +74,7 @@ pub struct VolumeNode {
     /// The nonce of this node's latest claim, and the confirmer, which is alive while it is the writer.
     pub confirmer: Mutex<(u64, Weak<Confirmer>)>,
     pub shared_status: Mutex<SharedStatus>,
+    pub examination: Examination,
     pub bad_frames: BadFrames,
 }
 
@@ -90,6 +92,7 @@ impl VolumeNode {
             feed_inbox: Mutex::default(),
             confirmer: Mutex::default(),
             shared_status: Mutex::default(),
+            examination: Examination::default(),
         }
     }
 
@@ -97,6 +100,11 @@ impl VolumeNode {
         let node = self.clone();
         let inbox = move |link: &Link, frame: bytes::Bytes| match codec::decode(&frame) {
             Ok(Call::Probe(probe)) => node.handle_probe(link, probe),
+            Ok(Call::ProbeAside(probe)) => {
+                if let RoleState::Leading(inputs) = node.role.lock().clone() {
+                    let _ = inputs.try_send(Input::ProbeAside(link.clone(), probe));
+                }
+            }
             Ok(Call::PassedOn { claim, batches }) => {
                 let inbox = node.feed_inbox.lock().upgrade();
                 if let Some(inbox) = inbox {
@@ -175,6 +183,8 @@ impl VolumeNode {
         let mut status = NodeStatus { name: self.config.name.clone(), ..shared.status.clone() };
         status.metadata_write_error = shared.failed_writes.lasting_error().cloned();
         status.last_resort = self.config.last_resort;
+        status.vitals = self.examination.vitals();
+        status.sickness = self.examination.sickness(now);
         if status.role == Role::Writer {
             let stalled = status.fleet.as_ref().is_some_and(|fleet| fleet.blockage.is_some());
             status.serving = now < shared.lease_end && !stalled;

@@ -38,7 +38,7 @@ pub enum Input {
     Durable(Shipment, ReadPoint),
     Probe {
         link: Link,
-        probe: Probe,
+        probe: Box<Probe>,
         latest_round: u64,
     },
     Confirmed {
@@ -214,7 +214,7 @@ impl Sender {
                     link.send(codec::encode(&Notice::Map(Box::new((*map).clone()))));
                 }
                 let is_new = self.links.insert(probe.reader, link).is_none();
-                self.feed.handle_probe(now, probe, latest_round);
+                self.feed.handle_probe(now, *probe, latest_round);
                 // A handover must find the new process of a replica as soon as that serves.
                 if is_new {
                     self.review(now);

@@ -47,7 +47,7 @@ pub async fn watch_storage(node: Arc<VolumeNode>) {
         answered_in_round.retain(|_, answered| round - *answered <= SILENT_ROUNDS);
         node.shared_status.lock().copies_reached = answered_in_round.len();
         for member in map.layout.groups.first().into_iter().flatten() {
-            node.reader.ask(&map, member.voter.node, RequestBody::Inquire { id: question.id });
+            node.reader.ask(&map, member.voter.node, RequestBody::inquire(question.id));
         }
         let collect = async {
             while let Some((from, _)) = question.answers.recv().await {
@@ -65,7 +65,7 @@ pub async fn confirm_write_quorum(node: &VolumeNode) -> Option<Revision> {
     let (map, mut question) = (node.reader.map()?, node.reader.question());
     let voters = map.layout.groups.iter().flatten().map(|member| member.voter.node);
     for voter in BTreeSet::from_iter(voters) {
-        node.reader.ask(&map, voter, RequestBody::Inquire { id: question.id });
+        node.reader.ask(&map, voter, RequestBody::inquire(question.id));
     }
     let collect = async {
         let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
@@ -88,7 +88,7 @@ pub async fn confirm_write_quorum(node: &VolumeNode) -> Option<Revision> {
 pub async fn call_roll(node: &VolumeNode) -> Option<(BTreeSet<NodeId>, Revision)> {
     let (map, mut question) = (node.reader.map()?, node.reader.question());
     for &asked in map.layout.nodes.keys() {
-        node.reader.ask(&map, asked, RequestBody::Inquire { id: question.id });
+        node.reader.ask(&map, asked, RequestBody::inquire(question.id));
     }
     let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
     let collect = async {

@@ -25,7 +25,7 @@ use sender::Sender;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::asker::Asker;
-use crate::links::Links;
+use crate::links::{Links, WeakLinks};
 
 /// Bounds the answers to one question: one for each node asked, and some that the network repeats.
 const MAX_ANSWERS: usize = 4096;
@@ -153,6 +153,10 @@ impl Reader {
     /// The group's voters, best first.
     pub fn candidates(&self, group: GroupId) -> Vec<NodeId> {
         self.0.state.lock().reads.voters(self.0.host.now(), group)
+    }
+
+    pub fn links(&self) -> WeakLinks {
+        self.0.links.lock().downgrade()
     }
 
     fn link(&self, map: &Map, to: NodeId) -> Option<Link> {

@@ -23,7 +23,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 use super::frame::{self, HEADER_BYTES, Splitter};
-use crate::{Counter, Inbox, Link, MAX_MESSAGE_BYTES, Metrics, Route};
+use super::tcp_info::TcpInfo;
+use crate::{Counter, Inbox, Link, MAX_MESSAGE_BYTES, Metrics, Route, Transfer};
 
 /// Past this a link drops what it is given, so a stuck peer cannot use up the sender's memory.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -63,11 +64,13 @@ impl Traffic {
 pub(super) struct Connection {
     socket: Arc<TcpStream>,
     tls: Option<Box<rustls::Connection>>,
+    /// The reading at which the last [`Transfer`] ended.
+    reported: TcpInfo,
 }
 
 impl Connection {
     pub(super) fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> Self {
-        Self { socket: Arc::new(socket), tls: tls.map(Box::new) }
+        Self { socket: Arc::new(socket), tls: tls.map(Box::new), reported: TcpInfo::default() }
     }
 }
 
@@ -214,6 +217,15 @@ impl Route for Handle {
 
     fn is_outdated(&self) -> bool {
         self.0.outdated.load(Relaxed)
+    }
+
+    fn take_transfer(&self) -> Option<Transfer> {
+        let mut outbox = self.0.outbox.lock();
+        let connection = outbox.connection.as_mut()?;
+        let info = TcpInfo::read(&connection.socket).ok()?;
+        let transfer = info.since(&connection.reported)?;
+        connection.reported = info;
+        Some(transfer)
     }
 
     fn is_refused(&self) -> bool {

@@ -1,13 +1,13 @@
 //! Tasks on tokio, and dedicated tasks on threads of their own.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
-use super::timer;
-use crate::{Instant, Priority, Runtime};
+use super::{processor, timer};
+use crate::{Instant, Priority, ProcessorTimes, Runtime};
 
 /// Low enough to give way to commits, but not so low that a background thread which holds a lock
 /// is starved while they wait for it.
@@ -93,6 +93,14 @@ impl Runtime for TokioRuntime {
 
     fn cores(&self) -> usize {
         self.cores
+    }
+
+    fn processor_times(&self) -> ProcessorTimes {
+        processor::times()
+    }
+
+    fn keep_busy(&self, threads: usize, duration: Duration) {
+        processor::keep_busy(threads, duration);
     }
 
     fn halt_for_good(&self, reason: &str) {

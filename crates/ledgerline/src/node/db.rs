@@ -18,8 +18,9 @@ use ledgerline_protocol::history::KEPT_CUTS;
 use ledgerline_protocol::layout::COPIES;
 use ledgerline_protocol::origin::RESTORE_KEY;
 use ledgerline_protocol::reads::retention;
+use ledgerline_protocol::sickness::Sign;
 use ledgerline_server::{self as server, Server, Superuser};
-use ledgerline_volume::status::Role;
+use ledgerline_volume::status::{NodeStatus, Role};
 use ledgerline_volume::{self as volume, Creation, RepairPolicy, StandbyPolicy, Volume};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -187,6 +188,10 @@ impl Db {
         self.store.compaction_error().filter(|_| self.volume.status().role != Role::Replica)
     }
 
+    fn is_sick_with(&self, sign: Sign) -> bool {
+        self.volume.status().sickness.is_some_and(|sickness| sickness.sign == sign)
+    }
+
     /// Whether a check holds, and still does once a writer has made sure that it has no successor.
     async fn passes(&self, check: fn(&DbReport) -> bool) -> bool {
         let holds = || check(&self.report(false));
@@ -197,14 +202,19 @@ impl Db {
     pub fn routes(self: &Arc<Self>, cluster: &Cluster, host: &Host) -> anyhow::Result<Router> {
         let check = |passes: fn(&DbReport) -> bool| {
             let db = self.clone();
-            get(async move || match db.passes(passes).await {
-                true => (StatusCode::OK, "yes\n"),
-                false => (StatusCode::SERVICE_UNAVAILABLE, "no\n"),
+            get(async move || {
+                let (code, answer) = match db.passes(passes).await {
+                    true => (StatusCode::OK, "yes"),
+                    false => (StatusCode::SERVICE_UNAVAILABLE, "no"),
+                };
+                let NodeStatus { name, sickness, .. } = db.volume.status();
+                let note = sickness.map(|sickness| format!("{name} is {sickness}\n"));
+                (code, format!("{answer}\n{}", note.unwrap_or_default()))
             })
         };
         let checks = Router::new()
             .route("/writer", check(DbReport::takes_writes))
-            .route("/replica", check(DbReport::is_fresh_replica));
+            .route("/replica", check(DbReport::takes_reads));
         match cluster.console_token() {
             Ok(token) => {
                 let observer = Arc::new(Observer::on(host, cluster.clone(), None)?.lasting());
@@ -304,6 +314,28 @@ impl Db {
         });
         gauge("login_failing", "1 while a login through this node's SQL port fails", |db| {
             db.login_failure.lock().is_some().into()
+        });
+        gauge("sick_starved", "1 while this node is starved of CPU, and another is not", |db| {
+            db.is_sick_with(Sign::Starved).into()
+        });
+        gauge(
+            "sick_narrow_link",
+            "1 while this node's link is narrow, and another's is not",
+            |db| db.is_sick_with(Sign::NarrowLink).into(),
+        );
+        gauge("sick_lossy_link", "1 while this node's link is lossy, and another's is not", |db| {
+            db.is_sick_with(Sign::LossyLink).into()
+        });
+        gauge(
+            "cpu_wait_ratio",
+            "The share of the time that an idle thread waits for a CPU",
+            |db| db.volume.status().vitals.map_or(0.0, |it| f64::from(it.waiting_percent) / 100.0),
+        );
+        gauge("link_queueing_seconds", "How long packets to storage nodes queue", |db| {
+            db.volume.status().vitals.map_or(0.0, |it| it.queueing.as_secs_f64())
+        });
+        gauge("link_resent_ratio", "The share of packets to storage nodes that are resent", |db| {
+            db.volume.status().vitals.map_or(0.0, |it| f64::from(it.resent_permille) / 1000.0)
         });
         gauge("storage_unreachable", "1 while this replica reaches no storage", |db| {
             db.volume.is_without_storage().into()

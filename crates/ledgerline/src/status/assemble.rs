@@ -121,6 +121,7 @@ pub(super) fn status(
     let reports = seen.iter().filter_map(|it| it.report.as_ref());
     status.problems.extend(diagnose::set_aside_disks(reports.clone()));
     status.problems.extend(status.blockers.iter().filter_map(sessions::stall));
+    status.problems.extend(databases.iter().filter_map(|db| diagnose::sick_node(db)));
     status.problems.extend(diagnose::damaged_layers(reports.clone()));
     status.problems.extend(super::certificates::refused(reports.clone()));
     status.problems.extend(diagnose::crowded_disks(reports.clone(), &status.nodes));
@@ -331,6 +332,7 @@ impl NodeView {
             dsn: dsn(known.sql.iter(), password),
             lag_ms: None,
             warming: false,
+            sign: None,
             data_dir: known.data.as_ref().map(|path| path.display().to_string()),
             segments: None,
             stored_bytes: None,
@@ -385,6 +387,11 @@ impl NodeView {
             self.summary = "refusing logins, reaches no storage".to_owned();
         } else if db.volume.metadata_unreachable && (self.trouble.is_none() || is_seeking_writer) {
             self.trouble = Some(Trouble::NoMetadata);
+        }
+        if let Some(sickness) = &db.volume.sickness {
+            self.sign = Some(sickness.sign);
+            self.trouble.get_or_insert(Trouble::Sick);
+            self.summary += &format!("; {sickness}");
         }
     }
 

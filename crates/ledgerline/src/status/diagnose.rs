@@ -8,7 +8,9 @@ use ledgerline_log::Lsn;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM, WRITE_QUORUM};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::trust::rollback::{LostCommits, OldMetadata};
-use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason, StorageState, StorageStatus};
+use ledgerline_volume::status::{
+    Blockage, OldestSnapshot, Reason, Role, StorageState, StorageStatus,
+};
 
 use super::observation::Records;
 use super::render::count;
@@ -107,6 +109,8 @@ pub(super) fn problems(
         // Nor is it that a node cannot reach a store which we cannot reach either.
         let is_worth_reporting = |trouble: &Trouble| match trouble {
             Trouble::NoMetadata => records.is_ok(),
+            // Each has a line of its own, with its sign.
+            Trouble::Sick => false,
             _ => status.writable || *trouble < Trouble::Stale,
         };
         if let Some(trouble) = node.trouble.filter(is_worth_reporting) {
@@ -328,7 +332,7 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
                 "It resumes if enough of them return with their disks. Start one whose disk is dead on an \
                  empty folder, which can be enough if it is the only one. Otherwise it needs an operator: see RecoveryWaiting in the runbook."
             }
-            Reason::FormerVotersMissing => {
+            Reason::FormerVotersMissing if !blockage.is_progressing => {
                 "The silent nodes could be running on with a copy of the metadata, so new nodes alone do \
                  not help. See CommitsStalled in the runbook."
             }
@@ -441,6 +445,7 @@ fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
             "A replica can neither take over nor find a new writer. A writer repairs nothing, and \
              hands over if it can.",
         ),
+        (Trouble::Sick, _) => ("On a sick machine", "See NodeSick in the runbook."),
         (Trouble::Stale, _) => {
             ("Refusing reads", "A replica serves again once it is within 1 s of the writer.")
         }
@@ -493,6 +498,19 @@ pub(super) fn uncompacted_store(db: &DbReport) -> Option<Problem> {
     let what =
         format!("etcd is not being compacted ({error}). Once it is full, nothing can fail over.");
     Some(problem(what, "Turn its own compaction on. See MetadataFilling in the runbook."))
+}
+
+pub(super) fn sick_node(db: &DbReport) -> Option<Problem> {
+    let what = format!("{} is {}.", db.volume.name, db.volume.sickness.as_ref()?);
+    let remedy = match db.volume.role {
+        Role::Replica => {
+            "Load balancers send it no reads until it is well. See NodeSick in the runbook."
+        }
+        _ => {
+            "It hands over as soon as a better replica can take over. See NodeSick in the runbook."
+        }
+    };
+    Some(problem(what, remedy))
 }
 
 pub(super) fn small_cache(db: &DbReport) -> Option<Problem> {

@@ -132,6 +132,11 @@ impl DbReport {
         self.volume.role == Role::Replica && self.serves()
     }
 
+    /// Whether a load balancer should send reads here. A sick replica still serves those who come.
+    pub fn takes_reads(&self) -> bool {
+        self.is_fresh_replica() && self.volume.sickness.is_none()
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.oldest_commit >= STALL
     }
@@ -309,6 +314,8 @@ pub enum Trouble {
     RefusingLogins,
     NoStorage,
     NoMetadata,
+    /// A database node whose machine is clearly worse than another's.
+    Sick,
     Stale,
     Recovering,
 }
@@ -341,6 +348,9 @@ pub struct NodeView {
     pub draining: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub warming: bool,
+    /// What is wrong with a sick database node's machine.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sign: Option<ledgerline_protocol::sickness::Sign>,
 }
 
 #[derive(Clone, Serialize)]

@@ -1,6 +1,7 @@
 //! `deploy/haproxy.cfg`, with nothing changed but its addresses.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use ledgerline_testbed::{Cluster, Signal, Status, connect, ledgerline, query, until};
 use tokio::process::{Child, Command};
@@ -134,4 +135,28 @@ async fn readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_
     let pid = rustix::process::Pid::from_raw(proxy.process.id().unwrap() as i32).unwrap();
     rustix::process::kill_process(pid, Signal::USR1).unwrap();
     until("the proxy lets the client go", async || worker.is_closed().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_that_fails_its_checks_and_is_not_replaced_keeps_its_sessions() {
+    let cluster = Cluster::up("--replicas 2 --storage-nodes 6 --groups 8").await;
+    let status = cluster.until_healthy().await;
+    let proxy = Proxy::start(&cluster, &status);
+    let (writer, replicas) = (&status.writer().name, status.with_role("replica"));
+    cluster.kill(&[&replicas[0].name, &replicas[1].name]).await;
+    // Readers reach the writer only once the proxy has checked both replicas.
+    let reader = session_where(&proxy.reads, "SELECT pg_is_in_recovery()", "f").await;
+    let client = session_where(&proxy.writes, "SELECT pg_is_in_recovery()", "f").await;
+
+    cluster.signal(writer, Signal::STOP);
+    let is_turned_away = async || {
+        let attempt = tokio::time::timeout(Duration::from_millis(500), connect(&proxy.writes));
+        attempt.await.ok()?.err()
+    };
+    until("the proxy takes the writer out", is_turned_away).await;
+    cluster.signal(writer, Signal::CONT);
+    session_where(&proxy.writes, "SELECT 1", "1").await;
+    for session in [client, reader] {
+        assert_eq!(query(&session, "SELECT 1").await.unwrap(), "1");
+    }
 }

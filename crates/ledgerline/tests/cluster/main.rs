@@ -34,6 +34,7 @@ mod replication;
 mod restored;
 mod rollback;
 mod schema_changes;
+mod sickness;
 mod slips;
 mod small_cache;
 mod switchover;

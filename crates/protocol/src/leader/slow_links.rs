@@ -59,6 +59,11 @@ impl Leader {
         self.waited(now).max(if is_late { LATE_FOR } else { Duration::ZERO })
     }
 
+    /// Whether so much log is in flight that it would itself fill a link.
+    pub fn is_shipping_bulk(&self) -> bool {
+        matches!(&self.phase, Phase::Open(shipping) if shipping.sent_bytes() > BLAMELESS_BYTES)
+    }
+
     fn is_lease_late(&self, now: Instant) -> bool {
         self.working_until <= now + LONGEST_ROUND_TRIP
     }
@@ -75,11 +80,10 @@ impl Leader {
     /// While leases come too late, finds out whether the links are to blame. If it is the disks, no
     /// successor would do better.
     pub(super) fn time_links(&mut self, now: Instant) {
-        let Phase::Open(shipping) = &self.phase else { return };
-        if !is_due(&mut self.due.link_timing, now, STALL_NOTICE_EVERY) {
+        if !self.is_open() || !is_due(&mut self.due.link_timing, now, STALL_NOTICE_EVERY) {
             return;
         }
-        if !self.is_lease_late(now) || shipping.sent_bytes() > BLAMELESS_BYTES {
+        if !self.is_lease_late(now) || self.is_shipping_bulk() {
             self.links.retain(|node, link| {
                 (link.lateness, link.is_late) = Default::default();
                 self.state.layout.nodes.contains_key(node)

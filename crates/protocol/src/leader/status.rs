@@ -254,6 +254,7 @@ impl Leader {
                 reason: Reason::WitnessesMissing,
                 groups: self.state.layout.iter().map(|(group, _)| group).collect(),
                 nodes: awaited.into_iter().map(str::to_owned).collect(),
+                is_progressing: false,
                 doubt: None,
             });
         }

@@ -7,7 +7,7 @@ use ledgerline_host::Instant;
 
 use super::{Leader, Phase};
 use crate::fleet::roster::{Condition, Contact};
-use crate::layout::{Member, Members, READ_QUORUM};
+use crate::layout::{Member, Members, READ_QUORUM, Segment};
 use crate::metadata::VolumeState;
 use crate::status::{Blockage, Doubt, Reason};
 use crate::trust::doubt::{OLD_DISKS, Trust};
@@ -198,7 +198,28 @@ impl Leader {
         let doubt = self.doubt_of_witnesses(now);
         let reason =
             if doubt.is_some() { Reason::DoubtfulDisks } else { Reason::FormerVotersMissing };
-        Some(Blockage { reason, groups, nodes, doubt })
+        let is_copying = |group, member: &Member| {
+            let is_moving = |new: Segment| {
+                self.roster.answers(now, new.node) && self.roster.stuck_for(now, new).is_none()
+            };
+            member.learner.is_some_and(is_moving) && !is_ready(group, member)
+        };
+        let is_progressing = self.expects_witnesses(now)
+            || (layout.iter())
+                .any(|(group, members)| members.iter().any(|member| is_copying(group, member)));
+        Some(Blockage { reason, groups, nodes, doubt, is_progressing })
+    }
+
+    /// Whether the nodes that answer are enough for the recorded change, or else for the next one.
+    fn expects_witnesses(&self, now: Instant) -> bool {
+        if self.witnesses.is_settled() {
+            return self.may_change_voters(now);
+        }
+        let expected = |node, stored: Option<BootNumber>| match stored {
+            Some(_) => self.testimony(now, node, stored),
+            None => self.expected_testimony(now, node),
+        };
+        self.witnesses.missing(self.is_open(), expected).is_none()
     }
 
     /// Names the doubtful witnesses, if an operator's word for them would settle the change.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::confirmation::Answer;
 use crate::codec::{Encoding, Message};
 use crate::message::Shipment;
+use crate::sickness::{Checkup, Vitals};
 use crate::status::ReplicaStatus;
 use crate::{History, Layout, PointSet};
 
@@ -65,6 +66,9 @@ pub enum Call {
         /// The replica has sent echoes too.
         has_echoed: bool,
     },
+    /// Repeats a probe on a connection of its own, while the answers come late behind the feed. It is
+    /// answered only with [`Notice::Checkup`] and [`Notice::Offer`], and is safe to lose.
+    ProbeAside(Probe),
 }
 
 impl Message for Call {
@@ -95,6 +99,15 @@ pub struct Probe {
     /// It is still fetching the pages that the writer uses, so another is the better successor.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub is_cold: bool,
+    /// It has lately been told that it is sick, so another is the better successor.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_sick: bool,
+    /// What it has measured of its machine, once it has run for a few seconds.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub vitals: Option<Vitals>,
+    /// The id of its last [`crate::sickness::Trial`], if it passed that.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub passed_trial: Option<u64>,
     /// It has claimed the next epoch on a [`Notice::Offer`], and waits for [`Notice::TakeOver`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub has_claimed: bool,
@@ -167,6 +180,8 @@ pub enum Notice {
     /// Answers a [`Call::Confirm`]. Unlike [`Notice::Fresh`], it says nothing of the writer's health,
     /// since the leader's thread has no part in it.
     Answer(Answer),
+    /// Answers a probe's `vitals`, so a release that knows neither is never sent this.
+    Checkup(Box<Checkup>),
 }
 
 impl Message for Notice {
@@ -213,6 +228,7 @@ struct Subscriber {
     last_resort: bool,
     unfit: bool,
     is_cold: bool,
+    is_sick: bool,
     place: Option<ReplicaLocation>,
     /// When it subscribed, or was last found late or silent.
     prompt_since: Instant,
@@ -299,6 +315,7 @@ impl Feed {
             last_resort: probe.last_resort,
             unfit: probe.unfit,
             is_cold: probe.is_cold,
+            is_sick: probe.is_sick,
             place: probe.place,
             prompt_since: now,
             direct_until: now + LEAST_DIRECT_FOR,
@@ -313,6 +330,7 @@ impl Feed {
         });
         subscriber.unfit = probe.unfit;
         subscriber.is_cold = probe.is_cold;
+        subscriber.is_sick = probe.is_sick;
         // A replica that has just woken has yet to read what waits for it. Its next probe will tell.
         let was_silent = now.since(subscriber.heard) > LATE;
         let is_late = probe.rewind || delay > LATE && !was_silent;
@@ -496,10 +514,11 @@ impl Feed {
             last_resort: it.last_resort,
             unfit: it.unfit,
             is_cold: it.is_cold,
+            is_sick: it.is_sick,
         };
         let mut replicas: Vec<_> = live.map(|(&reader, it)| (reader, status(it))).collect();
         replicas.sort_by_key(|(_, replica)| {
-            (replica.unfit, replica.last_resort, replica.is_cold, replica.lag)
+            (replica.unfit, replica.last_resort, replica.is_sick, replica.is_cold, replica.lag)
         });
         replicas
     }

@@ -59,6 +59,8 @@ const DEFERENCE: Duration = Duration::from_millis(500);
 const MOST_DEFERENCE: Duration = Duration::from_secs(30);
 /// The start that a replica with a cold cache gives the others. It covers one more inquiry of theirs.
 const COLD_DEFERENCE: Duration = Duration::from_millis(200);
+/// The start that a sick replica gives the others. It is still to be preferred to one of last resort.
+const SICK_DEFERENCE: Duration = Duration::from_millis(350);
 /// The start that a node with only three copies gives the others against a leader that is stuck, as it
 /// would probably be stuck itself. It must cover [`DEFERENCE`].
 const SHORT_DEFERENCE: Duration = Duration::from_millis(1500);
@@ -176,6 +178,7 @@ pub struct Suspicion {
     store_trouble: Option<Instant>,
     last_resort: bool,
     is_cold: bool,
+    is_sick: bool,
 }
 
 impl Suspicion {
@@ -206,11 +209,16 @@ impl Suspicion {
             store_trouble: None,
             last_resort,
             is_cold: false,
+            is_sick: false,
         }
     }
 
     pub fn set_cold(&mut self, is_cold: bool) {
         self.is_cold = is_cold;
+    }
+
+    pub fn set_sick(&mut self, is_sick: bool) {
+        self.is_sick = is_sick;
     }
 
     /// The leader has answered a probe, or said that it is recovering.
@@ -396,6 +404,7 @@ impl Suspicion {
         self.is_only_for_repair = is_only_for_repair;
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));
         let deference = match self.store_trouble {
+            _ if !self.last_resort && self.is_sick => SICK_DEFERENCE,
             _ if !self.last_resort && self.is_cold => COLD_DEFERENCE,
             _ if !self.last_resort => Duration::ZERO,
             Some(at) if now.since(at) < DEFERENCE => MOST_DEFERENCE,

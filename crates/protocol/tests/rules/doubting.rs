@@ -157,7 +157,8 @@ fn copied_folders_need_all_six_only_until_a_writer_has_checked_them() {
 
     let doubt = recover(five(RebootedInAFreshCopy), 60_000).unwrap_err();
     let (reason, nodes) = (Reason::DoubtfulDisks, Vec::new());
-    let said = Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string();
+    let said =
+        Blockage { reason, groups: Vec::new(), nodes, doubt, is_progressing: false }.to_string();
     assert!(said.starts_with("recovery waits for all six copies"), "{said}");
     assert!(said.contains("to a copy from before the cluster last stopped, `ledgerline"), "{said}");
 }
@@ -219,7 +220,7 @@ fn a_zone_that_reboots_while_a_node_is_dead_needs_no_operator() {
 fn a_wait_says_which_copy_and_which_word_would_end_it() {
     let says = |reason, fates| {
         let (doubt, nodes) = (recover(fates, 60_000).unwrap_err(), vec!["away".to_owned()]);
-        Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string()
+        Blockage { reason, groups: Vec::new(), nodes, doubt, is_progressing: false }.to_string()
     };
     let fifth = says(Reason::DoubtfulDisks, [Rebooted, Rebooted, Running, Running, Silent, Silent]);
     assert!(fifth.starts_with("recovery waits for a fifth copy"), "{fifth}");

@@ -40,6 +40,7 @@ mod rivals;
 mod rollback;
 mod room;
 mod seeds;
+mod sickness;
 mod slow_links;
 mod snapshots;
 mod stage;

@@ -34,6 +34,7 @@ async fn lose_half_of_six_nodes(stage: &Stage, with_writer: bool) -> Lsn {
     let generation = stage.recorded().unwrap().generation;
     let is_unchanged = || stage.recorded().unwrap().generation == generation;
     stage.always("no learner is seated", 30 * SECOND, is_unchanged).await;
+    assert!(stage.blockage().unwrap().to_string().contains("declare-lost"));
     acknowledged
 }
 
@@ -359,5 +360,27 @@ fn a_rebooted_disk_is_not_the_third_witness_of_a_predecessors_change() {
         stage.vouch(&stage.nodes("a1")).await;
         stage.commit().await;
         assert!(stage.is_kept(acknowledged));
+    });
+}
+
+/// `declare-lost` cannot be undone, so it is advised only where nothing else would end the wait.
+#[test]
+fn no_operator_is_asked_for_while_a_zone_and_a_node_are_being_replaced_unaided() {
+    play(nine_nodes, async |stage| {
+        stage.commit_many(20).await;
+        // The witnesses answer, but slowly.
+        stage.sim.net().set_extra_latency(stage.named("a1").id(), 150 * MILLISECOND);
+        stage.power_off(&stage.nodes(ZONE_AND_NODE));
+        stage.writer().unwrap().power_off();
+        let mut has_waited_for_witnesses = false;
+        let has_opened = || {
+            if let Some(blockage) = stage.blockage() {
+                assert!(!blockage.to_string().contains("declare-lost"), "{blockage}");
+                has_waited_for_witnesses |= blockage.reason == Reason::FormerVotersMissing;
+            }
+            stage.writer().is_some()
+        };
+        stage.until("a replica has taken over", has_opened).await;
+        assert!(has_waited_for_witnesses);
     });
 }

@@ -40,12 +40,13 @@ impl Net {
     }
 
     /// Queues the packet at a limit, or gives it back if its path has none.
-    pub(super) fn throttle(&self, state: &mut State, packet: Packet) -> Option<Packet> {
+    pub(super) fn throttle(&self, state: &mut State, mut packet: Packet) -> Option<Packet> {
         let sides = [(packet.from, Direction::Outward), (packet.to, Direction::Inward)];
         let Some(side) = sides.into_iter().find(|it| state.bottlenecks.contains_key(it)) else {
             return Some(packet);
         };
         let bottleneck = state.bottlenecks.get_mut(&side).expect("it was found");
+        packet.throttled_at = self.0.executor.now();
         let was_idle = bottleneck.turns.is_empty();
         match bottleneck.turns.iter_mut().find(|(queue, _)| queue[0].shares_flow_with(&packet)) {
             Some((queue, _)) => queue.push_back(packet),
@@ -76,7 +77,8 @@ impl Net {
             bottleneck.turns.push_back((queue, if whole.is_some() { 0 } else { gone }));
         }
         self.begin_turn(side, bottleneck);
-        if let Some(packet) = whole {
+        if let Some(mut packet) = whole {
+            packet.queueing = Duration::from_nanos(self.0.executor.now() - packet.throttled_at);
             self.propagate(state, packet);
         }
     }

@@ -27,6 +27,9 @@ pub use self::tamper::Tampering;
 use crate::executor::Executor;
 use crate::{MachineId, Rng};
 
+/// TCP notices a loss on a connection that is in use within about this time.
+const RESEND_AFTER: Duration = Duration::from_millis(40);
+
 #[derive(Clone, Debug)]
 pub struct NetConditions {
     /// The time that a message takes one way. By itself this keeps each link's messages in order.
@@ -94,6 +97,7 @@ struct State {
     listeners: FxHashMap<Arc<str>, (MachineId, Weak<Port>)>,
     unpowered: FxHashSet<MachineId>,
     extra_latency: FxHashMap<MachineId, Duration>,
+    packet_loss: FxHashMap<MachineId, f64>,
     /// The number of cuts that overlap between two machines, in each direction.
     cuts: FxHashMap<(MachineId, MachineId), u32>,
     /// The packets that wait for a cut to heal. As with TCP, much that is sent across a cut arrives
@@ -111,6 +115,7 @@ impl Net {
             listeners: FxHashMap::default(),
             unpowered: FxHashSet::default(),
             extra_latency: FxHashMap::default(),
+            packet_loss: FxHashMap::default(),
             cuts: FxHashMap::default(),
             stuck: BTreeMap::new(),
             held: Vec::new(),
@@ -127,6 +132,12 @@ impl Net {
 
     pub fn set_conditions(&self, conditions: NetConditions) {
         self.0.state.lock().conditions = conditions;
+    }
+
+    /// Loses this share of the packets to and from `machine`. As with TCP, each is sent again, and
+    /// holds up those behind it.
+    pub fn set_packet_loss(&self, machine: MachineId, chance: f64) {
+        self.0.state.lock().packet_loss.insert(machine, chance);
     }
 
     /// Slows all that `machine` sends or is sent.
@@ -241,11 +252,15 @@ impl Net {
         }
     }
 
-    fn propagate(&self, state: &mut State, packet: Packet) {
+    fn propagate(&self, state: &mut State, mut packet: Packet) {
+        let loss = |machine| state.packet_loss.get(&machine).copied().unwrap_or_default();
+        let loss = loss(packet.from).max(loss(packet.to));
+        packet.is_resent = loss > 0.0 && state.rng.chance(loss);
+        let resending = if packet.is_resent { RESEND_AFTER } else { Duration::ZERO };
         let extra = |machine| state.extra_latency.get(&machine).copied().unwrap_or_default();
         let extra =
             extra(packet.from) + extra(packet.to) + self.charge(packet.from, |it| it.message);
-        let latency = state.rng.duration(state.conditions.latency.clone()) + extra;
+        let latency = state.rng.duration(state.conditions.latency.clone()) + extra + resending;
         self.deliver_at(packet.arrival_in_order(self.after(latency)), packet);
     }
 

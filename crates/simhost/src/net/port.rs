@@ -8,9 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{DialFailure, Inbox, Link, MAX_MESSAGE_BYTES, Network, Redials, Route};
+use ledgerline_host::{
+    DialFailure, Inbox, Link, MAX_MESSAGE_BYTES, Network, Redials, Route, Transfer,
+};
 use parking_lot::Mutex;
 
 use super::{Envelope, Net};
@@ -56,6 +59,8 @@ struct Connection {
     outward: Arc<Flow>,
     /// The listener's end, made anew for each of its processes and after each reset.
     accepted: Mutex<Option<Arc<Accepted>>>,
+    /// What has arrived at either end since the dialler last asked.
+    transfer: Mutex<Transfer>,
 }
 
 #[derive(Clone)]
@@ -91,6 +96,10 @@ pub(super) struct Packet {
     pub from: MachineId,
     pub to: MachineId,
     pub message: Bytes,
+    /// When it reached a link of limited rate, and how long it then waited there.
+    pub throttled_at: u64,
+    pub queueing: Duration,
+    pub is_resent: bool,
     dialled: bool,
     connection: Arc<Connection>,
     flow: Arc<Flow>,
@@ -205,6 +214,7 @@ impl Network for Interface {
             closed: AtomicBool::new(false),
             outward: Arc::default(),
             accepted: Mutex::default(),
+            transfer: Mutex::default(),
         });
         let unconnected = || Arc::new(Mutex::new(Handshake::Done(Weak::new())));
         let handshake = port.net.is_billed(port.machine).then(unconnected);
@@ -287,6 +297,11 @@ impl Route for Dialled {
         self.sender.connection.outward.queued_bytes()
     }
 
+    fn take_transfer(&self) -> Option<Transfer> {
+        let mut transfer = self.sender.connection.transfer.lock();
+        (transfer.sent_packets > 0).then(|| std::mem::take(&mut *transfer))
+    }
+
     fn is_broken(&self) -> bool {
         let Sender { port, connection } = &self.sender;
         port.net.resolve(&connection.address).is_none_or(|(machine, listener)| {
@@ -345,7 +360,17 @@ impl Packet {
         message: Bytes,
     ) -> Self {
         flow.unread_bytes.fetch_add(message.len(), Relaxed);
-        Self { from, to, message, dialled, connection: connection.clone(), flow: flow.clone() }
+        Self {
+            from,
+            to,
+            message,
+            throttled_at: 0,
+            queueing: Duration::ZERO,
+            is_resent: false,
+            dialled,
+            connection: connection.clone(),
+            flow: flow.clone(),
+        }
     }
 
     pub fn repeat(&self) -> Self {
@@ -367,8 +392,21 @@ impl Packet {
         self.flow.last_arrival.fetch_max(earliest, Relaxed).max(earliest)
     }
 
+    fn count(&self) {
+        let mut transfer = self.connection.transfer.lock();
+        transfer.queueing = transfer.queueing.max(self.queueing);
+        if self.dialled {
+            transfer.sent_bytes += self.message.len() as u64;
+            transfer.sent_packets += 1 + u64::from(self.is_resent);
+            transfer.resent_packets += u64::from(self.is_resent);
+        } else {
+            transfer.received_bytes += self.message.len() as u64;
+        }
+    }
+
     /// A request reaches whichever process listens now; a reply only the process that dialled.
     pub fn arrive(self, net: &Net) {
+        self.count();
         let port = if self.dialled {
             net.resolve(&self.connection.address).and_then(|(_, listener)| listener)
         } else {

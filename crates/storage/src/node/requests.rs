@@ -107,7 +107,7 @@ impl StorageNode {
             RequestBody::ListChanges(list) => {
                 read::enqueue(&self.store, &self.queues.queries, Query::Changes(link, list))
             }
-            RequestBody::Inquire { id } => {
+            RequestBody::Inquire { id, .. } => {
                 let (now, seen) = (self.store.host.now(), self.hard_state.revision());
                 let silent_for = now.since(self.heard);
                 let notice =

@@ -3,9 +3,11 @@
 
 use std::time::Duration;
 
-use ledgerline_host::Instant;
+use ledgerline_host::{Instant, Link};
+use ledgerline_protocol::codec;
 use ledgerline_protocol::layout::READ_QUORUM;
 use ledgerline_protocol::metadata::VolumeState;
+use ledgerline_protocol::reads::feed::{Notice, Probe};
 use ledgerline_protocol::recovery::rebuild;
 use tokio::sync::oneshot;
 
@@ -33,9 +35,22 @@ impl LeaderDriver<'_> {
         if self.publisher.is_none() || self.hand_over.is_some() {
             return;
         }
-        if let Some((successor, why)) = self.replica.succession.poll(now, &self.node.status()) {
+        self.node.examination.set_log_links(self.links.downgrade());
+        let status = self.node.status();
+        let verdict = self.comparison.poll(now, &status);
+        if let Some(verdict) = &verdict {
+            self.node.examination.set_sickness(now, verdict.sickness.clone());
+        }
+        if let Some((successor, why)) = self.replica.succession.poll(now, &status, verdict.as_ref())
+        {
             tracing::warn!("handing over to {successor}, as {why}");
             self.begin_hand_over(now, Some(successor), oneshot::channel().0);
+        }
+    }
+
+    pub(super) fn answer_vitals(&mut self, now: Instant, link: &Link, probe: &Probe) {
+        if let Some(checkup) = self.comparison.handle_probe(now, probe) {
+            link.send(codec::encode(&Notice::Checkup(Box::new(checkup))));
         }
     }
 
