@@ -68,7 +68,7 @@ pub struct Transfer {
     pub sent_bytes: u64,
     pub received_bytes: u64,
     pub sent_packets: u64,
-    /// Those of the sent packets that were retransmissions.
+    /// Those of the sent packets that were retransmissions of lost ones.
     pub resent_packets: u64,
     /// How much longer a round trip now takes than it does on an empty link.
     pub queueing: Duration,

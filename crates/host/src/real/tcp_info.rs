@@ -27,6 +27,8 @@ pub(super) struct TcpInfo {
     _delivery_rate: u64,
     busy_micros: u64,
     rwnd_limited_micros: u64,
+    _sndbuf_limited_to_bytes_retrans: [u64; 4],
+    dsack_dups: u32,
 }
 
 impl TcpInfo {
@@ -52,11 +54,15 @@ impl TcpInfo {
             let busy_micros = self.busy_micros.saturating_sub(earlier.busy_micros);
             queued_micros += busy_micros.saturating_mul(self.notsent_bytes.into()) / sent_bytes;
         }
+        // TCP also resends when an acknowledgment is merely late, as it is if the peer's process is slow to
+        // answer. The peer then reports a duplicate, which shows that nothing was lost.
+        let resent = self.total_retrans.wrapping_sub(earlier.total_retrans);
+        let duplicates = self.dsack_dups.wrapping_sub(earlier.dsack_dups);
         Some(Transfer {
             sent_bytes,
             received_bytes: self.bytes_received.saturating_sub(earlier.bytes_received),
             sent_packets: self.data_segs_out.wrapping_sub(earlier.data_segs_out).into(),
-            resent_packets: self.total_retrans.wrapping_sub(earlier.total_retrans).into(),
+            resent_packets: resent.saturating_sub(duplicates).into(),
             queueing: Duration::from_micros(queued_micros),
         })
     }
@@ -85,7 +91,7 @@ mod tests {
         let after = TcpInfo::read(&near).unwrap();
         let transfer = after.since(&before).unwrap();
         assert_eq!((transfer.sent_bytes, transfer.received_bytes), (500, 150));
-        assert_eq!(transfer.sent_packets - transfer.resent_packets, 5);
+        assert_eq!((transfer.sent_packets, transfer.resent_packets), (5, 0));
         assert!(0 < after.min_rtt_micros && after.min_rtt_micros <= after.rtt_micros);
     }
 }
