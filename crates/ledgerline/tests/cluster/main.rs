@@ -36,6 +36,7 @@ mod restored;
 mod revocation;
 mod rollback;
 mod schema_changes;
+mod sickness;
 mod slips;
 mod small_cache;
 mod switchover;

@@ -178,7 +178,7 @@ fn a_zone_that_reboots_while_a_node_is_dead_needs_no_operator() {
 fn a_wait_says_which_copy_and_which_word_would_end_it() {
     let says = |reason, fates| {
         let (doubt, nodes) = (recover(fates, 60_000).unwrap_err(), vec!["away".to_owned()]);
-        Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string()
+        Blockage { reason, groups: Vec::new(), nodes, doubt, is_progressing: false }.to_string()
     };
     let fifth = says(Reason::DoubtfulDisks, [Rebooted, Rebooted, Running, Running, Silent, Silent]);
     assert!(fifth.starts_with("recovery waits for a fifth copy"), "{fifth}");
