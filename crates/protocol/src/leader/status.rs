@@ -269,6 +269,7 @@ impl Leader {
         if unfenced.is_empty() && !unvouched.is_empty() {
             let name = |node| Some(self.state.layout.nodes.get(node)?.name.clone());
             return Some(Blockage {
+                is_progressing: false,
                 reason: Reason::UnwitnessedMetadata,
                 groups: self.state.layout.iter().map(|(group, _)| group).collect(),
                 nodes: Vec::from_iter(BTreeSet::from_iter(unvouched.iter().filter_map(name))),
