@@ -159,7 +159,8 @@ fn a_power_cut_and_one_dead_disk_cost_declare_lost_and_a_grace_of_seconds() {
     let emptied = [Emptied, Rebooted, Rebooted, Rebooted, Rebooted, Rebooted];
     let doubt = recover(emptied, 60_000).unwrap_err();
     let (reason, nodes) = (Reason::DoubtfulDisks, Vec::new());
-    let said = Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string();
+    let said =
+        Blockage { reason, groups: Vec::new(), nodes, doubt, is_progressing: false }.to_string();
     assert!(said.contains("never run again, `ledgerline declare-lost store-0`"), "{said}");
 
     let fates = [Lost, Rebooted, Rebooted, Rebooted, Rebooted, Rebooted];
