@@ -8,6 +8,7 @@ use ledgerline_log::{GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode_only_if_sound, is_default};
+use crate::commit::durability::{ZoneNumber, durable_level};
 
 pub const COPIES: usize = 6;
 /// The copies that a write needs. This many survive the loss of a zone, and meet every read quorum
@@ -158,6 +159,39 @@ impl Layout {
         let zone = |at: usize| &self.nodes[&members[at].voter.node].zone;
         // Members are laid out zone by zone, so the first guess is usually right.
         [index ^ 1].into_iter().chain(0..COPIES).find(|&at| at != index && zone(at) == zone(index))
+    }
+
+    pub fn zone(&self, segment: Segment) -> &str {
+        &self.nodes[&segment.node].zone
+    }
+
+    /// Numbers the zones of the segments. A node that the layout lacks has a zone of its own.
+    pub fn zone_numbers<const N: usize>(&self, segments: [Segment; N]) -> [ZoneNumber; N] {
+        let zones = segments.map(|segment| self.nodes.get(&segment.node).map(|node| &node.zone));
+        let first_alike =
+            |at: usize| zones.iter().position(|zone| zone.is_some() && *zone == zones[at]);
+        std::array::from_fn(|at| first_alike(at).unwrap_or(at) as ZoneNumber)
+    }
+
+    /// Whether the voters that `count` are enough to make a commit durable.
+    pub fn is_write_quorum(&self, members: &Members, counts: impl Fn(Segment) -> bool) -> bool {
+        let voters = members.map(|member| member.voter);
+        let zones = self.zone_numbers(voters);
+        durable_level(std::array::from_fn(|at| (counts(voters[at]), zones[at])))
+    }
+
+    /// Whether the group has two voters in each zone, and so has lent no seat.
+    pub fn is_even(&self, members: &Members) -> bool {
+        let zones = self.zone_numbers(members.map(|member| member.voter));
+        zones
+            .iter()
+            .all(|zone| zones.iter().filter(|&other| other == zone).count() == COPIES_PER_ZONE)
+    }
+
+    /// Whether the member's learner would take its seat to another zone.
+    pub fn changes_zone(&self, member: &Member) -> bool {
+        let zone = |segment: Segment| self.nodes.get(&segment.node).map(|node| &node.zone);
+        member.learner.is_some_and(|learner| zone(learner) != zone(member.voter))
     }
 
     pub fn new_segment(&mut self, node: NodeId) -> Segment {

@@ -85,6 +85,9 @@ impl World {
         let layout = &referee.recorded()?.layout;
         layout.iter().find_map(|(group, members)| {
             let tail = referee.log.tail_of(group, Lsn::MAX);
+            if !layout.is_even(members) {
+                return Some(format!("{group:?} has not taken its seats back"));
+            }
             members.iter().find_map(|member| {
                 let name = &layout.nodes[&member.voter.node].name;
                 if referee.disks_of(name).last() != Some(&member.voter.node) {

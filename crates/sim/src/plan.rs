@@ -23,6 +23,8 @@ pub const FIRST_ARCHIVE_SEED: u64 = 1_000_000_000;
 pub const CHANGE_LOG_SEEDS: std::ops::Range<u64> = 900_000_000..FIRST_ARCHIVE_SEED;
 /// These seeds also read and update single columns.
 pub const COLUMN_SEEDS: std::ops::Range<u64> = 370_000_000..380_000_000;
+/// In these seeds zones are often out, and lend their seats unless `SIM_WITHOUT_LENDING` is set.
+pub const LENDING_SEEDS: std::ops::Range<u64> = 600_000_000..610_000_000;
 /// R11 allows two clocks' rates to differ by a fifth.
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for
@@ -221,6 +223,12 @@ impl Plan {
         }
         if edition >= 6 && rng.chance(NARROW_STRIPES_CHANCE) {
             plan.narrow_stripes(rng);
+        }
+        if LENDING_SEEDS.contains(&seed) {
+            plan.nodes_by_zone = plan.nodes_by_zone.map(|nodes| nodes.max(3));
+            plan.chaos = plan.chaos.max(Duration::from_secs(16));
+            plan.repair.away_grace = Duration::from_secs(1);
+            plan.repair.lends_seats = std::env::var_os("SIM_WITHOUT_LENDING").is_none();
         }
         plan
     }

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use ledgerline_log::{GroupId, Lsn};
 use rustc_hash::FxHashMap;
 
+use super::durability::{ZoneNumber, durable_level};
 use crate::layout::{COPIES, Members, WRITE_QUORUM};
 use crate::message::Progress;
 use crate::{Layout, NodeId, SegmentId};
@@ -20,13 +21,15 @@ struct Group {
     learners: [Lsn; COPIES],
     /// These are only remembered. No quorum counts them.
     standbys: [Lsn; COPIES],
+    /// The zones of the voters, and then those of the learners.
+    zones: [ZoneNumber; 2 * COPIES],
     /// While set, a quorum is four of the old set *and* four of the new. Every member named has a
     /// learner.
     change: Option<MemberSet>,
 }
 
 impl Group {
-    /// The highest value that a write quorum has reached, given each member's voter's and learner's.
+    /// The highest value that any four have reached, given each member's voter's and learner's.
     fn agreed<T: Ord + Copy>(&self, voters: [T; COPIES], learner: impl Fn(usize) -> T) -> T {
         let fourth = |mut values: [T; COPIES]| {
             values.sort_unstable();
@@ -42,7 +45,16 @@ impl Group {
 
     /// The last slice that a write quorum of this group has on disk.
     fn held(&self) -> Lsn {
-        self.agreed(self.voters, |index| self.learners[index])
+        let old = self.held_by(MemberSet::default());
+        self.change.map_or(old, |changing| old.min(self.held_by(changing)))
+    }
+
+    /// The same for the one set in which the learners of `changing` have replaced their voters.
+    fn held_by(&self, changing: MemberSet) -> Lsn {
+        durable_level(std::array::from_fn(|index| match changing[index] {
+            true => (self.learners[index], self.zones[COPIES + index]),
+            false => (self.voters[index], self.zones[index]),
+        }))
     }
 }
 
@@ -90,6 +102,10 @@ impl Quorum {
                 learners: members
                     .map(|member| member.learner.map_or(Lsn::ZERO, |new| known(new.id))),
                 standbys: members.map(|member| member.standby.map_or(Lsn::ZERO, |it| known(it.id))),
+                zones: layout.zone_numbers(std::array::from_fn(|at| {
+                    let member = members[at % COPIES];
+                    member.learner.filter(|_| at >= COPIES).unwrap_or(member.voter)
+                })),
                 change: self
                     .groups
                     .get(id.index())
@@ -178,6 +194,11 @@ impl Quorum {
     /// Whether four copies of the group are complete up to `lsn`.
     pub fn holds(&self, group: GroupId, lsn: Lsn) -> bool {
         self.groups.get(group.index()).is_some_and(|group| group.held() >= lsn)
+    }
+
+    /// Whether the group would hold `lsn` once the learners of `changing` had their seats.
+    pub fn would_hold(&self, group: GroupId, changing: MemberSet, lsn: Lsn) -> bool {
+        self.groups.get(group.index()).is_some_and(|group| group.held_by(changing) >= lsn)
     }
 
     pub fn expect(&mut self, lsn: Lsn, groups: Vec<GroupId>) {

@@ -13,7 +13,7 @@ use ledgerline_log::{GroupId, Lsn};
 
 use crate::Layout;
 use crate::commit::quorum::{MemberSet, Quorum};
-use crate::layout::Member;
+use crate::layout::{COPIES, Member};
 
 /// A learner that stops just short of its target must not hold commits up for long.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,12 +52,25 @@ impl Changes {
         recent: &Tails,
         is_held_back: impl Fn(GroupId) -> bool,
     ) {
-        for (group, members) in (0..).map(GroupId).zip(&mut next.groups) {
+        for group in (0..next.groups.len() as u32).map(GroupId) {
+            // A seat that changes zone may go to a learner that is behind, but only if the new set as a
+            // whole holds the log. That a learner has caught up does not show it, as it may be its zone's third.
+            let crosses = next.groups[group.index()].map(|member| next.changes_zone(&member));
+            let is_held = |quorum: &Quorum, named: MemberSet, lsn| {
+                !crosses.contains(&true) || quorum.would_hold(group, named, lsn)
+            };
+            let members = &mut next.groups[group.index()];
             let reached = |quorum: &Quorum, member: &Member, lsn: Lsn| {
                 member.learner.is_some_and(|new| quorum.complete(new.id) >= lsn)
             };
-            let near = members.map(|member| reached(quorum, &member, recent.of(group)));
-            if !self.contains(group) && near.contains(&true) && !is_held_back(group) {
+            let near = std::array::from_fn(|at| {
+                crosses[at] || reached(quorum, &members[at], recent.of(group))
+            });
+            if !self.contains(group)
+                && near.contains(&true)
+                && is_held(quorum, near, recent.of(group))
+                && !is_held_back(group)
+            {
                 quorum.set_change(group, Some(near));
                 self.0
                     .insert(group, Change { members: near, target: durable.of(group), begun: now });
@@ -66,11 +79,10 @@ impl Changes {
 
             // All together or not at all: a set in between the two was never counted.
             let target = change.target;
-            if members
-                .iter()
-                .zip(change.members)
-                .all(|(member, named)| !named || reached(quorum, member, target))
-            {
+            let is_ready = |at: usize| {
+                !change.members[at] || crosses[at] || reached(quorum, &members[at], target)
+            };
+            if (0..COPIES).all(is_ready) && is_held(quorum, change.members, target) {
                 for (member, _) in
                     members.iter_mut().zip(change.members).filter(|(_, named)| *named)
                 {

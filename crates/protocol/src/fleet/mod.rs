@@ -3,6 +3,7 @@
 pub mod assignment;
 pub mod catch_up;
 pub mod creation;
+pub mod lending;
 pub mod membership;
 pub mod outlook;
 pub mod placement;

@@ -192,7 +192,7 @@ impl Placer {
 
     /// Chooses a node that `is_allowed`, on a machine that has no voter or learner, on any of its
     /// disks, in the other members.
-    fn best(
+    pub fn best(
         &self,
         layout: &Layout,
         zone: &str,

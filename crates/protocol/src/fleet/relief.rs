@@ -49,6 +49,8 @@ impl Relief<'_> {
         for group in (0..next.groups.len() as u32).map(GroupId) {
             let mut members = next.groups[group.index()];
             if changes.contains(group)
+                || !next.is_even(&members)
+                || members.iter().any(|member| next.changes_zone(member))
                 || !promptness.waits_for_late_voters(now, group, &members, is_up)
             {
                 continue;
@@ -117,6 +119,8 @@ impl Relief<'_> {
             for (index, Member { voter, .. }) in before.iter().enumerate() {
                 let members = &next.groups[group.index()];
                 if members[index].voter == *voter
+                    || !next.is_even(members)
+                    || !recorded.is_even(before)
                     || !self.roster.is_avoided(self.now, voter.node)
                     || !self.repair.is_usable(self.now, self.roster, voter.node)
                 {

@@ -40,6 +40,9 @@ pub struct RepairPolicy {
     /// How long a node may be in every group before empty groups are added to end that.
     pub tie_grace: Duration,
     pub standbys: StandbyPolicy,
+    /// Standbys take the seats of a zone that is out, so that one more slow or lost node delays no commit. It is
+    /// off, since the seats cannot return while the metadata store is down. See `journal/lending-seats.md`.
+    pub lends_seats: bool,
 }
 
 impl Default for RepairPolicy {
@@ -49,6 +52,7 @@ impl Default for RepairPolicy {
             slow_grace: Duration::from_secs(120),
             tie_grace: Duration::from_secs(2),
             standbys: StandbyPolicy::default(),
+            lends_seats: false,
         }
     }
 }
@@ -225,7 +229,8 @@ impl Repair {
             let conditions =
                 next.groups[group].map(|member| roster.condition_of_copy(now, member.voter));
             let up = conditions.iter().filter(|&&condition| condition == Condition::Up).count();
-            let stalled = up < WRITE_QUORUM;
+            let is_up = |voter| roster.condition_of_copy(now, voter) == Condition::Up;
+            let stalled = !next.is_write_quorum(&next.groups[group], is_up);
             let id = GroupId(group as u32);
             let seats = next.groups[group].iter().zip(conditions);
             let with_room =
@@ -233,6 +238,9 @@ impl Repair {
             let refuses_writes = with_room.count() < WRITE_QUORUM;
             for (index, condition) in conditions.into_iter().enumerate() {
                 let Member { voter, learner, .. } = next.groups[group][index];
+                if next.changes_zone(&next.groups[group][index]) {
+                    continue;
+                }
                 // Such a voter never refuses a write itself, since the writer does so first.
                 let is_crowded_out =
                     refuses_writes && condition == Condition::Up && room.is_crowded(voter.node);
@@ -274,11 +282,19 @@ impl Repair {
                 if !must_go && !is_crowded_out && !may_go && !ends_tie {
                     continue;
                 }
+                // A zone that is about to lend or regain a seat is left alone until it has.
                 let members = &next.groups[group];
+                if members.iter().any(|it| {
+                    next.changes_zone(it)
+                        && it.learner.is_some_and(|new| next.zone(new) == next.zone(voter))
+                }) {
+                    continue;
+                }
                 let needed = stalled && condition != Condition::Up;
                 let standby = [Some(index), next.sibling(members, index)]
                     .into_iter()
-                    .find_map(|at| Some((at?, members[at?].standby?)));
+                    .filter_map(|at| Some((at?, members[at?].standby?)))
+                    .find(|&(_, standby)| next.zone(standby) == next.zone(voter));
                 let evens_out = |it| may_go && placer.load(voter.node) >= placer.load(it) + 2;
                 let fits = |it| {
                     let has_room = room.fits_seat(it, id)

@@ -87,6 +87,9 @@ impl Standbys {
         for group in (0..next.groups.len() as u32).map(GroupId).filter(|&it| !changes.contains(it))
         {
             let mut members = next.groups[group.index()];
+            if !next.is_even(&members) || members.iter().any(|member| next.changes_zone(member)) {
+                continue;
+            }
             let upto = recent.of(group);
             let judge = Judge { now, facts, repair, upto };
             let zones = zones(next, &members);

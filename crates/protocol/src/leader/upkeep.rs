@@ -9,6 +9,7 @@ use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Leader, Phase, is_due};
 use crate::commit::relay::Relays;
+use crate::fleet::lending::{self, Lending};
 use crate::fleet::relief::Relief;
 use crate::fleet::roster::Condition;
 use crate::fleet::standby::room::{Evictions, SpareRoom};
@@ -214,13 +215,14 @@ impl Leader {
         if !may_change_voters {
             self.changes.abandon(&mut self.quorum);
         }
-        let mut has_relieved = false;
+        let (mut has_relieved, mut waits_to_lend) = (false, false);
         // R7: no segment is replaced before there is a cut for its successor to reach.
         if let Some(target) = self.phase.target() {
             let pressing = !self.is_open()
                 || self.waited(now) > REVIEW
                 || !self.changes.is_empty()
-                || self.promptness.are_commits_delayed();
+                || self.promptness.are_commits_delayed()
+                || next.groups.iter().flatten().any(|member| next.changes_zone(member));
             let recent = self.recent.front().unwrap_or(target);
             if may_change_voters && (pressing || now >= self.due.promotion) {
                 // Any disk has all of an empty group, so a fleet that has started on the wrong folders
@@ -256,6 +258,9 @@ impl Leader {
             let mut room = SpareRoom::new(now, &next, facts, recent, lacked, &mut evictions);
             let (roster, promptness) = (&self.roster, &self.promptness);
             let relief = Relief { now, roster, promptness, repair: &self.repair };
+            lending::keep_unseated(layout, &mut next);
+            let lending = Lending { now, roster, quorum: &self.quorum, repair: &self.repair };
+            waits_to_lend = lending.plan(&mut next, &self.changes, recent, target);
             has_relieved = relief.keep_unseated(layout, &mut next);
             relief.plan(&mut next, &self.changes, &mut room);
             self.repair.plan(now, &mut next, &self.roster, &self.changes, target, &mut room);
@@ -269,7 +274,10 @@ impl Leader {
             .is_some_and(|tails| self.repair.needs_empty_groups(now, &next, &self.roster, tails));
         if self.is_open()
             && may_change_voters
-            && (lacks_room || lacks_witnesses || capacity(&next) < self.wanted_capacity)
+            && (lacks_room
+                || lacks_witnesses
+                || waits_to_lend
+                || capacity(&next) < self.wanted_capacity)
             && let homes = self.homes_for_new_groups(now, &next, &usurpers)
             && placement::add_stripes(&mut next, 1, |node| homes.contains(&node))
         {

@@ -22,7 +22,7 @@ use self::stall::Stall;
 use crate::archiving::veto::Veto;
 use crate::commit::quorum::Quorum;
 use crate::fleet::roster::{Condition, Roster};
-use crate::layout::{Members, WRITE_QUORUM};
+use crate::layout::{Members, Segment};
 use crate::message::Report;
 use crate::status::Doubt;
 use crate::trust::votes::{self, Shortfall, Tally};
@@ -279,11 +279,12 @@ impl Recovery {
     pub fn uncopied(&self, facts: Facts<'_>) -> Vec<GroupId> {
         let Step::Copying { cut, reports, .. } = &self.step else { return Vec::new() };
         let is_short = |&(group, members): &(GroupId, &Members)| {
-            let copies = members.iter().map(|member| member.voter).filter(|voter| {
+            let has_cut = |voter: Segment| {
                 reports.contains_key(&voter.node)
                     && facts.quorum.complete(voter.id) >= cut.of(group)
-            });
-            copies.count() < WRITE_QUORUM || !facts.quorum.holds(group, cut.of(group))
+            };
+            !facts.layout.is_write_quorum(members, has_cut)
+                || !facts.quorum.holds(group, cut.of(group))
         };
         facts.layout.iter().filter(is_short).map(|(group, _)| group).collect()
     }

@@ -8,6 +8,7 @@ mod decisions;
 #[path = "../rules/fleet.rs"]
 mod fleet;
 mod generations;
+mod lending;
 mod padding;
 mod restarts;
 mod rivals;

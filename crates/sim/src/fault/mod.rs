@@ -106,6 +106,7 @@ const PAST_CHANCE: f64 = 0.25;
 
 /// It matters only beside other faults, so some seeds give it a lane of its own.
 const SLOW_VOTERS: &[(&str, Fault)] = &faults![slow_voters::slow_a_voter_in_each_zone];
+const LONG_OUTAGES: &[(&str, Fault)] = &faults![process::stop_zone_and_later_a_node];
 const SLOW_VOTERS_CHANCE: f64 = 0.25;
 
 /// The faults that came after the first edition, each with the edition that brought it.
@@ -183,6 +184,9 @@ impl Chaos {
         let mut lanes = Vec::from_iter((0..lanes).map(|_| self.lane(&faults, rng.fork(), end)));
         if self.world.plan.edition >= 7 && rng.chance(SLOW_VOTERS_CHANCE) {
             lanes.push(self.lane(SLOW_VOTERS, rng.fork(), end));
+        }
+        if crate::plan::LENDING_SEEDS.contains(&self.world.plan.seed) {
+            lanes.push(self.lane(LONG_OUTAGES, rng.fork(), end));
         }
         join_all(lanes).await;
         self.over.set(true);

@@ -64,7 +64,11 @@ impl Copies {
     ) -> Option<String> {
         slices.find_map(|(group, lsn)| {
             let voters = layout.groups.get(group.index()).into_iter().flatten();
-            let copies = voters.filter(|member| self.complete(member.voter) >= lsn).count();
+            let mut by_zone = BTreeMap::new();
+            for member in voters.filter(|member| self.complete(member.voter) >= lsn) {
+                *by_zone.entry(&layout.nodes[&member.voter.node].zone).or_insert(0) += 1;
+            }
+            let copies: usize = by_zone.values().map(|&copies: &usize| copies.min(2)).sum();
             (copies < 4).then(|| format!("{copies} voters of {group:?} have {lsn}"))
         })
     }
@@ -76,8 +80,11 @@ pub fn check_zones(layout: &Layout) {
         for member in members {
             *by_zone.entry(&layout.nodes[&member.voter.node].zone).or_insert(0) += 1;
         }
+        // A zone may lend its seats, one to each other zone, while some group has lent none.
+        let is_lent = by_zone.values().all(|&voters| voters <= 3)
+            && layout.groups.iter().any(|it| layout.is_even(it));
         ensure!(
-            by_zone.values().all(|&voters| voters == 2),
+            by_zone.values().all(|&voters| voters == 2) || is_lent,
             TwoInEachZone,
             "{group:?} has {by_zone:?}"
         );

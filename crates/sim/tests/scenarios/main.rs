@@ -26,6 +26,7 @@ mod growth;
 mod handover;
 mod hypervisors;
 mod lapses;
+mod lending;
 mod long_history;
 mod membership;
 mod namesakes;
