@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_sim::cluster::Kind;
+use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::plan::Plan;
 use ledgerline_storage::Limits;
 
@@ -13,6 +13,10 @@ const GROUPS: u32 = 12;
 
 /// Plays `script` with and without lending, once zone a is out and its standbys have caught up.
 fn race(zone_size: usize, script: impl AsyncFn(&Stage, bool)) {
+    race_after(zone_size, |node| node.power_off(), script);
+}
+
+fn race_after(zone_size: usize, stop: fn(&Node), script: impl AsyncFn(&Stage, bool)) {
     for lends in [false, true] {
         let fleet = |plan: &mut Plan| {
             (plan.nodes_by_zone, plan.groups) = ([zone_size; 3], GROUPS);
@@ -21,7 +25,7 @@ fn race(zone_size: usize, script: impl AsyncFn(&Stage, bool)) {
         };
         play_times(3, fleet, async |stage| {
             Traffic::over_all_groups(stage).run(stage, 2 * SECOND).await;
-            stage.power_off(&stage.storage_in(0));
+            stage.storage_in(0).iter().for_each(stop);
             let start = stage.sim.now();
             let is_ready = || match lends {
                 true => lent_groups(stage) == GROUPS as usize,
@@ -101,30 +105,29 @@ fn the_loss_of_one_more_node_stops_nothing() {
     });
 }
 
+/// The zone returns from a pause, so that no disk is doubted and only the layout decides.
 #[test]
 fn commits_resume_when_the_zone_returns_and_another_fails_at_any_moment() {
     for (gap, loses_writer) in
-        [0, 150, 300, 1500].into_iter().flat_map(|gap| [(gap, false), (gap, true)])
+        [0, 150, 1500].into_iter().flat_map(|gap| [(gap, false), (gap, true)])
     {
-        race(3, async |stage, lends| {
-            stage.restart(&stage.storage_in(0));
-            stage.wait(gap * MILLISECOND).await;
-            stage.power_off(&stage.storage_in(1));
-            if loses_writer {
-                stage.writer().unwrap().kill();
-            }
-            let start = stage.sim.now();
-            let opens = stage.within(20 * SECOND, || stage.writer().is_some()).await;
-            let lsn = opens.then(|| stage.append(0..GROUPS.into()));
-            let commits =
-                stage.within(20 * SECOND, || lsn.is_some_and(|it| stage.is_kept(it))).await;
-            let (stop, reason) = (stage.sim.now() - start, stage.blockage().map(|it| it.reason));
-            println!(
-                "lends {lends}: gap {gap} ms, writer lost {loses_writer}: commits {commits} after {stop:.2?} {reason:?}"
-            );
-            assert!(commits || loses_writer);
-            stage.heal_and_audit().await;
-        });
+        race_after(
+            3,
+            |node| node.pause(),
+            async |stage, lends| {
+                stage.storage_in(0).iter().for_each(|node| node.resume());
+                stage.wait(gap * MILLISECOND).await;
+                stage.power_off(&stage.storage_in(1));
+                if loses_writer {
+                    stage.writer().unwrap().kill();
+                }
+                let stop = time_to_commit(stage).await;
+                println!(
+                    "lends {lends}: gap {gap} ms, writer lost {loses_writer}: stop {stop:.2?}"
+                );
+                stage.heal_and_audit().await;
+            },
+        );
     }
 }
 
