@@ -18,6 +18,7 @@ use crate::locale::CharSet;
 use crate::{Locale, Result, SqlError, bail, error};
 
 const CACHED_PER_THREAD: usize = 32;
+const CACHED_BYTES_PER_THREAD: usize = 64 << 20;
 const MAX_COMPILED_BYTES: usize = 1 << 20;
 /// A class of all Unicode's letters takes tens of kilobytes, and `\w{1,255}` has a copy for each repeat.
 const MAX_COMPILED_UNICODE_BYTES: usize = 16 << 20;
@@ -35,6 +36,8 @@ pub(super) struct Flags {
     by_line: bool,
     literal: bool,
     locale: Locale,
+    /// The text has no later character, so named classes can leave those out.
+    last_char: Option<char>,
 }
 
 impl Flags {
@@ -61,10 +64,18 @@ impl Flags {
 }
 
 /// Compiles a pattern that is about to be searched for in `text`.
-pub(super) fn compile_for(text: &str, pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
+pub(super) fn compile_for(text: &str, pattern: &str, mut flags: Flags) -> Result<Rc<Regex>> {
     // The library finds the edges of words by its own `\w`, which also has combining marks, for example.
     static DISPUTED: LazyLock<CharSet> =
         LazyLock::new(|| CharSet::new(&format!(r"[\w~~{}]", Locale::CUtf8.class("word"))));
+    if flags.locale != Locale::C {
+        // Nearly all of a class's size is in the characters that take three or four bytes.
+        flags.last_char = match text.bytes().max() {
+            None | Some(..0x80) => Some('\u{7f}'),
+            Some(..0xe0) => Some('\u{7ff}'),
+            Some(_) => None,
+        };
+    }
     let regex = compile(pattern, flags)?;
     if regex.has_unicode_edges
         && let Some(c) = text.chars().find(|&c| !c.is_ascii() && DISPUTED.contains(c))
@@ -85,7 +96,12 @@ fn compile(pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
             return Ok(regex.clone());
         }
         let regex = Rc::new(build(pattern, flags)?);
+        let mut bytes = regex.size * BYTES_PER_STATE;
         cache.truncate(CACHED_PER_THREAD - 1);
+        cache.retain(|(.., older)| {
+            bytes += older.size * BYTES_PER_STATE;
+            bytes <= CACHED_BYTES_PER_THREAD
+        });
         cache.push_front((pattern.into(), flags, regex.clone()));
         Ok(regex)
     })
@@ -119,7 +135,12 @@ pub(super) fn engine(translated: &str, flags: Flags, kind: MatchKind) -> Result<
     let limit =
         if flags.locale == Locale::C { MAX_COMPILED_BYTES } else { MAX_COMPILED_UNICODE_BYTES };
     let config = meta::Config::new().match_kind(kind).nfa_size_limit(Some(limit));
-    meta::Builder::new().configure(config).syntax(syntax).build(translated).map_err(|_| invalid())
+    meta::Builder::new().configure(config).syntax(syntax).build(translated).map_err(|error| {
+        match error.size_limit() {
+            Some(_) => error!(INVALID_REGULAR_EXPRESSION, "regular expression is too complex"),
+            None => invalid(),
+        }
+    })
 }
 
 pub(super) struct Regex {
@@ -300,7 +321,10 @@ impl Translator<'_> {
                 "regular expression has more than {MAX_UNICODE_CLASSES} named classes"
             );
         }
-        let class = self.flags.locale.class(name);
+        let mut class = self.flags.locale.class(name);
+        if let Some(last) = self.flags.last_char {
+            class = format!(r"[{class}&&[\x00-\x{{{:x}}}]]", u32::from(last));
+        }
         self.out.push_str(&if is_negated { format!("[^{class}]") } else { class });
         Ok(None)
     }
