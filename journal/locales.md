@@ -34,8 +34,18 @@ and of those that text search reads.
 A domain's collation was lost when a column that came from `*` was converted to `text` for a `UNION`. Conversions now carry the collation.
 Further probes found that `NULLIF` took only its first operand's collation, and a `FULL JOIN`'s merged column neither side's. The generator now draws both.
 
+## Routines (W8250)
+In PostgreSQL a routine's variables take the collation of the call's arguments. At first a body was bound once, so text collated C was refused, and a `name` was let through
+in the database's locale, since refusing `audit(current_user)` would stop ordinary triggers. That was a wrong answer. Polymorphic functions already had a copy for each call's types,
+so a call collated C now gets a copy too, and the binder asks each variable for its collation. This also ended the refusals of such text and of `%TYPE`.
+
+## Large patterns (W8251)
+Each repeat of `\w` has its own automaton for all of Unicode. So `^[\w.+-]{1,64}@[\w-]{1,255}\.\w{2,63}$` was called invalid, and 32 patterns with `\w{1,255}` took 23 s on a crowded machine
+and left 800 MB in one thread's cache. A higher limit would have made both worse. A class is now cut down to ASCII, or to the characters of two bytes, if the text has no others,
+and the cache is bounded in bytes. The same 32 patterns then took 1.2 s and 89 MB on `é`. On `日`, where only the bound helps, they left 238 MB.
+
 ## What is left
-- In PostgreSQL a routine's variables take the collation of the call's arguments. Bodies here are bound once, so a call with text collated C is refused.
-  A value of type `name` is let through in the database's locale, since refusing `audit(current_user)` would stop ordinary triggers.
+- A user's aggregate refuses text that is collated C, since its support functions are found by oid and have no copy for the call.
+- On text with a character beyond U+07FF, a pattern can repeat a class about 330 times, and compiling it cannot be interrupted. Mapping the text to a small alphabet would end both.
 - Text search keeps Unicode 17's letters in both locales, since stored vectors rest on them.
 - The first database is always C.

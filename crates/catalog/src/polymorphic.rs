@@ -1,5 +1,6 @@
 //! Polymorphic functions. A call gets a copy of the function with its own types in place of `anyelement`
-//! and its kin, so nothing that runs a function meets a polymorphic type.
+//! and its kin, so nothing that runs a function meets a polymorphic type. A call with text that is collated C gets
+//! a copy too, since the body's variables take that collation.
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ pub struct Instance {
     pub declared: Arc<Function>,
     /// Tells it from the function's copies for other types.
     pub key: Arc<str>,
+    pub is_collated_c: bool,
 }
 
 impl Function {
@@ -36,8 +38,19 @@ impl Function {
                 false => format!("{} ", ty.oid()),
             };
         }
-        copy.instance = Some(Instance { declared: self.clone(), key: key.into() });
+        copy.instance =
+            Some(Instance { declared: self.clone(), key: key.into(), is_collated_c: false });
         Ok(copy)
+    }
+
+    /// Returns the copy, of a function or of its instance, for arguments that are collated C.
+    pub fn collated_c(self: &Arc<Function>) -> Function {
+        let (declared, key) = match &self.instance {
+            Some(instance) => (instance.declared.clone(), &*instance.key),
+            None => (self.clone(), ""),
+        };
+        let instance = Instance { declared, key: format!("{key}C").into(), is_collated_c: true };
+        Function { instance: Some(instance), ..Function::clone(self) }
     }
 }
 

@@ -17,6 +17,7 @@ mod write_effects;
 pub mod write_rules;
 mod writing_calls;
 
+pub use bind::collations::is_collatable;
 pub use command::Command;
 pub use definitions::Definitions;
 pub use env::{PlanEnv, SystemFunction};

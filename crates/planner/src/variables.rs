@@ -1,5 +1,6 @@
 //! How a routine's variables are offered to the statements in its body.
 
+use ledgerline_catalog::Collation;
 use ledgerline_value::Type;
 
 /// The names that a function's body can use beside columns.
@@ -39,6 +40,10 @@ pub trait Variables: Sync {
     /// and under `#variable_conflict use_column`.
     fn yields_to_columns(&self) -> bool {
         false
+    }
+    /// The collation of the variable in this slot, unless that is left to its type.
+    fn collation(&self, _slot: usize) -> Option<Collation> {
+        None
     }
     /// Whether the function is `IMMUTABLE`, so that an index may hold its results.
     fn is_immutable(&self) -> bool {

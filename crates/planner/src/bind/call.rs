@@ -577,7 +577,16 @@ impl Binder<'_> {
             let allowed = self.env.catalog.require(role, &**function, Privileges::EXECUTE);
             allowed.or_else(|denial| self.deny(denial))?;
         }
-        self.require_default_collation(&args)?;
+        let is_collated_c = self.is_call_collated_c(&args);
+        if is_collated_c && function.aggregate.is_some() {
+            return Err(SqlError::unsupported(
+                "passing text of collation \"C\" to a user's aggregate",
+            )
+            .with_hint("Add COLLATE \"default\" to the argument."));
+        }
+        let routine = |function: Arc<ledgerline_catalog::Function>| {
+            Kind::Routine(if is_collated_c { Arc::new(function.collated_c()) } else { function })
+        };
         self.note_use(function.oid);
         self.rely_on(|it| _ = it.add(function.oid));
         self.found.calls_routines = true;
@@ -590,7 +599,7 @@ impl Binder<'_> {
         given.sort_by_key(|(at, _)| *at);
         let args: Vec<_> = given.into_iter().map(|(_, arg)| arg).collect();
         if !function.is_polymorphic() {
-            return Ok(Expr::new(Kind::Routine(function.clone()), args, ty));
+            return Ok(Expr::new(routine(function.clone()), args, ty));
         }
         args.iter().try_for_each(|arg| self.require_known_type(arg))?;
         let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
@@ -599,7 +608,7 @@ impl Binder<'_> {
         };
         let instance = function.instantiate(&bindings)?;
         let ty = instance.result_type();
-        Ok(Expr::new(Kind::Routine(Arc::new(instance)), args, ty))
+        Ok(Expr::new(routine(Arc::new(instance)), args, ty))
     }
 }
 

@@ -8,7 +8,7 @@
 
 use ledgerline_catalog::{Collation, Object};
 use ledgerline_value::stack::with_stack;
-use ledgerline_value::{Builtin, Category, Locale, Result, SqlError, Type, state};
+use ledgerline_value::{Builtin, Category, Locale, Result, Type, state};
 use pg_query::NodeEnum;
 
 use super::{Binder, Found};
@@ -69,7 +69,7 @@ impl Expr {
     }
 }
 
-fn is_collatable(ty: &Type) -> bool {
+pub fn is_collatable(ty: &Type) -> bool {
     matches!(ty.innermost().category(), Category::String | Category::Unknown)
 }
 
@@ -153,22 +153,18 @@ impl Binder<'_> {
         }
     }
 
-    /// In PostgreSQL a routine's variables take the collation of its arguments. Here its body is bound
-    /// once for all calls, in the database's locale.
-    pub fn require_default_collation(&self, args: &[Expr]) -> Result<()> {
-        if self.env.catalog.database().ctype == Locale::C {
-            return Ok(());
-        }
-        let Some(derived @ (Derived::DeclaredC | Derived::DeclaredPosix)) =
-            self.column_collation(args)
-        else {
-            return Ok(());
-        };
-        let name = derived.collation().name();
-        Err(SqlError::unsupported(format_args!(
-            "passing text of collation \"{name}\" to a routine"
-        ))
-        .with_hint("Add COLLATE \"default\" to the argument."))
+    /// Whether a call with these arguments gives the routine's variables other letters than the database's.
+    pub fn is_call_collated_c<'e>(&self, args: impl IntoIterator<Item = &'e Expr>) -> bool {
+        self.env.catalog.database().ctype != Locale::C
+            && self.strongest(args).is_some_and(|derived| derived.collation().is_c())
+    }
+
+    /// Returns a routine's variable, or a statement's parameter.
+    pub(super) fn variable(&self, slot: usize, ty: Type) -> Expr {
+        let matters = self.env.catalog.database().ctype != Locale::C && is_collatable(&ty);
+        let collation = self.variables.filter(|_| matters).and_then(|all| all.collation(slot));
+        Expr::new(Kind::Param(slot), Vec::new(), ty)
+            .with_collation(collation.map(Derived::declared))
     }
 
     pub(super) fn strongest<'e>(

@@ -194,8 +194,8 @@ impl Binder<'_> {
         }
         let params = &mut self.found.params;
         params.resize(params.len().max(at + 1), None);
-        let value =
-            Expr::new(Kind::Param(at), Vec::new(), params[at].clone().unwrap_or(Type::Unknown));
+        let ty = params[at].clone().unwrap_or(Type::Unknown);
+        let value = self.variable(at, ty);
         // A routine's arguments and a foreign key's values have been tested already.
         if open && self.reader.is_some() { self.tested_as_input(value) } else { Ok(value) }
     }

@@ -320,9 +320,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
-        let read = |it: crate::Variable| {
-            Expr::new(Kind::Param(it.slot), Vec::new(), it.ty).with_typmod(it.typmod)
-        };
+        let read = |it: crate::Variable| self.variable(it.slot, it.ty).with_typmod(it.typmod);
         let find = |label, name| self.variables?.find(label, name).map(read);
         let found = match *parts {
             [name] => find(None, name),

@@ -353,8 +353,9 @@ async fn a_locale_or_a_collation_is_honoured_or_refused() {
     run(
         &client,
         r#"CREATE TABLE t (c text COLLATE "C") PARTITION BY LIST (lower(c)); CREATE TABLE other (c text);
-           CREATE TYPE pair AS (c text); CREATE PROCEDURE p(text) LANGUAGE sql AS 'SELECT 1';
-           CREATE FUNCTION f(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)'"#,
+           CREATE TYPE pair AS (c text);
+           CREATE FUNCTION f(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)';
+           CREATE AGGREGATE joined(text) (SFUNC = textcat, STYPE = text)"#,
     )
     .await;
     for (sql, answer) in [
@@ -362,15 +363,16 @@ async fn a_locale_or_a_collation_is_honoured_or_refused() {
         ("SHOW lc_ctype", "C.UTF-8"),
         ("SELECT lower('É')", "é"),
         (r#"SELECT lower('É' COLLATE "C.utf8")"#, "0A000"),
-        ("SELECT f(c) FROM t", "0A000"),
+        ("SELECT joined(c) FROM t", "0A000"),
+        ("SELECT f('É'::name)", "É"),
         (r#"SELECT f(c COLLATE "default") FROM (SELECT 'É' COLLATE "C" AS c) s"#, "é"),
-        (r#"CALL p('É' COLLATE "C")"#, "0A000"),
-        ("DO 'DECLARE v t.c%TYPE; BEGIN END'", "0A000"),
         (r#"SELECT * FROM json_to_record('{}') AS r (c text COLLATE "C")"#, "0A000"),
         (r#"ALTER TYPE pair ALTER ATTRIBUTE c TYPE text COLLATE "C""#, "0A000"),
         ("ALTER TABLE t ATTACH PARTITION other DEFAULT", "42P21"),
         (r"SELECT 'e' || chr(769) ~ 'e\M'", "0A000"),
-        (r"SELECT 'émile' ~ '^\w{1,255}$'", "t"),
+        (r"SELECT '日本' ~ '^\w{1,255}$'", "t"),
+        (r"SELECT 'émile@é.fr' ~ '^[\w.+-]{1,64}@[\w-]{1,255}\.\w{2,63}$'", "t"),
+        (r"SELECT '日@é.fr' ~ '^[\w.+-]{1,64}@[\w-]{1,255}\.\w{2,63}$'", "2201B"),
     ] {
         assert_eq!(ask(&client, sql).await, answer, "{sql}");
     }

@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use ledgerline_catalog::parse::parse;
-use ledgerline_catalog::{Function, Language, Oid, ParameterMode, Relation};
+use ledgerline_catalog::{Collation, Function, Language, Oid, ParameterMode, Relation};
 use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::is_collatable;
 use ledgerline_value::panics::metered;
 use ledgerline_value::{Reason, Result, SqlError, Type, Value, Volatility, bail, state};
 use pg_query::NodeEnum;
@@ -152,6 +153,11 @@ impl Routine {
         }
         namespace.parameters = namespace.variables.len();
         namespace.is_immutable = function.volatility == Volatility::Immutable;
+        // PostgreSQL binds an unquoted body once, before any call.
+        if function.bound.is_none() && function.inputs().any(|input| is_collatable(&input.ty)) {
+            let is_c = function.instance.as_ref().is_some_and(|instance| instance.is_collated_c);
+            namespace.collation = Some(if is_c { Collation::C } else { Collation::Default });
+        }
 
         // Work out what it returns. A trigger function returns a row, and has variables of its own.
         let mut result = function.result_type();

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use ledgerline_catalog::parse::{Mode, parse_with};
-use ledgerline_catalog::{Catalog, Oid};
+use ledgerline_catalog::{Catalog, Collation, Oid};
 use ledgerline_planner::Variables;
 use ledgerline_planner::bind::Binder;
 use ledgerline_planner::moment::{Moment, Site};
@@ -36,6 +36,8 @@ pub struct Variable {
     /// As it was declared. A user's type may have changed since: see `row_types.rs`.
     pub ty: Type,
     pub typmod: i32,
+    /// Set if it was declared like a column, whose collation it has in every call.
+    pub collation: Option<Collation>,
     pub constant: bool,
     pub not_null: bool,
     /// A trigger's `new` or `old`, which can hold any row: see `trigger_rows.rs`.
@@ -68,6 +70,8 @@ pub struct Namespace {
     /// bodies, which look their names up as they run.
     pub bound_uses: Option<Vec<Oid>>,
     pub is_immutable: bool,
+    /// The collation of the call's arguments, which the variables take in place of their types'.
+    pub collation: Option<Collation>,
     pub variables: Vec<Variable>,
     pub cursors: Vec<CursorVariable>,
     /// How many of the first variables are parameters, which can be written as `$n`.
@@ -151,6 +155,7 @@ impl Variable {
             name: name.to_owned(),
             ty,
             typmod: NO_TYPMOD,
+            collation: None,
             constant: false,
             not_null: false,
             is_trigger_row: false,
@@ -548,6 +553,10 @@ impl Variables for View<'_> {
 
     fn is_cursor(&self, slot: Slot) -> bool {
         self.names.is_cursor(slot)
+    }
+
+    fn collation(&self, slot: Slot) -> Option<Collation> {
+        self.names.variables[slot].collation.or(self.names.collation)
     }
 
     fn is_immutable(&self) -> bool {

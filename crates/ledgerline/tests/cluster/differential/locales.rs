@@ -13,6 +13,7 @@ const LOCALES: [(&str, &str); 3] =
     [("unicode", "LOCALE 'C.UTF-8'"), ("ascii", "LOCALE 'C'"), ("sorted", "LC_COLLATE 'C.UTF-8'")];
 const CHARACTERS: &str = "aAiIkKsS1 _-éÉéÉßẞİıſ\u{212a}ǅǆΣσςЖжᾳ٣日\u{a0}\u{2003}€😀ȺⱥⅣ𐐀𐐨";
 const PATTERNS: &str = r"\w \W \s \S+ \w+ \w{2,9} [[:alpha:]] [[:upper:]] [^[:lower:]] [[:punct:]] [à-ÿ] [^É] [А-Я]+ \y \m . (é|Σ)";
+const ROUTINES: [&str; 5] = ["fold", "fold_name", "fold_unquoted", "fold_any", "fold_variables"];
 
 /// The columns `plain`, `c` and `coded` hold the same text under three collations.
 const SCHEMA: &str = r#"
@@ -33,6 +34,16 @@ CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE r record; 
     new.note = upper(r.plain) || upper(r.c) || initcap(new.email); RETURN new; END $$;
 CREATE TRIGGER note BEFORE INSERT ON riders FOR EACH ROW EXECUTE FUNCTION note();
 CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+CREATE FUNCTION fold_name(n name) RETURNS text LANGUAGE sql AS 'SELECT lower(n) || fold(n)';
+CREATE FUNCTION fold_unquoted(t text) RETURNS text RETURN lower(t);
+CREATE FUNCTION fold_any(x anyelement) RETURNS text LANGUAGE sql AS 'SELECT lower(x::text)';
+CREATE FUNCTION fold_variables(t text) RETURNS text LANGUAGE plpgsql AS $$
+    DECLARE own text = 'É'; coded code = 'É'; plain words.plain%TYPE = 'É'; c words.c%TYPE = 'É'; same c%TYPE = 'É'; r record; sent text;
+    BEGIN SELECT t AS t INTO r; EXECUTE 'SELECT lower($1)' INTO sent USING t;
+    RETURN concat(lower(t), lower(own), lower(coded), lower(plain), lower(c), lower(same), lower(r.t), sent, lower('É')); END $$;
+CREATE PROCEDURE fold_in_place(INOUT t text) LANGUAGE plpgsql AS 'BEGIN t = lower(t); END';
+CALL fold_in_place('É');
+CALL fold_in_place('É'::name);
 SELECT datcollate, datctype, current_setting('lc_collate'), current_setting('lc_ctype') FROM pg_database WHERE datname = current_database();
 "#;
 
@@ -85,8 +96,9 @@ fn call(rng: &mut SmallRng) -> String {
     let depth = rng.random_range(0..3);
     let (value, piece) = (operand(rng, depth), text(rng, 1));
     let pattern = one_of(rng, &PATTERNS.split(' ').chain([&*piece; 5]).collect::<Vec<_>>());
-    match rng.random_range(0..11) {
+    match rng.random_range(0..14) {
         0..3 => format!("{}({value})", one_of(rng, &["lower", "upper", "initcap"])),
+        11..14 => format!("{}({value})", one_of(rng, &ROUTINES)),
         3 => format!("{value} {} '%{piece}%'", one_of(rng, &["ILIKE", "NOT ILIKE"])),
         4 => format!(
             "{value} ILIKE ANY ({})",

@@ -1,5 +1,6 @@
 //! Blocks, declarations and branches, compiled in one pass over the tokens.
 
+use ledgerline_catalog::Collation;
 use ledgerline_value::{NO_TYPMOD, Result, SqlError, SqlState, Type, bail, error};
 
 use super::tokens::Tokens;
@@ -286,7 +287,8 @@ impl<'a> Compiler<'a> {
             return Err(SqlError::unsupported("a SCROLL cursor in PL/pgSQL"));
         } else {
             let constant = self.tokens.take("constant");
-            let (ty, typmod) = self.data_type(&[";", ":=", "=", "default", "not", "collate"])?;
+            let (ty, typmod, collation) =
+                self.data_type(&[";", ":=", "=", "default", "not", "collate"])?;
             if self.tokens.is("collate") {
                 return Err(SqlError::unsupported("COLLATE on a variable"));
             }
@@ -298,7 +300,8 @@ impl<'a> Compiler<'a> {
                     "variable \"{name}\" must have a default value, since it's declared NOT NULL"
                 );
             }
-            let variable = Variable { typmod, constant, not_null, ..Variable::new(&name, ty) };
+            let variable =
+                Variable { typmod, collation, constant, not_null, ..Variable::new(&name, ty) };
             let slot = self.program.namespace.declare(label, &name, variable);
             self.emit(Op::Assign(Target::whole(slot), value));
         }
@@ -335,8 +338,8 @@ impl<'a> Compiler<'a> {
         if self.tokens.take("(") {
             while parameters.is_empty() || self.tokens.take(",") {
                 let parameter = self.tokens.name()?;
-                let (ty, typmod) = self.data_type(&[",", ")"])?;
-                let variable = Variable { typmod, ..Variable::new(&parameter, ty) };
+                let (ty, typmod, collation) = self.data_type(&[",", ")"])?;
+                let variable = Variable { typmod, collation, ..Variable::new(&parameter, ty) };
                 parameters.push(self.program.namespace.declare(&name, &parameter, variable));
             }
             self.tokens.expect(")")?;
@@ -351,11 +354,11 @@ impl<'a> Compiler<'a> {
         Ok(())
     }
 
-    fn data_type(&mut self, stops: &[&str]) -> Result<(Type, i32)> {
+    fn data_type(&mut self, stops: &[&str]) -> Result<(Type, i32, Option<Collation>)> {
         let start = self.tokens.at;
         let names = self.tokens.dotted_name()?;
         if self.tokens.take("% rowtype") {
-            return Ok((super::types::of_row(self.cx, &names)?, NO_TYPMOD));
+            return Ok((super::types::of_row(self.cx, &names)?, NO_TYPMOD, None));
         }
         if self.tokens.take("% type") {
             let namespace = &self.program.namespace;
@@ -365,13 +368,14 @@ impl<'a> Compiler<'a> {
                 }
                 Some((slot, used)) if used == names.len() => {
                     let variable = &namespace.variables[slot];
-                    Ok((variable.ty.clone(), variable.typmod))
+                    Ok((variable.ty.clone(), variable.typmod, variable.collation))
                 }
                 _ => super::types::of_column(self.cx, &names),
             };
         }
         self.tokens.at = start;
-        super::types::named(self.cx, self.tokens.text_until(stops)?)
+        let (ty, typmod) = super::types::named(self.cx, self.tokens.text_until(stops)?)?;
+        Ok((ty, typmod, None))
     }
 
     pub fn statements(&mut self) -> Result<()> {

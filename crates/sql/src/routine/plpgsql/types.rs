@@ -1,7 +1,8 @@
 //! The three ways to give a variable's type.
 
+use ledgerline_catalog::Collation;
 use ledgerline_catalog::parse::parse_expression;
-use ledgerline_value::{Result, SqlError, Type, bail};
+use ledgerline_value::{Locale, Result, Type, bail};
 use pg_query::NodeEnum;
 
 use crate::Context;
@@ -26,7 +27,7 @@ pub fn of_row(cx: &Context, names: &[String]) -> Result<Type> {
 }
 
 /// Resolves `table.column%TYPE`.
-pub fn of_column(cx: &Context, names: &[String]) -> Result<(Type, i32)> {
+pub fn of_column(cx: &Context, names: &[String]) -> Result<(Type, i32, Option<Collation>)> {
     let (schema, table, column) = match names {
         [table, column] => ("", table, column),
         [schema, table, column] => (schema.as_str(), table, column),
@@ -34,14 +35,11 @@ pub fn of_column(cx: &Context, names: &[String]) -> Result<(Type, i32)> {
     };
     let relation = cx.catalog.resolve_relation(&cx.path, schema, table)?;
     match relation.column_id(column).map(|id| &relation.columns[id]) {
-        Some(column)
-            if column.collation.is_some()
-                && cx.catalog.locale_of(column) != cx.catalog.database().ctype =>
-        {
-            Err(SqlError::unsupported("%TYPE of a column that has its own collation")
-                .with_hint("Name the column's type."))
+        Some(column) => {
+            let is_c = cx.catalog.locale_of(column) == Locale::C;
+            let collation = if is_c { Collation::C } else { Collation::Default };
+            Ok((column.ty.clone(), column.typmod, Some(collation)))
         }
-        Some(column) => Ok((column.ty.clone(), column.typmod)),
         None => {
             bail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{table}\" does not exist")
         }
