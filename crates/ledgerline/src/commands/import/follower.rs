@@ -58,7 +58,7 @@ impl Follower {
         }))
     }
 
-    /// Fails unless the source has all of Ledgerline's tables and sequences, and no other tables.
+    /// Fails unless the source has all of Ledgerline's tables, columns and sequences, and no other tables.
     /// Then it subscribes to the tables that are new.
     pub async fn cover_all(&self, source: &mut Side, target: &mut Side) -> anyhow::Result<()> {
         // This fails first if the two sides are no pair.
@@ -85,6 +85,19 @@ impl Follower {
         for name in tables.difference(&published) {
             problems
                 .push(format!("{name}: Ledgerline publishes no such table; make the two alike"));
+        }
+        // A new column's default is in every row, and no stream carries that.
+        let columns = format!(
+            "SELECT nspname, relname, attname FROM {RELATIONS} JOIN pg_attribute ON attrelid = c.oid
+             WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped"
+        );
+        let their_columns = BTreeSet::from_iter(source.query::<3>(&columns).await?);
+        for column in target.query::<3>(&columns).await? {
+            let (table, name) = (qualified(&column[0], &column[1]), quote_ident(&column[2]));
+            if tables.contains(&table) && !their_columns.contains(&column) {
+                problems
+                    .push(format!("{table}.{name}: only Ledgerline has it; make the two alike"));
+            }
         }
         schema::list(&problems, "keep the source from taking over")?;
 

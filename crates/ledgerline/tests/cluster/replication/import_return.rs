@@ -72,6 +72,11 @@ async fn a_source_that_lacks_anything_stays_closed_and_ledgerline_stays_in_use()
     as_operator(&postgres, late).await;
     on_ledgerline("INSERT INTO late VALUES (nextval('tickets'))").await;
 
+    until_caught_up(&cluster.writer().await).await;
+    on_ledgerline("ALTER TABLE t ADD fee int DEFAULT 7").await;
+    refused("--return --skip-comparison", "public.t.fee: only Ledgerline").await;
+    on_ledgerline("ALTER TABLE t DROP fee").await;
+
     // Somebody else consumes a commit, of which PostgreSQL says nothing.
     until_caught_up(&cluster.writer().await).await;
     as_operator(&postgres, "ALTER SUBSCRIPTION way_back DISABLE").await;
