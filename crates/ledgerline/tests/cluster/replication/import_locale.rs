@@ -6,7 +6,7 @@ use super::import::failure;
 use super::servers;
 
 /// The locales that a database of Ledgerline's can have.
-const TARGETS: [&str; 1] = ["C"];
+const TARGETS: [&str; 2] = ["C", "C.UTF-8"];
 const SCHEMA: &str = "CREATE TABLE riders (email text PRIMARY KEY, code text COLLATE \"POSIX\");
     CREATE UNIQUE INDEX ON riders (lower(email));
     INSERT INTO riders VALUES ('Émile', 'Émile'), ('ann', 'ann'), ('Zoe', 'Zoe')";
