@@ -5,6 +5,7 @@
 //! one that takes no more steps. Every *decision* is made by the shipped code; see `decisions`.
 
 mod decisions;
+mod empty_directories;
 #[path = "../rules/fleet.rs"]
 mod fleet;
 mod generations;

@@ -139,7 +139,8 @@ fn two_old_disks_that_fit_their_local_marks_lose_no_commit() {
 /// The restarted disk may have been declared lost meanwhile, which is to have forgotten a change of voters.
 #[test]
 fn an_old_disk_and_one_that_fits_its_local_mark_lose_no_commit_together() {
-    let all = [Silent, Lost, Running, Killed, RebootedAndPutBack, KilledAndPutBackToItsMark];
+    let all =
+        [Silent, Emptied, Lost, Running, Killed, RebootedAndPutBack, KilledAndPutBackToItsMark];
     for fates in every_cast(all) {
         let count = |fate| fates.iter().filter(|&&it| it == fate).count();
         if count(RebootedAndPutBack) <= 1 && count(KilledAndPutBackToItsMark) <= 1 {
