@@ -21,7 +21,7 @@ The options below were argued, and not built.
 | Let only the command initialize, even for a new cluster | Every way of making a cluster would gain a step, to guard a moment at which an operator is present |
 
 ## What it costs
-An upgrade has one more step, and until it is taken nothing is archived. A word that is given while the directory is not mounted makes the mount point the archive. The mount is then refused, which `status` shows.
+An upgrade from 0.2.0 has one more step, and until it is taken nothing is archived. At first every upgrade had it, and [old clusters did not open](bugs/W8450-an-upgraded-cluster-waits-for-its-own-archive.md). A word that is given while the directory is not mounted makes the mount point the archive. The mount is then refused, which `status` shows.
 
 ## Stores that overwrite
 Terms rest on `If-None-Match`, and a store that ignored it showed as healthy. The blank tag of each term is now put until the store refuses it, at most twice, which costs one request for each term and no new object.

@@ -38,3 +38,16 @@ A model that had written none of these read them. None is weaker than what it re
 | W4601, `standbys-no-vote` | As strict. The same windows are judged by the same rules, and it now demands exactly six voters. The other groups cannot hide a standby that counts, since each keeps five copies too. It takes on trust that every row is in the first group; were that false, it would fail rather than pass. It passed one run. |
 | W4601, `replaced-nodes-return` | As strict. It still demands `old copy` and a closed volume, and now checks that the copied metadata has one group on six nodes. The spare is now a node that the old metadata has never seen, which might have kept the volume closed for another reason. A trial ruled that out: three voters and such a node waited only for the former voters, and opened after `declare-lost`. It passed one run. |
 | N118, `together.py` | Stricter, by reading; the scenarios were not run. The first change made a stuck subscription end the run `OPEN`, where it had passed. The second no longer makes it again, so the run fails after the same 120 s. No other check or limit changed. As before, nothing shows that a run's kill met the end of a first copy. |
+
+## Changes for empty directories and the archive's identity
+A model that had written none of these read them. None allows a loss that it forbade before.
+
+| Test | Verdict |
+|---|---|
+| The nine scenarios that play `declare-lost` | As strict about losses: the same faults and assertions, and the word is given only once recovery names that node. They no longer demand that the volume opens unaided, which is the product's change. |
+| `status_offers_declare_lost_for_one_dead_disk_and_that_needs_no_other_word`, `power-cut-dead-disk` | The same. Both demand the advice first, and then that this one command is enough. |
+| `rules/doubting.rs`, where `Lost` took the place of `Emptied` | Stricter in the first test, where an emptied node's disk now counts as having the commit. No test had `Emptied` beside a disk that fits its local mark any more, so that is restored. |
+| `three_old_disks_lose_no_commit_if_two_are_in_copied_folders`, deleted | Covered. In each of its cases one of the four disks still has the commit, which the first test demands with no help from files' times. |
+| `copied_folders_need_all_six_only_until_a_writer_has_checked_them`, `overwritten.rs`, and two tests of `starting.rs`, deleted | They tested only the detection that is gone. Five copies and an empty directory still wait, but now open on `declare-lost`, where they needed `vouch`. |
+| `mount_points.rs`, `stand_ins.rs`, `timelines.rs`, `archive_mounts.rs` and two tests of `backups.rs`, which initialize the archive | Stricter about leftovers: one test takes every history, where four took some and three were expected to fail. But none still demanded that an upgraded volume finds its archive. |
+| `checks/upgrade/from_release.py`, which ran `init-archive` first | Too loose, since it hid [W8450](bugs/W8450-an-upgraded-cluster-waits-for-its-own-archive.md). The line is removed, and three tests cover the upgrade. |

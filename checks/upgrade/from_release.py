@@ -341,7 +341,6 @@ def main() -> None:
         define(cluster.dsn, other)
         load = Load(cluster, other)
         time.sleep(5)
-        must(args.binary, "init-archive", "--dir", cluster.folder)
         moments = upgrade(load, args.faults)
         load.end()
         load.judge()

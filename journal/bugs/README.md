@@ -862,6 +862,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6301: a crash before the first record disowns the archive](W6301-a-crash-before-the-first-record-disowns-the-archive.md) | Mended |
 | [W6302: a crash as the archive takes over keeps the mount point in use](W6302-a-crash-as-the-archive-takes-over-keeps-the-mount-point.md) | Mended |
 | [W7101: the wait passes before the writer tries the new archive](W7101-the-wait-passes-before-the-writer-tries-the-new-archive.md) | **Open** |
+| [W8450: an upgraded cluster waits for its own archive](W8450-an-upgraded-cluster-waits-for-its-own-archive.md) | Mended |
+| [W8451: `init-archive` initializes another cluster](W8451-init-archive-initializes-another-cluster.md) | Mended |
 
 ## Partitions
 | Bug | Status |

@@ -1,7 +1,7 @@
 //! Which timeline at a location is a live volume's own, and how it goes on with it or begins another.
 
 use ledgerline_host::Host;
-use ledgerline_protocol::archiving::{ArchiveProgress, Manifest, ManifestId};
+use ledgerline_protocol::archiving::{ArchiveProgress, Manifest};
 use ledgerline_protocol::{Geometry, History};
 
 use crate::objects::Objects;
@@ -43,13 +43,26 @@ impl Owner {
         Ok(ids)
     }
 
+    /// Fails unless the directory has the identity, or is the one that an earlier release recorded.
+    async fn recognize(self, host: &Host, location: &Location) -> Result<(), Error> {
+        match self.progress {
+            Some(progress) if progress.first.is_some() && progress.has_published() => {
+                location.adopt(host, self.cluster, self.progress).await
+            }
+            _ => location.check_identity(host, self.cluster).await,
+        }
+    }
+
     /// Fails if the folder is an older copy of the archive, which cannot say where that ends.
     async fn check_current(self, objects: &Objects, location: &Location) -> Result<(), Error> {
-        let Some(progress) = self.progress.filter(|it| Some(it.timeline) == self.timeline) else {
+        let is_of_use = |progress: &ArchiveProgress| {
+            Some(progress.timeline) == self.timeline && progress.has_published()
+        };
+        let Some(progress) = self.progress.filter(is_of_use) else {
             return Ok(());
         };
-        let id = VolumeId { cluster: self.cluster, timeline: progress.timeline };
-        if last_manifest(objects, id).await? < Some(progress.reached) {
+        if !has_reached(objects, self.cluster, progress).await? {
+            let id = VolumeId { cluster: self.cluster, timeline: progress.timeline };
             return Err(Error::Absent(location.url.clone(), id));
         }
         Ok(())
@@ -92,7 +105,7 @@ impl Archive {
         owner: Owner,
     ) -> Result<Option<(VolumeId, Manifest)>, Error> {
         // A mount can come or go at any time, so the identity must show both before and after.
-        location.check_identity(host, owner.cluster).await?;
+        owner.recognize(host, location).await?;
         let end = Self::read_end(host, location, owner).await?;
         location.check_identity(host, owner.cluster).await?;
         Ok(end)
@@ -142,7 +155,7 @@ impl Archive {
         (owner, geometry): (Owner, Geometry),
         history: &History,
     ) -> Result<(Self, Option<Manifest>), Error> {
-        location.check_identity(host, owner.cluster).await?;
+        owner.recognize(host, location).await?;
         let objects = Objects::new(host, location.store.clone());
         let ids = owner.timelines(&objects, location).await?;
         if let Some(id) = owner.absent_from(&ids).filter(|_| location.is_folder()) {
@@ -209,9 +222,16 @@ async fn has_a_term(objects: &Objects, id: VolumeId) -> Result<bool, Error> {
     Ok(objects.list(&id.terms()).await?.iter().any(|it| names::parse_term(&it.name).is_some()))
 }
 
-async fn last_manifest(objects: &Objects, id: VolumeId) -> Result<Option<ManifestId>, Error> {
+/// Says whether the recorded timeline has the recorded manifest, or a later one.
+pub(crate) async fn has_reached(
+    objects: &Objects,
+    cluster: u64,
+    progress: ArchiveProgress,
+) -> Result<bool, Error> {
+    let id = VolumeId { cluster, timeline: progress.timeline };
     let listed = objects.list(&id.manifests()).await?;
-    Ok(listed.iter().filter_map(|it| names::parse_manifest(&it.name)).max())
+    let last = listed.iter().filter_map(|object| names::parse_manifest(&object.name)).max();
+    Ok(last >= Some(progress.reached))
 }
 
 fn goes_on_from(history: &History, newest: Option<&Manifest>) -> Result<bool, Error> {

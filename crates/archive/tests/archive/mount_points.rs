@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ledgerline_archive::{Archive, Error, Owner};
+use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::History;
 use ledgerline_protocol::archiving::{ArchiveProgress, ManifestId};
 
@@ -228,4 +229,44 @@ fn a_folder_that_is_put_back_is_continued_and_answers_recovery_only_then() {
         assert!(site.write(Mounted).await, "{case:?}");
         assert_eq!(site.end_in(Mounted).await, site.end, "{case:?}");
     });
+}
+
+#[test]
+fn the_directory_that_an_earlier_release_recorded_is_adopted_and_no_other_is() {
+    for earlier in sequences(3) {
+        for is_recovery_first in [false, true] {
+            run(0, None, async |model| {
+                let case = Case { before: vec![], had_terms: true, after: vec![], crash: None };
+                let mut site = Site::after(&case, model).await;
+                // The earlier release recorded nothing of what it left in the mount point.
+                for &folder in earlier.iter().chain([&Mounted]) {
+                    site.progress = None;
+                    site.show(folder);
+                    site.model.use_directory().await;
+                    assert!(site.write(folder).await);
+                    site.model.delete("identities/");
+                }
+                let recorded = site.progress.unwrap();
+
+                // It died before it had published what it recorded, so the record proves nothing.
+                let reached = ManifestId { lsn: Lsn::ZERO, epoch: Epoch::default(), round: 0 };
+                let first = Some(recorded.reached);
+                site.progress = Some(ArchiveProgress { first, reached, ..recorded });
+                for folder in [Bare, Mounted] {
+                    assert_eq!(site.end_in(folder).await, None, "{earlier:?}");
+                    assert!(!site.write(folder).await, "{earlier:?}");
+                }
+
+                site.progress = Some(ArchiveProgress { first, ..recorded });
+                assert_eq!(site.end_in(Bare).await, None, "{earlier:?}");
+                if is_recovery_first {
+                    assert_eq!(site.end_in(Mounted).await, site.end, "{earlier:?}");
+                }
+                site.demand_only_the_mount(&case).await;
+                // The identity outlives a rebuild of the metadata.
+                site.progress = None;
+                site.demand_only_the_mount(&case).await;
+            });
+        }
+    }
 }

@@ -55,7 +55,7 @@ impl Model {
         self.host.sleep(Duration::from_millis(self.host.random() % 2000)).await;
     }
 
-    fn delete(&self, part: &str) {
+    pub fn delete(&self, part: &str) {
         self.bucket.with_objects(|all| all.retain(|name, _| !name.contains(part)));
     }
 }

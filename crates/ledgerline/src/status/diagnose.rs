@@ -342,8 +342,9 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             Reason::ArchiveSilent => "It goes on by itself once the store answers.",
             Reason::ArchiveUnknown(cut) => &format!(
                 "Mount its folder on the storage machines, or mend their access to the store, and it \
-                 goes on by itself. To go on WITHOUT any later commits that the archive has, run \
-                 `ledgerline overrule-archive {cut}`."
+                 goes on by itself. If it is a mounted directory that is new, or that an earlier release \
+                 wrote, run `ledgerline init-archive`. To go on WITHOUT any later commits that the \
+                 archive has, run `ledgerline overrule-archive {cut}`."
             ),
             _ => "It resumes by itself once they have enough copies.",
         };

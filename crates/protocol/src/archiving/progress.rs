@@ -12,16 +12,22 @@ use crate::codec::is_default;
 #[serde(deny_unknown_fields)]
 pub struct ArchiveProgress {
     pub timeline: u32,
-    /// These two are ignored. Stored values may have them.
+    /// Only a release that wrote no identities set this, to the first manifest that it meant to publish.
     #[serde(default, skip_serializing_if = "is_default")]
     pub first: Option<ManifestId>,
+    /// This is ignored. Stored values may have it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub inherited: Option<ManifestId>,
-    /// A manifest that has been published.
+    /// A manifest that has been published, unless it is before `first`.
     pub reached: ManifestId,
 }
 
 impl ArchiveProgress {
+    /// Says whether `reached` names a manifest, which only the directory that was then in use can have.
+    pub fn has_published(self) -> bool {
+        Some(self.reached) >= self.first
+    }
+
     /// Returns the record as it is once `reached` has been published. It never goes back.
     pub fn with(recorded: Option<Self>, timeline: u32, reached: ManifestId) -> Self {
         match recorded {

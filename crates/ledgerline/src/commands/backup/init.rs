@@ -2,15 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ledgerline_archive::volumes;
 use ledgerline_meta as meta;
+use ledgerline_protocol::metadata::ARCHIVE_PROGRESS_PREFIX;
 
 use crate::status::Observer;
 
 /// A local cluster's directory has the URL of its archive in this file, once that has been initialized.
 const INITIALIZED_FILE: &str = "archive-initialized";
+/// A metadata store that has not answered within this time is taken to be stopped.
+const METADATA_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Without `is_new` it needs no running node, and refuses an empty directory, as a bare mount point mostly is.
 pub async fn run(observer: &Observer, is_new: bool) -> anyhow::Result<()> {
@@ -25,11 +29,15 @@ pub async fn run(observer: &Observer, is_new: bool) -> anyhow::Result<()> {
         let cluster = meta::cluster_id(&*observer.meta).await?;
         BTreeSet::from([cluster.context("the metadata store has no cluster; start its nodes")?])
     } else {
-        volumes(host, &location).await?.iter().map(|volume| volume.cluster).collect()
+        // Several clusters can share a directory. While this one is stopped, nothing says which it is.
+        let own = host.timeout(METADATA_PATIENCE, meta::cluster_id(&*observer.meta)).await;
+        let own = own.and_then(Result::ok).flatten();
+        let found = volumes(host, &location).await?.into_iter().map(|volume| volume.cluster);
+        found.filter(|cluster| own.is_none_or(|own| own == *cluster)).collect()
     };
     ensure!(
         !clusters.is_empty(),
-        "{url} holds no backups; mount the directory, or add --new to begin an archive there"
+        "{url} holds no backups of this cluster; mount the directory, or add --new to begin an archive there"
     );
     for cluster in clusters {
         location.initialize(host, cluster).await?;
@@ -39,7 +47,8 @@ pub async fn run(observer: &Observer, is_new: bool) -> anyhow::Result<()> {
 }
 
 /// Takes `up --archive URL` as the same word, but only once: a script that repeats the flag may later run before
-/// the mount. Returns false while the cluster's id cannot be read.
+/// the mount. Without the flag it adopts, also once, a directory that an earlier release has archived to.
+/// Returns false while the metadata cannot be read.
 pub async fn for_up(observer: &Observer, dir: &Path, is_named: bool) -> anyhow::Result<bool> {
     let (host, record) = (&observer.host, dir.join(INITIALIZED_FILE));
     let Some(location) = observer.cluster.archive_location()? else { return Ok(true) };
@@ -51,8 +60,11 @@ pub async fn for_up(observer: &Observer, dir: &Path, is_named: bool) -> anyhow::
     let Ok(Some(cluster)) = meta::cluster_id(&*observer.meta).await else { return Ok(false) };
     if is_named {
         location.initialize(host, cluster).await?;
+    } else {
+        let key = format!("{ARCHIVE_PROGRESS_PREFIX}{:016x}", location.fingerprint());
+        let Ok(progress) = meta::read(&*observer.meta, &key).await else { return Ok(false) };
+        location.adopt(host, cluster, progress.map(|recorded| recorded.value)).await?;
     }
-    location.check_identity(host, cluster).await?;
     std::fs::write(&record, &location.url).with_context(|| record.display().to_string())?;
     Ok(true)
 }

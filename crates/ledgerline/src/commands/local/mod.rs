@@ -334,6 +334,10 @@ pub async fn start(dir: &Path, name: &str) -> anyhow::Result<()> {
         }
         sleep(POLL_INTERVAL).await;
     }
+    // A local cluster can be upgraded node by node, with no `up`.
+    if let Err(error) = init::for_up(&observer, dir, false).await {
+        eprintln!("warning: {error:#}");
+    }
     Ok(())
 }
 
