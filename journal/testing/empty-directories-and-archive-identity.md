@@ -20,6 +20,7 @@ Each cluster had six storage nodes and an archive in a directory. It was stopped
 
 In the last row `status` named `init-archive`, which was enough. All twenty then had one timeline, passed `backups --verify`, and restored every row. Four archives were also restored as the earlier release had left them.
 One more cluster of 0.2.0 took 480,000 rows and a failover in the 98 s before `init-archive`. Its archive then had one window, and a restore to a moment of that time was right.
+`checks/upgrade/from_release.py` passed from 0.2.0 with no new command, with six storage nodes and 24,873 transfers.
 
 ## What held
 | Case | Outcome |
