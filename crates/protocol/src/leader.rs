@@ -192,7 +192,10 @@ impl Leader {
     ) -> Self {
         let mut recovery = Recovery::new(now, is_orderly || state.history.cuts().is_empty());
         recovery.set_recorded(state.durable);
-        recovery.set_needs_word(state.store_mark.is_some());
+        if state.store_mark.is_some() {
+            recovery.start_roll_call();
+        }
+        recovery.expect_nodes(registrations.keys());
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut leader = Self {
             kept_cuts: KEPT_CUTS,
@@ -249,6 +252,13 @@ impl Leader {
     pub fn set_applied(&mut self, applied: Tails) {
         if let Phase::Recovering(recovery) = &mut self.phase {
             recovery.set_applied(applied);
+        }
+    }
+
+    /// Names storage nodes that the layout may lack. Call it before any reply is handled.
+    pub fn expect_nodes<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            recovery.expect_nodes(names);
         }
     }
 
@@ -357,6 +367,7 @@ impl Leader {
 
     pub fn handle_registrations(&mut self, registrations: BTreeMap<String, Registration>) {
         self.roster.handle_registrations(&self.state.layout, &registrations);
+        self.expect_nodes(registrations.keys());
         self.registrations = registrations;
         self.configure_archiving();
     }

@@ -70,7 +70,7 @@ pub struct VolumeState {
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub former_voters: Voters,
     /// Only release 0.1.0 set this, so it marks metadata after which voters may have changed without
-    /// witnesses (R13). Recovery then waits for an operator's word, and its cut clears the field.
+    /// witnesses (R13). Recovery then waits for every storage node, and its cut clears the field.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub store_mark: Option<u64>,
     /// Earlier builds set this while commits were stalled. It is ignored, as it may be from an old copy.

@@ -296,7 +296,7 @@ pub enum Reason {
     ArchiveSilent,
     /// It still has not, and nothing else shows that the disks, which end at this cut, are not old copies.
     ArchiveUnknown(Lsn),
-    /// Release 0.1.0 wrote the metadata, and nothing can show that it is not an old copy (R13).
+    /// Release 0.1.0 wrote the metadata, and a node that has not reported may know that it is an old copy (R13).
     UnwitnessedMetadata,
 }
 
@@ -375,8 +375,8 @@ impl fmt::Display for Blockage {
                 let names = self.nodes.join(" ");
                 return write!(
                     f,
-                    "release 0.1.0 wrote the metadata, so recovery waits for an operator; if neither it \
-                     nor any disk was restored from a copy, `ledgerline vouch {names}`"
+                    "release 0.1.0 wrote the metadata, so recovery waits for every storage node; if \
+                     neither it nor any disk was restored from a copy, `ledgerline vouch {names}`"
                 );
             }
             Reason::TooFewReplies => "recovery waits for 3 of 6 copies",

@@ -79,6 +79,7 @@ struct Shared {
     stages: Arc<stages::StageTimes>,
     password_requests: AtomicU64,
     has_catalog: AtomicBool,
+    has_migrated: AtomicBool,
     is_closing: AtomicBool,
 }
 
@@ -108,6 +109,7 @@ impl Server {
             stages,
             password_requests: AtomicU64::new(0),
             has_catalog: AtomicBool::new(false),
+            has_migrated: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
         });
         shared
@@ -134,6 +136,11 @@ impl Server {
 
     pub fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Whether this node, as the writer, has seen that the volume durably has every migration.
+    pub fn has_migrated(&self) -> bool {
+        self.shared.has_migrated.load(Ordering::Acquire)
     }
 
     /// See [`Config::connection_limit`].
@@ -287,6 +294,7 @@ impl Shared {
         }
         self.has_catalog.store(true, Ordering::Release);
         self.migrate_when_writer().await;
+        self.has_migrated.store(true, Ordering::Release);
     }
 
     /// A replica goes on waiting, since it may become the writer before any other has finished.

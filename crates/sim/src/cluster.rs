@@ -397,6 +397,7 @@ impl World {
                 group_bytes: (group_bytes != USUAL_GROUP_BYTES).then_some(group_bytes),
                 storage_nodes: self.plan.storage_nodes(),
             },
+            listed_storage: Vec::new(),
             fan_out,
             repair,
             cache_bytes: usize::MAX,

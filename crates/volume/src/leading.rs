@@ -193,6 +193,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     if handed_over {
         driver.replica.succession.handle_hand_back();
     }
+    driver.leader.expect_nodes(&config.listed_storage);
     driver.leader.kept_cuts = config.kept_cuts;
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());

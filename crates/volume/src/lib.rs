@@ -64,6 +64,8 @@ pub struct Config {
     /// machine too small to be the writer.
     pub last_resort: bool,
     pub creation: Creation,
+    /// The names of the storage nodes in the cluster's file, if this node has one.
+    pub listed_storage: Vec<String>,
     pub fan_out: FanOut,
     pub repair: RepairPolicy,
     /// While this node is the writer, a snapshot that holds back more log than this is ended.

@@ -116,6 +116,11 @@ impl Db {
         Ok(db)
     }
 
+    /// Whether this node is the writer of a volume that earlier releases refuse.
+    pub fn writes_migrated_volume(&self) -> bool {
+        self.server.has_migrated() && self.report(false).takes_writes()
+    }
+
     /// Sends clients elsewhere while they could not be served here, and notes how long commits wait.
     async fn keep_watch(self: Arc<Self>) {
         let mut last_served = Instant::now();
@@ -409,6 +414,10 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
             group_bytes: cluster.group_mb.map(|megabytes| megabytes << 20),
             storage_nodes: cluster.storage_nodes.unwrap_or(COPIES),
         },
+        listed_storage: cluster
+            .with_role(crate::config::Role::Storage)
+            .map(|node| node.name.clone())
+            .collect(),
         fan_out: match cluster.fan_out {
             None | Some(FanOut::Auto) => {
                 cluster.relays_above_nodes.map_or(volume::FanOut::Auto, volume::FanOut::RelaysAbove)

@@ -117,7 +117,7 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         starting.set(0);
         let db = controls.db.get().cloned();
         upgrade::start(&cluster, &host, move || {
-            db.as_ref().is_some_and(|db| db.report(false).takes_writes())
+            db.as_ref().is_some_and(|db| db.writes_migrated_volume())
         })?;
         controls.stop.notified().await;
         anyhow::Ok(true)

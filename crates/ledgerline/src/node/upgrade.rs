@@ -3,6 +3,9 @@
 //! A release reads its own version and the last release's, and at first sends the older. Once every
 //! node reads the newer, the writer records it in the metadata, and each node that sees that sends it.
 //! The choice is the cluster's and not each link's, since relays pass frames on unread.
+//!
+//! The record also lets nodes store what the last release would misread, and that release does not refuse
+//! a volume for the record alone. So the writer first waits for its migrations, which raise the catalog's version.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +25,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 pub(super) fn start(
     cluster: &Cluster,
     host: &Host,
-    is_writer: impl Fn() -> bool + Send + 'static,
+    may_record: impl Fn() -> bool + Send + 'static,
 ) -> anyhow::Result<()> {
     let wire = host.wire.clone();
     let help = "The version of the messages that this node sends";
@@ -34,7 +37,7 @@ pub(super) fn start(
     tokio::spawn(async move {
         let mut pause = FIRST_PAUSE;
         loop {
-            if let Err(error) = look(&observer, &host, is_writer()).await {
+            if let Err(error) = look(&observer, &host, may_record()).await {
                 tracing::debug!(%error, "the cluster's wire version is not known");
             }
             if host.wire.is_cluster_upgraded() {
@@ -48,9 +51,9 @@ pub(super) fn start(
     Ok(())
 }
 
-async fn look(observer: &Observer, host: &Host, is_writer: bool) -> Result<(), meta::Error> {
+async fn look(observer: &Observer, host: &Host, may_record: bool) -> Result<(), meta::Error> {
     wire_version::learn(&*observer.meta, &host.wire).await?;
-    if is_writer
+    if may_record
         && !host.wire.is_cluster_upgraded()
         && observer.do_all_nodes_read(WIRE_VERSION).await
     {

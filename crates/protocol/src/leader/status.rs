@@ -258,7 +258,7 @@ impl Leader {
             });
         }
         let unfenced = recovery.unfenced(self.facts());
-        let unvouched = recovery.unvouched(&self.roster);
+        let unvouched = recovery.unvouched(self.facts());
         if unfenced.is_empty() && !unvouched.is_empty() {
             let name = |node| Some(self.state.layout.nodes.get(node)?.name.clone());
             return Some(Blockage {

@@ -9,6 +9,7 @@ pub(crate) mod lateness;
 pub mod rebuild;
 pub(crate) mod stall;
 pub mod succession;
+mod unwitnessed;
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,7 @@ use ledgerline_log::{GroupId, Lsn};
 use self::cut::{Finding, Reports, Tear, extend_cut, find_cut};
 use self::rebuild::Evidence;
 use self::stall::Stall;
+use self::unwitnessed::RollCall;
 use crate::archiving::veto::{Veto, has_proven_quorums};
 use crate::commit::quorum::Quorum;
 use crate::fleet::roster::{Condition, Roster};
@@ -63,13 +65,6 @@ enum Step {
     Recorded { cut: Tails },
 }
 
-fn unvouched(reports: &Reports, roster: &Roster) -> Vec<NodeId> {
-    let vouched_boot = |node| roster.get(node).and_then(|contact| contact.vouched_boot);
-    let lacking =
-        reports.iter().filter(|(node, report)| vouched_boot(**node) != Some(report.boot.number));
-    lacking.map(|(node, _)| *node).collect()
-}
-
 /// One epoch's attempt to take the volume over.
 #[derive(Clone, Debug)]
 pub struct Recovery {
@@ -92,9 +87,8 @@ pub struct Recovery {
     is_unproven: bool,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
-    /// Release 0.1.0 wrote the metadata. It replaced voters without witnesses, so every disk that answers
-    /// may agree with a copy that is old. Only an operator can tell that from an upgrade (R13).
-    needs_word: bool,
+    /// Set if release 0.1.0 wrote the metadata (R13).
+    roll_call: Option<RollCall>,
 }
 
 impl Recovery {
@@ -112,7 +106,7 @@ impl Recovery {
             is_torn: false,
             is_unproven: false,
             evidence: None,
-            needs_word: false,
+            roll_call: None,
         }
     }
 
@@ -126,15 +120,22 @@ impl Recovery {
         self.recorded = durable;
     }
 
-    /// No cut is made until an operator has vouched for every disk that answers.
-    pub fn set_needs_word(&mut self, needs_word: bool) {
-        self.needs_word = needs_word;
+    /// No cut is made until every storage node has answered, or an operator has vouched for those that do.
+    pub fn start_roll_call(&mut self) {
+        self.roll_call = Some(RollCall::default());
     }
 
-    /// The disks that answer, and for which fencing still needs that word.
-    pub fn unvouched(&self, roster: &Roster) -> Vec<NodeId> {
-        match &self.step {
-            Step::Fencing { reports, .. } if self.needs_word => unvouched(reports, roster),
+    /// Adds storage nodes to the roll call, if there is one. The layout need not have them.
+    pub fn expect_nodes<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
+        if let Some(roll_call) = &mut self.roll_call {
+            roll_call.names.extend(names.into_iter().cloned());
+        }
+    }
+
+    /// The disks that answer, and that need an operator's word while the roll call misses a node.
+    pub fn unvouched(&self, facts: Facts<'_>) -> Vec<NodeId> {
+        match (&self.step, &self.roll_call) {
+            (Step::Fencing { reports, .. }, Some(roll_call)) => roll_call.unvouched(reports, facts),
             _ => Vec::new(),
         }
     }
@@ -235,7 +236,7 @@ impl Recovery {
                 };
                 if tallies().any(|tally| tally.shortfall().is_some())
                     || !awaited(self.evidence.as_ref(), reports, facts.roster).is_empty()
-                    || self.needs_word && !unvouched(reports, facts.roster).is_empty()
+                    || self.roll_call.iter().any(|call| !call.unvouched(reports, facts).is_empty())
                 {
                     *enough_since = None;
                     return;

@@ -1,12 +1,14 @@
 //! What a change of voters waits for, and what the metadata may become (R13).
 
+use std::collections::BTreeMap;
+
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::BootNumber;
 use ledgerline_protocol::commit::relay::FanOut;
 use ledgerline_protocol::fleet::placement;
 use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::message::{Ack, Boot, Reply, ReplyBody, Report, Request, RequestBody};
-use ledgerline_protocol::metadata::{Mark, VolumeState};
+use ledgerline_protocol::metadata::{Mark, Registration, VolumeState};
 use ledgerline_protocol::status::Reason;
 use ledgerline_protocol::trust::generation::{Testimony, Voters, missing_witnesses, voters};
 use ledgerline_protocol::{Generation, History, NodeId, View, codec};
@@ -187,25 +189,52 @@ fn no_empty_disk_answers_for_a_voter_even_under_metadata_from_before_there_were_
     assert_eq!(waiting.history, early.history);
 }
 
-/// If all three that knew are restored with the metadata, the cluster looks like one that is being upgraded.
+fn leader_of_unwitnessed_metadata(entries: &BTreeMap<String, Registration>) -> Leader {
+    let early = VolumeState { store_mark: Some(7), ..state() };
+    Leader::new(at(0), early, entries.clone(), FanOut::Direct, Default::default(), true)
+}
+
 #[test]
-fn metadata_from_before_there_were_witnesses_opens_only_on_an_operators_word() {
-    let (early, mut entries) = (VolumeState { store_mark: Some(7), ..state() }, registrations(6));
-    let mut leader =
-        Leader::new(at(0), early, entries.clone(), FanOut::Direct, Default::default(), true);
-    let answering = Vec::from_iter(0..6);
-    let mut clock = (0..).step_by(500);
-    for name in Vec::from_iter(entries.keys().cloned()) {
-        for start in clock.by_ref().take(10) {
-            hear(&mut leader, start, &answering, Generation::default());
-        }
-        assert_eq!(leader.state().history, state().history, "{name} has no word yet");
-        let entry = entries.get_mut(&name).unwrap();
-        entry.vouched_boot = Some(entry.boot);
-        leader.handle_registrations(entries.clone());
+fn metadata_from_before_there_were_witnesses_opens_unaided_once_every_node_answers() {
+    let entries = registrations(6);
+    let mut leader = leader_of_unwitnessed_metadata(&entries);
+    leader.expect_nodes(entries.keys());
+    for start in (0..5000).step_by(500) {
+        hear(&mut leader, start, &[0, 1, 2, 3, 4], Generation::default());
     }
-    for start in clock.take(10) {
-        hear(&mut leader, start, &answering, Generation::default());
+    assert_eq!(leader.state().history, state().history);
+    for start in (5000..10000).step_by(500) {
+        hear(&mut leader, start, &[0, 1, 2, 3, 4, 5], Generation::default());
     }
     assert_eq!((leader.state().history.cuts().len(), leader.state().store_mark), (2, None));
+}
+
+/// If all three that knew are restored with the metadata, every voter agrees with it. Only a node that it
+/// does not name has the later commits.
+#[test]
+fn metadata_from_before_there_were_witnesses_needs_an_operators_word_if_it_lacks_a_node() {
+    for is_registered in [false, true] {
+        let mut entries = registrations(6);
+        let mut leader = leader_of_unwitnessed_metadata(&entries);
+        if is_registered {
+            leader.handle_registrations(registrations(7));
+        } else {
+            leader.expect_nodes(&["store-6".to_owned()]);
+        }
+        let answering = Vec::from_iter(0..6);
+        let mut clock = (0..).step_by(500);
+        for name in Vec::from_iter(entries.keys().cloned()) {
+            for start in clock.by_ref().take(10) {
+                hear(&mut leader, start, &answering, Generation::default());
+            }
+            assert_eq!(leader.state().history, state().history, "{name} has no word yet");
+            let entry = entries.get_mut(&name).unwrap();
+            entry.vouched_boot = Some(entry.boot);
+            leader.handle_registrations(entries.clone());
+        }
+        for start in clock.take(10) {
+            hear(&mut leader, start, &answering, Generation::default());
+        }
+        assert_eq!((leader.state().history.cuts().len(), leader.state().store_mark), (2, None));
+    }
 }

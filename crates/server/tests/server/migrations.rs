@@ -230,6 +230,21 @@ async fn run(seed: u64) -> usize {
     unfinished
 }
 
+/// The cluster moves to new messages and change-log blocks on this word, so it must not come before the format does.
+#[tokio::test]
+async fn a_node_says_that_it_has_migrated_only_once_earlier_releases_are_shut_out() {
+    let (_earlier_writer, volume) = unserved(("", ""), "CREATE TABLE t (n int)", |_| {}).await;
+    let node = Node::start(volume.replica(), volume, |_| {});
+    node.volume.stall_after(0);
+    node.volume.promote(&node.engine);
+    until(async || node.volume.batches_in_flight() > 0).await;
+    assert!(!node.server.has_migrated());
+    node.volume.stall_after(usize::MAX);
+    node.volume.set_stalled(false);
+    until(async || node.server.has_migrated()).await;
+    assert_eq!(catalog(&node).await.migrations(), MIGRATIONS);
+}
+
 #[tokio::test]
 async fn an_interrupted_migration_gives_no_wrong_answer_and_finishes() {
     let mut unfinished = 0;

@@ -159,6 +159,7 @@ fn start_database(machine: &Machine) -> (Volume, Arc<Opening>) {
             group_bytes: Some(1 << 30),
             storage_nodes: 6,
         },
+        listed_storage: Vec::new(),
         fan_out: FanOut::Auto,
         repair: Default::default(),
         cache_bytes: usize::MAX,

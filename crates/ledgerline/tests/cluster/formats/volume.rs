@@ -114,27 +114,9 @@ async fn start(data: Option<&Path>, flags: &str) -> Cluster {
     if let Some(data) = data {
         copy(data, &cluster.dir.join("data")).await;
     }
-    let up = format!("up --detach {flags}");
-    tokio::select! {
-        _ = cluster.run(&up) => {}
-        () = vouch_for_first_release(&cluster) => unreachable!("it has no end"),
-    }
+    cluster.run(&format!("up --detach {flags}")).await;
     cluster.dsn = cluster.until_healthy().await.dsn;
     cluster
-}
-
-/// Follows the upgrade's steps for a volume of 0.1.0. No other wait is answered.
-async fn vouch_for_first_release(cluster: &Cluster) {
-    loop {
-        let status = run(&mut cluster.command("status")).await.stdout;
-        if let Some((_, rest)) = String::from_utf8_lossy(&status).split_once("release 0.1.0 wrote")
-        {
-            let command =
-                rest.split('`').nth(1).and_then(|quoted| quoted.strip_prefix("ledgerline "));
-            cluster.run(command.expect("the status names a command")).await;
-        }
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    }
 }
 
 fn archive_url(folder: &Path) -> String {
