@@ -38,3 +38,15 @@ A model that had written none of these read them. None is weaker than what it re
 | W4601, `standbys-no-vote` | As strict. The same windows are judged by the same rules, and it now demands exactly six voters. The other groups cannot hide a standby that counts, since each keeps five copies too. It takes on trust that every row is in the first group; were that false, it would fail rather than pass. It passed one run. |
 | W4601, `replaced-nodes-return` | As strict. It still demands `old copy` and a closed volume, and now checks that the copied metadata has one group on six nodes. The spare is now a node that the old metadata has never seen, which might have kept the volume closed for another reason. A trial ruled that out: three voters and such a node waited only for the former voters, and opened after `declare-lost`. It passed one run. |
 | N118, `together.py` | Stricter, by reading; the scenarios were not run. The first change made a stuck subscription end the run `OPEN`, where it had passed. The second no longer makes it again, so the run fails after the same 120 s. No other check or limit changed. As before, nothing shows that a run's kill met the end of a first copy. |
+
+## Changes that came with the gate for upgrades
+A model that had written none of these read them.
+
+| Change | Verdict |
+|---|---|
+| `from_release.py` allows `55000` | Sound. It allows one message, during the writer's move alone, and the check now also demands that the old release refuses the volume. It no longer has faults while database nodes are mixed, so [those were tried apart](testing/the-gate-for-upgrades.md). |
+| The test of a writer that leaves no record is deleted, with the record's sample | Sound. Such a writer can no longer open the volume, and a release's sample that has the record must still open. |
+| The test of `old_release` is deleted | It went with its guard, so O101 is now prevented only by the manual's step. That is less protection, and the journal says so. |
+| The two tests of 0.2.0's dumps are deleted | The one of `detached_from` is sound: only an old node on a volume of a later build dumped that option, and none of six old volumes' dumps had it. The one of views guarded real dumps, which now restore as read-only. That is a stated break, and its reach into new dumps is W8051. |
+| W6500's case of a session's setting expects `55000` | Stricter about duplicates, and it checks four cures. It gives up the promise that such a table takes writes before `REINDEX`, which the changelog states. |
+| Two tests of `nullif` mark their index current | Sound. They would otherwise meet `55000` before the guard that they test, and every assertion is kept. An index that the writer cannot compute has its own test. |

@@ -20,7 +20,7 @@ None was timed. They differ in what they get wrong.
 | Check every index that has an expression | Rejected. A unique index on `lower(email)` would hold up its table's writes for nothing. An index is outdated only if its own expression names a user's function, domain or row type, a whole row, or a changed built-in. |
 | Set an index's version in each kind of DDL | Rejected for one rule in `Catalog::put`: a tree that the stored table lacks was filled by this release. A template's copy does not pass there, and rightly keeps its version. |
 
-Messages have their own gate, `Wire::is_cluster_upgraded`, since storage nodes never read the catalog. It opens when every node reports the new version, and at once for a new or restored volume.
+Messages have their own gate, `Wire::is_cluster_upgraded`, since storage nodes never read the catalog. It opens when every node reports the new version and the migrations have finished (W8050), and at once for a new or restored volume.
 The metadata, disk and archive versions did not rise, as no old bytes change their meaning.
 
 ## What it costs

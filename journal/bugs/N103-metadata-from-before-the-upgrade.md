@@ -11,17 +11,21 @@ Recorded: `CHANGELOG.md`, step 4 of the upgrade. Cure: "discard the older ones".
 with five replies and an empty disk.
 
 ## Fix
-**Such metadata opens only after `vouch`.** The first fix, which follows, left a case open.
+**Such metadata opens once every known storage node has answered, and otherwise only after `vouch`** (`protocol/src/recovery/unwitnessed.rs`).
+Only 0.1.0 wrote `store_mark`, so that field marks it. The known nodes are those in its layout, those that have registered, and those in the cluster's file.
 
-Only 0.1.0 wrote `store_mark`, so that field marks such metadata. A recovery now keeps it until its cut, and meanwhile no empty disk answers for a voter (`Roster::set_predates_witnesses`). Every disk is doubtful after
-that upgrade, so all six must reply. The two old disks of the script are now also [known for copies](N102-unmounted-disk-counts-as-lost.md).
+| Rule | Outcome |
+|---|---|
+| Every voter answers on its own disk | Loses commits. Three voters were stopped when they were replaced, and the other three are put back with the metadata. All six then agree, and only the spares have the later commits. |
+| Always wait for `vouch` | Built first, and safe. But a stored volume must open unaided. |
+| Every known node answers | **Chosen.** The spares are in the cluster's file, so the volume stays closed, whether they then start or not. |
 
-If *all three* voters that knew are put back with the metadata, the six disks and the store are a whole cluster of 0.1.0, and the nodes that replaced the others are strangers to it. Only a word for every upgrade from 0.1.0
-refuses that. It was first declined, so that every stored volume would open unaided, and is now required (`Recovery::set_needs_word`). Metadata of later releases has the same limit, at four disks.
+**One case is open.** If the cluster's file is put back too, or the nodes are started with flags, nothing names the spares until they start. The restored site is then a whole
+cluster of 0.1.0, which no rule can tell from an upgrade. It opened with one of three acknowledged rows. Metadata of later releases has the same limit, at four disks.
 
 ## Cost
-Every upgrade straight from 0.1.0 needs `vouch`, once.
+An upgrade straight from 0.1.0 needs `vouch` if a storage node is away, or if the file lists one that the metadata lacks.
 
 ## Test
-`no_empty_disk_answers_for_a_voter_of_metadata_from_before_there_were_witnesses` in `crates/protocol/tests/rules/witnessing.rs`.
-`metadata_from_before_there_were_witnesses_opens_only_on_an_operators_word`, beside it. The samples of 0.1.0 open after the command that `status` prints.
+The three tests of `metadata_from_before_there_were_witnesses` in `crates/protocol/tests/rules/witnessing.rs`. The samples of 0.1.0 open with no command.
+`checks/known-bugs/N103-metadata-from-before-the-upgrade.py` puts the file back too, and is expected to fail. Its control keeps the file.

@@ -94,7 +94,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1601: acknowledged nodes went on waiting when the right metadata was back](W1601-acknowledged-nodes-waited-though-the-store-was-back.md) | Mended |
 | [W1602: `status` doubted a certain loss, and promised that no disk would be erased](W1602-status-doubted-a-certain-loss.md) | Mended |
 | [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | A stated limit |
-| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | Mended |
+| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Partly open** |
 | [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | Mended |
 | [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | Mended |
 
@@ -494,6 +494,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W7201: the owner's time zone spoils a sound index](W7201-the-owners-time-zone-spoils-a-sound-index.md) | Mended |
 | [W7202: a snapshot does not see its own `setval`](W7202-a-snapshot-does-not-see-its-own-setval.md) | Mended |
 | [W7203: a volume that went back to 0.2.0 keeps outdated indexes](W7203-a-volume-that-went-back-to-0-2-0-keeps-outdated-indexes.md) | Mended |
+| [W8050: the change log could get new blocks before earlier releases were shut out](W8050-new-blocks-before-the-catalogs-version.md) | Mended |
 | [W7204: a replica's dump restarts a sequence that no table owns](W7204-a-replicas-dump-restarts-a-sequence-that-no-table-owns.md) | Mended |
 | [W8300: a field's new scale leaves indexes stale](W8300-a-fields-new-scale-leaves-indexes-stale.md) | Mended |
 | [W8301: a SQL function cuts or pads a row](W8301-a-sql-function-cuts-or-pads-a-row.md) | Mended |
@@ -1015,3 +1016,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
 | [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |
+| [W8051: a writable view is dumped over a subquery, and restores as read-only](W8051-a-writable-view-restores-as-read-only.md) | **Open** |

@@ -235,11 +235,10 @@ async fn run(seed: u64) -> usize {
 async fn a_node_says_that_it_has_migrated_only_once_earlier_releases_are_shut_out() {
     let (_earlier_writer, volume) = unserved(("", ""), "CREATE TABLE t (n int)", |_| {}).await;
     let node = Node::start(volume.replica(), volume, |_| {});
-    node.volume.stall_after(0);
+    node.volume.set_stalled(true);
     node.volume.promote(&node.engine);
     until(async || node.volume.batches_in_flight() > 0).await;
     assert!(!node.server.has_migrated());
-    node.volume.stall_after(usize::MAX);
     node.volume.set_stalled(false);
     until(async || node.server.has_migrated()).await;
     assert_eq!(catalog(&node).await.migrations(), MIGRATIONS);
