@@ -13,6 +13,7 @@ A model that did not write [the gate](../upgrade-gate.md) upgraded real volumes 
 | Each old program on the upgraded volume | It refused logins. The new one then found the same rows. |
 | Read-only and full restores of a killed 0.2.0's archive, and a stopped 24123688's | The tables and searches were right. The killed one's archive ended 41 inserts early, as it is written after the commit. |
 | Two loaded upgrades from 24123688, with the database nodes before and after storage. The first new writer was killed, and an old node took over. | Commits stopped until the old nodes were restarted, as the manual says. The 7,402 transfers, the slot and both subscriptions agreed afterwards. |
+| `checks/upgrade/from_release.py` from 0.2.0, with its slot, subscriptions and restores | It passed, with 14,603 transfers. |
 
 ## What broke
 - A rule that waits only for the voters of 0.1.0's metadata loses commits, so recovery waits for every known node ([N103](../bugs/N103-metadata-from-before-the-upgrade.md)).
@@ -21,4 +22,4 @@ A model that did not write [the gate](../upgrade-gate.md) upgraded real volumes 
 - On the four volumes with a directory archive, `up` without `--archive` waited until `init-archive` was run, even after a clean stop.
 
 ## Not tried
-Archives on S3, and subscriptions of 0.2.0. The model check and the simulator were not run on the new rule for 0.1.0's metadata, since neither makes such metadata.
+Archives on S3. The model check and the simulator were not run on the new rule for 0.1.0's metadata, since neither makes such metadata.
