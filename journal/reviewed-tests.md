@@ -60,3 +60,15 @@ A model that had written none of these read them. None allows a loss that it for
 | `copied_folders_need_all_six_only_until_a_writer_has_checked_them`, `overwritten.rs`, and two tests of `starting.rs`, deleted | They tested only the detection that is gone. Five copies and an empty directory still wait, but now open on `declare-lost`, where they needed `vouch`. |
 | `mount_points.rs`, `stand_ins.rs`, `timelines.rs`, `archive_mounts.rs` and two tests of `backups.rs`, which initialize the archive | Stricter about leftovers: one test takes every history, where four took some and three were expected to fail. But none still demanded that an upgraded volume finds its archive. |
 | `checks/upgrade/from_release.py`, which ran `init-archive` first | Too loose, since it hid [W8450](bugs/W8450-an-upgraded-cluster-waits-for-its-own-archive.md). The line is removed, and three tests cover the upgrade. |
+
+## Changes that came with the gate for upgrades
+A model that had written none of these read them.
+
+| Change | Verdict |
+|---|---|
+| `from_release.py` allows `55000` | Sound. It allows one message, during the writer's move alone, and the check now also demands that the old release refuses the volume. It no longer has faults while database nodes are mixed, so [those were tried apart](testing/the-gate-for-upgrades.md). |
+| The test of a writer that leaves no record is deleted, with the record's sample | Sound. Such a writer can no longer open the volume, and a release's sample that has the record must still open. |
+| The test of `old_release` is deleted | It went with its guard, so O101 is now prevented only by the manual's step. That is less protection, and the journal says so. |
+| The two tests of 0.2.0's dumps are deleted | The one of `detached_from` is sound: only an old node on a volume of a later build dumped that option, and none of six old volumes' dumps had it. The one of views guarded real dumps, which now restore as read-only. That is a stated break, and its reach into new dumps is W8051. |
+| W6500's case of a session's setting expects `55000` | Stricter about duplicates, and it checks four cures. It gives up the promise that such a table takes writes before `REINDEX`, which the changelog states. |
+| Two tests of `nullif` mark their index current | Sound. They would otherwise meet `55000` before the guard that they test, and every assertion is kept. An index that the writer cannot compute has its own test. |
