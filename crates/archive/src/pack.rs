@@ -82,7 +82,9 @@ impl PackWriter {
 
     async fn put(&mut self) -> Result<(), Error> {
         let name: Arc<str> = self.archive.id().pack(self.lsn, self.nonce, self.number).into();
-        let bytes = Bytes::from(std::mem::take(&mut self.bytes).into_boxed_slice());
+        // The cache counts lengths, and a vector that is shrunk may keep a block of twice its length.
+        let bytes = Bytes::copy_from_slice(&self.bytes);
+        self.bytes.clear();
         self.archive.put(&name, bytes.clone()).await?;
         // This node will soon merge these parts, and need not fetch them for that.
         self.archive.0.cache.lock().insert(&name, 0, bytes);
