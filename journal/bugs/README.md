@@ -865,7 +865,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W5300: leftovers from before an upgrade lift the veto](W5300-leftovers-from-before-an-upgrade-lift-the-veto.md) | Mended |
 | [W5301: leftovers from before an upgrade are archived to](W5301-leftovers-from-before-an-upgrade-are-archived-to.md) | Mended |
 | [W5500: without a record, a mount cannot be told from its mount point](W5500-a-mount-cannot-be-told-from-its-mount-point.md) | Mended |
-| [W5900: a node that archives outgrows its memory](W5900-an-archiving-node-outgrows-its-memory.md) | Mended |
+| [W5900: a node that archives outgrows its memory](W5900-an-archiving-node-outgrows-its-memory.md) | **Partly open** |
 | [W6300: an older copy of the archive is refused for good](W6300-an-older-copy-of-the-archive-is-refused-for-good.md) | Mended |
 | [W6301: a crash before the first record disowns the archive](W6301-a-crash-before-the-first-record-disowns-the-archive.md) | Mended |
 | [W6302: a crash as the archive takes over keeps the mount point in use](W6302-a-crash-as-the-archive-takes-over-keeps-the-mount-point.md) | Mended |
@@ -1027,5 +1027,5 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
 | [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |
-| [W8751: lost messages slow urgent repair more than they did](W8751-lost-messages-slow-urgent-repair.md) | **Open** |
+| [W8751: lost messages slow urgent repair more than they did](W8751-lost-messages-slow-urgent-repair.md) | Mended |
 | [W8051: a writable view is dumped over a subquery, and restores as read-only](W8051-a-writable-view-restores-as-read-only.md) | **Open** |

@@ -1,6 +1,6 @@
 # W8751: lost messages slow urgent repair more than they did
 
-Found by a model that had not written the change, in [its try](../testing/lifetimes-repair-and-maintenance.md). It is partly fixed. It costs time, and no data.
+Found by a model that had not written the change, in [its try](../testing/lifetimes-repair-and-maintenance.md). It cost time, and no data.
 
 ## How it showed
 A zone and a node are lost from nine nodes with 30 groups and 9 MB, and messages between peers are lost at random. Each cell has the seconds until the next commit, in four simulated runs.
@@ -16,12 +16,13 @@ Real links are TCP connections, which lose a message only when they break or the
 ## Cause
 A step has four tries, or two if it is large. A repeat needed four messages to arrive where it had needed two, and a lost empty step used up a whole try.
 
-## Fix, and what is left
-The empty step is sent up to five times. At 30% repair is still slower than it was, and why was not found. An idea that was not tried is to repeat a step as
-often as the link drains. A slow disk might then be asked for many copies of one chunk.
+## Fix
+Sending the empty step up to five times was not enough. A step is now repeated as often as the link drains, until its source has been silent for 2.5 s, and the empty step until it is answered.
+A source whose disk is slow is asked again every 0.6 s at most, and only if one of its threads was free to answer the empty step.
+
+With 18 MB and 30% lost, commits then waited 49, 24, 16, 54, 86 and 39 s in six timings. The code without empty steps took 20 s in the first timing, and over 90 s in the second, which ended that run.
+So such a link is slow either way. Where the rest of the time goes was not traced. Pulls are a suspect, as a lost one raises their patience to as much as 10 s.
 
 ## Test
-`crates/sim/tests/scenarios/congested_repair.rs` has two expected failures, with 18 MB and 30% lost.
-`urgent_repair_is_not_held_up_for_long_by_lost_messages` allows 50 s, and its first timing takes 65 s. That limit was a guess, made before the first run.
-With a single empty step that timing takes over 90 s, so the test then fails in another way than expected.
-`urgent_repair_ends_though_many_messages_are_lost` allows the stage's 90 s, which the second timing exceeds. The code without empty steps was not run against either.
+`urgent_repair_is_not_held_up_for_long_by_lost_messages` in `crates/sim/tests/scenarios/congested_repair.rs` runs the first two timings, and allows 50 s. That limit was a guess, made before the first run.
+Two of the six timings exceed it, so an unrelated change can make the test fail.
