@@ -25,7 +25,8 @@ The other guess was that segments which await a copy should stop pulling. Withou
 
 ## The rule for repeats
 Messages may be lost, so a step must be repeated at some point. Longer timeouts would only move the collapse to a narrower link, and would slow every recovery from a real loss.
-A connection keeps its order, so an empty `Trial` that is answered first proves that nothing is queued ahead of it. Pulls already work so. A real loss now costs one more round trip, and [heavy loss costs more](bugs/W8751-lost-messages-slow-urgent-repair.md).
+A connection keeps its order, so an empty `Trial` that is answered first proves that nothing is queued ahead of it. Pulls already work so. A real loss now costs one more round trip.
+The first version kept a step's two or four tries, and [was slower on a lossy link](bugs/W8751-lost-messages-slow-urgent-repair.md). A step is now repeated as often as the link drains, which took 11.9 s in the run above.
 The empty answers do not count as signs of life, or a source whose disk hangs would be waited for eight times as long.
 
 | Each taker's link, MB/s | The links' limit, s | Before, s | Now, s | Chunks' share of the bytes carried |
