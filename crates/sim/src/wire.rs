@@ -4,6 +4,7 @@
 use ledgerline_protocol::codec;
 use ledgerline_protocol::layout::Segment;
 use ledgerline_protocol::message::{Reply, ReplyBody, Request, RequestBody};
+use ledgerline_protocol::reads::feed::Call;
 use ledgerline_simhost::{Envelope, Fate, MachineId};
 use tracing::Level;
 
@@ -15,7 +16,8 @@ use crate::referee::disks;
 pub enum Message {
     ToStorage(Request),
     FromStorage(Reply),
-    /// Between database nodes, or with the metadata store.
+    ToDatabase(Call),
+    /// From a database node that was dialled, or with the metadata store.
     Other,
 }
 
@@ -69,6 +71,8 @@ pub(crate) fn observe(world: &World, envelope: &Envelope<'_>) -> Fate {
         Message::FromStorage(reply)
     } else if curious && dialled && world.kind(to) == Kind::Storage {
         Message::ToStorage(codec::decode(message).expect("a storage node is sent requests"))
+    } else if curious && dialled && world.kind(to) == Kind::Database {
+        codec::decode(message).map_or(Message::Other, Message::ToDatabase)
     } else {
         Message::Other
     };

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ledgerline_host::{Disk, Host, Instant, Metrics, Priority, ProcessorTimes, Runtime};
+use ledgerline_host::{Disk, Host, Instant, Metrics, Priority, ProcessorTimes, Runtime, Wire};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::clock::Clock;
@@ -33,6 +33,7 @@ struct Hardware {
 struct State {
     rng: Rng,
     cores: usize,
+    is_upgrading: bool,
     process: Option<Process>,
     halted: Option<String>,
 }
@@ -44,6 +45,7 @@ pub struct Process {
     port: Arc<Port>,
     disk: Arc<dyn Disk>,
     metrics: Metrics,
+    wire: Wire,
 }
 
 struct ProcessRuntime {
@@ -73,7 +75,13 @@ impl Machine {
             net: net.clone(),
             drive: Drive::new(executor.clone(), rng.fork()),
             clock: Arc::new(Mutex::new(Clock::new(uptime.as_nanos() as u64))),
-            state: Mutex::new(State { rng, cores: 2, process: None, halted: None }),
+            state: Mutex::new(State {
+                rng,
+                cores: 2,
+                is_upgrading: false,
+                process: None,
+                halted: None,
+            }),
         }))
     }
 
@@ -99,6 +107,7 @@ impl Machine {
             port: Port::open(net, *id, &tasks),
             disk: drive.mount(tasks.clone()),
             metrics: Metrics::default(),
+            wire: if state.is_upgrading { Wire::default() } else { Wire::upgraded() },
             runtime: Arc::new(ProcessRuntime {
                 machine: Arc::downgrade(&self.0),
                 executor: executor.clone(),
@@ -180,6 +189,11 @@ impl Machine {
         self.0.state.lock().cores = cores;
     }
 
+    /// Has later processes start without knowing that every node runs this release.
+    pub fn start_upgrading(&self) {
+        self.0.state.lock().is_upgrading = true;
+    }
+
     /// Has the running process seem to use so many cores, and to be allowed `quota` at most. Neither slows it.
     pub fn set_processor_use(&self, used: f64, quota: f64) {
         if let Some(process) = self.process() {
@@ -209,7 +223,7 @@ impl Process {
         Host {
             runtime: self.runtime.clone(),
             network: self.port.network(),
-            wire: ledgerline_host::Wire::upgraded(),
+            wire: self.wire.clone(),
             metrics,
         }
     }

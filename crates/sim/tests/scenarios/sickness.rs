@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_protocol::reads::feed::Call;
 use ledgerline_protocol::sickness::Sign;
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::plan::Plan;
+use ledgerline_sim::wire::Message;
 use ledgerline_simhost::{Direction, MachineId, Rng};
 use ledgerline_storage::Limits;
 use parking_lot::Mutex;
@@ -157,6 +159,30 @@ fn a_sick_replica_is_named_and_passed_over_until_it_is_well_or_all_are_as_sick()
     }
 }
 
+/// A writer of the last release cannot decode such a probe, and would raise an alert.
+#[test]
+fn a_replica_probes_aside_only_once_it_knows_that_the_cluster_is_upgraded() {
+    play_times(1, real_sizes, async |stage| {
+        let (ward, writer) = (Ward::new(stage), stage.writer().unwrap());
+        let [unaware, aware] = &stage.replicas()[..] else { panic!("there are two replicas") };
+        unaware.start_upgrading();
+        unaware.kill();
+        stage.boot(unaware);
+        stage.until("it serves again", || stage.serves(unaware)).await;
+        let senders = Arc::<Mutex<BTreeSet<MachineId>>>::default();
+        let noted = senders.clone();
+        stage.lose(move |sent| {
+            if matches!(sent.message, Message::ToDatabase(Call::ProbeAside(_))) {
+                noted.lock().insert(sent.from);
+            }
+            false
+        });
+        stage.sim.net().set_extra_latency(writer.id(), 150 * MILLISECOND);
+        ward.work(3 * SECOND).await;
+        assert_eq!(*senders.lock(), BTreeSet::from([aware.id()]));
+    });
+}
+
 /// In each case the writer is troubled, and an idle replica looks better than it would as the writer.
 #[test]
 fn overload_causes_no_handover() {
@@ -187,6 +213,19 @@ fn overload_causes_no_handover() {
             ward.demand_calm("it fills a link as wide as all have", time).await;
             assert!(shows(&stage.writer().unwrap(), Sign::NarrowLink));
         }
+    });
+}
+
+/// This is an open bug, W8851. An idle writer is taken as proof that a machine can do better.
+#[test]
+#[should_panic(expected = "it fills a quota that all have: [Starved]")]
+fn a_replica_that_fills_a_quota_that_all_have_is_not_sick() {
+    play_times(1, real_sizes, async |stage| {
+        let (ward, busy) = (Ward::new(stage), stage.replicas().remove(0));
+        stage.of_kind(Kind::Database).iter().for_each(|node| node.set_processor_use(0.05, 0.4));
+        busy.set_processor_use(0.4, 0.4);
+        ward.infect(&busy, Sign::Starved);
+        ward.demand_calm("it fills a quota that all have", 10 * SECOND).await;
     });
 }
 

@@ -38,9 +38,10 @@ impl SideLink {
         }
     }
 
-    /// Sends the probe this way too, if answers have lately been late.
+    /// Sends the probe this way too, if answers have lately been late. A writer of the last release would count
+    /// it as a bad frame, so nothing is sent until every node runs this one.
     pub fn repeat(&mut self, node: &VolumeNode, now: Instant, probe: &Probe) {
-        if now >= self.wanted_until {
+        if now >= self.wanted_until || !node.host.wire.is_cluster_upgraded() {
             self.link = None;
             return;
         }
