@@ -27,6 +27,19 @@ def read(record: Record, at: float = 0.5) -> Event:
     return pick(record, "read", lambda e: "ledger" not in e and e["conn"].startswith("read-db-1"), at)
 
 
+def drop_notification(record: Record) -> None:
+    """A listener's last notifications may be lost with its connection. So this drops one that a later one for the same account follows."""
+    transfers = {e["id"]: e for e in record if e["type"] == "transfer"}
+    since = {e["conn"]: e["end"] for e in record if e["type"] == "listening"}
+    last = {(e["conn"], transfers[e["id"]]["src"]): e["id"] for e in record if e["type"] == "notified"}
+
+    def leaves_gap(heard: Event) -> bool:
+        transfer = transfers[heard["id"]]
+        return bool(transfer["sent"] >= since[heard["conn"]] and last[heard["conn"], transfer["src"]] != heard["id"])
+
+    record.remove(pick(record, "notified", leaves_gap, at=0.01))
+
+
 def show(e: Event, other: Event) -> None:
     e.update({k: other[k] for k in ("accounts", "heads", "pots", "snapshot")})
 
@@ -95,7 +108,7 @@ DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
     ("sequence", "a value is drawn twice", lambda r: ok(r)["got"].__setitem__(4, ok(r, at=0.1)["got"][4])),
     ("status", "a committed id is called aborted", lambda r: pick(r, "status")["answers"].append([ok(r, lambda e: "xid" in e)["xid"], "aborted"])),
     ("xid-snapshot", "pg_current_snapshot is older than its rows", lambda r: read(r).update(snapshot=read(r, 0.4)["snapshot"])),
-    ("notify", "a notification is missing", lambda r: r.remove(pick(r, "notified", at=0.01))),
+    ("notify", "a notification is missing", drop_notification),
     ("notify", "a refused transfer is announced", lambda r: pick(r, "notified").update(id=pick(r, "transfer", lambda e: e.get("code") == "23514")["id"])),
     ("stream", "the stream skips a transaction", lambda r: r.remove(pick(r, "streamed", lambda e: e["ledger"] and not e["repeat"]))),
     (
