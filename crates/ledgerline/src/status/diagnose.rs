@@ -333,7 +333,8 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             }
             Reason::DoubtfulDisks | Reason::OldDisks => {
                 "It resumes if enough of them return with their disks. If a disk is dead, `ledgerline \
-                 declare-lost NAME` can be enough if it is the only one. Otherwise see RecoveryWaiting in the runbook."
+                 declare-lost NAME` can be enough if it is the only one. Otherwise it needs an operator: see \
+                 RecoveryWaiting in the runbook."
             }
             Reason::FormerVotersMissing if !blockage.is_progressing => {
                 "The silent nodes could be running on with a copy of the metadata, so new nodes alone do \
