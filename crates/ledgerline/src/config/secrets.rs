@@ -23,7 +23,7 @@ const CONSOLE_TOKEN: &str = "console-token";
 /// A secret of this many characters has about 140 bits.
 const SECRET_CHARS: usize = 24;
 
-/// Makes whatever is missing from `folder`, and [issues](issue) a new certificate for the nodes.
+/// Makes whatever is missing from `folder`, and [issues](issue()) a new certificate for the nodes.
 pub fn create(
     folder: &Path,
     hosts: &[String],
