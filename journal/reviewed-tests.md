@@ -72,3 +72,10 @@ A model that had written none of these read them.
 | The two tests of 0.2.0's dumps are deleted | The one of `detached_from` is sound: only an old node on a volume of a later build dumped that option, and none of six old volumes' dumps had it. The one of views guarded real dumps, which now restore as read-only. That is a stated break, and its reach into new dumps is W8051. |
 | W6500's case of a session's setting expects `55000` | Stricter about duplicates, and it checks four cures. It gives up the promise that such a table takes writes before `REINDEX`, which the changelog states. |
 | Two tests of `nullif` mark their index current | Sound. They would otherwise meet `55000` before the guard that they test, and every assertion is kept. An index that the writer cannot compute has its own test. |
+
+## The change that came with slow voters
+A model that had not written it read it.
+
+| Change | Verdict |
+|---|---|
+| `a_writer_that_pauses_does_not_take_its_own_silence_for_the_voters` slows its disk only around each pause | As strict for its purpose, by reading. The disk is slow from before each pause until 200 ms after it, so the node is still heard last, and the pauses and the assertion are the same. Both forms are weak: each passes without `resume_after_pause`, as a pause of 450 ms is under the 500 ms that calls it. |

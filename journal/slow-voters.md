@@ -62,4 +62,11 @@ Real processes ran on one machine of 32 cores with a load of 110 to 260, so thei
 | Three slow disks, load 116 | 127 segments were copied and seated in 1.2 s | Two seconds had a p99 over 200 ms, and the next 15 had 21 to 51. It then rose to 4 s, with no verdict and no repair. |
 | Three slow disks, load 258 | 108 segments were moved | The p99 was 149 ms before the fault, and seconds after it. |
 
-I take the later bursts for the machine's, but no run on a quiet one has shown that.
+The later bursts were the machine's, to judge by a second run of each at a load of 58 to 130, in which none came. Both runs were made before W8650 and W8651 were mended.
+
+| Run | The p99 of the median second, before and during, ms | Seconds with a p99 over 100 ms | Payments acknowledged, all found |
+|---|---|---|---|
+| Three slow disks, 25 s | 12.4, 13.8 | One, of 214 ms, as the fault began | 33,372 |
+| A zone out and one slow disk, 140 s | 13.4, 12.8 | One, of 205 ms, as the fault began | 149,807 |
+
+[The try](testing/slow-voters.md) has the other cases.

@@ -1029,3 +1029,5 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |
 | [W8751: lost messages slow urgent repair more than they did](W8751-lost-messages-slow-urgent-repair.md) | **Open** |
 | [W8051: a writable view is dumped over a subquery, and restores as read-only](W8051-a-writable-view-restores-as-read-only.md) | **Open** |
+| [W8650: the empty groups that should end a tie left it](W8650-empty-groups-left-a-tie.md) | Fixed |
+| [W8651: the start of a load made a node late](W8651-the-start-of-a-load-made-a-node-late.md) | Fixed |

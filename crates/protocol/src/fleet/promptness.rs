@@ -70,6 +70,9 @@ struct Speed {
     mostly_over: Duration,
     /// The least of the last few samples.
     lately_over: Duration,
+    /// The median, or that of the last few samples if it is more. When a load begins, the window still has
+    /// many quick samples, and the node that slows first must not be held to those.
+    of_late: Duration,
 }
 
 impl Timings {
@@ -87,10 +90,13 @@ impl Timings {
     fn speed(&self) -> Option<Speed> {
         let is_full = self.last_acknowledged()?.since(self.samples[0].sent) >= WINDOW;
         let mut times = Vec::from_iter(self.samples.iter().map(|sample| sample.took));
-        let lately_over = *times.last_chunk::<LEAST_SAMPLES>()?.iter().min()?;
+        let mut last = *times.last_chunk::<LEAST_SAMPLES>()?;
+        last.sort_unstable();
         times.sort_unstable();
         let mostly_over = if is_full { times[(times.len() - 1) / 4] } else { Duration::ZERO };
-        Some(Speed { median: times[times.len() / 2], mostly_over, lately_over })
+        let median = times[times.len() / 2];
+        let of_late = median.max(last[LEAST_SAMPLES / 2]);
+        Some(Speed { median, mostly_over, lately_over: last[0], of_late })
     }
 
     /// Takes what is usual now, and returns the most that has been usual during the window.
@@ -241,7 +247,7 @@ impl Promptness {
         layout: &Layout,
         speeds: &BTreeMap<NodeId, Speed>,
     ) -> BTreeMap<NodeId, Duration> {
-        let mut medians = Vec::from_iter(speeds.values().map(|speed| speed.median));
+        let mut medians = Vec::from_iter(speeds.values().map(|speed| speed.of_late));
         medians.sort_unstable();
         let of_fleet =
             medians.get(medians.len().saturating_sub(1) / 2).copied().unwrap_or_default();
@@ -249,7 +255,7 @@ impl Promptness {
         for (_, members) in layout.iter().filter(|&(group, _)| self.was_written(now, group, FRESH))
         {
             let voters = members.iter().filter_map(|member| speeds.get(&member.voter.node));
-            let mut times = Vec::from_iter(voters.map(|speed| speed.median));
+            let mut times = Vec::from_iter(voters.map(|speed| speed.of_late));
             if times.len() < WRITE_QUORUM {
                 continue;
             }

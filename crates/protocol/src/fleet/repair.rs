@@ -29,7 +29,7 @@ const ARRIVALS_SETTLE: Duration = Duration::from_secs(1);
 /// Evening out the load is never pressing, so it keeps few copies under way.
 const MAX_BALANCING_MOVES: usize = 64;
 /// So many groups, on as many nodes of each zone, can leave every node out of one.
-const UNTYING_GROUPS: usize = COPIES_PER_ZONE + 1;
+pub const UNTYING_GROUPS: usize = COPIES_PER_ZONE + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RepairPolicy {
@@ -143,22 +143,11 @@ impl Repair {
         let is_tied = self.is_tied(now, layout, roster);
         self.tied_since = is_tied.then(|| self.tied_since.unwrap_or(now));
         self.tied_since.is_some_and(|since| now.since(since) > self.policy.tie_grace)
-            && has_few_empty_groups(layout, tails)
-    }
-
-    /// The same, for a tie that is of our own making and so is given no grace.
-    pub fn needs_empty_groups_at_once(
-        &self,
-        now: Instant,
-        layout: &Layout,
-        roster: &Roster,
-        tails: &Tails,
-    ) -> bool {
-        self.is_tied(now, layout, roster) && has_few_empty_groups(layout, tails)
+            && layout.groups.len() - layout.groups_in_use(tails) < UNTYING_GROUPS
     }
 
     /// Whether some node is in every group, although its zone has others enough.
-    fn is_tied(&self, now: Instant, layout: &Layout, roster: &Roster) -> bool {
+    pub fn is_tied(&self, now: Instant, layout: &Layout, roster: &Roster) -> bool {
         let has_spare = |tied: &NodeId| {
             let usable = layout.nodes.iter().filter(|&(&id, node)| {
                 node.zone == layout.nodes[tied].zone && self.is_usable(now, roster, id)
@@ -326,8 +315,4 @@ impl Repair {
             }
         }
     }
-}
-
-fn has_few_empty_groups(layout: &Layout, tails: &Tails) -> bool {
-    layout.groups.len() - layout.groups_in_use(tails) < UNTYING_GROUPS
 }

@@ -10,6 +10,7 @@ use ledgerline_log::{Lsn, PAGE_SIZE};
 use super::{Action, Leader, Phase, is_due};
 use crate::commit::relay::Relays;
 use crate::fleet::relief::Relief;
+use crate::fleet::repair::UNTYING_GROUPS;
 use crate::fleet::roster::Condition;
 use crate::fleet::standby::room::{Evictions, SpareRoom};
 use crate::fleet::{catch_up, placement};
@@ -288,13 +289,23 @@ impl Leader {
 
     /// Taking a late node's seats can leave its neighbours in every group, and the loss of one of those would
     /// need an operator while a zone is out (R13). So the empty groups that prevent it go in the same record.
+    /// Placement counts a learner as seated, so the first new group may be on the tied node too. Groups
+    /// are therefore added until the voters are untied, and kept only if they free some node.
     fn untie(&self, now: Instant, next: &mut Layout, usurpers: &BTreeSet<NodeId>) {
-        let Phase::Open(shipping) = &self.phase else { return };
-        let homes = self.homes_for_new_groups(now, next, usurpers);
-        while self.repair.needs_empty_groups_at_once(now, next, &self.roster, shipping.durable())
-            && placement::add_stripes(next, 1, |node| homes.contains(&node))
-        {
-            tracing::info!(groups = next.groups.len(), "the volume gains groups");
+        if !self.is_open() {
+            return;
+        }
+        let (homes, mut grown) = (self.homes_for_new_groups(now, next, usurpers), next.clone());
+        for _ in 0..UNTYING_GROUPS {
+            if !self.repair.is_tied(now, next, &self.roster)
+                || !placement::add_stripes(&mut grown, 1, |node| homes.contains(&node))
+            {
+                return;
+            }
+            if grown.in_every_group().len() < next.in_every_group().len() {
+                next.clone_from(&grown);
+                tracing::info!(groups = next.groups.len(), "the volume gains groups");
+            }
         }
     }
 

@@ -45,6 +45,7 @@ mod seeds;
 mod sickness;
 mod slow_links;
 mod slow_voters;
+mod slow_voters_and_losses;
 mod snapshots;
 mod stage;
 mod standbys;

@@ -13,7 +13,7 @@ use crate::recovery::witnesses;
 use crate::stage::{SECOND, Stage, disjoint_groups, play, spare_nodes};
 use crate::standbys::{await_ready, one_group};
 
-async fn rebuild_from(stage: &Stage, witnesses: &[Witness], lost: &[Node]) {
+pub async fn rebuild_from(stage: &Stage, witnesses: &[Witness], lost: &[Node]) {
     rebuild_on_grounds(Grounds::Accounts, stage, witnesses, lost).await;
 }
 

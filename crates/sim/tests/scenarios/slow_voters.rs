@@ -19,14 +19,14 @@ const PROMPT: Duration = Duration::from_millis(12);
 const TEN_MINUTES: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Part {
+pub enum Part {
     Disk,
     Link,
     Cpu,
 }
 
 /// Adds about `delay` to each of the node's acknowledgments.
-fn slow_down(stage: &Stage, node: &Node, part: Part, delay: Duration) {
+pub fn slow_down(stage: &Stage, node: &Node, part: Part, delay: Duration) {
     match part {
         Part::Disk => {
             node.drive().change_conditions(|disk| disk.sync_latency = delay..delay + MILLISECOND);
@@ -47,7 +47,7 @@ fn slow_down(stage: &Stage, node: &Node, part: Part, delay: Duration) {
     }
 }
 
-fn fleet(zone_size: usize, groups: u32) -> impl Fn(&mut Plan) {
+pub fn fleet(zone_size: usize, groups: u32) -> impl Fn(&mut Plan) {
     move |plan| {
         (plan.nodes_by_zone, plan.groups) = ([zone_size; 3], groups);
         plan.limits = Limits { journal_bytes: 16 << 20, ..Limits::default() };
@@ -55,7 +55,7 @@ fn fleet(zone_size: usize, groups: u32) -> impl Fn(&mut Plan) {
     }
 }
 
-fn members(stage: &Stage) -> Vec<[Member; 6]> {
+pub fn members(stage: &Stage) -> Vec<[Member; 6]> {
     stage.recorded().unwrap().layout.groups.clone()
 }
 
@@ -70,7 +70,7 @@ async fn time_to_relief(stage: &Stage) -> Duration {
     waits.last_over(PROMPT)
 }
 
-async fn lose_a_zone_and_await_standbys(stage: &Stage) {
+pub async fn lose_a_zone_and_await_standbys(stage: &Stage) {
     Traffic::over_all_groups(stage).run(stage, SECOND).await;
     stage.power_off(&stage.storage_in(0));
     await_ready(stage, 2 * members(stage).len() as u32).await;
