@@ -5,6 +5,7 @@ A model that had not written [the change](../slow-voters.md) tried it, on a mach
 | Try | Result |
 |---|---|
 | Simulator seeds 8650000 to 8650599, before the mends | All passed. 50 of them moved a seat that commits waited for. |
+| Seeds 8651000 to 8651099, after both mends | All passed. |
 | A zone and the writer are lost as a seat moves, 60 timings | Commits went on unaided. |
 | A zone is out, and a node and the writer are lost as a seat moves | [W8650](../bugs/W8650-empty-groups-left-a-tie.md) |
 | All disks become slow together | [W8651](../bugs/W8651-the-start-of-a-load-made-a-node-late.md) |
