@@ -1031,3 +1031,5 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W8051: a writable view is dumped over a subquery, and restores as read-only](W8051-a-writable-view-restores-as-read-only.md) | **Open** |
 | [W8850: a probe aside alerts on a writer of the last release](W8850-a-probe-aside-alerts-on-an-older-writer.md) | Mended |
 | [W8851: a replica that fills a small quota is named sick](W8851-a-replica-that-fills-a-small-quota-is-named-sick.md) | **Open** |
+| [W8650: the empty groups that should end a tie left it](W8650-empty-groups-left-a-tie.md) | Fixed |
+| [W8651: the start of a load made a node late](W8651-the-start-of-a-load-made-a-node-late.md) | Fixed |
