@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_engine::{
-    Amount, Change, Description, Increment, Incremented, Increments, Isolation, Result, RowFormat,
-    RowLock, Run, Snapshot, Transaction, TreeId, Wait,
+    Amount, COMMIT_SPACING, Change, Description, Increment, Incremented, Increments, Isolation,
+    Result, RowFormat, RowLock, Run, Snapshot, Transaction, TreeId, Wait,
 };
 use ledgerline_host::BoxFuture;
 use parking_lot::Mutex;
@@ -160,7 +160,8 @@ async fn replay(
                     }
                 }
                 apply(commit.run, &mut position, &mut rows)?;
-                position += 1;
+                // A short commit is padded.
+                position = (position + 1).max(commit.start + COMMIT_SPACING);
                 ensure!(position == commit.end, ChangesReplay, "a commit has the wrong length");
             }
         }
