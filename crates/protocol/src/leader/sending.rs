@@ -146,6 +146,11 @@ impl Leader {
     }
 
     fn ship_late(&mut self, now: Instant) {
+        // The acknowledgments may be among the replies that this node has yet to read. A resend would
+        // then draw as many again, and make the next batch late too.
+        if self.waited(now) < 2 * self.rounds.round_trip() {
+            return;
+        }
         let Phase::Open(shipping) = &mut self.phase else { return };
         let takes = |node| self.roster.takes_slices(now, node);
         let patience = shipping.patience();
