@@ -28,3 +28,8 @@ relays. With it no commit takes a second, and both seeds pass with three relays.
 
 **Its price.** A leader whose round trip is over 300 ms tells storage nodes so seldom that it hears them that a replica may take
 over. Such a leader could hardly keep its lease in any case.
+
+## No resend within two round trips
+The first resend of a batch still went by four times the mean wait, which can be less than the time that its acknowledgments spend in the leader's own queue. The resend then drew a reply from every node, and made the next batch late too.
+The scenario met that by chance when an unrelated change moved its timing. On 60 nodes, the longest commit was 963 and 1,163 ms in two of twelve timings of the earlier code, and about 360 ms in the others.
+A batch is now not resent until the oldest has waited two of the leader's round trips. In 24 timings the longest commit then took 263 to 363 ms.

@@ -16,7 +16,8 @@ The larger node grew by several times what it packed. About a third of its heap 
 The other node stopped at about the time when its cache should have been full. If the larger one does too, it ends at over 2 GB, after about an hour. That was not run.
 
 ## Fix
-The allocator was the cause, and not the cache. A storage node with an archive now gives freed memory back. [The archive's memory](../archive-memory.md) has the figures.
+In part. A storage node with an archive gives freed memory back, and keeps each pack in a block of its own size. [The archive's memory](../archive-memory.md) has the figures.
+Nothing enforces the 0.6 GB, and the longest run since was of 20 minutes.
 
 ## Test
-None in the suites, since the growth takes over ten minutes to show. Its script was run for half an hour on the old code and the new, and then deleted.
+`checks/known-bugs/W5900-an-archiving-node-outgrows-its-memory.py` needs `--timeout 600`. Its 450 s are too few to tell the old code from the new, so raise `SECONDS` to half an hour.
