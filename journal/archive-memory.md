@@ -26,8 +26,8 @@ Nine nodes took 1.1 MB a second of updates that do not compress. The table has t
 |---|---|---|---|---|
 | Before | 996 (260) | 1,122 (260) | 1,288 (260) | 1,386 (264) |
 | Freed memory goes back after a second | 612 (197) | 800 (192) | 903 (239) | 1,031 (240) |
-| Each pack in a block of its own size | 760 (169) | 654 (186) | EXACT | Not run |
-| No huge pages (`MIMALLOC_ALLOW_THP=0`), which is not the default | 478 (89) | 511 (98) | NOTHP | Not run |
+| Each pack in a block of its own size | 760 (169) | 654 (186) | 725 (272) | Not run |
+| No huge pages (`MIMALLOC_ALLOW_THP=0`), which is not the default | 478 (89) | 511 (98) | 544 (113) | Not run |
 
 The first guess was that the allocator's delay was all of it, and a run of 450 s seemed to agree. The long run did not. By reading, a pack was a vector that had doubled and was then shrunk, which the allocator
 does in place, so the cache's 288 MB could hold twice that. Huge pages account for some more, since a small allocation brings 2 MB back. They stay on, as their worth to storage's CPU has not been measured.
