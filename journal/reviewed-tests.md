@@ -79,3 +79,12 @@ A model that had not written it read it.
 | Change | Verdict |
 |---|---|
 | `a_writer_that_pauses_does_not_take_its_own_silence_for_the_voters` slows its disk only around each pause | As strict for its purpose, by reading. The disk is slow from before each pause until 200 ms after it, so the node is still heard last, and the pauses and the assertion are the same. Both forms are weak: each passes without `resume_after_pause`, as a pause of 450 ms is under the 500 ms that calls it. |
+
+## Changes made as these were merged
+A model that had written none of these read them.
+
+| Change | Verdict |
+|---|---|
+| The simulator's change log expects a short commit to be padded | As strict, since it still demands an exact length. Padding hides an error within a commit's first 64 bytes. |
+| Two expected failures of `congested_repair.rs` became one test, with the stricter of their limits | As strict. Its first timing takes 49 s of the 50 that it allows. |
+| The doctor forges a missing notification only where that leaves a gap | As strict. The rule that it tests is unchanged. |

@@ -1027,7 +1027,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
 | [W2701: the way back stops at a `TRUNCATE` of a table that a partitioned table references](W2701-way-back-stops-at-a-truncate-with-a-partitioned-child.md) | **Open** |
-| [W8751: lost messages slow urgent repair more than they did](W8751-lost-messages-slow-urgent-repair.md) | Mended |
+| [W8751: lost messages slow urgent repair more than they did](W8751-lost-messages-slow-urgent-repair.md) | **Partly open** |
 | [W8051: a writable view is dumped over a subquery, and restores as read-only](W8051-a-writable-view-restores-as-read-only.md) | **Open** |
 | [W8850: a probe aside alerts on a writer of the last release](W8850-a-probe-aside-alerts-on-an-older-writer.md) | Mended |
 | [W8851: a replica that fills a small quota is named sick](W8851-a-replica-that-fills-a-small-quota-is-named-sick.md) | **Open** |
