@@ -25,6 +25,7 @@ Every run's ledger was right.
 |---|---|---|
 | 500 fresh seeds of the simulator, from 94700000 | The same product code | All passed |
 | Eleven scenarios of `checks/promises`, on lost zones, a killed writer, slow disks and standbys | The same | Ten passed, and `slow-links` failed |
+| The first 69 scenarios of `checks/promises`, seed 384839399 | The same | 67 passed, and two met the open waits W211 and N115. Eight of the 67 were first cut short by a time limit, which left broken records, and were then run whole |
 | The record of requests under random faults, seed 252572 | An earlier merge, without the last fixes of slow voters, the gate and resends | Passed |
 
 `slow-links` failed on seed 280193086 because `status` twice took 4.1 s. It lost nothing. It had been pinned to five cores of a busy machine, and etcd stalled at the same moments.
