@@ -11,6 +11,7 @@ mod sending;
 mod slow_links;
 mod status;
 mod timing;
+mod traced_batch;
 mod upkeep;
 mod wanted_room;
 mod witnessing;
@@ -125,6 +126,7 @@ pub struct Leader {
     fence_check: FenceCheck,
     repair: Repair,
     promptness: Promptness,
+    traced_batch: traced_batch::TracedBatch,
     standbys: Standbys,
     wanted_room: wanted_room::WantedRoom,
     /// The same for any write, even one that no standby is in the way of.
@@ -220,6 +222,7 @@ impl Leader {
             fence_check: FenceCheck::default(),
             repair: Repair::new(now, policy),
             promptness: Promptness::default(),
+            traced_batch: Default::default(),
             standbys: Standbys::default(),
             wanted_room: Default::default(),
             lacked_room: Default::default(),
@@ -474,6 +477,7 @@ impl Leader {
                         self.quorum.handle_progress(from, progress);
                     }
                     self.promptness.handle_acknowledged(now, from, &self.quorum);
+                    self.traced_batch.handle_acknowledged(now, from, &self.quorum);
                 }
             }
             // The cut lies in an earlier epoch, and only once it is open has this one any batch.

@@ -25,6 +25,10 @@ impl Leader {
         if !self.promptness.take_turn(now) {
             return;
         }
+        let layout = &self.state.layout;
+        let groups = batch.slices().filter_map(|(group, _)| layout.groups.get(group.index()));
+        let voters = groups.flatten().map(|member| member.voter);
+        self.traced_batch.handle_sent(now, batch.header.lsn, voters, layout);
         for (group, _) in batch.slices() {
             let members = self.state.layout.groups.get(group.index()).into_iter().flatten();
             for segment in members.flat_map(Member::segments) {

@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""Runs a benchmark cluster on separate machines, with a meter on each. How commands reach the machines is up to you.
+
+    scripts/machines.py plan --out bin/plan --binary bin/ledgerline --etcd e1,e2,e3 --db d1,d2,d3 --storage s1,…,s18 --s3 b1 --set cache_mb=75
+    scripts/machines.py start --plan bin/plan --host s1 --data /var/tmp/ledgerline --results /var/tmp/results     (on every machine)
+    ledgerline bench --config /var/tmp/ledgerline/cluster.toml --json /var/tmp/results/RUN.bench.json …             (on those that pay)
+    scripts/machines_report.py FOLDER                                                    (which has a copy of each machine's results)
+
+Hosts take the zones a, b and c in turn, and each node is named for its host. `ledgerline`, `etcd`, `versitygw` and `floor`
+(scripts/floor) must be on the PATH. Storage machines also run the floor's store on port 7600, which is idle until it is used.
+The secrets and the bucket's credentials are for a trial, and for no real data.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+ZONES = "abc"
+S3_PORT = 7070
+S3_CREDENTIALS = {"AWS_ACCESS_KEY_ID": "benchmark", "AWS_SECRET_ACCESS_KEY": "not-a-secret", "AWS_REGION": "us-east-1"}
+# The first database nodes are one for each zone. The others are replicas on small machines.
+LARGE_DATABASE_NODES = 3
+
+
+def plan(args: argparse.Namespace) -> None:
+    """Writes the cluster's file and its secrets."""
+    args.out.mkdir(parents=True)
+    subprocess.run([args.binary, "certs", "--out", args.out / "secrets", "--hosts", ",".join(args.etcd + args.db)], check=True)
+    lines = ['secrets = "secrets"', f"etcd = {json.dumps([f'https://{host}:2379' for host in args.etcd])}", *args.set]
+    if args.s3:
+        lines.append(f'archive = "s3://backups/ledger?endpoint=http://{args.s3}:{S3_PORT}"')
+    for role, hosts in (("db", args.db), ("storage", args.storage)):
+        for number, host in enumerate(hosts):
+            lines += ["", "[[node]]", f'name = "{host}"', f'role = "{role}"', f'zone = "{ZONES[number % 3]}"']
+            lines += ['listen = "0.0.0.0:7400"', f'advertise = "{host}:7400"']
+            if role == "storage":
+                lines.append('data = "store"')
+            elif number >= LARGE_DATABASE_NODES:
+                lines.append("last_resort = true")
+    (args.out / "cluster.toml").write_text("\n".join(lines) + "\n")
+    (args.out / "hosts.json").write_text(json.dumps({"etcd": args.etcd, "s3": args.s3}))
+
+
+def etcd_command(host: str, members: list[str]) -> list[str]:
+    command = ["etcd", f"--name={host}", "--data-dir=etcd", "--snapshot-count=1000", "--auto-compaction-mode=revision", "--auto-compaction-retention=100"]
+    command += ["--initial-cluster=" + ",".join(f"{member}=https://{member}:2380" for member in members)]
+    command += ["--listen-client-urls=https://0.0.0.0:2379", f"--advertise-client-urls=https://{host}:2379"]
+    command += ["--listen-peer-urls=https://0.0.0.0:2380", f"--initial-advertise-peer-urls=https://{host}:2380", "--client-cert-auth"]
+    for side in ("", "peer-"):
+        command += [f"--{side}trusted-ca-file=secrets/ca.pem", f"--{side}cert-file=secrets/node.pem", f"--{side}key-file=secrets/node.key"]
+    return command
+
+
+def start(args: argparse.Namespace) -> None:
+    """Starts in the background whatever the plan gives this host. With --node-only, that is just its node, as after a fault."""
+    shutil.copytree(args.plan, args.data, dirs_exist_ok=True)
+    args.results.mkdir(parents=True, exist_ok=True)
+    hosts = json.loads((args.data / "hosts.json").read_text())
+    nodes = tomllib.loads((args.data / "cluster.toml").read_text())["node"]
+    role = next((node["role"] for node in nodes if node["name"] == args.host), "client")
+    environment = os.environ | S3_CREDENTIALS | {"LEDGERLINE_LOG": "warn,ledgerline=info,acknowledgments=debug"}
+
+    def spawn(command: list[str], log: Path) -> None:
+        with log.open("a") as output:
+            process = subprocess.Popen(command, cwd=args.data, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        (args.data / f"{log.stem}.pid").write_text(str(process.pid))
+
+    if role != "client":
+        spawn(["ledgerline", "node", "--config", "cluster.toml", args.host], (args.results if role == "db" else args.data) / "node.log")
+    if args.node_only:
+        return
+    if role == "storage":
+        spawn(["floor", "store", "-listen", ":7600", "-file", "floor-journal"], args.data / "floor.log")
+    if args.host in hosts["etcd"]:
+        role = "etcd"
+        spawn(etcd_command(args.host, hosts["etcd"]), args.data / "etcd.log")
+    if args.host == hosts["s3"]:
+        role = "s3"
+        for directory in ("s3/backups", "sidecar"):
+            (args.data / directory).mkdir(parents=True, exist_ok=True)
+        access = ["--access", S3_CREDENTIALS["AWS_ACCESS_KEY_ID"], "--secret", S3_CREDENTIALS["AWS_SECRET_ACCESS_KEY"]]
+        serving = ["--port", f":{S3_PORT}", "--quiet", "--keep-alive", "posix", "--sidecar", str(args.data / "sidecar"), str(args.data / "s3")]
+        spawn(["versitygw", *access, *serving], args.data / "s3.log")
+    meter = Path(__file__).resolve().with_name("machines_meter.py")
+    spawn([sys.executable, str(meter), args.host, role, str(args.results / "meter.jsonl")], args.data / "meter.log")
+
+
+def host_list(text: str) -> list[str]:
+    return text.split(",")
+
+
+def absolute(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    commands = parser.add_subparsers(required=True)
+    planning = commands.add_parser("plan", help=plan.__doc__)
+    planning.set_defaults(run=plan)
+    planning.add_argument("--out", type=absolute, required=True)
+    planning.add_argument("--binary", default="ledgerline")
+    for role in ("etcd", "db", "storage"):
+        planning.add_argument(f"--{role}", type=host_list, required=True)
+    planning.add_argument("--s3", help="the host of the archive's bucket")
+    planning.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a line for the cluster's file")
+    starting = commands.add_parser("start", help=start.__doc__)
+    starting.set_defaults(run=start)
+    starting.add_argument("--host", required=True)
+    starting.add_argument("--node-only", action="store_true")
+    for directory in ("plan", "data", "results"):
+        starting.add_argument(f"--{directory}", type=absolute, required=True)
+    args = parser.parse_args()
+    args.run(args)
+
+
+if __name__ == "__main__":
+    main()
