@@ -3,3 +3,62 @@
 **Question.** At 60,000 payments and 100,000 look-ups a second, on about 1,000 machines with all 400 groups written, what do the machines wait for,
 and how far is that from the least that they could take? One machine cannot say, since its network is free and its nodes share their cores.
 We first ask 18 storage machines, which also tries the scripts, and then the whole fleet once.
+
+**Answer, at 1806c939.** The main job falls behind on either fleet, and the cause is the writer's machine. Storage machines are idle for 86% of their time on the large fleet, and their disks take under 1 ms of a commit's 67.
+The writer's stages each grow with the batch, and its way out to the network is a queue. Machines that answer last have had their cores taken by their hosts, and four of six hides them.
+
+## Method
+**The pool would lend 500 machines at most, so the large fleet has 474 storage machines of one core, and not 1,000.** The small one has 18 of two cores. Each had three database machines of 8 cores, 13 more replicas of 2,
+three etcd members, an S3 server for the archive, two machines that paid and three that looked up. All were virtual, on hosts with other tenants. Processors differ between hosts, by up to a factor of two.
+Traffic goes through a tunnel, which uses the machine's own cores, and a round trip takes 2 ms or more. There was TLS.
+
+The ledger had 100,000 riders with 600 rides each, or 5 GB, in 400 groups of 13 MB, which gives a batch the fan-out of 4 TB. Caches were 80 MB, and storage read its disks directly.
+Each paying machine counted its own range of keys. Each row is one run of 10 to 16 s, in an open loop, and gives the worst machine's waits. Every acknowledged payment of every run was found.
+`scripts/machines.py` started and metered the machines, and `scripts/machines_report.py` made the figures. The two clusters took 20 and 167 core-hours.
+
+**The limit** is counted in two ways. A payment needs a round trip to the writer, one to storage and an fsync, which is 2 + 2 + 0.7 = **4.7 ms**.
+[The floor](../scripts/floor/main.go) measures that same traffic with no database in it, and so includes the tunnels and the hosts' noise.
+
+## The table
+| | 18 storage machines | 474 storage machines | The limit |
+|---|---|---|---|
+| **The main job:** 60,000 payments from 2,000 plain clients, and 100,000 look-ups, a second | Fell behind: 36,100 and 55,100 | Fell behind: 34,900 and 76,500 | The floor, with no look-ups: p50 58, p99 147 ms |
+| The same from 250 pipelining clients | Fell behind: 55,700 and 63,600 | Fell behind: 47,700 and 63,000 | |
+| 30,000 payments beside 30,000 look-ups: p50; p99, ms | 31; 55. Look-ups 203; 311 | 49; 95. Look-ups 762; 971 | |
+| 5,000 payments alone | Not run | 27; 40 | 4.7 |
+| **60,000 pipelined payments alone, from one range of keys.** The rest of the table is of this run | **33; 76** | **67; 212,** and 2,481 were refused and sent again | 4.7 counted. The floor on shared links to 18: 10; 15 to 18, and once 14; 28 |
+| Over the floor: p50; p99 | 3.3; 4.5 times | 6.7; 12 times | |
+| **Phases of a commit, mean ms** | | | |
+| Running the call | 0.1 | 0.1 | |
+| Waiting for its batch to close | 2.0 | 7.8 | |
+| Planning the batch | 1.8 | 6.7 | |
+| Shipping it | 1.5 | 6.8 | |
+| Waiting for the quorum | 9.7 | 19.5 | 2.7 |
+| of which a storage node's queue and fsync | 1.0 | 0.8 | 0.7 |
+| Counting, and waking the connection | 3.8 | 7.3 | |
+| Batches a second | 305 | 65 | |
+| **Storage machines that had answered the median batch:** the first; half; 90%; the last, ms | 6.7; 8.7; 12.2; 22 | 17.7; 23.5; 27.4; 63 | 2.7 |
+| The long tail, from 90% to the last | 10 | 36 | |
+| **The writer's 8 cores,** %: in the node; in the tunnel and the rest; stolen; idle | 57; 16; 3; 22 | 55; 13; 10; 21 | |
+| Its CPU for a payment; what it sent | 76 µs; 115 MB/s | 73 µs; 65 MB/s | The log is about 14 MB/s, or 85 for six copies |
+| **A storage machine,** %: in the node; in the tunnel and the rest; stolen; idle | 12; 17; 8; 64 | 4; 9; 3; 86 | |
+| Its disk was busy, % | 13 | 3 | |
+| **The tenth of machines that answered last,** against the faster half: stolen, % | 31 against 3.5 | 12 against 2.0 | |
+| Their queue and fsync, ms | 4.3 against 1.0 | 2.0 against 0.8 | |
+| Their slices a second | 26,500 against 26,400 | 272 against 266 | |
+| **Starting:** half; 90%; all of storage had its segments | Not timed | 20; 20; 20 s, to the nearest 2 s | |
+| **Loading** 240 million rows | 93 s | 147 s, with the writer sending 399 MB/s and storage 95% idle | |
+
+## What it says
+- **Storage waits for the writer.** Even the first storage machine answers 4 to 15 ms later than a round trip and an fsync explain, and the first 90% answer close together. So the time passes before a batch has left the writer's machine, or on the way through its relays.
+  We did not time the inside of the tunnel. On the small fleet its two processes took 1.1 cores of the writer's machine.
+- **The last machines are slower, and have no more work.** A commit needs only the fourth copy in each group, so their tail costs little while all zones are up.
+- **On the large fleet the writer's stages feed on each other.** Batches are paced at half of their recent wait, a larger batch takes longer to plan, ship and count, and that lengthens the wait. Shipping and counting, which share a thread, took 69% of its time.
+- **Plain clients cost packets.** The writer's machine handled 120,000 to 130,000 a second and no more, and the floor's p99 is 147 ms with them. Only a gateway can change that.
+- **Look-ups queue behind their connection's misses.** A page read took 8 to 16 ms, while replicas were half idle.
+
+So the order of work is: fewer packets (the gateway), less of the writer's CPU (grouped calls), misses that share a round trip (cold keys), and then fewer bytes and less serial work for each batch.
+
+## Not shown
+- The floor gave nothing useful on the large fleet. Sending directly to 456 stores every 10 ms, it fell behind at 40,000 a second, since it has no relays. To 18 of those one-core stores it had a p50 of 34 to 45 ms, from a machine that was resending 9% of its packets.
+- No fault was injected, and no run was repeated.

@@ -18,6 +18,7 @@ MACHINE = ["user_ms", "system_ms", "idle_ms", "iowait_ms", "stolen_ms", "disk_bu
 WRITER_STAGES = ["execution", "batching", "planning", "page_wait", "shipping", "quorum", "counting", "waking", "reply"]
 STORAGE_STAGES = ["storage_queue", "storage_fsync"]
 EVERY_NODE = ["process_cpu_microseconds_total", "net_sent_messages_total"]
+GAUGES = ["writable", "storage_segments"]
 
 
 def timed(stages: list[str]) -> list[str]:
@@ -36,10 +37,10 @@ def read_machine() -> list[int]:
     user, nice, system, idle, iowait, irq, softirq, stolen = (int(ticks) * MS_PER_TICK for ticks in Path("/proc/stat").read_text().split()[1:9])
     disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines() if re.search(r" ([sv]d[a-z]|nvme\dn\d) ", line)]
     links = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
-    # A tunnel's packets would be counted again on the link that carries them.
-    link = max((link for link in links if link[0] != "lo"), key=lambda link: int(link[10]), default=["0"] * 11)
+    # The links are not added up, since a tunnel's packets are counted again on the link that carries them.
+    received, sent, sent_bytes = (max((int(link[column]) for link in links if link[0] != "lo"), default=0) for column in (2, 10, 9))
     return [user + nice, system + irq + softirq, idle, iowait, stolen, max((int(disk[12]) for disk in disks), default=0),
-            sum(int(disk[9]) for disk in disks) // 2, int(link[2]), int(link[10]), int(link[9]) // 1024]
+            sum(int(disk[9]) for disk in disks) // 2, received, sent, sent_bytes // 1024]
 
 
 def read_node(names: list[str], tls: ssl.SSLContext) -> list[int]:
@@ -63,7 +64,8 @@ def main() -> None:
                 node = read_node(names, tls) if names else []
             except OSError as error:
                 print(error, file=sys.stderr)
-            moved = [new - old for new, old in zip(machine + node, before, strict=True)]
+            # A node that has restarted counts from zero again.
+            moved = [new if new < old and name not in GAUGES else new - old for name, new, old in zip(MACHINE + names, machine + node, before, strict=True)]
             print(json.dumps([round(time.time()), *moved], separators=(",", ":")), file=record)
 
 

@@ -80,7 +80,9 @@ def show_requests(reports: list[dict[str, Any]]) -> None:
     rows = []
     for kind in ("payments", "lookups", "lag"):
         if found := [report["overall"][kind] for report in reports if report["overall"][kind] and report["overall"][kind]["done"]]:
-            worst = (max(it[figure] for it in found) for figure in ("p50_ms", "p99_ms", "longest_stall_ms"))
+            # A machine that only looks up also pays a little, on one connection, in order to measure the lag.
+            loaded = [it for it in found if 20 * it["done"] >= max(other["done"] for other in found)]
+            worst = (max(it[figure] for it in loaded) for figure in ("p50_ms", "p99_ms", "longest_stall_ms"))
             rows.append([kind, sum(it["per_second"] for it in found), *worst, sum(it["refused"] + it["failed"] for it in found)])
     table("Requests, on the worst machine | A second, in all | p50, ms | p99 | Longest stall | Refused or failed", rows)
 

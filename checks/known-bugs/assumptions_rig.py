@@ -91,7 +91,7 @@ class Proxied(Fleet):
     def use_https(self) -> Self:
         """Gives the namespace's own interface a second address, for the nodes' HTTP ports. Only after own_network()."""
         assert os.environ.get("CASE_OWN_NETWORK")
-        self.checked_at = "10.77.0.1"
+        self.checked_at = "10.66.0.1"
         subprocess.run(["ip", "address", "add", f"{self.checked_at}/32", "dev", "lo"], check=True)
         for name in self.names("db"):
             self.nodes[name]["lines"] = [f'http = "{self.checked_at}:{self.nodes[name]["port"] + 1}"']

@@ -21,7 +21,7 @@ DEPLOY = REPOSITORY / "deploy"
 PGBOUNCER = REPOSITORY / "target/pgbouncer/usr/sbin/pgbouncer"
 EXAMPLE_HOSTS = {"db-1": "192.0.2.60", "db-2": "192.0.2.110", "db-3": "192.0.2.160"}
 WRITES_PORT, READS_PORT, POOL_PORT, POSTGRES_PORT = 5432, 5433, 6432, 5440
-ROUTER = "10.77.1.1"  # an address of the checker's that every node reaches
+ROUTER = "10.66.1.1"  # an address of the checker's that every node reaches
 UNPRIVILEGED = ["--reuid=postgres", "--regid=postgres", "--clear-groups"]
 
 Rows = list[list[Any]]
