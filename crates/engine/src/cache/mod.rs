@@ -282,7 +282,7 @@ impl Cache {
     }
 
     /// Returns the last batch that changed the page, if it is cached. This does not count as a use.
-    fn lsn_of(&self, id: PageId) -> Option<Lsn> {
+    pub fn lsn_of(&self, id: PageId) -> Option<Lsn> {
         match &self.bucket(id).read().iter().find(|entry| entry.id == id)?.state {
             State::Loading(_) | State::Filtered(_) => None,
             State::Ready(frame) => Some(frame.page.lsn()),

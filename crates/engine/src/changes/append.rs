@@ -38,7 +38,7 @@ impl Appender {
         let mut put = |tree, key: &[u8], value: &[u8]| {
             rows.push(RowKey::new(tree, key), Some(value), Hint::default());
         };
-        let mut rest = commits.into_iter().filter_map(|it| it.changes.as_deref()).peekable();
+        let mut rest = commits.into_iter().flat_map(Commit::recordings).peekable();
         while let Some(first) = rest.next() {
             let (offset, overflow) = (length, first.overflow);
             let mut block =

@@ -40,6 +40,16 @@ pub(crate) struct Commit {
     pub spilled_tree: Option<TreeId>,
     /// What it adds to the change log.
     pub changes: Option<Box<Recorded>>,
+    /// Set for a group of calls, which counts as small however many rows it has.
+    pub group: Option<Box<Calls>>,
+}
+
+/// The transactions that a group's commit stands for.
+pub(crate) struct Calls {
+    count: u32,
+    /// What each adds to the change log, if anything, in their order.
+    changes: Vec<Recorded>,
+    change_bytes: usize,
 }
 
 #[derive(Default)]
@@ -88,10 +98,45 @@ impl Commit {
             large_values,
             spilled_tree: None,
             changes: None,
+            group: None,
         };
         let Some(mut spare) = spare else { return Box::new(commit) };
         *spare = commit;
         spare
+    }
+
+    /// For `count` calls, which write no long value and nothing of the catalog.
+    pub fn of_group(writes: Writes, count: u32, changes: Vec<Recorded>) -> Box<Self> {
+        let change_bytes = changes.iter().map(|call| size_of::<Recorded>() + call.changes.len());
+        let descriptions = changes.iter().map(|call| call.description_bytes).max().unwrap_or(0);
+        let change_bytes = change_bytes.sum::<usize>() + descriptions;
+        let group = Some(Box::new(Calls { count, changes, change_bytes }));
+        let (large, changes_catalog, large_values, spilled_tree, changes) = Default::default();
+        Box::new(Self {
+            writes,
+            large,
+            changes_catalog,
+            large_values,
+            spilled_tree,
+            changes,
+            group,
+        })
+    }
+
+    /// How many of its clients' transactions it commits.
+    #[inline]
+    pub fn transactions(&self) -> usize {
+        self.group.as_ref().map_or(1, |calls| calls.count as usize)
+    }
+
+    /// What each of those adds to the change log.
+    #[inline]
+    pub fn recordings(&self) -> &[Recorded] {
+        self.group
+            .as_ref()
+            .map_or(self.changes.as_deref().map_or(&[], std::slice::from_ref), |calls| {
+                &calls.changes
+            })
     }
 
     /// It counts as large whatever its size, so that a stand-in takes its place in the history.
@@ -115,6 +160,7 @@ impl Commit {
     #[inline]
     pub fn change_bytes(&self) -> usize {
         self.changes.as_ref().map_or(0, |changes| size_of::<Recorded>() + changes.bytes())
+            + self.group.as_ref().map_or(0, |calls| calls.change_bytes)
     }
 
     /// The pages that were logged ahead, other than those of prebuilt runs.

@@ -68,7 +68,7 @@ impl Spares {
         let small = commits.into_iter().filter(|commit| commit.large.is_none());
         let mut spares = small.filter_map(|mut commit| {
             let buffers = std::mem::take(&mut commit.writes).into_buffers()?;
-            commit.changes = None;
+            (commit.changes, commit.group) = (None, None);
             Some(Spare { commit, buffers })
         });
         loop {

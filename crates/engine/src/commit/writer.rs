@@ -433,7 +433,7 @@ impl Writer {
         }
         order.pending.bytes += history_bytes;
         order.pending.changes_catalog |= changes_catalog;
-        order.pending.has_changes |= commit.changes.is_some();
+        order.pending.has_changes |= !commit.recordings().is_empty();
         let number = order.last_commit.next();
         if number.0.is_multiple_of(STAGE_SAMPLE) {
             order.pending.sampled.push(self.host.now());

@@ -80,6 +80,8 @@ pub(crate) struct Writes {
     /// is written twice.
     head: u32,
     next_stamp: u32,
+    /// Set for a group's, which are in order of tree and key. A key's deletion may precede its new value.
+    pub is_sorted: bool,
     /// For trees that have been scanned: the written keys, some perhaps rolled back since, and how
     /// many writes that covers.
     ordered: FxHashMap<TreeId, (BTreeSet<Key>, usize)>,
@@ -304,6 +306,23 @@ impl Writes {
             self.writes.reserve(FIRST_WRITES);
             self.bytes.reserve(FIRST_BYTES);
         }
+        self.push_sorted(row, value, hint);
+        if !self.index.is_empty() {
+            self.add_to_index(self.writes.len() - 1);
+        } else if self.writes.len() > UNINDEXED_WRITES && !self.still_ascends() {
+            (0..self.writes.len()).for_each(|at| self.add_to_index(at));
+        }
+    }
+
+    /// Makes room for a group's writes, which are all added by [`Self::push_sorted`].
+    pub fn for_sorted(writes: usize, bytes: usize) -> Self {
+        let (writes, bytes) = (Vec::with_capacity(writes), Vec::with_capacity(bytes));
+        Self { writes, bytes, is_sorted: true, ..Self::default() }
+    }
+
+    /// Adds a write that needs no index. A group's come in order, and are found only through the overlay.
+    #[inline]
+    pub fn push_sorted(&mut self, row: RowKey<'_>, value: Option<&[u8]>, hint: Hint) {
         self.writes.push(Write {
             hash: row.hash,
             tree: row.tree,
@@ -319,11 +338,6 @@ impl Writes {
         self.next_stamp += 1;
         self.bytes.extend_from_slice(row.key);
         self.bytes.extend_from_slice(value.unwrap_or_default());
-        if !self.index.is_empty() {
-            self.add_to_index(self.writes.len() - 1);
-        } else if self.writes.len() > UNINDEXED_WRITES && !self.still_ascends() {
-            (0..self.writes.len()).for_each(|at| self.add_to_index(at));
-        }
     }
 
     /// Forgets the writes from `stamp` on.

@@ -44,6 +44,12 @@ impl Written {
         self.exceptions.lock().remove(&hash);
     }
 
+    /// Makes every row seem written, for a transaction that holds its locks only for a moment.
+    pub fn add_all(&self) {
+        self.words.iter().for_each(|word| word.store(u64::MAX, Release));
+        self.is_used.store(true, Relaxed);
+    }
+
     /// Call for a row that the transaction has locked, and has not written.
     #[inline]
     pub fn except(&self, hash: u64) {

@@ -188,6 +188,25 @@ impl ColdKeys {
         self.read(base, row, purpose, Need::Value).await
     }
 
+    /// Probes a key's leaf if that seems worth it, and gives what was found if the key is absent.
+    pub async fn probe_once(
+        view: &View,
+        row: RowKey<'_>,
+        purpose: Purpose,
+    ) -> Result<Option<Found>> {
+        let base = &view.base;
+        if base.cache.prefers_probe(row.tree, purpose)
+            && let Some(found) = find_leaf_to_probe(base, row.tree, row.key).await?
+            && found.hint.allows(HEADROOM + row.key.len(), 0)
+            && let Some(mut probe) = KeyProbe::begin(view, row.tree, row.key, &found)
+            && probe.proves_absent(base, row).await?
+        {
+            base.cache.count_cold_lookup(row.tree, purpose, true);
+            return Ok(Some(Found { value: None, hint: probe.hint, lsn: probe.lsn }));
+        }
+        Ok(None)
+    }
+
     /// Looks a key up without probing, and learns from that if it has to wait.
     #[inline]
     pub async fn read(

@@ -3,6 +3,8 @@
 //! One descent is a chain of waits: for memory at each step, and for storage if its leaf is not
 //! cached. Descents that move in step share those waits. What they learn is only a hint.
 
+mod group;
+
 use std::ops::Range;
 
 use ledgerline_log::page::Search;
@@ -14,6 +16,8 @@ use super::summary::Summary;
 use super::{HEADROOM, Hint, MAX_KEY_BYTES, TreeId, child};
 use crate::Blob;
 use crate::cache::{Base, Latched};
+
+pub(crate) use group::{Arrival, GroupDescents};
 
 /// Bounds the keys that are prefetched together. More descents than this would overrun the
 /// processor's queue of reads.
@@ -101,20 +105,7 @@ impl KeyPrefetch {
         }
         let start = self.bytes.len();
         self.bytes.extend_from_slice(key);
-        let key = start..self.bytes.len();
-        let next = Some(tree.root());
-        let hint = Hint::default();
-        self.descents.push(Descent {
-            tree,
-            key,
-            purpose,
-            next,
-            above: None,
-            lsn: Lsn::ZERO,
-            hint,
-            hint_if_absent: None,
-            absent: None,
-        });
+        self.descents.push(Descent::new(tree, start..self.bytes.len(), purpose));
     }
 
     pub fn len(&self) -> usize {
@@ -242,6 +233,21 @@ impl KeyPrefetch {
 }
 
 impl Descent {
+    #[inline]
+    fn new(tree: TreeId, key: Range<usize>, purpose: Purpose) -> Self {
+        Self {
+            tree,
+            key,
+            purpose,
+            next: Some(tree.root()),
+            above: None,
+            lsn: Lsn::ZERO,
+            hint: Hint::default(),
+            hint_if_absent: None,
+            absent: None,
+        }
+    }
+
     /// What a successful probe of the absent page would find, if that is a leaf which is worth one.
     fn found_if_probed(&self, base: &Base, key: &[u8]) -> Option<Found> {
         let hint = self.hint_if_absent.filter(|hint| hint.allows(HEADROOM + key.len(), 0))?;

@@ -166,6 +166,19 @@ pub(crate) async fn lookup_for(
     Ok(descent.found)
 }
 
+/// Does what [`lookup_for`] does, but gives `None` if the value is too large for its leaf.
+pub(crate) async fn lookup_short(
+    need: Need,
+    base: &Base,
+    tree: TreeId,
+    key: &[u8],
+) -> Result<Option<Found>> {
+    let mut descent = Descent::new(base, tree, key, need);
+    while !descent.spare_leaf(base) && !base.read(descent.next, |page| descent.step(page)).await?? {
+    }
+    Ok((!descent.external).then_some(descent.found))
+}
+
 /// Descends to the parent of a key's leaf. If the leaf has a summary that cannot tell whether the key is
 /// there, this gives what a proof of the key's absence would have found.
 pub(crate) async fn find_leaf_to_probe(

@@ -39,11 +39,12 @@ pub use check::{BadPage, Stretch};
 pub(crate) use external::External;
 pub(crate) use gap::Gap;
 pub(crate) use hint::Hint;
+pub(crate) use key_prefetch::{Arrival, GroupDescents};
 pub use key_prefetch::{KeyPrefetch, Purpose};
 use ledgerline_log::page::{CAPACITY, Cell};
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 pub(crate) use lookup::{
-    Found, Need, find_leaf_to_probe, lookup, lookup_for, lookup_locked, lookup_near,
+    Found, Need, find_leaf_to_probe, lookup, lookup_for, lookup_locked, lookup_near, lookup_short,
 };
 pub(crate) use merge::{AsRow, Merger, Row, Work};
 pub(crate) use parents::Lifts;

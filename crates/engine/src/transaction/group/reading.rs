@@ -1,0 +1,183 @@
+//! Finding a group's rows: in the overlay and the cache all together, and in storage side by side.
+
+use futures::future::try_join_all;
+use ledgerline_log::page::compare_keys;
+
+use super::{Group, MAX_BYTES, Row, Source, Span, Stage};
+use crate::commit::{RowKey, Written};
+use crate::transaction::Transaction;
+use crate::transaction::cold_keys::ColdKeys;
+use crate::tree::{Arrival, External, Found, Hint, Need, lookup_short};
+use crate::view::View;
+use crate::{Purpose, Result, TreeId};
+
+/// How many rows ahead memory is prefetched.
+pub(super) const AHEAD: usize = 12;
+
+/// A row, with enough of its key to order it against nearly any other.
+#[derive(Clone, Copy)]
+pub(super) struct Sorted {
+    start: (TreeId, u64, u64),
+    pub row: u32,
+}
+
+impl Row {
+    fn need(&self) -> Need {
+        match self.purpose {
+            _ if self.needs_leaf => Need::Leaf,
+            Purpose::UncheckedWrite => Need::Hint,
+            Purpose::Read | Purpose::Insert => Need::Value,
+        }
+    }
+
+    /// Takes the version that a commit in the overlay wrote.
+    #[inline]
+    pub(super) fn take_written(&mut self, key: &[u8], written: &Written<'_>, values: &mut Vec<u8>) {
+        let value = written.value.as_deref();
+        if value.is_some_and(|value| External::is_needed(key, value)) {
+            self.stage = Stage::Refused;
+            return;
+        }
+        self.take(Stage::Read, value, (Hint::default(), Source::Commit(written.commit)), values);
+    }
+
+    #[inline]
+    fn take(&mut self, stage: Stage, value: Option<&[u8]>, from: (Hint, Source), to: &mut Vec<u8>) {
+        (self.hint, self.source) = from;
+        (self.is_needed, self.needs_leaf) = (false, false);
+        self.stage = if to.len() > 2 * MAX_BYTES { Stage::Refused } else { stage };
+        self.committed = Span::store(to, value.filter(|_| self.stage == Stage::Read));
+    }
+
+    /// Takes what a look-up for the row's need has found in pages.
+    #[inline]
+    fn take_found(&mut self, found: Arrival<'_>, view: &View, values: &mut Vec<u8>) {
+        let (value, hint, lsn) = match found {
+            Arrival::Found { value, hint, lsn } => (value, hint, lsn),
+            Arrival::Unusable => return self.stage = Stage::Refused,
+            Arrival::Cold { is_repeat } => {
+                return (self.stage, self.is_repeat) = (Stage::Cold, is_repeat);
+            }
+        };
+        let stage = if self.need() == Need::Hint { Stage::Located } else { Stage::Read };
+        self.take(stage, value, (hint, Source::Pages(lsn)), values);
+        // The applier will need the leaf, if the row is written.
+        if let Some(leaf) = hint.searched_leaf().filter(|_| view.base.cache.turnover() > 0) {
+            view.base.cache.hold(leaf);
+        }
+    }
+}
+
+impl Group {
+    /// Reads the rows that have been named since the last time, as far as memory has them. It never
+    /// waits, and may be called in the middle of a call.
+    pub fn read_cached(&mut self) -> Result<()> {
+        if self.named.is_empty() {
+            return Ok(());
+        }
+        let Self { snapshot, rows, keys, values, named, descents, sorted, .. } = self;
+        let snapshot = snapshot.as_ref().expect("the group has begun");
+        let (view, overlay) = (&**snapshot.view, snapshot.overlay());
+        // Rows that are named for the first time join the order. The others are few.
+        let known = sorted.len();
+        sorted.extend((known..rows.len()).map(|at| Sorted::of(at, rows[at].key(keys))));
+        sort(&mut sorted[known..], rows, keys);
+        named.retain(|&at| (at as usize) < known);
+        named.extend(sorted[known..].iter().map(|sorted| sorted.row));
+
+        descents.clear();
+        for (place, &at) in named.iter().enumerate() {
+            if let Some(&later) = named.get(place + AHEAD) {
+                view.chunks.iter().for_each(|chunk| chunk.prefetch(rows[later as usize].hash));
+            }
+            let row = &mut rows[at as usize];
+            if row.stage != Stage::Named {
+                continue;
+            }
+            let key = row.key(keys);
+            if let Some(written) = overlay.find(key)? {
+                row.take_written(key.key, &written, values);
+            } else {
+                let start = row.key.start as usize;
+                descents.add(at, row.tree, start..start + key.key.len(), row.purpose);
+            }
+        }
+        named.clear();
+        descents.run(&view.base, self.is_read_only, keys, |at, arrival| {
+            rows[at as usize].take_found(arrival, view, values);
+        });
+        Ok(())
+    }
+
+    /// Whether some call has found a row cold, and it has not been fetched since.
+    pub fn has_needed_rows(&self) -> bool {
+        self.rows.iter().any(|row| row.is_needed && row.stage != Stage::Refused)
+    }
+
+    /// Fetches the rows that calls have found cold, all in one round trip. It first frees the group's
+    /// locks and forgets its calls, so commit those that can go on. The future may be dropped.
+    pub async fn read_needed(&mut self, txn: &mut Transaction) -> Result<()> {
+        self.unlock(txn);
+        self.forget_calls();
+        if !self.is_read_only {
+            self.catch_up(txn)?;
+        }
+        self.read_cached()?;
+        let Self { snapshot, rows, keys, values, .. } = self;
+        let view = &**snapshot.as_ref().expect("the group has begun").view;
+        let is_needed = |row: &&mut Row| row.is_needed && row.stage != Stage::Refused;
+        let mut needed: Vec<_> = rows.iter_mut().filter(is_needed).collect();
+        let fetches = needed.iter().map(|row| fetch(view, row.key(keys), row.need(), row.purpose));
+        let fetched = try_join_all(fetches.collect::<Vec<_>>()).await?;
+        for (row, found) in needed.iter_mut().zip(fetched) {
+            row.take_found(Arrival::of(&found), view, values);
+        }
+        Ok(())
+    }
+
+    /// Puts all of `sorted` in order. Each read has left a sorted run in it.
+    pub(super) fn merge_runs(&mut self) {
+        let Self { sorted, rows, keys, .. } = self;
+        sorted.sort_by(|left, right| left.compare(right, rows, keys));
+    }
+}
+
+/// Gives `None` for a value that is too long for its leaf.
+async fn fetch(
+    view: &View,
+    row: RowKey<'_>,
+    need: Need,
+    purpose: Purpose,
+) -> Result<Option<Found>> {
+    if need == Need::Value
+        && let Some(absent) = ColdKeys::probe_once(view, row, purpose).await?
+    {
+        return Ok(Some(absent));
+    }
+    let found = lookup_short(need, &view.base, row.tree, row.key).await?;
+    if let Some(found) = found.as_ref().filter(|_| need == Need::Value) {
+        view.base.cache.count_cold_lookup(row.tree, purpose, found.value.is_none());
+    }
+    Ok(found)
+}
+
+impl Sorted {
+    #[inline]
+    fn of(at: usize, row: RowKey<'_>) -> Self {
+        let mut start = [0; 16];
+        let length = row.key.len().min(start.len());
+        start[..length].copy_from_slice(&row.key[..length]);
+        let start = u128::from_be_bytes(start);
+        Self { start: (row.tree, (start >> 64) as u64, start as u64), row: at as u32 }
+    }
+
+    #[inline]
+    fn compare(&self, other: &Self, rows: &[Row], keys: &[u8]) -> std::cmp::Ordering {
+        let key = |sorted: &Self| rows[sorted.row as usize].key(keys).key;
+        self.start.cmp(&other.start).then_with(|| compare_keys(key(self), key(other)))
+    }
+}
+
+fn sort(sorted: &mut [Sorted], rows: &[Row], keys: &[u8]) {
+    sorted.sort_unstable_by(|left, right| left.compare(right, rows, keys));
+}

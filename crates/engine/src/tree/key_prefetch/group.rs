@@ -1,0 +1,200 @@
+//! The descents of a whole group's keys, which come in order and move down their trees in step.
+//!
+//! Keys that go to one page share its latch, and the searches of some dozens of pages share their waits
+//! for memory. Unlike a [`super::KeyPrefetch`], this gives values, and so follows the rules of
+//! [`crate::tree::lookup_locked`].
+
+use std::ops::Range;
+
+use futures::FutureExt;
+use ledgerline_log::page::Search;
+use ledgerline_log::{Lsn, Page, PageId};
+use smallvec::SmallVec;
+
+use super::{Descent, Held, Purpose};
+use crate::cache::Base;
+use crate::tree::{Found, Hint, TreeId, lookup_short};
+
+/// So many pages are latched and searched at a time.
+const STRIDE: usize = 24;
+
+/// What is known of a key without asking storage.
+pub(crate) enum Arrival<'a> {
+    Found {
+        value: Option<&'a [u8]>,
+        hint: Hint,
+        /// The answer does not depend on any later batch.
+        lsn: Lsn,
+    },
+    /// Its value has pages of its own, or a page on its way is damaged.
+    Unusable,
+    /// `is_repeat` says that it is for an insert which seems to belong to a retry. That will most likely
+    /// stop at an earlier statement, so the leaf would be read for nothing.
+    Cold { is_repeat: bool },
+}
+
+impl<'a> Arrival<'a> {
+    pub fn of(found: &'a Option<Found>) -> Self {
+        match found {
+            Some(Found { value, hint, lsn }) => {
+                Self::Found { value: value.as_deref(), hint: *hint, lsn: *lsn }
+            }
+            None => Self::Unusable,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct GroupDescents {
+    /// Each with the number that its caller gave it.
+    descents: Vec<(Descent, u32)>,
+    /// The places of the descents that have further to go.
+    active: Vec<u32>,
+    /// The places of those that met a page which is cached but not at hand, or is being changed.
+    hindered: Vec<u32>,
+}
+
+impl GroupDescents {
+    pub fn clear(&mut self) {
+        self.descents.clear();
+    }
+
+    /// Adds the key that has this range in the bytes which [`Self::run`] will be given.
+    #[inline]
+    pub fn add(&mut self, number: u32, tree: TreeId, key: Range<usize>, purpose: Purpose) {
+        self.active.push(self.descents.len() as u32);
+        self.descents.push((Descent::new(tree, key, purpose), number));
+    }
+
+    /// Reports on each key once, and never waits. If `is_exact`, values are as of `base`. Otherwise a key
+    /// that has been written since may have a newer value.
+    pub fn run(
+        &mut self,
+        base: &Base,
+        is_exact: bool,
+        bytes: &[u8],
+        mut report: impl FnMut(u32, Arrival<'_>),
+    ) {
+        let mut active = std::mem::take(&mut self.active);
+        while !active.is_empty() {
+            let mut rest = &active[..];
+            while !rest.is_empty() {
+                self.descend_stride(base, is_exact, bytes, &mut rest, &mut report);
+            }
+            active.retain(|&at| self.descents[at as usize].0.next.is_some());
+        }
+        self.active = active;
+        for at in self.hindered.drain(..) {
+            let (Descent { tree, key, purpose, .. }, number) = &self.descents[at as usize];
+            match lookup_short(purpose.need(), base, *tree, &bytes[key.clone()]).now_or_never() {
+                Some(found) => report(*number, Arrival::of(&found.unwrap_or(None))),
+                None => report(*number, Arrival::Cold { is_repeat: false }),
+            }
+        }
+    }
+
+    /// Takes the first descents of `rest` one level down. It holds many latches, and so waits for none.
+    fn descend_stride(
+        &mut self,
+        base: &Base,
+        is_exact: bool,
+        bytes: &[u8],
+        rest: &mut &[u32],
+        report: &mut impl FnMut(u32, Arrival<'_>),
+    ) {
+        let Self { descents, hindered, .. } = self;
+        let mut pages = SmallVec::<[(PageId, Held<'_>, &[u32]); STRIDE]>::new();
+        let mut missing = SmallVec::<[(PageId, &[u32]); STRIDE]>::new();
+        while pages.len() + missing.len() < STRIDE
+            && let Some(id) = rest.first().and_then(|&at| descents[at as usize].0.next)
+        {
+            let count = rest.iter().take_while(|&&at| descents[at as usize].0.next == Some(id));
+            let run = rest.split_off(..count.count()).expect("it is a part of the slice");
+            run.iter().for_each(|&at| descents[at as usize].0.next = None);
+            match base.top(id).map(Held::Top).or_else(|| base.cache.try_latch(id).map(Held::Cached))
+            {
+                Some(Held::Cached(frame))
+                    if frame.reshaped > base.lsn() || is_exact && frame.page.lsn() > base.lsn() =>
+                {
+                    hindered.extend(run);
+                }
+                Some(held) => pages.push((id, held, run)),
+                None => missing.push((id, run)),
+            }
+        }
+        pages.iter().for_each(|(_, held, _)| held.page().prefetch_search());
+        let mut searches = SmallVec::<[(u32, PageId, &Page, Search); 2 * STRIDE]>::new();
+        for (id, held, run) in &pages {
+            let (page, (first, _)) = (held.page(), &descents[run[0] as usize]);
+            if let Held::Cached(frame) = held {
+                frame.touch();
+                base.offer_top(*id, page);
+            }
+            if first.tree.check(page, first.above).is_err() {
+                hindered.extend(*run);
+                continue;
+            }
+            for &at in *run {
+                crate::usage::count_page_use();
+                let key = &bytes[descents[at as usize].0.key.clone()];
+                let search = Search::new(page, usize::from(page.level() > 0), key);
+                if run.len() < STRIDE {
+                    search.prefetch(page);
+                }
+                searches.push((at, *id, page, search));
+            }
+        }
+        while !searches.is_empty() {
+            searches.retain(|(at, id, page, search)| {
+                let (descent, number) = &mut descents[*at as usize];
+                let key = &bytes[descent.key.clone()];
+                let Some(place) = search.narrow(page, key) else {
+                    search.prefetch(page);
+                    return true;
+                };
+                descent.pass(base, (*id, page), key, place);
+                if page.level() == 0 {
+                    report(*number, descent.arrival_at(page, place));
+                } else if descent.next.is_none() {
+                    // The leaf's summary remembers the key.
+                    report(*number, Arrival::Cold { is_repeat: true });
+                }
+                false
+            });
+        }
+        // The cache is asked about the other pages only once no latch is held.
+        drop(searches);
+        drop(pages);
+        for (id, run) in missing {
+            if base.cache.lsn_of(id).is_some() {
+                hindered.extend(run);
+                continue;
+            }
+            for &at in run {
+                let (descent, number) = &mut descents[at as usize];
+                descent.spare_leaf(base, id, &bytes[descent.key.clone()]);
+                let Descent { hint, lsn, .. } = *descent;
+                match hint.is_blind() {
+                    true => report(*number, Arrival::Found { value: None, hint, lsn }),
+                    false => report(
+                        *number,
+                        Arrival::Cold { is_repeat: descent.seems_to_repeat(base, id) },
+                    ),
+                }
+            }
+        }
+    }
+}
+
+impl Descent {
+    #[inline]
+    fn arrival_at<'a>(&self, leaf: &'a Page, place: Result<usize, usize>) -> Arrival<'a> {
+        match place.map(|slot| leaf.cell(slot)) {
+            Ok(cell) if cell.external => Arrival::Unusable,
+            Ok(cell) => {
+                Arrival::Found { value: Some(cell.value), hint: self.hint, lsn: leaf.lsn() }
+            }
+            Err(_) => Arrival::Found { value: None, hint: self.hint, lsn: self.lsn },
+        }
+    }
+}
