@@ -5,6 +5,7 @@ mod context;
 mod copy;
 mod ddl;
 mod exec;
+pub mod group;
 mod monitor;
 mod notify;
 mod parallel;

@@ -1,6 +1,7 @@
 //! A session's settings. They change with its transactions, and roll back with them.
 
 mod extra_checks;
+mod group_calls;
 mod logging;
 mod modes;
 mod parallel;
@@ -19,6 +20,7 @@ use ledgerline_memory::Charge;
 use ledgerline_value::{Result, TimeZone, bail};
 
 pub use self::extra_checks::{ExtraCheck, ExtraChecks};
+pub use self::group_calls::GroupCalls;
 pub use self::logging::{Logged, Logging};
 pub use self::modes::Modes;
 use crate::session::Severity;
@@ -46,6 +48,7 @@ pub struct Values {
     pub parallel: parallel::Parallel,
     pub least_severity: Severity,
     pub logging: Logging,
+    pub group_calls: GroupCalls,
     pub default_modes: Modes,
     pub extra_errors: ExtraChecks,
     pub extra_warnings: ExtraChecks,
@@ -143,6 +146,7 @@ impl Values {
                 let kinds = table::split_names(value).unwrap_or_default();
                 self.restricts_views = kinds.iter().any(|kind| kind.eq_ignore_ascii_case("view"));
             }
+            group_calls::NAME => self.group_calls = GroupCalls::parse(value),
             "row_security" => self.applies_policies = value == "on",
             "client_min_messages" => self.least_severity = Severity::from_level(value),
             "default_transaction_isolation" => {
@@ -173,8 +177,10 @@ impl Settings {
     }
 
     pub(crate) fn new(memory: Charge) -> Settings {
+        let grouping = group_calls::FROM_ENVIRONMENT.as_deref();
         let values = Arc::new(Values {
-            text: BTreeMap::new(),
+            text: grouping.map(|it| (group_calls::NAME.into(), it.into())).into_iter().collect(),
+            group_calls: grouping.map(GroupCalls::parse).unwrap_or_default(),
             search_path: vec!["$user".to_owned(), "public".to_owned()],
             time_zone: TimeZone::UTC,
             statement_timeout: None,

@@ -115,6 +115,7 @@ definitions! {
     "ledgerline.closed_by" = "": Text,
     "ledgerline.early_results" = "off": Bool,
     "ledgerline.epoch" = "": Fixed,
+    "ledgerline.group_calls" = "under_load": Choice(super::group_calls::CHOICES),
     // Stored with a role whose password `import` could not bring, so that a later import knows the role.
     "ledgerline.imported_from" = "": Text,
     "ledgerline.log_min_rows_changed" = "1000": Integer(-1, i64::MAX),
