@@ -15,6 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::cpu_time::CpuTime;
+use crate::lanes::Load;
 use crate::loops::Loop;
 use crate::naps;
 use crate::tcp::SocketHandle;
@@ -88,7 +89,10 @@ impl Balancer {
 
             let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
             nap = naps::adjust(nap, used);
-            self.loops.iter().for_each(|it| it.events.naps.review(nap, interval));
+            let mut load = Load::default();
+            self.loops.iter().for_each(|it| it.events.naps.review(nap, interval, &mut load));
+            let gathering = load.gathering(interval, self.loops[0].lane.is_open());
+            self.loops.iter().for_each(|it| it.lane.set_gathering(gathering));
             self.review.fetch_add(1, Relaxed);
             let width = governor.review(ran, waited);
             if self.width.swap(width, Relaxed) != width {
@@ -150,12 +154,25 @@ impl LoopAssignment {
 
     #[inline]
     pub fn note_request(&self, left_transaction_open: bool) {
+        self.note_visit();
+        self.events.naps.note_request(left_transaction_open);
+    }
+
+    /// Counts calls that go to a group, of which some are `pipelined`.
+    #[inline]
+    pub fn note_requests(&self, count: u32, pipelined: u32) {
+        self.note_visit();
+        self.events.naps.note_grouped(count);
+        self.events.naps.note_pipelined(pipelined);
+    }
+
+    #[inline]
+    fn note_visit(&self) {
         let review = self.balancer.review.load(Relaxed);
         if self.review.load(Relaxed) != review {
             self.review.store(review, Relaxed);
             self.events.naps.note_visitor();
         }
-        self.events.naps.note_request(left_transaction_open);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use bytes::BytesMut;
@@ -26,7 +26,7 @@ const PIECE_BYTES: usize = 32 << 10;
 
 pub struct Client<'a> {
     socket: &'a Mutex<Socket>,
-    input: BytesMut,
+    pub input: BytesMut,
     /// This charge covers the largest message since the input buffer was last freed.
     input_memory: Charge,
     read_size: usize,
@@ -83,25 +83,32 @@ impl<'a> Client<'a> {
                 self.is_broken = true;
                 return Poll::Ready(Err(exhausted.into()));
             }
-            let read = self.socket.lock().poll_read(task, &mut self.input, self.read_size);
-            self.has_new_input |= read.is_ready();
-            match read {
-                Poll::Ready(Ok(count)) if count == self.read_size => {
-                    self.read_size = LARGEST_READ.min(count * 4);
-                    self.has_grown = true;
-                    self.backlog.grew(Instant::now());
-                }
-                Poll::Ready(Ok(1..)) => self.backlog.emptied(),
-                Poll::Ready(_) => {
-                    self.is_broken = true;
-                    return Poll::Ready(Ok(None));
-                }
-                Poll::Pending => {
-                    self.fall_silent();
-                    return Poll::Pending;
-                }
+            if !ready!(self.poll_input(task)) {
+                self.is_broken = true;
+                return Poll::Ready(Ok(None));
             }
         }
+    }
+
+    /// Reads more input. Gives false once the client has gone.
+    #[inline]
+    pub fn poll_input(&mut self, task: &mut Context) -> Poll<bool> {
+        let read = self.socket.lock().poll_read(task, &mut self.input, self.read_size);
+        self.has_new_input |= read.is_ready();
+        match read {
+            Poll::Ready(Ok(count)) if count == self.read_size => {
+                self.read_size = LARGEST_READ.min(count * 4);
+                self.has_grown = true;
+                self.backlog.grew(Instant::now());
+            }
+            Poll::Ready(Ok(1..)) => self.backlog.emptied(),
+            Poll::Ready(_) => return Poll::Ready(false),
+            Poll::Pending => {
+                self.fall_silent();
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(true)
     }
 
     #[inline]
@@ -133,9 +140,35 @@ impl<'a> Client<'a> {
         self.socket.lock().outbox.push(&mut self.replies, clearance);
     }
 
+    /// The same for the replies that a group has written, which are for so many `commits`.
     #[inline]
-    pub fn begin_request(&mut self) {
-        self.socket.lock().outbox.timed_request = crate::stages::sample_request();
+    pub fn queue_group_replies(
+        &mut self,
+        replies: &mut Replies,
+        clearance: Clearance,
+        commits: u32,
+    ) {
+        self.socket.lock().outbox.push_commits(replies, clearance, commits);
+    }
+
+    /// Says whether the request is pipelined behind a reply that has not been sent.
+    #[inline]
+    pub fn begin_request(&mut self) -> bool {
+        let outbox = &mut self.socket.lock().outbox;
+        outbox.timed_request = crate::stages::sample_request();
+        !outbox.is_empty()
+    }
+
+    /// Tells the outbox whether a group has calls of this client's that it may commit. Gives what
+    /// [`Self::begin_request`] does.
+    #[inline]
+    pub fn note_calls_out(&mut self, may_commit: bool) -> bool {
+        let outbox = &mut self.socket.lock().outbox;
+        outbox.has_calls_out = may_commit;
+        if may_commit {
+            outbox.timed_request = crate::stages::sample_request();
+        }
+        !outbox.is_empty()
     }
 
     /// Says whether the outbox has room for more replies. If not, the task is woken once it has.

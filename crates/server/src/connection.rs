@@ -24,12 +24,14 @@ use tokio::time::{Sleep, sleep_until, timeout};
 
 use crate::balancer::LoopAssignment;
 use crate::client::Client;
+use crate::lanes::{Caller, Next};
 use crate::login::Handshake;
 use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::loops::{ConnectionTask, RequestCount};
 use crate::outbox::Outbox;
 use crate::prefetch::Prefetcher;
+use crate::replies::{BIND_COMPLETE, CLOSE_COMPLETE, PARSE_COMPLETE};
 use crate::requests::{Fields, Frame, Target, kind};
 use crate::socket::Socket;
 use crate::{Shared, login, overload};
@@ -41,17 +43,13 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// Closing with bytes unread resets the connection, and the client may lose our last message.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// The type bytes of the replies that have no body.
-const PARSE_COMPLETE: u8 = b'1';
-const BIND_COMPLETE: u8 = b'2';
-const CLOSE_COMPLETE: u8 = b'3';
-
 struct Connection<'a> {
     session: Session,
     client: Client<'a>,
     assignment: &'a LoopAssignment,
     request_count: &'a RequestCount,
     prefetcher: Prefetcher,
+    caller: Caller,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
     /// A message of the request at hand was refused, and not for a mistake of the client's.
@@ -128,6 +126,7 @@ async fn converse(
             assignment: &assignment,
             request_count: &request_count,
             prefetcher: Prefetcher::default(),
+            caller: Caller::default(),
             is_skipping: false,
             is_refused: false,
         };
@@ -209,8 +208,11 @@ impl Connection<'_> {
                 continue;
             }
             let ends_request = matches!(frame.kind, kind::QUERY | kind::SYNC | kind::FUNCTION_CALL);
-            if std::mem::replace(&mut is_between_requests, ends_request) {
-                self.client.begin_request();
+            self.caller.note_ordinary(is_between_requests);
+            if std::mem::replace(&mut is_between_requests, ends_request)
+                && self.client.begin_request()
+            {
+                self.assignment.events.naps.note_pipelined(1);
             }
             if self.client.has_new_input {
                 self.client.has_new_input = !self.session.admit_requests().await;
@@ -250,6 +252,26 @@ impl Connection<'_> {
         let may_pause = !is_between_requests && self.session.block() == Block::None;
         poll_fn(|task| {
             self.prefetcher.after_wait();
+            let mut is_idle = false;
+            if is_between_requests && !in_transaction {
+                let next =
+                    self.caller.poll(task, (&mut self.session, &mut self.client), self.assignment);
+                if std::mem::take(&mut self.caller.has_answers) {
+                    self.request_count.increment();
+                    idle = None;
+                }
+                match next {
+                    Next::Ordinary => {}
+                    Next::Idle => is_idle = true,
+                    Next::Wait => {
+                        self.prefetcher.before_grouped_wait(&self.session, &self.client);
+                        return Poll::Pending;
+                    }
+                    Next::Fail(cause) => {
+                        return Poll::Ready(Err(self.session.backend().last_error(cause, true)));
+                    }
+                }
+            }
             let backend = self.session.backend();
             if backend.is_terminated() {
                 backend.check_interrupt()?;
@@ -258,12 +280,15 @@ impl Connection<'_> {
             if !self.client.has_room() {
                 return Poll::Pending;
             }
-            let polled = self.client.poll_frame(task);
+            let polled = if is_idle { Poll::Pending } else { self.client.poll_frame(task) };
             if polled.is_pending() {
                 if self.session.takes_notifications() {
                     self.send_notifications_while_idle(task);
                 }
-                self.prefetcher.before_wait(&self.session, &self.client);
+                match is_idle {
+                    true => self.prefetcher.before_grouped_wait(&self.session, &self.client),
+                    false => self.prefetcher.before_wait(&self.session, &self.client),
+                }
             }
             // A client that waits for a reply is not idle.
             if let (Poll::Pending, Some(limit)) = (&polled, idle_limit) {

@@ -11,6 +11,7 @@ mod cpu_time;
 mod crowd;
 mod event_loop;
 mod gate;
+mod lanes;
 mod listener;
 mod login;
 mod login_queue;

@@ -15,6 +15,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::balancer::{Balancer, LoopAssignment};
 use crate::event_loop::EventLoop;
+use crate::lanes::GroupLane;
 use crate::read_waiters::ReadWaiters;
 use crate::stats::Counters;
 use crate::watchdog::{self, Alarm};
@@ -68,13 +69,16 @@ pub struct Loop {
     pub events: Arc<EventLoop>,
     pub counters: Counters,
     pub read_waiters: Arc<ReadWaiters>,
+    pub lane: Arc<GroupLane>,
 }
 
 impl Loop {
-    fn new(events: &Arc<EventLoop>) -> Self {
+    fn new(events: &Arc<EventLoop>, node: &Arc<SharedState>) -> Self {
         let read_waiters = Arc::<ReadWaiters>::default();
         events.spawn(read_waiters.clone().run());
-        Self { events: events.clone(), counters: Counters::default(), read_waiters }
+        let lane = Arc::<GroupLane>::default();
+        events.spawn(lane.clone().run(events.clone(), node.clone()));
+        Self { events: events.clone(), counters: Counters::default(), read_waiters, lane }
     }
 }
 
@@ -93,7 +97,7 @@ pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops
     watchdog::start(threads.loops.clone(), threads.alarm.clone(), node.clone(), count)?;
     let (fast, lanes) = threads.loops.split_at(count);
     let (slow, logins) = lanes.split_at(count);
-    let balancer = Balancer::new(fast.iter().map(Loop::new).collect());
+    let balancer = Balancer::new(fast.iter().map(|events| Loop::new(events, &node)).collect());
     let (slow_pool, logins) = (Lane(slow.into()), Lane(logins.into()));
     // Weak, since the pool's tasks hold the node.
     let pool = Arc::downgrade(&slow_pool.0);

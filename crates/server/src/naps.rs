@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::cpu_time::CpuTime;
+use crate::lanes::Load;
 
 const LONGEST: Duration = Duration::from_micros(600);
 /// A sleep is no more exact than this.
@@ -29,6 +30,9 @@ pub struct Naps {
     /// Since the last review: the connections that ran, and their requests.
     visitors: AtomicU32,
     requests: AtomicU32,
+    /// Those of the requests that left a transaction open, and those that were pipelined.
+    in_blocks: AtomicU32,
+    pipelined: AtomicU32,
     /// A transaction that is waiting for its client may hold locks, which a nap would prolong.
     left_transaction_open: AtomicBool,
 }
@@ -53,14 +57,28 @@ impl Naps {
     pub fn note_request(&self, left_transaction_open: bool) {
         self.requests.fetch_add(1, Relaxed);
         if left_transaction_open {
+            self.in_blocks.fetch_add(1, Relaxed);
             self.left_transaction_open.store(true, Relaxed);
             self.micros.store(0, Relaxed);
         }
     }
 
-    /// Grants as much of `wanted` as the clients of the last `interval` can bear.
-    pub fn review(&self, wanted: Duration, interval: Duration) {
+    #[inline]
+    pub fn note_grouped(&self, count: u32) {
+        self.requests.fetch_add(count, Relaxed);
+    }
+
+    #[inline]
+    pub fn note_pipelined(&self, count: u32) {
+        self.pipelined.fetch_add(count, Relaxed);
+    }
+
+    /// Grants as much of `wanted` as the clients of the last `interval` can bear, and adds their requests to `load`.
+    pub fn review(&self, wanted: Duration, interval: Duration, load: &mut Load) {
         let (visitors, requests) = (self.visitors.swap(0, Relaxed), self.requests.swap(0, Relaxed));
+        load.visitors += visitors;
+        load.requests += requests.saturating_sub(self.in_blocks.swap(0, Relaxed));
+        load.pipelined += self.pipelined.swap(0, Relaxed);
         let bearable = match self.left_transaction_open.swap(false, Relaxed) {
             true => Duration::ZERO,
             false => interval * visitors / requests.max(1) / TURNAROUND_SHARE,
@@ -88,7 +106,7 @@ mod tests {
         let naps = Naps::default();
         (0..visitors).for_each(|_| naps.note_visitor());
         (0..requests).for_each(|_| naps.note_request(in_transaction));
-        naps.review(LONGEST, INTERVAL);
+        naps.review(LONGEST, INTERVAL, &mut Load::default());
         Duration::from_micros(naps.micros.load(Relaxed).into())
     }
 

@@ -44,6 +44,9 @@ pub struct Outbox {
     timer: Option<Pin<Box<Sleep>>>,
     /// Nothing more will be taken: the connection's last message is in `bytes`, or it is gone.
     is_sealed: bool,
+    /// A group has calls of this connection that it may commit, or has committed, and their replies
+    /// are not here yet.
+    pub has_calls_out: bool,
     backend: Arc<Backend>,
     assignment: Arc<LoopAssignment>,
     stages: Arc<StageTimes>,
@@ -57,6 +60,8 @@ pub struct Outbox {
 struct Hold {
     length: usize,
     clearance: Clearance,
+    /// How many commits the replies acknowledge.
+    commits: u32,
     since: Instant,
     /// This is when a statement timeout or a cancel ends the wait, and with it the connection.
     give_up: Option<Instant>,
@@ -97,6 +102,7 @@ impl Outbox {
             waiting: None,
             timer: None,
             is_sealed: false,
+            has_calls_out: false,
             backend,
             assignment,
             stages,
@@ -107,7 +113,14 @@ impl Outbox {
 
     /// Takes all of `replies`. They will leave after those before them, once `clearance`'s ticket
     /// is ready. If that takes the statement past its deadline, the connection is ended instead.
+    #[inline]
     pub fn push(&mut self, replies: &mut Replies, clearance: Clearance) {
+        let commits = clearance.has_commit.into();
+        self.push_commits(replies, clearance, commits);
+    }
+
+    /// The same for the replies to several requests, of which so many have committed.
+    pub fn push_commits(&mut self, replies: &mut Replies, clearance: Clearance, commits: u32) {
         let length = replies.0.len();
         if self.is_sealed {
             return replies.0.clear();
@@ -131,6 +144,7 @@ impl Outbox {
             self.holds.push_back(Hold {
                 length,
                 clearance,
+                commits,
                 since,
                 give_up,
                 is_timed: began.is_some(),
@@ -239,7 +253,7 @@ impl Outbox {
         let Some(hold) = self.holds.pop_front() else { return };
         self.cleared += hold.length;
         if hold.clearance.has_commit {
-            self.assignment.counters.record_commit(hold.since.elapsed());
+            self.assignment.counters.record_commits(hold.commits, hold.since.elapsed());
         }
         if hold.is_timed
             && let Some(durable_for) = hold.clearance.ticket.durable_for()
@@ -253,7 +267,8 @@ impl Outbox {
     /// session no longer matches what its client knows, and the connection must end.
     #[cold]
     fn abandon(&mut self, cause: SqlError) {
-        let drops_commit = self.holds.iter().any(|hold| hold.clearance.follows_commit);
+        let drops_commit =
+            self.has_calls_out || self.holds.iter().any(|hold| hold.clearance.follows_commit);
         let error = self.backend.last_error(cause, drops_commit);
         let mut last = Replies::default();
         last.error(&error, true);

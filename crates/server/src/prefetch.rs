@@ -36,6 +36,13 @@ impl Prefetcher {
         self.waits = self.waits.wrapping_add(1);
     }
 
+    /// The same for a connection whose calls go to groups, which touch little of its session.
+    #[inline]
+    pub fn before_grouped_wait(&mut self, session: &Session, client: &Client) {
+        self.before_wait(session, client);
+        self.expects_to_send = true;
+    }
+
     /// Call before looking for a request. It does nothing unless the connection has waited.
     #[inline]
     pub fn after_wait(&mut self) {

@@ -5,6 +5,11 @@ use ledgerline_sql::ResultColumn;
 use ledgerline_sql::session::{Block, Formats, Tag};
 use ledgerline_value::{self as value, Result, SqlError, Type, Value, error, wire};
 
+/// The type bytes of the replies that have no body.
+pub const PARSE_COMPLETE: u8 = b'1';
+pub const BIND_COMPLETE: u8 = b'2';
+pub const CLOSE_COMPLETE: u8 = b'3';
+
 #[derive(Default)]
 pub struct Replies(pub Vec<u8>);
 

@@ -42,11 +42,11 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
-    pub fn record_commit(&self, wait: Duration) {
+    pub fn record_commits(&self, count: u32, wait: Duration) {
         let micros = wait.as_micros() as u64;
         let bucket = WAIT_BOUNDS_MICROS.partition_point(|&bound| bound < micros);
-        self.commit_waits[bucket].fetch_add(1, Relaxed);
-        self.commit_wait_micros.fetch_add(micros, Relaxed);
+        self.commit_waits[bucket].fetch_add(count.into(), Relaxed);
+        self.commit_wait_micros.fetch_add(micros * u64::from(count), Relaxed);
     }
 
     pub fn add_to(&self, stats: &mut Stats) {

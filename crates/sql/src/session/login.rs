@@ -162,6 +162,11 @@ impl Session {
 }
 
 impl Reported {
+    /// Whether the client has been told all that it must be.
+    pub fn is_current(&self, cx: &Context) -> bool {
+        self.as_of == Some((cx.session.settings.version(), cx.is_standby()))
+    }
+
     #[inline]
     pub fn update(&mut self, cx: &Context, mut report: impl FnMut(&str, &str)) {
         let now = Some((cx.session.settings.version(), cx.is_standby()));

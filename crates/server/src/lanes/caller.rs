@@ -1,0 +1,354 @@
+//! A connection's side of groups: passing its calls to a lane, and their replies to its outbox.
+//!
+//! A request stays in the connection's input until a group has answered it. So one that leaves its group
+//! is simply the next that the connection runs, and nothing that follows it has run.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Buf;
+use ledgerline_sql::group::{GroupCalls, Sent};
+use ledgerline_sql::session::{Formats, Session};
+use ledgerline_value::SqlError;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use super::batch::{Batch, Call, SharedBatch, Stage};
+use super::requests::{self, Messages, NoRequest, Request};
+use crate::balancer::LoopAssignment;
+use crate::client::Client;
+use crate::requests::Fields;
+
+/// A batch takes no further request once it has so many calls or bytes.
+const MAX_BATCH_CALLS: usize = 64;
+const MAX_BATCH_BYTES: usize = 32 << 10;
+/// Bounds the prepared statements that a connection remembers between its batches.
+const MAX_KNOWN_STATEMENTS: usize = 8;
+/// A connection whose calls keep leaving runs up to so many requests by itself before it tries again.
+const MAX_PAUSE: u32 = 256;
+/// One that has had nothing to group for so many requests is asked only once in so many.
+const FRUITLESS_RUN: u32 = 16;
+const BACKLOG_REQUESTS: usize = 4;
+/// A call may be in a group for a part of this before it leaves, and its timeout then starts afresh.
+const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What a connection that is between requests should do.
+pub enum Next {
+    /// Take its next message in the ordinary way. It has no call out.
+    Ordinary,
+    /// Wait for its client. It has no call out, and will be woken when input comes.
+    Idle,
+    /// Wait until it is woken.
+    Wait,
+    /// End with this error.
+    Fail(SqlError),
+}
+
+#[derive(Default)]
+pub struct Caller {
+    /// It is made for the first call.
+    batch: Option<SharedBatch>,
+    /// The requests in so many of the input's first bytes are in the batch.
+    sent_bytes: usize,
+    /// When the batch's first call was sent. `None` while the batch is empty.
+    sent_at: Option<Instant>,
+    /// What the session has said since its last ordinary message.
+    known: Option<Known>,
+    /// How many requests are to run in the ordinary way before the next is tried.
+    pause: u32,
+    next_pause: u32,
+    /// How many requests have run in the ordinary way since a group last had one.
+    ordinary_run: u32,
+    /// Whether the last batch had several calls, so that the next probably will.
+    had_backlog: bool,
+    /// The client has closed its side, which the ordinary way will find too.
+    has_input_ended: bool,
+    /// Whether a group has answered a request since the connection last asked.
+    pub has_answers: bool,
+}
+
+struct Known {
+    is_writer: bool,
+    mode: GroupCalls,
+    /// Named statements, each with its place in the batch's list if it can be grouped.
+    names: SmallVec<[(SmallVec<[u8; 24]>, Option<usize>); 1]>,
+    /// Whether the batch has a call that replaces or drops the unnamed statement.
+    changes_unnamed: bool,
+}
+
+/// Why no more calls were added to the batch.
+enum Stop {
+    NeedsInput(NoRequest),
+    /// The next request must wait until the batch is decided.
+    Blocked,
+}
+
+impl Caller {
+    /// Call before each message that the session handles itself.
+    #[inline]
+    pub fn note_ordinary(&mut self, begins_request: bool) {
+        self.known = None;
+        if begins_request {
+            (self.pause, self.had_backlog) = (self.pause.saturating_sub(1), false);
+            self.ordinary_run = self.ordinary_run.saturating_add(1);
+        }
+    }
+
+    #[inline]
+    pub fn has_calls_out(&self) -> bool {
+        self.sent_at.is_some()
+    }
+
+    /// Collects what a group has decided, and passes on the calls that come next.
+    #[inline]
+    pub fn poll(
+        &mut self,
+        task: &mut Context,
+        (session, client): (&mut Session, &mut Client),
+        assignment: &LoopAssignment,
+    ) -> Next {
+        let mode = self.known.as_ref().map_or_else(|| session.group_calls(), |known| known.mode);
+        let is_on = match mode {
+            GroupCalls::Off => false,
+            GroupCalls::UnderLoad => {
+                assignment.lane.is_open() || self.had_backlog || self.has_backlog(&client.input)
+            }
+            GroupCalls::Always => true,
+        };
+        if !self.has_calls_out() && (!is_on || self.pause > 0 || self.has_input_ended) {
+            return Next::Ordinary;
+        }
+        let shared = self.batch.take().unwrap_or_else(|| Batch::new(session.backend().clone()));
+        let next = self.exchange(task, &shared, is_on, (session, client), assignment);
+        self.batch = Some(shared);
+        next
+    }
+
+    /// Whether so many requests are waiting that they gain from a group of their own, however idle the node
+    /// is. Above all, their cold rows are then fetched together.
+    #[inline]
+    fn has_backlog(&self, mut input: &[u8]) -> bool {
+        self.pause == 0
+            && (0..BACKLOG_REQUESTS)
+                .all(|_| requests::find(input).map(|first| input = &input[first.length..]).is_ok())
+    }
+
+    fn exchange(
+        &mut self,
+        task: &mut Context,
+        shared: &SharedBatch,
+        is_on: bool,
+        (session, client): (&mut Session, &mut Client),
+        assignment: &LoopAssignment,
+    ) -> Next {
+        let batch = &mut *shared.lock();
+        if batch.stage == Stage::Decided {
+            if let Some(error) = self.collect(batch, session, client) {
+                return Next::Fail(error);
+            }
+            if self.pause > 0 || self.has_input_ended {
+                return Next::Ordinary;
+            }
+        }
+        let may_add = is_on
+            && batch.stage != Stage::Running
+            && !session.backend().is_terminated()
+            && client.has_room();
+        let had = batch.calls.len();
+        let stop = loop {
+            let stop = match may_add {
+                true => self.add_requests(batch, session, client),
+                false if client.input.len() > self.sent_bytes => Stop::Blocked,
+                false if batch.stage == Stage::Empty => Stop::Blocked,
+                false => Stop::NeedsInput(NoRequest::Empty),
+            };
+            if matches!(stop, Stop::Blocked) || self.has_input_ended {
+                break Stop::Blocked;
+            }
+            match client.poll_input(task) {
+                Poll::Ready(has_more) => self.has_input_ended = !has_more,
+                Poll::Pending => break stop,
+            }
+        };
+        if batch.calls.is_empty() {
+            if matches!(stop, Stop::Blocked)
+                && self.ordinary_run > FRUITLESS_RUN
+                && !is_always(session)
+            {
+                self.pause = FRUITLESS_RUN;
+            }
+            // A request's first messages have effects that must not wait for its last.
+            return if matches!(stop, Stop::NeedsInput(NoRequest::Empty)) {
+                Next::Idle
+            } else {
+                Next::Ordinary
+            };
+        }
+        if batch.calls.len() > had {
+            let (added, is_new) = (batch.calls.len() - had, batch.stage == Stage::Empty);
+            let now = Instant::now();
+            if is_new {
+                (batch.stage, batch.follows) = (Stage::Queued, session.begin_grouped());
+                self.sent_at = Some(now);
+            }
+            let is_pipelined = client.note_calls_out(batch.modifies) || !is_new;
+            assignment.counters.statements.fetch_add(added as u64, Relaxed);
+            assignment.note_requests(added as u32, added as u32 - u32::from(!is_pipelined));
+            assignment.lane.submit(is_new.then(|| shared.clone()), added, now);
+        }
+        batch.is_in_a_hurry = client.input.len() > self.sent_bytes
+            || self.has_input_ended
+            || session.backend().check_interrupt().is_err();
+        if !batch.waker.as_ref().is_some_and(|waker| waker.will_wake(task.waker())) {
+            batch.waker = Some(task.waker().clone());
+        }
+        Next::Wait
+    }
+
+    /// Moves a decided batch's replies to the outbox. Gives an error if the connection must end.
+    fn collect(
+        &mut self,
+        batch: &mut Batch,
+        session: &mut Session,
+        client: &mut Client,
+    ) -> Option<SqlError> {
+        let began = self.sent_at.take().expect("the batch has calls");
+        let answered = &batch.calls[..batch.answered];
+        let sent = |call: &Call| match call.messages {
+            Messages::Query(_) => Sent::Query,
+            Messages::Extended { parse: Some(_), .. } => Sent::Parsed,
+            Messages::Extended { parse: None, .. } => Sent::Prepared,
+        };
+        if let Some(last) = answered.last() {
+            let unnamed = answered.iter().rfind(|call| sent(call) != Sent::Prepared);
+            for call in unnamed.filter(|_| sent(last) == Sent::Prepared).into_iter().chain([last]) {
+                session.note_grouped(&batch.statements[call.statement], sent(call));
+            }
+            let ticket = std::mem::take(&mut batch.ticket);
+            let clearance = session.clear_grouped(ticket, batch.commits > 0, began);
+            client.queue_group_replies(&mut batch.replies, clearance, batch.commits);
+            client.input.advance(last.request_end.unwrap_or(last.request_start));
+            self.has_answers = true;
+        }
+        client.note_calls_out(false);
+        if batch.answered == batch.calls.len() {
+            self.next_pause /= 2;
+        } else {
+            // A failure now and then costs only its own request a run of its own.
+            self.pause = if is_always(session) { 1 } else { self.next_pause.max(1) };
+            if batch.answered == 0 {
+                self.next_pause = MAX_PAUSE.min(2 * self.pause);
+            }
+            session.resume_ungrouped();
+        }
+        (self.sent_bytes, self.ordinary_run, self.had_backlog) = (0, 0, batch.answered > 1);
+        batch.clear();
+        if self.known.as_ref().is_some_and(|known| known.changes_unnamed)
+            || batch.statements.len() > MAX_KNOWN_STATEMENTS
+        {
+            self.known = None;
+        }
+        batch.failure.take()
+    }
+
+    /// Adds the input's next requests to the batch, for as long as they can be grouped.
+    #[inline]
+    fn add_requests(
+        &mut self,
+        batch: &mut Batch,
+        session: &mut Session,
+        client: &mut Client,
+    ) -> Stop {
+        loop {
+            let input = &client.input[self.sent_bytes..];
+            let request = match requests::find(input) {
+                Ok(request) => request,
+                Err(NoRequest::Other) => return Stop::Blocked,
+                Err(short) => return Stop::NeedsInput(short),
+            };
+            if batch.calls.len() >= MAX_BATCH_CALLS || batch.input.len() >= MAX_BATCH_BYTES {
+                client.backlog.grew(std::time::Instant::now());
+                return Stop::Blocked;
+            }
+            let had = batch.calls.len();
+            if client.backlog.must_refuse() || self.add(batch, session, input, &request).is_none() {
+                batch.calls.truncate(had);
+                return Stop::Blocked;
+            }
+            batch.input.extend_from_slice(&input[..request.length]);
+            self.sent_bytes += request.length;
+        }
+    }
+
+    /// Gives `None` if some call of the request cannot be grouped.
+    #[inline]
+    fn add(
+        &mut self,
+        batch: &mut Batch,
+        session: &mut Session,
+        input: &[u8],
+        request: &Request,
+    ) -> Option<()> {
+        let is_writer = batch.backend.client.engine().is_writer();
+        if self.known.as_ref().is_none_or(|known| known.is_writer != is_writer) {
+            let has_time = session.group_timeout().is_none_or(|limit| limit >= MIN_TIMEOUT);
+            (batch.calls.is_empty() && has_time && session.may_group()).then_some(())?;
+            batch.statements.clear();
+            let (mode, names) = (session.group_calls(), SmallVec::new());
+            self.known = Some(Known { is_writer, mode, names, changes_unnamed: false });
+        }
+        let known = self.known.as_mut()?;
+        let (mut parsed, mut modifies) = (None, false);
+        for (at, messages) in request.calls.iter().enumerate() {
+            let mut keep = |call| {
+                batch.statements.push(call);
+                batch.statements.len() - 1
+            };
+            let statement = match messages {
+                Messages::Query(text) => {
+                    let text = Fields(&input[text.clone()]).query().ok()?;
+                    let call = session.group_text(text, &[])?;
+                    known.changes_unnamed = true;
+                    keep(call)
+                }
+                Messages::Extended { parse, bind, .. } => {
+                    let name = input[bind.clone()].split(|&byte| byte == 0).nth(1)?;
+                    if let Some(parse) = parse {
+                        let (_, text, types) = Fields(&input[parse.clone()]).parse().ok()?;
+                        let call = session.group_text(text, &types).filter(|_| name.is_empty())?;
+                        known.changes_unnamed = true;
+                        parsed = Some(keep(call));
+                    }
+                    match known.names.iter().find(|(known, _)| **known == *name) {
+                        _ if name.is_empty() && known.changes_unnamed => parsed?,
+                        Some((_, statement)) => (*statement)?,
+                        None => {
+                            let statement =
+                                session.group_call(str::from_utf8(name).ok()?).map(keep);
+                            known.names.push((name.into(), statement));
+                            statement?
+                        }
+                    }
+                }
+            };
+            modifies |= batch.statements[statement].modifies();
+            let request_start = batch.input.len();
+            let is_last = at + 1 == request.calls.len();
+            batch.calls.push(Call {
+                messages: messages.clone(),
+                request_start,
+                request_end: is_last.then_some(request_start + request.length),
+                statement,
+                result_formats: Formats::default(),
+            });
+        }
+        (is_writer || !modifies).then_some(())?;
+        batch.modifies |= modifies;
+        Some(())
+    }
+}
+
+fn is_always(session: &Session) -> bool {
+    session.group_calls() == GroupCalls::Always
+}

@@ -1,0 +1,54 @@
+//! When groups are worth their wait, and how long a lane gathers calls for one.
+
+use std::time::Duration;
+
+/// A lane starts a group at most this often, unless it has a full one.
+const LONGEST_GATHERING: Duration = Duration::from_micros(500);
+/// A client that waits for each reply is slowed by at most this fraction.
+const TURNAROUND_SHARE: u32 = 8;
+/// Lanes open once the node gets so many requests in the time of one gathering, and close below half.
+const WORTHWHILE_CALLS: f64 = 8.0;
+
+/// What the event loops have counted since the last review, outside transaction blocks.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    /// The connections that sent any request.
+    pub visitors: u32,
+    pub requests: u32,
+    /// The requests whose clients had not waited for the reply before.
+    pub pipelined: u32,
+}
+
+impl Load {
+    /// Gives the time for which to gather, or `None` if calls are better run one by one.
+    pub fn gathering(self, interval: Duration, is_open: bool) -> Option<Duration> {
+        let awaited = self.requests.saturating_sub(self.pipelined).max(1);
+        let bearable = interval * self.visitors / awaited / TURNAROUND_SHARE;
+        let gathering = bearable.min(LONGEST_GATHERING);
+        let calls = f64::from(self.requests) * gathering.div_duration_f64(interval);
+        let needed = if is_open { WORTHWHILE_CALLS / 2.0 } else { WORTHWHILE_CALLS };
+        (calls >= needed).then_some(gathering)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn gathering(visitors: u32, requests: u32, pipelined: u32, is_open: bool) -> Option<Duration> {
+        Load { visitors, requests, pipelined }.gathering(Duration::from_millis(40), is_open)
+    }
+
+    #[test]
+    fn lanes_open_only_for_many_calls_whose_clients_can_wait() {
+        assert_eq!(gathering(0, 0, 0, true), None);
+        assert_eq!(gathering(100, 100, 0, false), None);
+        // A few clients that each wait for every reply would be slowed, however fast they are.
+        assert_eq!(gathering(8, 4000, 0, true), None);
+        assert_eq!(gathering(8, 4000, 3990, false), Some(LONGEST_GATHERING));
+        assert_eq!(gathering(1000, 2400, 0, false), Some(LONGEST_GATHERING));
+        assert_eq!(gathering(100, 5000, 0, false), Some(Duration::from_micros(100)));
+        assert_eq!(gathering(400, 400, 0, false), None);
+        assert_eq!(gathering(400, 400, 0, true), Some(LONGEST_GATHERING));
+    }
+}

@@ -1,0 +1,301 @@
+//! Lanes, which run many connections' calls as groups. The crate's README argues that they are right.
+//!
+//! Each event loop has a lane, which is one of its tasks. So a call's bytes and its reply stay on one
+//! core, and there are as many lanes at work as the balancer has loops in use.
+
+mod batch;
+mod caller;
+mod load;
+mod requests;
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use batch::{SharedBatch, Stage};
+use ledgerline_engine::{Client, Isolation, Ticket};
+use ledgerline_host::{Counter, Metrics};
+use ledgerline_sql::group::GroupRunner;
+use ledgerline_sql::session::SharedState;
+use ledgerline_value::panics::{self, Panic};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::event_loop::EventLoop;
+
+pub use caller::{Caller, Next};
+pub use load::Load;
+
+/// A group takes no further batch once it has so many calls. Its loop then does nothing else for about 1 ms.
+const MAX_GROUP_CALLS: usize = 128;
+/// Bounds a lane's groups that wait for storage. The calls that would be parked beyond it leave.
+const MAX_PARKED_GROUPS: usize = 64;
+const MAX_IDLE_RUNNERS: usize = 4;
+/// Calls leave their group if a replica has not heard from the writer within this time (R10).
+const MAX_FRESHNESS_WAIT: Duration = Duration::from_millis(50);
+/// If storage takes longer, each connection is woken to wait, and to time out, in its own outbox.
+const MAX_QUIET_WAIT: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct GroupLane {
+    queue: Mutex<Queue>,
+    /// For how long calls are gathered, in microseconds. It is zero while the load is too light for groups.
+    gathering: AtomicU32,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// A connection is here at most once.
+    batches: VecDeque<SharedBatch>,
+    /// About how many calls those have.
+    calls: usize,
+    /// No group starts before this, unless it is full.
+    due: Option<Instant>,
+    /// Set while the lane's task waits for calls.
+    waker: Option<Waker>,
+}
+
+/// What a lane's task shares with the tasks of its parked groups.
+struct Runners {
+    node: Arc<SharedState>,
+    idle: Mutex<Vec<Box<GroupRunner>>>,
+    counters: Counters,
+}
+
+struct Counters {
+    groups: Counter,
+    answered: Counter,
+    left: Counter,
+    parked: Counter,
+}
+
+/// Batches whose calls one runner has.
+struct Group {
+    runner: Box<GroupRunner>,
+    /// Those that are not decided yet.
+    batches: Vec<SharedBatch>,
+}
+
+impl GroupLane {
+    /// Whether sessions that group their calls only under load should do so now.
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        self.gathering.load(Relaxed) > 0
+    }
+
+    pub fn set_gathering(&self, gathering: Option<Duration>) {
+        let micros = gathering.map_or(0, |time| time.as_micros().max(1) as u32);
+        self.gathering.store(micros, Relaxed);
+    }
+
+    /// Notes more calls, and queues their batch if it is new. Timers are too coarse to end a gathering, so
+    /// the first call that comes after it is due does that.
+    #[inline]
+    fn submit(&self, batch: Option<SharedBatch>, calls: usize, now: Instant) {
+        let mut queue = self.queue.lock();
+        let was_empty = queue.batches.is_empty();
+        queue.batches.extend(batch);
+        queue.calls += calls;
+        if (was_empty || queue.is_due(now))
+            && let Some(waker) = queue.waker.take()
+        {
+            drop(queue);
+            waker.wake();
+        }
+    }
+
+    /// Runs the lane's groups, for as long as its loop lasts.
+    pub async fn run(self: Arc<Self>, events: Arc<EventLoop>, node: Arc<SharedState>) {
+        let (client, counters) =
+            (node.engine.connect(0), Counters::new(&node.engine.host().metrics));
+        let runners = Arc::new(Runners { node, idle: Mutex::default(), counters });
+        let parked = Arc::new(());
+        loop {
+            self.gather().await;
+            let mut group = Group { runner: runners.take(), batches: self.take_batches() };
+            let is_fresh = client.engine().is_writer() || await_freshness(&client).await;
+            let first_run = async {
+                if is_fresh {
+                    group.batches.iter().for_each(|batch| batch.lock().add_to(&mut group.runner));
+                }
+                group.runner.run().await
+            };
+            let outcome = panics::contain(pin!(first_run)).await;
+            runners.counters.groups.inc();
+            let may_park = Arc::strong_count(&parked) <= MAX_PARKED_GROUPS;
+            if let Some(group) = group.deliver(outcome, may_park, &runners, &events) {
+                runners.counters.parked.inc();
+                events.spawn(group.finish(runners.clone(), events.clone(), parked.clone()));
+            }
+        }
+    }
+
+    /// Waits until a group is due, and the loop's other connections have had the chance to join it.
+    async fn gather(&self) {
+        let mut timer = None;
+        poll_fn(|task| {
+            let mut queue = self.queue.lock();
+            if !queue.batches.is_empty() {
+                let Some(due) = queue.due.filter(|_| !queue.is_due(Instant::now())) else {
+                    return Poll::Ready(());
+                };
+                let timer = timer.get_or_insert_with(|| Box::pin(sleep_until(due)));
+                if timer.as_mut().poll(task).is_ready() {
+                    return Poll::Ready(());
+                }
+            }
+            queue.waker = Some(task.waker().clone());
+            Poll::Pending
+        })
+        .await;
+        tokio::task::yield_now().await;
+    }
+
+    /// Takes the oldest batch, and the others that can share its group.
+    fn take_batches(&self) -> Vec<SharedBatch> {
+        // A connection locks its batch before the queue, so the batches are looked at outside that.
+        let mut waiting = std::mem::take(&mut self.queue.lock().batches);
+        let (mut taken, mut kind, mut calls) = (Vec::with_capacity(waiting.len()), None, 0);
+        waiting.retain(|shared| {
+            if calls >= MAX_GROUP_CALLS {
+                return true;
+            }
+            let mut batch = shared.lock();
+            let own = (batch.statements[batch.calls[0].statement].database(), batch.modifies);
+            if *kind.get_or_insert(own) != own {
+                return true;
+            }
+            batch.stage = Stage::Running;
+            calls += batch.calls.len();
+            taken.push(shared.clone());
+            false
+        });
+        let gathering = Duration::from_micros(self.gathering.load(Relaxed).into());
+        let mut queue = self.queue.lock();
+        queue.due = waiting.is_empty().then(|| Instant::now() + gathering);
+        waiting.append(&mut queue.batches);
+        queue.calls = if waiting.is_empty() { 0 } else { queue.calls.saturating_sub(calls) };
+        queue.batches = waiting;
+        taken
+    }
+}
+
+impl Queue {
+    #[inline]
+    fn is_due(&self, now: Instant) -> bool {
+        self.calls >= MAX_GROUP_CALLS || self.due.is_none_or(|due| due <= now)
+    }
+}
+
+/// Waits on a replica for a word from the writer that is later than the calls' arrival (R10).
+async fn await_freshness(client: &Client) -> bool {
+    timeout(MAX_FRESHNESS_WAIT, client.admit_requests()).await.is_ok()
+        && client.begin(Isolation::ReadCommitted).statement().is_ok()
+}
+
+impl Group {
+    /// Runs the parked calls as their rows come. `_counted` stands for the group among those that wait.
+    async fn finish(mut self, runners: Arc<Runners>, events: Arc<EventLoop>, _counted: Arc<()>) {
+        loop {
+            let outcome = panics::contain(pin!(self.runner.resume())).await;
+            match self.deliver(outcome, true, &runners, &events) {
+                Some(group) => self = group,
+                None => return,
+            }
+        }
+    }
+
+    /// Writes the replies of the calls that a run has answered, and hands back the batches that are decided.
+    /// Returns the group if some calls are parked.
+    fn deliver(
+        mut self,
+        outcome: Result<Ticket, Box<Panic>>,
+        may_park: bool,
+        runners: &Runners,
+        events: &Arc<EventLoop>,
+    ) -> Option<Self> {
+        let (mut sleepers, mut answered, mut left) = (Vec::new(), 0, 0);
+        self.batches.retain(|shared| {
+            let mut batch = shared.lock();
+            match &outcome {
+                Ok(ticket) if !batch.take_answers(&self.runner, ticket) && may_park => return true,
+                Ok(_) => {}
+                // It is not known whether the commit was ordered.
+                Err(_) if batch.modifies => batch.failure = Some(panicked()),
+                Err(_) => {}
+            }
+            answered += batch.answered;
+            left += batch.calls.len() - batch.answered;
+            sleepers.extend(batch.decide());
+            false
+        });
+        runners.counters.answered.inc_by(answered as u64);
+        runners.counters.left.inc_by(left as u64);
+        if !sleepers.is_empty() {
+            events.spawn(wake_when_settled(
+                outcome.as_ref().ok().cloned().unwrap_or_default(),
+                sleepers,
+            ));
+        }
+        match outcome {
+            Err(panic) => {
+                tracing::error!(
+                    at = panic.location,
+                    cause = panic.message,
+                    "a group of calls panicked"
+                );
+            }
+            Ok(_) if !self.batches.is_empty() => return Some(self),
+            Ok(_) => runners.put_back(self.runner),
+        }
+        None
+    }
+}
+
+fn panicked() -> ledgerline_value::SqlError {
+    ledgerline_value::error!(INTERNAL_ERROR, "internal error in a group of calls")
+}
+
+/// Spares each connection a wake-up that could only put its replies in its outbox. Nothing here lets a reply
+/// leave: the outbox asks the ticket itself.
+async fn wake_when_settled(ticket: Ticket, sleepers: Vec<Waker>) {
+    _ = timeout(MAX_QUIET_WAIT, ticket.wait()).await;
+    sleepers.into_iter().for_each(Waker::wake);
+}
+
+impl Runners {
+    fn take(&self) -> Box<GroupRunner> {
+        self.idle.lock().pop().unwrap_or_else(|| Box::new(GroupRunner::new(&self.node)))
+    }
+
+    fn put_back(&self, mut runner: Box<GroupRunner>) {
+        runner.clear();
+        let mut idle = self.idle.lock();
+        if idle.len() < MAX_IDLE_RUNNERS {
+            idle.push(runner);
+        }
+    }
+}
+
+impl Counters {
+    fn new(metrics: &Metrics) -> Self {
+        Self {
+            groups: metrics
+                .counter("ledgerline_call_groups_total", "Groups of calls that were run."),
+            answered: metrics
+                .counter("ledgerline_grouped_calls_total", "Calls that a group answered."),
+            left: metrics.counter(
+                "ledgerline_calls_left_group_total",
+                "Calls that left their group, or followed one of their connection that did.",
+            ),
+            parked: metrics.counter(
+                "ledgerline_parked_groups_total",
+                "Groups in which some calls waited for pages from storage.",
+            ),
+        }
+    }
+}

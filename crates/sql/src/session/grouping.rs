@@ -1,0 +1,61 @@
+//! What a session keeps up while a group runs its calls in its stead.
+
+use ledgerline_engine::Ticket;
+use tokio::time::Instant;
+
+use super::{Block, Clearance, Interrupt, Session};
+
+impl Session {
+    /// Whether a request that begins now would rest on nothing of the session's but its settings, and would
+    /// have nothing to tell the client but its result. The answer holds until the session handles a
+    /// message, or the node changes its role.
+    pub fn may_group(&self) -> bool {
+        let state = &self.cx.session;
+        self.block == Block::None
+            && !self.cx.transaction.is_open
+            && state.listener.is_none()
+            && state.temporaries.is_none()
+            && state.notices.is_empty()
+            && self.reported.is_current(&self.cx)
+            && !state.backend.client.holds_advisory_lock()
+    }
+
+    /// Call as calls go to a group. It discards a cancel that came while the session was idle, and gives
+    /// the ticket of the session's earlier commits. The calls must not run if that has failed (R2).
+    #[inline]
+    pub fn begin_grouped(&mut self) -> Ticket {
+        let state = &mut self.cx.session;
+        if self.wait_ended_by.is_none() {
+            state.backend.forget_cancel();
+        }
+        if state.handed_over.check() == Some(Ok(())) {
+            state.handed_over = Ticket::default();
+        }
+        state.handed_over.clone()
+    }
+
+    /// Gives what the replies of calls that a group has answered must wait for (R2). `ticket` is the
+    /// group's, and the calls arrived at `began`.
+    #[inline]
+    pub fn clear_grouped(&mut self, ticket: Ticket, has_commit: bool, began: Instant) -> Clearance {
+        let state = &mut self.cx.session;
+        state.earlier_replies.cover_durability_of(&ticket);
+        if has_commit {
+            state.handed_over = ticket.for_durability();
+        }
+        Clearance {
+            ticket: if has_commit { ticket } else { ticket.for_observer() },
+            has_commit,
+            follows_commit: has_commit,
+            deadline: state.settings.statement_timeout.map(|limit| began + limit),
+            is_canceled: false,
+        }
+    }
+
+    /// Call when the next request is one that has left its group. A cancel that came meanwhile was for it.
+    pub fn resume_ungrouped(&mut self) {
+        if self.backend().check_interrupt().is_err() {
+            self.wait_ended_by = Some(Interrupt::Cancel);
+        }
+    }
+}
