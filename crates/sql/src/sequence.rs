@@ -25,6 +25,12 @@ pub struct Drawn {
 }
 
 impl Drawn {
+    /// Takes a value that the session has drawn from the sequence with this oid and lap.
+    pub(crate) fn note(&mut self, sequence: (Oid, u32), value: i64) {
+        Arc::make_mut(&mut self.current).insert(sequence, value);
+        self.last = Some(sequence);
+    }
+
     /// For sequences whose creation was rolled back.
     pub(crate) fn forget(&mut self, oids: &[Oid]) {
         if !oids.is_empty() {
@@ -120,11 +126,22 @@ fn may_draw_identity(cx: &Context, sequence: &Sequence) -> bool {
     })
 }
 
+fn require_drawing(cx: &Context, relation: &Relation, sequence: &Sequence) -> Result<()> {
+    if may_draw_identity(cx, sequence) {
+        return Ok(());
+    }
+    require_any(cx, relation, Privileges::USAGE.with(Privileges::UPDATE))
+}
+
+/// Returns a sequence as the session's catalog has it, if the role may draw from it.
+pub(crate) fn for_drawing(cx: &Context, oid: Oid) -> Result<Sequence> {
+    let (relation, sequence) = definition(cx.catalog.relation(oid).cloned(), oid)?;
+    require_drawing(cx, &relation, &sequence).map(|()| sequence)
+}
+
 pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
     let (relation, sequence) = open(cx, oid, "nextval").await?;
-    if !may_draw_identity(cx, &sequence) {
-        require_any(cx, &relation, Privileges::USAGE.with(Privileges::UPDATE))?;
-    }
+    require_drawing(cx, &relation, &sequence)?;
     let step = |position| next_after(&sequence, position);
     let Some(value) = cx.txn.next_counter(sequence.counter, step).await.sql()? else {
         let (end, bound) = if sequence.increment > 0 {
@@ -138,8 +155,7 @@ pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
             relation.name
         );
     };
-    Arc::make_mut(&mut cx.session.drawn.current).insert((oid, sequence.lap), value);
-    cx.session.drawn.last = Some((oid, sequence.lap));
+    cx.session.drawn.note((oid, sequence.lap), value);
     Ok(value)
 }
 
@@ -192,7 +208,7 @@ pub(crate) async fn last_value(cx: &mut Context, oid: Oid) -> Result<Option<i64>
 }
 
 /// The value that follows a position, or `None` at the end.
-fn next_after(sequence: &Sequence, position: Option<Counter>) -> Option<i64> {
+pub(crate) fn next_after(sequence: &Sequence, position: Option<Counter>) -> Option<i64> {
     let position = position.unwrap_or(first_position(sequence));
     if !position.called {
         return Some(position.last);

@@ -49,6 +49,10 @@ struct Sequence {
     returned: u32,
     /// Whether some transaction has dropped it. Logging its position could then bring it back.
     may_be_dropped: bool,
+    /// Whether `current` was drawn, and not set or stored.
+    has_stepped: bool,
+    /// The last values up to `current`, newest first, if they have been given back and are to be drawn again.
+    unused: Vec<i64>,
 }
 
 /// The second row of a counter whose unused steps were given back.
@@ -152,6 +156,10 @@ impl Transaction {
             returned,
             ..Sequence::default()
         });
+        if let Some(unused) = sequence.unused.pop() {
+            self.seen.add_commit(sequence.commit);
+            return Ok(Some(unused));
+        }
         let next = step(sequence.current);
         if let Some(next) = next {
             let is_busy = sequence.stride == STEPS_AHEAD[1];
@@ -168,10 +176,31 @@ impl Transaction {
                 (sequence.commit, sequence.covered) = further;
             }
             sequence.covered -= 1;
-            sequence.current = Some(next);
+            (sequence.current, sequence.has_stepped) = (Some(next), true);
         }
         self.seen.add_commit(sequence.commit);
         Ok(next.map(|next| next.last))
+    }
+
+    /// Has a value that this transaction drew, and that nobody has seen or stored, drawn again. Give several
+    /// back newest first. It does nothing if a later one is in use, so values are still drawn in order.
+    pub fn give_back_step(
+        &self,
+        id: u64,
+        value: i64,
+        step: impl Fn(Option<Counter>) -> Option<i64>,
+    ) {
+        let Some(writer) = &self.writer else { return };
+        let mut shard = writer.sequences.shard(id).lock();
+        let Some(sequence) = shard.get_mut(&id).filter(|it| it.has_stepped) else { return };
+        let position = Some(Counter { last: value, called: true });
+        let is_newest = match sequence.unused.last() {
+            Some(&following) => step(position) == Some(following),
+            None => sequence.current == position,
+        };
+        if is_newest {
+            sequence.unused.push(value);
+        }
     }
 
     /// Sets a counter, outside the transaction. Call this too when the counter's `step` changes.

@@ -85,6 +85,16 @@ impl Expr {
         }
     }
 
+    /// Whether an `AND`, an `OR` or a `COALESCE` has this operand's value, whatever the later ones give.
+    pub fn is_decided_by(&self, operand: &Value) -> bool {
+        match self.kind {
+            Kind::And => operand.as_bool() == Some(false),
+            Kind::Or => operand.as_bool() == Some(true),
+            Kind::Coalesce => !operand.is_null(),
+            _ => false,
+        }
+    }
+
     fn all_hold(&self, scope: &Scope<'_>) -> Result<bool> {
         for term in &self.args {
             if !term.holds(scope)? {

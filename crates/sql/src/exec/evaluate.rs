@@ -164,7 +164,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    pub(super) fn set_outer(&mut self, id: ColId, value: Value) {
+    pub(crate) fn set_outer(&mut self, id: ColId, value: Value) {
         if self.state.outer.len() <= id.0 {
             self.state.outer.resize(id.0 + 1, Value::Null);
         }

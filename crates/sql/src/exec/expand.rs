@@ -55,7 +55,23 @@ impl<'p> Expand<'p> {
         for (call, set) in self.calls.iter().zip(&mut self.sets) {
             let item = set.items.next().transpose()?;
             any |= item.is_some();
-            match (&call.fields, item.unwrap_or_default()) {
+            add_item(call, item.unwrap_or_default(), out)?;
+        }
+        self.number += 1;
+        if self.ordinality {
+            out.push_value(Value::Int(self.number));
+        }
+        out.end_row();
+        if !any {
+            out.pop();
+        }
+        Ok(any)
+    }
+}
+
+/// Adds the columns that one item of a call gives to the row that is being made.
+pub(crate) fn add_item(call: &SetCall, item: Value, out: &mut Rows) -> Result<()> {
+            match (&call.fields, item) {
                 (None, item) => out.push_value(item),
                 (Some(fields), Value::Null) => {
                     fields.iter().for_each(|_| out.push_value(Value::Null))
@@ -80,17 +96,7 @@ impl<'p> Expand<'p> {
                     ),
                 },
             }
-        }
-        self.number += 1;
-        if self.ordinality {
-            out.push_value(Value::Int(self.number));
-        }
-        out.end_row();
-        if !any {
-            out.pop();
-        }
-        Ok(any)
-    }
+    Ok(())
 }
 
 impl Operator for Expand<'_> {

@@ -55,7 +55,9 @@ use ledgerline_planner::plan::{Actual, Op, PlanNode};
 use ledgerline_value::{Result, Value};
 pub use lock::Locker;
 use rustc_hash::FxHashMap;
-pub use scan::read_one;
+pub(crate) use expand::add_item;
+pub(crate) use scan::key_prefixes::KeyPrefixes;
+pub use scan::{encode_exact_key, read_one};
 pub use spill::records;
 pub use write::{Scratch, finish_write, run_write};
 
@@ -116,6 +118,13 @@ pub struct RunState {
     /// Keeps the session's own DDL off the statement's tables.
     pub in_use: Option<crate::exec::modify::InUse>,
     pub role: Role,
+}
+
+impl RunState {
+    #[inline]
+    pub(crate) fn outer(&self) -> &[Value] {
+        &self.outer
+    }
 }
 
 impl<'r> Run<'r> {

@@ -5,6 +5,7 @@
 //! so no cache line moves between cores for a request. Nothing here is stored in the volume.
 
 mod blockers;
+mod groups;
 mod locks;
 mod log;
 mod overview;
@@ -17,6 +18,7 @@ mod views;
 use ledgerline_value::panics::Mutex;
 
 pub use self::blockers::{Blocker, Waiter};
+pub(crate) use self::groups::{GroupTally, StatementTally, note_obstacle};
 pub(crate) use self::locks::{awaited_locks, wait_event};
 pub(crate) use self::log::{log_nested_change_of_rights, log_role_taken};
 pub use self::overview::{Overview, TableSize, TopStatement};
@@ -35,7 +37,7 @@ pub(crate) struct Monitor {
 }
 
 pub(crate) fn relations() -> impl Iterator<Item = SystemRelation> {
-    views::relations().into_iter().chain([locks::relation()])
+    views::relations().into_iter().chain([locks::relation(), groups::relation()])
 }
 
 pub(crate) fn functions() -> impl Iterator<Item = Function> {

@@ -53,6 +53,11 @@ pub(crate) struct Stopwatch {
 
 impl TreeCounts {
     #[inline]
+    pub fn count(&mut self, event: TreeEvent) {
+        self.0[event as usize] += 1;
+    }
+
+    #[inline]
     pub fn add(&mut self, other: &TreeCounts) {
         for (sum, count) in self.0.iter_mut().zip(other.0) {
             *sum += count;

@@ -10,6 +10,7 @@ use ledgerline_value::panics::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use thread_local::ThreadLocal;
 
+use super::groups::GroupCounts;
 use super::tally::TreeCounts;
 
 /// As `pg_stat_statements.max`. Beyond it, the tenth that were called least are forgotten.
@@ -73,6 +74,7 @@ pub(super) struct DatabaseCounts {
 pub(super) struct StatementCounts {
     pub text: Arc<str>,
     pub runs: Runs,
+    pub groups: GroupCounts,
 }
 
 #[derive(Clone, Copy)]
@@ -123,7 +125,12 @@ impl Totals {
     pub fn add_runs(&mut self, key: StatementKey, text: &Arc<str>, runs: Runs) {
         (self.statements.entry(key))
             .and_modify(|known| known.runs.add(runs))
-            .or_insert_with(|| StatementCounts { text: text.clone(), runs });
+            .or_insert_with(|| StatementCounts { text: text.clone(), runs, groups: Default::default() });
+    }
+
+    pub fn add_grouped(&mut self, key: StatementKey, text: &Arc<str>, runs: Runs, groups: GroupCounts) {
+        self.add_runs(key, text, runs);
+        self.statements.entry(key).and_modify(|known| known.groups.add(groups));
     }
 }
 
@@ -143,8 +150,8 @@ impl Gathered {
             self.rows.entry(key.0).or_default().add(&counts);
             self.totals.trees.entry(key).or_default().add(&counts);
         }
-        for (key, StatementCounts { text, runs }) in statements {
-            self.totals.add_runs(key, &text, runs);
+        for (key, StatementCounts { text, runs, groups }) in statements {
+            self.totals.add_grouped(key, &text, runs, groups);
         }
         if self.totals.statements.len() > MAX_STATEMENTS {
             self.evict();
@@ -203,6 +210,14 @@ impl Runs {
             first_call: arrived,
             last_call: arrived,
         }
+    }
+
+    /// The same for so many calls that each took this long. The rows and the usage are those of all.
+    pub fn times(self, calls: u64) -> Runs {
+        let Runs { total_ms: ms, sum_of_squares, .. } = self;
+        let sums = (ms * calls as f64, sum_of_squares * calls as f64);
+        let all = Runs { calls, total_ms: sums.0, sum_of_squares: sums.1, ..self };
+        if calls > 0 { all } else { Runs { most_ms: 0.0, ..all.continuing() } }
     }
 
     /// The same, for a later part of a portal's rows. It adds to the sums alone.

@@ -356,6 +356,22 @@ impl Fragment {
         Ok(VariantRef::Other(variant))
     }
 
+    /// Makes a compilation that is the caller's own. `None` if it would not suit every session of this
+    /// scope, as when a literal has read the clock.
+    pub fn compile_to_share(
+        &self,
+        cx: &Context,
+        names: &Namespace,
+        frame: &[Value],
+    ) -> Result<Option<Box<Variant>>> {
+        let view = self.view(cx, names, frame);
+        let (form, moment) =
+            cx.plan_env().fixing_literals(None, Form::uses, || self.compile(cx, &view))?;
+        let is_general = moment.is_none() && view.outdated.into_inner().is_empty();
+        let shapes = view.shapes.into_inner();
+        Ok(is_general.then(|| Box::new(Variant { scope: cx.scope(), shapes, moment, form })))
+    }
+
     pub fn view<'a>(&self, cx: &Context, names: &'a Namespace, frame: &'a [Value]) -> View<'a> {
         let (catalog, visible) = (cx.catalog.clone(), self.visible);
         View {
@@ -446,6 +462,12 @@ impl Form {
 impl Variant {
     #[inline]
     fn fits(&self, cx: &Context, frame: &[Value]) -> bool {
+        self.scope == cx.scope() && self.fits_frame(frame)
+    }
+
+    /// Whether the rows that it reads have the fields for which it was compiled.
+    #[inline]
+    pub fn fits_frame(&self, frame: &[Value]) -> bool {
         let same = |(slot, ty): &(Slot, Type)| match (ty, &frame[*slot]) {
             (Type::Composite(shape), Value::Record(record)) => {
                 let mut pairs = shape.fields.iter().zip(&*record.fields);
@@ -460,8 +482,7 @@ impl Variant {
         let same_tag =
             |(slot, ty): &(Slot, Option<Type>)| tagged_type(&frame[*slot]) == ty.as_ref();
         let Shapes { records, rows, tags } = &self.shapes;
-        self.scope == cx.scope()
-            && records.iter().all(same)
+        records.iter().all(same)
             && rows.iter().all(same_row)
             && tags.iter().all(same_tag)
     }

@@ -330,9 +330,7 @@ impl<'a> Frame<'a> {
             }
             Op::AssignSubject(slot, subject) => {
                 let (value, ty) = self.evaluate(cx, subject).await?;
-                let ty = if ty == Type::Unknown { Type::Text } else { ty };
-                let fields = [Field::new("value", ty)].into();
-                self.values[*slot] = Value::record(fields, vec![value]).bounded()?;
+                self.assign_subject(*slot, value, ty)?;
             }
             Op::Close(iteration) => drop(self.take_open(cx, *iteration)?),
             Op::ReturnNext(None) => self.return_next(self.outputs(cx)?)?,
@@ -361,6 +359,14 @@ impl<'a> Frame<'a> {
             _ => unreachable!("`step` runs the others"),
         }
         Ok(Flow::Next)
+    }
+
+    /// See [`Op::AssignSubject`].
+    pub fn assign_subject(&mut self, slot: Slot, value: Value, ty: Type) -> Result<()> {
+        let ty = if ty == Type::Unknown { Type::Text } else { ty };
+        let fields = [Field::new("value", ty)].into();
+        self.values[slot] = Value::record(fields, vec![value]).bounded()?;
+        Ok(())
     }
 
     fn leave_blocks(&mut self, cx: &mut Context) {
@@ -476,7 +482,7 @@ impl<'a> Frame<'a> {
         Ok(self.note_result(value, source))
     }
 
-    fn outputs(&self, cx: &Context) -> Result<Value> {
+    pub fn outputs(&self, cx: &Context) -> Result<Value> {
         let Routine { outputs, result, is_procedure, program, .. } = self.routine;
         // The statement that called a function reads its result by the declared types. A procedure's
         // caller takes any fields, and must not be told to retry what may have committed.

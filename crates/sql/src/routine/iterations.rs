@@ -29,7 +29,7 @@ pub struct Iterating {
     is_loop: bool,
 }
 
-enum Items {
+pub enum Items {
     Range {
         next: i64,
         last: i64,
@@ -53,7 +53,7 @@ enum Items {
     Failed,
 }
 
-enum Pending {
+pub enum Pending {
     /// With the variables as they were at the `OPEN`.
     Static(Arc<Query>, Vec<Value>),
     Dynamic(Dynamic),
@@ -63,6 +63,29 @@ enum Pending {
 /// volatile function or a row lock in the query can tell, so the numbers here are the same.
 const FIRST_PREFETCH: usize = 10;
 const LATER_PREFETCH: usize = 50;
+
+impl Items {
+    pub fn of_range([next, last, step]: [i64; 3], reverse: bool) -> Result<Items> {
+        if step <= 0 {
+            bail!(INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+        }
+        Ok(Items::Range { next, last, step: if reverse { -step } else { step } })
+    }
+
+    pub fn of_array(typed: (Value, Type)) -> Result<Items> {
+        match typed {
+            (Value::Array(array), Type::Array(element)) => {
+                Ok(Items::Array { array, element: (*element).clone(), next: 0 })
+            }
+            (Value::Null, _) => {
+                bail!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null")
+            }
+            (_, ty) => {
+                bail!(DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type {ty}")
+            }
+        }
+    }
+}
 
 impl Iterating {
     /// For a loop over integers, gives the next one, and whether it is still within the range.
@@ -85,13 +108,17 @@ impl Frame<'_> {
     ) -> Result<()> {
         let portal = self.claim_cursor(cx, at, source)?;
         let items = self.start(cx, source).await?;
-        self.iterations[at] =
-            Some(Iterating { items, passed: 0, portal, number: self.started, is_loop: false });
-        self.started += 1;
+        self.begin_items(at, items, portal);
         if matches!(source, Source::Cursor { .. }) && !self.named.contains(&at) {
             self.named.push(at);
         }
         Ok(())
+    }
+
+    pub fn begin_items(&mut self, at: Iteration, items: Items, portal: Option<String>) {
+        self.iterations[at] =
+            Some(Iterating { items, passed: 0, portal, number: self.started, is_loop: false });
+        self.started += 1;
     }
 
     /// Checks that a cursor may be opened, and gives its portal's name if it has one.
@@ -142,27 +169,9 @@ impl Frame<'_> {
                         error!(NULL_VALUE_NOT_ALLOWED, "{name} of FOR loop cannot be null")
                     })?;
                 }
-                let [next, last, step] = numbers;
-                if step <= 0 {
-                    bail!(
-                        INVALID_PARAMETER_VALUE,
-                        "BY value of FOR loop must be greater than zero"
-                    );
-                }
-                Ok(Items::Range { next, last, step: if *reverse { -step } else { step } })
+                Items::of_range(numbers, *reverse)
             }
-            Source::Array(array) => match self.evaluate(cx, array).await? {
-                (Value::Array(array), Type::Array(element)) => {
-                    Ok(Items::Array { array, element: (*element).clone(), next: 0 })
-                }
-                (Value::Null, _) => {
-                    bail!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null")
-                }
-                (_, ty) => bail!(
-                    DATATYPE_MISMATCH,
-                    "FOREACH expression must yield an array, not type {ty}"
-                ),
-            },
+            Source::Array(array) => Items::of_array(self.evaluate(cx, array).await?),
             // As in PostgreSQL, neither a cursor nor a routine that may commit reads ahead.
             Source::Query(query) if self.callers.is_some() => {
                 self.open(cx, query, 0).await?;

@@ -2,15 +2,15 @@
 
 mod assign;
 pub(crate) mod built_in;
-mod compiled;
+pub(crate) mod compiled;
 mod domains;
 mod extra_checks;
-mod fragment;
-mod interpreter;
+pub(crate) mod fragment;
+pub(crate) mod interpreter;
 mod iterations;
 mod plpgsql;
 mod procedure;
-mod program;
+pub(crate) mod program;
 mod queries;
 mod raise;
 mod returned_rows;
@@ -42,8 +42,9 @@ use self::interpreter::Frame;
 use crate::Context;
 use crate::settings::ExtraCheck;
 
+pub(crate) use self::assign::convert;
 pub(crate) use self::interpreter::Buffers;
-pub(crate) use self::iterations::Callers;
+pub(crate) use self::iterations::{Callers, Items};
 pub(crate) use self::procedure::ProcedureCall;
 pub use self::sets::{PausedQueries, ReturnedSet};
 /// About what PostgreSQL's default stack allows.
@@ -91,6 +92,26 @@ pub async fn fire_trigger(
     let Some(function) = cx.catalog.function(trigger.function).cloned() else {
         bail!(UNDEFINED_FUNCTION, "the function of trigger \"{}\" does not exist", trigger.name);
     };
+    let args = &mut trigger_arguments(cx, (table, row_type), trigger, event, [old, new])?;
+    let invocation =
+        Invocation { function: &function, args, table: Some(table), set: None, callers: None };
+    let _in_use = cx.exec.tables_in_use.hold(&[table.oid]);
+    let (caller, _open) = cx.pin_for(&function, snapshot).await?;
+    cx.calls.trigger_depth += 1;
+    let returned = invoke(cx, invocation).await;
+    cx.calls.pinned = caller;
+    cx.calls.trigger_depth -= 1;
+    row_from_trigger(table, returned?)
+}
+
+/// A trigger function's variables are passed as its arguments: `NEW`, `OLD`, and then the `TG_` ones.
+pub(crate) fn trigger_arguments(
+    cx: &Context,
+    (table, row_type): (&Relation, &Type),
+    trigger: &Trigger,
+    event: Command,
+    [old, new]: [Option<&[Value]>; 2],
+) -> Result<[Value; 12]> {
     let Type::Composite(shape) = row_type else { unreachable!("a row type is composite") };
     let record = |row: Option<&[Value]>, has_generated: bool| match row {
         Some(row) => {
@@ -104,9 +125,7 @@ pub async fn fire_trigger(
     let count = trigger.arguments.len() as i32;
     let arguments = trigger.arguments.iter().map(Value::text).collect();
     let arguments = Array::shaped(vec![Dimension { lower: 0, length: count }], arguments)?;
-    // A trigger function's variables are passed as its arguments: `NEW`, `OLD`, and then the `TG_`
-    // ones.
-    let args = &mut [
+    Ok([
         // Generated columns are computed after the last BEFORE trigger. Until then an inserted row
         // has null there, or what an earlier trigger assigned, which PostgreSQL shows.
         record(new, !trigger.before || event == Command::Insert),
@@ -121,16 +140,12 @@ pub async fn fire_trigger(
         Value::text(cx.catalog.schema_name(table.schema)),
         count.into(),
         (count > 0).then_some(arguments).into(),
-    ];
-    let invocation =
-        Invocation { function: &function, args, table: Some(table), set: None, callers: None };
-    let _in_use = cx.exec.tables_in_use.hold(&[table.oid]);
-    let (caller, _open) = cx.pin_for(&function, snapshot).await?;
-    cx.calls.trigger_depth += 1;
-    let returned = invoke(cx, invocation).await;
-    cx.calls.pinned = caller;
-    cx.calls.trigger_depth -= 1;
-    let Value::Record(returned) = returned? else { return Ok(None) };
+    ])
+}
+
+/// Numbers the row that a trigger's function has returned by column id.
+pub(crate) fn row_from_trigger(table: &Relation, returned: Value) -> Result<Option<Vec<Value>>> {
+    let Value::Record(returned) = returned else { return Ok(None) };
     let mut row = vec![Value::Null; table.columns.len()];
     for ((id, column), value) in table.live_columns().zip(&returned.values) {
         row[id] = ledgerline_value::apply_typmod(value.clone(), &column.ty, column.typmod, false)?;

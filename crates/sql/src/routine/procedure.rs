@@ -18,7 +18,7 @@ use crate::statement::scalar::Scalar;
 pub struct ProcedureCall {
     pub procedure: Arc<Function>,
     /// The expression for each input parameter, already cast to its type.
-    arguments: Vec<Scalar>,
+    pub(crate) arguments: Vec<Scalar>,
     /// For each output, the position of its argument in the call.
     pub output_positions: Vec<Option<usize>>,
     /// The types of `$1` and so on, as given or as inferred.
@@ -124,10 +124,15 @@ impl ProcedureCall {
         let args = &mut args[..];
         let result =
             invoke(cx, Invocation { function, args, table: None, set: None, callers }).await?;
-        Ok(match result {
+        Ok(self.outputs_in(result))
+    }
+
+    /// Takes the procedure's result apart.
+    pub(crate) fn outputs_in(&self, result: Value) -> Vec<Value> {
+        match result {
             Value::Record(record) => Arc::unwrap_or_clone(record).values,
             _ => vec![Value::Null; self.output_positions.len()],
-        })
+        }
     }
 }
 

@@ -362,9 +362,7 @@ impl Frame<'_> {
     pub async fn return_first(&mut self, cx: &mut Context, query: &Fragment) -> Result<Value> {
         let variant = query.variant(cx, &self.routine.program.namespace, &mut self.values)?;
         if let Form::Scalar(scalar) = &variant.form {
-            let name = String::new();
-            let ty = scalar.ty.clone();
-            let columns = [ResultColumn { name, ty, typmod: -1, origin: (0, 0), collation: None }];
+            let columns = [nameless_column(&scalar.ty)];
             self.check_shape(cx, &columns)?;
             let value = scalar.eval(cx, &self.values).await?;
             return self.item(cx, &columns, vec![value]);
@@ -375,6 +373,13 @@ impl Frame<'_> {
         let columns = plan.columns.as_deref().unwrap_or_default();
         self.check_shape(cx, columns)?;
         row.map_or(Ok(Value::Null), |row| self.item(cx, columns, row))
+    }
+
+    /// Does the same with a value that has been computed already.
+    pub fn lone_item(&mut self, cx: &Context, value: Value, ty: &Type) -> Result<Value> {
+        let columns = [nameless_column(ty)];
+        self.check_shape(cx, &columns)?;
+        self.item(cx, &columns, vec![value])
     }
 
     /// Runs the statement, and gives its value if that is one of type `void`, and otherwise null.
@@ -500,7 +505,7 @@ impl Frame<'_> {
 
     /// Checks that a query's columns fit the routine's result. A SQL function's may need an
     /// assignment cast, while PL/pgSQL's `RETURN QUERY` wants the exact types.
-    fn check_shape(&self, cx: &Context, columns: &[ResultColumn]) -> Result<()> {
+    pub fn check_shape(&self, cx: &Context, columns: &[ResultColumn]) -> Result<()> {
         let fits = |column: &ResultColumn, ty: &Type| match self.routine.language {
             _ if column.ty == *ty => true,
             Language::Sql => Cast::find(&column.ty, ty, Coercion::Assignment)
@@ -548,7 +553,7 @@ impl Frame<'_> {
     }
 
     /// Converts one row to a value of the routine's result type.
-    fn item(
+    pub fn item(
         &mut self,
         cx: &Context,
         columns: &[ResultColumn],
@@ -597,6 +602,11 @@ async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) ->
         Tag::Counted(_, rows) => Stream::stored(rows),
         _ => Stream::default(),
     })
+}
+
+fn nameless_column(ty: &Type) -> ResultColumn {
+    let (name, ty) = (String::new(), ty.clone());
+    ResultColumn { name, ty, typmod: -1, origin: (0, 0), collation: None }
 }
 
 fn returns_no_rows() -> SqlError {

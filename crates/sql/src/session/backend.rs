@@ -53,6 +53,7 @@ pub struct SharedState {
     pub(crate) open_ids: super::transaction::transaction_ids::OpenIds,
     pub(crate) notifications: notify::Queue,
     pub(crate) monitor: crate::monitor::Monitor,
+    pub(crate) grouped_statements: crate::group::Registry,
 }
 
 /// The side of a session that others can reach.
@@ -67,6 +68,8 @@ pub struct Backend {
     pub client: Client,
     pub(crate) activity: Mutex<Activity>,
     pub(crate) progress: Mutex<Option<crate::monitor::progress::Progress>>,
+    /// What its calls have drawn from sequences in groups, and the session has not noted yet.
+    pub(crate) grouped_draws: Mutex<crate::group::Draws>,
     /// An [`Interrupt`], or 0.
     interrupt: Arc<AtomicU8>,
     /// When the running statement times out. A timeout is raised only under this lock, so that it
@@ -159,6 +162,7 @@ impl SharedState {
             exports: Exports::default(),
             slot_holders: Default::default(),
             monitor: Default::default(),
+            grouped_statements: Default::default(),
             subscribers: Default::default(),
             open_ids: Default::default(),
         })
@@ -272,6 +276,7 @@ impl Backend {
             client,
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),
             progress: Mutex::default(),
+            grouped_draws: Mutex::default(),
             interrupt: Arc::default(),
             deadline: Mutex::default(),
             request: Mutex::default(),

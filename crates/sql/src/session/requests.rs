@@ -53,6 +53,20 @@ fn belongs_to_commit(node: Option<&NodeEnum>) -> bool {
     matches!(node, Some(TransactionStmt(_) | VariableSetStmt(_) | VariableShowStmt(_)))
 }
 
+#[inline]
+pub(crate) fn decode_parameter(
+    env: &ledgerline_value::Context,
+    ty: &Type,
+    bytes: Option<&[u8]>,
+    is_binary: bool,
+) -> Result<ledgerline_value::Value> {
+    ledgerline_value::panics::pure(|| match bytes {
+        None => Ok(ledgerline_value::Value::Null),
+        Some(bytes) if is_binary => wire::parse_binary(env, ty, bytes),
+        Some(bytes) => wire::check_text(bytes).and_then(|text| wire::parse_text(env, ty, text)),
+    })
+}
+
 impl Session {
     /// Runs a query string, and commits unless it leaves a block open.
     pub async fn query(&mut self, text: &str, out: &mut impl Output) -> Result<()> {
@@ -245,7 +259,7 @@ impl Session {
         Ok(statement)
     }
 
-    fn declared_type(&self, oid: Oid) -> Result<Option<Type>> {
+    pub(super) fn declared_type(&self, oid: Oid) -> Result<Option<Type>> {
         match self.cx.catalog.type_by_oid(oid) {
             None if oid != 0 => {
                 bail!(FEATURE_NOT_SUPPORTED, "the type with OID {oid} is not supported")
@@ -381,14 +395,7 @@ impl Session {
         let mut portal = self.cx.session.portals.open(portal_name, statement.clone())?;
         self.cx.rely_on_types(&statement.param_types);
         for (index, (param, ty)) in params.iter().zip(&statement.param_types).enumerate() {
-            let value = ledgerline_value::panics::pure(|| match param {
-                None => Ok(ledgerline_value::Value::Null),
-                Some(bytes) if param_formats.is_binary(index) => {
-                    wire::parse_binary(&self.cx.env, ty, bytes)
-                }
-                Some(bytes) => wire::check_text(bytes)
-                    .and_then(|text| wire::parse_text(&self.cx.env, ty, text)),
-            });
+            let value = decode_parameter(&self.cx.env, ty, *param, param_formats.is_binary(index));
             portal.params.push(
                 value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?,
             );

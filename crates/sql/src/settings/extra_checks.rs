@@ -38,6 +38,10 @@ impl ExtraChecks {
         Some(checks)
     }
 
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     pub fn contains(self, check: ExtraCheck) -> bool {
         self.0 & (1 << check as u8) != 0
     }

@@ -1,6 +1,7 @@
 //! Compiling a statement once, so that it can be run many times.
 
 pub(crate) mod explain;
+mod grouped;
 mod outdated_indexes;
 pub(crate) mod plan_cache;
 mod prefetch;

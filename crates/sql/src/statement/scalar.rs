@@ -131,6 +131,11 @@ impl Scalar {
         names(&self.expr, id)
     }
 
+    #[inline]
+    pub(crate) fn expr(&self) -> &Expr {
+        &self.expr
+    }
+
     /// For a caller that evaluates it as a part of its own statement.
     pub(crate) fn into_expr(self) -> Expr {
         self.expr

@@ -16,22 +16,32 @@ pub(super) async fn record_row(
     new: Option<(&[Value], StoredRow<'_>)>,
 ) -> Result<()> {
     let mut old_value = Vec::new();
+    let change = change_of((target, capture), old, new, &mut old_value)?;
+    txn.record(&capture.description, change).await.sql()
+}
+
+/// Says what the change log keeps of such a write. `old_value` is a buffer.
+pub fn change_of<'a>(
+    (target, capture): (&Target, &Capture),
+    old: Option<(&[Value], &'a [u8])>,
+    new: Option<(&[Value], StoredRow<'a>)>,
+    old_value: &'a mut Vec<u8>,
+) -> Result<Change<'a>> {
     let mut stored_old = None;
     if let (Some((old, key)), Some(identity)) = (old, &capture.identity) {
         let is_same_in = |new: &[Value]| identity.iter().all(|&id| identical(&old[id], &new[id]));
         if capture.is_full || !new.is_some_and(|(new, _)| is_same_in(new)) {
             let mut kept = vec![Value::Null; target.layout.width];
             identity.iter().for_each(|&id| kept[id] = old[id].clone());
-            target.layout.encode_value(&kept, &mut old_value)?;
+            target.layout.encode_value(&kept, old_value)?;
             stored_old = Some((key, &old_value[..]));
         }
     }
-    let change = match (old, new) {
+    Ok(match (old, new) {
         (None, Some((_, new))) => Change::Insert(new),
         (Some(_), Some((_, new))) => Change::Update { old: stored_old, new },
         (_, None) => Change::Delete(stored_old),
-    };
-    txn.record(&capture.description, change).await.sql()
+    })
 }
 
 /// Records one `TRUNCATE`, which holds the tables' locks.

@@ -23,14 +23,14 @@ pub use after::AfterQueue;
 pub use bulk::{
     RowEncoder, TableReader, TableWriter, confirm_unreferenced, spill_load, validate_foreign_key,
 };
-pub use capture::record_truncation;
+pub use capture::{change_of, record_truncation};
 pub use deferred::{Deferred, DeferredMark};
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
 pub use policy::{Checked, check_policies};
 pub use replicated::ReplicatedTable;
 pub use row::{
-    Conflict, Entry, Writing, can_insert_at_once, delete_row, fire_before_row,
+    Conflict, Entry, ROW_IDS, Writing, columns_differ, computed_columns, encode_hidden_key, next_row_id, take_trigger_row, trigger_applies, can_insert_at_once, delete_row, fire_before_row,
     fire_before_statement, index_entry, index_entry_at_once, insert_row, insert_row_at_once,
     may_change, move_row_out, prepare_row, prepare_row_at_once, queue_after_statement, route,
     row_of_entry, update_row,

@@ -12,6 +12,7 @@ use ledgerline_catalog::{Catalog, EngineResult, ForeignKey};
 use ledgerline_engine::{Blob, Columns, MAX_KEY_BYTES, RowLock, Transaction, TreeId, Wait};
 use ledgerline_planner::WriteEffects;
 use ledgerline_planner::expr::{Expr, identical};
+use ledgerline_planner::logical::Assignments;
 use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Value};
@@ -30,7 +31,7 @@ use crate::session::TreeEvent;
 
 /// The engine's counter from which all tables without a primary key draw their rows' keys. It is
 /// beyond the OIDs, which name the counters of sequences.
-const ROW_IDS: u64 = 1 << 32;
+pub const ROW_IDS: u64 = 1 << 32;
 
 /// What one statement's writes to one table carry from row to row. These are pooled, so that the
 /// buffers are allocated once.
@@ -221,11 +222,36 @@ pub async fn insert_row(
 
 #[inline]
 pub(super) async fn draw_hidden_key(cx: &mut crate::Context, out: &mut Vec<u8>) -> Result<()> {
-    let step = |last: Option<ledgerline_engine::Counter>| Some(last.map_or(1, |c| c.last + 1));
-    let id = cx.txn.next_counter(ROW_IDS, step).await.sql()?;
-    out.clear();
-    key::encode(out, &id.into(), Order::ASC);
+    let id = cx.txn.next_counter(ROW_IDS, next_row_id).await.sql()?;
+    encode_hidden_key(id.into(), out);
     Ok(())
+}
+
+#[inline]
+pub fn next_row_id(position: Option<ledgerline_engine::Counter>) -> Option<i64> {
+    Some(position.map_or(1, |position| position.last + 1))
+}
+
+#[inline]
+pub fn encode_hidden_key(id: Value, out: &mut Vec<u8>) {
+    out.clear();
+    key::encode(out, &id, Order::ASC);
+}
+
+/// The columns to which an update may give new values.
+#[inline]
+pub fn computed_columns(target: &Target, assignments: &Assignments) -> Columns {
+    let assigned = assignments.iter().chain(&target.generated).map(|(id, _)| *id);
+    if target.before_row.is_empty() { target.layout.columns(assigned) } else { Columns::ALL }
+}
+
+/// Whether a write changes any of these columns, as an insert and a delete always do.
+#[inline]
+pub fn columns_differ(columns: &[usize], old: Option<&[Value]>, new: Option<&[Value]>) -> bool {
+    match (old, new) {
+        (Some(old), Some(new)) => columns.iter().any(|&id| !identical(&old[id], &new[id])),
+        _ => true,
+    }
 }
 
 /// Whether rows can go through [`prepare_row_at_once`] and [`insert_row_at_once`].
@@ -429,10 +455,7 @@ async fn propagate(
     }
 
     // Queue the foreign keys whose columns changed, in both directions, and then the triggers.
-    let changed = |columns: &[usize]| match (old, new) {
-        (Some(old), Some(new)) => columns.iter().any(|&id| !identical(&old[id], &new[id])),
-        _ => true,
-    };
+    let changed = |columns: &[usize]| columns_differ(columns, old, new);
     let mut keys = after.len();
     if let Some(old) = old {
         let keys = target.children.iter().chain(children_added(target, &run.cx.catalog));
@@ -468,7 +491,7 @@ fn children_added<'c>(target: &Target, catalog: &'c Catalog) -> Vec<&'c ForeignK
     keys
 }
 
-async fn trigger_applies(
+pub async fn trigger_applies(
     target: &Target,
     run: &mut Run<'_>,
     rule: &TriggerRule,
@@ -498,17 +521,23 @@ pub async fn fire_before_row(
             return Ok(false);
         };
         if let Some(new) = new.as_deref_mut() {
-            if result.len() != rule.relation.columns.len() {
-                return Err(SqlError::internal("a trigger returned a row of another table"));
-            }
-            for (id, column) in rule.relation.live_columns() {
-                let value = result[id].clone();
-                let id = rule.columns.as_ref().map_or(id, |columns| columns.get(id));
-                new[id] = ledgerline_value::apply_typmod(value, &column.ty, column.typmod, false)?;
-            }
+            take_trigger_row(rule, &result, new)?;
         }
     }
     Ok(true)
+}
+
+/// Replaces the row that is to be written by the `result` of a `BEFORE` trigger.
+pub fn take_trigger_row(rule: &TriggerRule, result: &[Value], new: &mut [Value]) -> Result<()> {
+    if result.len() != rule.relation.columns.len() {
+        return Err(SqlError::internal("a trigger returned a row of another table"));
+    }
+    for (id, column) in rule.relation.live_columns() {
+        let value = result[id].clone();
+        let id = rule.columns.as_ref().map_or(id, |columns| columns.get(id));
+        new[id] = ledgerline_value::apply_typmod(value, &column.ty, column.typmod, false)?;
+    }
+    Ok(())
 }
 
 /// Fires the `BEFORE` statement triggers.

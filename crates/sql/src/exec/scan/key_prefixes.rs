@@ -15,7 +15,7 @@ use crate::exec::Run;
 
 /// A copy shares the list, so all the partitions of a table can be read with one.
 #[derive(Clone, Default)]
-pub(in crate::exec) struct KeyPrefixes {
+pub(crate) struct KeyPrefixes {
     /// The only one, unless there is a list.
     single: Vec<u8>,
     list: Option<Arc<(Vec<Vec<u8>>, Footprint)>>,

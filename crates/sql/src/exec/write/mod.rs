@@ -17,7 +17,7 @@ use std::cell::RefCell;
 
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_catalog::{ColumnId, EngineResult, engine_error};
-use ledgerline_engine::{Blob, Columns, Followed, Isolation, RowLock, Wait};
+use ledgerline_engine::{Blob, Followed, Isolation, RowLock, Wait};
 use ledgerline_planner::expr::{Expr, identical};
 use ledgerline_planner::logical::{Assignments, ConflictUpdate};
 use ledgerline_planner::plan::{Change, Found, Insert, KeyRange, Victims, WriteAction, WritePlan};
@@ -33,7 +33,7 @@ use super::scan::foresight::{
 use super::unfenced::EarlyWrites;
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::exec::modify::{
-    AfterQueue, Checked, Conflict, Writing, check_policies, delete_row, fire_before_statement,
+    AfterQueue, Checked, Conflict, Writing, check_policies, computed_columns, delete_row, fire_before_statement,
     insert_row, may_change, prepare_row, queue_after_statement, route, spill_load, update_row,
 };
 use crate::session::TreeEvent;
@@ -605,11 +605,7 @@ impl<'a> Writer<'a> {
         {
             return Ok(());
         } else {
-            let assigned = assignments.iter().chain(&target.generated).map(|(id, _)| *id);
-            let computed = match target.before_row.is_empty() {
-                true => target.layout.columns(assigned),
-                false => Columns::ALL,
-            };
+            let computed = computed_columns(target, assignments);
             update_row(target, run, writing, &old[..width], new, computed).await?;
         }
         if self.plan.reads_written_rows() {

@@ -17,6 +17,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::lru::Lru;
 use crate::Context;
+use crate::group::Grouping;
 use crate::monitor::Label;
 use crate::routine::ProcedureCall;
 use crate::session::Scope;
@@ -49,6 +50,8 @@ pub struct Statement {
     /// Set if a literal depends on the time zone or the clock.
     moment: Option<Arc<Moment>>,
     pub kind: Kind,
+    /// How `kind` runs in a group, once a session has asked.
+    pub(crate) grouping: Grouping,
 }
 
 #[derive(Clone)]
@@ -111,6 +114,7 @@ impl Statement {
             scope,
             moment,
             kind,
+            grouping: Grouping::default(),
         })
     }
 
@@ -118,7 +122,7 @@ impl Statement {
     pub fn for_literals(
         &self,
         (text, index, range): (Arc<str>, usize, Range<usize>),
-        kind: Kind,
+        (kind, grouping): (Kind, Grouping),
         literals: Vec<Value>,
     ) -> Statement {
         Statement {
@@ -134,6 +138,7 @@ impl Statement {
             scope: self.scope,
             moment: None,
             kind,
+            grouping,
         }
     }
 
@@ -290,6 +295,11 @@ impl Statement {
     pub fn cached(text: &str, declared: &[Option<Type>]) -> Option<Arc<Statement>> {
         let found = CACHE.with_borrow_mut(|cache| cache.statements.get(text).cloned());
         found.filter(|statement| statement.declared == declared)
+    }
+
+    /// Whether its text, its parameters' types and its scope settle all that it means.
+    pub(crate) fn follows_from_text(&self) -> bool {
+        self.is_whole && self.moment.is_none() && !names_the_present(&self.text)
     }
 
     /// Whether a literal has read the clock. The plan then has that time in it, and suits no other statement.

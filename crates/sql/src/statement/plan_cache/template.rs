@@ -45,6 +45,7 @@ pub struct Template {
     /// The statement that it was made from.
     pub model: Arc<Statement>,
     kind: Kind,
+    grouping: crate::group::Grouping,
     /// The parameters that follow the statement's own.
     holes: Vec<Hole>,
     /// The literals that are compiled in, each with its position among all of them.
@@ -127,7 +128,8 @@ impl<'a> Occurrence<'a> {
             values.push(Some(value).filter(|value| !template.index_constants.contains(value))?);
         }
         let place = (self.text.clone(), self.index, self.shape.range.clone());
-        Some(Arc::new(template.model.for_literals(place, template.kind.clone(), values)))
+        let compiled = (template.kind.clone(), template.grouping.clone());
+        Some(Arc::new(template.model.for_literals(place, compiled, values)))
     }
 
     /// Records which literals differ from those of earlier statements of this shape, and makes a
@@ -223,6 +225,7 @@ impl<'a> Occurrence<'a> {
         let fixed = (0..usual.len()).filter(is_fixed).map(|at| (at, self.written(at).into()));
         let fixed: Vec<(_, Box<str>)> = fixed.collect();
         let is_timeless = !fixed.iter().any(|(_, written)| names_the_present(written));
-        is_timeless.then(|| Template { model: model.clone(), kind, holes, fixed, index_constants })
+        let (model, grouping) = (model.clone(), Default::default());
+        is_timeless.then_some(Template { model, kind, grouping, holes, fixed, index_constants })
     }
 }

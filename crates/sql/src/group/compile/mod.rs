@@ -1,0 +1,219 @@
+//! Deciding what a group can run of a statement, and of all that it calls.
+//!
+//! Nothing is translated. A group runs the ordinary plans and programs, and this only checks them against
+//! lists of what the machine knows, which fail closed. A routine's step that is not on them becomes
+//! [`Step::Leave`], so a call that does not come to it can still be grouped.
+
+mod expressions;
+mod routines;
+mod statements;
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU32};
+
+use ledgerline_catalog::{DatabaseId, Function, Oid, SearchPath, Sequence};
+use ledgerline_engine::{Isolation, LockMode};
+use ledgerline_planner::write_rules::TriggerRule;
+use ledgerline_value::{self as value, Result, SqlError, state};
+
+pub(super) use self::routines::{Body, Branch, Piece, Step};
+pub(super) use self::statements::Sql;
+use crate::Context;
+use crate::monitor::Label;
+use crate::routine::ProcedureCall;
+use crate::session::{Scope, Statement};
+use crate::statement::plan_cache::statement::Kind;
+
+/// A statement whose calls have left this much more often than not rests, since trying only delays them.
+const MAX_TROUBLE: u32 = 64;
+const REST_MICROS: i64 = 1_000_000;
+
+/// A client's statement, with all that its calls may run in a group.
+pub(crate) struct Compiled {
+    pub(super) kind: Kind,
+    pub(super) entry: Entry,
+    pub(super) callees: Callees,
+    pub(crate) needs: Needs,
+    pub(crate) database: DatabaseId,
+    pub(super) scope: Scope,
+    /// It is good while the catalog has this generation for this path.
+    pub(super) generation: u64,
+    pub(super) path: SearchPath,
+    /// The settings under which values are read, computed and written.
+    pub(super) env: value::Context,
+    pub(super) label: Label,
+    /// What the first step that makes a call leave has against it, apart from those that raise errors.
+    pub(super) first_obstacle: Option<String>,
+    trouble: AtomicU32,
+    rests_until: AtomicI64,
+}
+
+pub(super) enum Entry {
+    Plan(Sql),
+    Procedure(Arc<ProcedureCall>),
+}
+
+/// What a group must provide for any call of a statement.
+#[derive(Default)]
+pub(crate) struct Needs {
+    pub(super) locks: Vec<(Oid, LockMode)>,
+    /// Whether it may write, lock a row or draw from a sequence.
+    pub(crate) modifies: bool,
+    /// Whether it may draw from a sequence.
+    pub(super) draws: bool,
+}
+
+/// What the statements of one routine, or the client's own, call. Each is compiled for that caller's role.
+#[derive(Default)]
+pub(super) struct Callees {
+    /// By the address of the expression or the `CALL`.
+    routines: Vec<(usize, Body)>,
+    triggers: Vec<(Arc<TriggerRule>, Body)>,
+    sequences: Vec<(Oid, Sequence)>,
+}
+
+impl Callees {
+    #[inline]
+    pub fn routine<T>(&self, call: &T) -> &Body {
+        let found = self.routines.iter().find(|(address, _)| *address == address_of(call));
+        &found.expect("every call was compiled").1
+    }
+
+    pub fn trigger(&self, rule: &Arc<TriggerRule>) -> &Body {
+        let found = self.triggers.iter().find(|(known, _)| Arc::ptr_eq(known, rule));
+        &found.expect("every trigger was compiled").1
+    }
+
+    pub fn sequence(&self, oid: Oid) -> &Sequence {
+        let found = self.sequences.iter().find(|(known, _)| *known == oid);
+        &found.expect("every sequence was compiled").1
+    }
+}
+
+fn address_of<T>(call: &T) -> usize {
+    std::ptr::from_ref(call).addr()
+}
+
+/// What an expression, with all that it calls, may do at its place.
+///
+/// A group has no snapshots, so each read sees all earlier writes. That is only right where the
+/// statement itself can have written nothing yet.
+#[derive(Clone, Copy, PartialEq)]
+struct Rights {
+    reads: bool,
+    writes: bool,
+    draws: bool,
+}
+
+impl Rights {
+    const ALL: Rights = Rights { reads: true, writes: true, draws: true };
+    const NONE: Rights = Rights { reads: false, writes: false, draws: false };
+
+    fn without_writes(self) -> Rights {
+        Rights { writes: false, ..self }
+    }
+
+    fn only_reads(self) -> Rights {
+        Rights { reads: self.reads, ..Rights::NONE }
+    }
+
+    fn only_draws(self) -> Rights {
+        Rights { draws: self.draws, ..Rights::NONE }
+    }
+}
+
+struct Compiler {
+    /// A copy of the session, which takes the role and the path of each routine in turn.
+    cx: Context,
+    needs: Needs,
+    /// Those of the routine that is being compiled.
+    callees: Callees,
+    first_obstacle: Option<String>,
+    /// The routines that are being compiled, outermost first.
+    callers: Vec<Arc<Function>>,
+    bodies: usize,
+}
+
+/// Says what keeps a statement or a step out of groups.
+pub(crate) fn obstacle(what: impl Display) -> SqlError {
+    SqlError::new(state::FEATURE_NOT_SUPPORTED, format!("a group cannot run {what}"))
+}
+
+fn require(holds: bool, otherwise: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(obstacle(otherwise)) }
+}
+
+impl Compiled {
+    /// Fails with the reason if no call of the statement could stay in a group.
+    pub(super) fn new(cx: &Context, statement: &Statement) -> Result<Compiled> {
+        let mut fork = cx.fork(cx.session.node.engine.connect(0).begin(Isolation::ReadCommitted));
+        fork.resolve_path();
+        let mut compiler = Compiler {
+            cx: fork,
+            needs: Needs::default(),
+            callees: Callees::default(),
+            first_obstacle: None,
+            callers: Vec::new(),
+            bodies: 0,
+        };
+        let kind = statement.kind.clone();
+        let entry = match &kind {
+            Kind::Plan(plan) => Entry::Plan(compiler.statement(plan, Rights::ALL)?),
+            Kind::Call(call, _) => {
+                compiler.procedure(call, Rights::ALL)?;
+                Entry::Procedure(call.clone())
+            }
+            _ => return Err(obstacle("this kind of statement")),
+        };
+        let Compiler { needs, callees, first_obstacle, .. } = compiler;
+        if needs.modifies {
+            cx.require_open()?;
+        }
+        let mut env = cx.env.clone();
+        env.holdings = Arc::default();
+        Ok(Compiled {
+            kind,
+            entry,
+            callees,
+            needs,
+            database: cx.session.tally.database,
+            scope: cx.scope(),
+            generation: cx.catalog.plan_generation(&cx.path),
+            path: cx.path.clone(),
+            env,
+            label: statement.label.clone(),
+            first_obstacle,
+            trouble: AtomicU32::new(0),
+            rests_until: AtomicI64::new(0),
+        })
+    }
+
+    /// Takes how many of its calls stayed in a group, and how many left for reasons of their own.
+    pub(super) fn note_outcomes(&self, stayed: u32, left: u32, now: i64) {
+        let before = self.trouble.load(Relaxed);
+        let trouble = (before + left).saturating_sub(stayed);
+        if trouble >= MAX_TROUBLE {
+            self.rests_until.store(now + REST_MICROS, Relaxed);
+        }
+        if trouble != before {
+            self.trouble.store(if trouble < MAX_TROUBLE { trouble } else { 0 }, Relaxed);
+        }
+    }
+
+    /// Whether its calls have mostly left their groups of late.
+    #[inline]
+    pub(crate) fn is_resting(&self, now: fn() -> i64) -> bool {
+        let until = self.rests_until.load(Relaxed);
+        until != 0 && (1..=REST_MICROS).contains(&(until - now()))
+    }
+}
+
+impl Needs {
+    fn add_lock(&mut self, lock: (Oid, LockMode)) {
+        if !self.locks.contains(&lock) {
+            self.locks.push(lock);
+        }
+    }
+}

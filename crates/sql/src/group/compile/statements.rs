@@ -1,0 +1,249 @@
+//! The plans that a group can run: those that reach every row by a whole key.
+
+use std::sync::Arc;
+
+use ledgerline_planner::Body;
+use ledgerline_planner::expr::Expr;
+use ledgerline_planner::logical::Assignments;
+use ledgerline_planner::plan::{
+    KeyRange, KeyTerm, Op, PlanNode, Scan, Victims, WriteAction, WritePlan,
+};
+use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
+use ledgerline_planner::Command;
+use ledgerline_value::{Result, Volatility};
+
+use super::expressions::add_params;
+use super::{Compiler, Rights, obstacle, require};
+use crate::statement::Plan;
+
+/// Bounds the time that compiling takes, and the locks that a group takes.
+const MAX_TABLES: usize = 256;
+
+/// A plan that has been checked.
+pub(in crate::group) struct Sql {
+    pub plan: Arc<Plan>,
+    /// Set if its updates use a row's old value for nothing but the new one. It lists the parameters that
+    /// they read, which are all that must be kept to make one again.
+    pub amendment_params: Option<Vec<usize>>,
+}
+
+impl Compiler {
+    pub(super) fn statement(&mut self, plan: &Arc<Plan>, rights: Rights) -> Result<Sql> {
+        let locks = plan.locks_for_group()?;
+        require(locks.len() <= MAX_TABLES, "a statement on so many tables")?;
+        require(rights.reads || locks.is_empty(), "a query in a function that is called here")?;
+        require(rights.writes || plan.modifies.is_none(), "a write or a lock in this place")?;
+        let mut amendment_params = None;
+        match plan.body() {
+            Body::Query(node) => match lone_values(node) {
+                Some(exprs) => self.values(&exprs, rights)?,
+                None => self.node(node, rights.only_reads())?,
+            },
+            Body::Write(write) => {
+                self.write(write, rights)?;
+                amendment_params = params_to_amend(write);
+            }
+        }
+        locks.iter().for_each(|lock| self.needs.add_lock(*lock));
+        self.needs.modifies |= plan.modifies.is_some();
+        Ok(Sql { plan: plan.clone(), amendment_params })
+    }
+
+    /// A group computes all of a query's rows at once, so `rights` must allow no effects.
+    pub(super) fn node(&mut self, node: &PlanNode, rights: Rights) -> Result<()> {
+        let mut all = |exprs: &[Expr]| exprs.iter().try_for_each(|expr| self.expr(expr, rights));
+        match &node.op {
+            Op::Values(rows) => rows.iter().try_for_each(|row| all(row))?,
+            Op::Project(_, exprs) => all(exprs)?,
+            Op::Filter(_, condition) => self.expr(condition, rights)?,
+            Op::Scan(scan) => self.scan(scan)?,
+            Op::Limit { bounds, ties, .. } if ties.is_empty() && bounds.offset.is_none() => {
+                bounds.count.iter().try_for_each(|count| self.plain_expr(count))?
+            }
+            Op::Lock { follows_calls: false, .. } => {}
+            Op::Join(_) => return Err(obstacle("a join")),
+            Op::Aggregate(_) => return Err(obstacle("an aggregate")),
+            Op::Sort { .. } => return Err(obstacle("a sort")),
+            Op::Expand { .. } => return Err(obstacle("a function that returns a set")),
+            _ => return Err(obstacle("this kind of query")),
+        }
+        node.inputs().into_iter().try_for_each(|input| self.node(input, rights))
+    }
+
+    fn scan(&mut self, scan: &Scan) -> Result<()> {
+        if let Some(partitions) = &scan.partitions {
+            partitions.pruning.operands.iter().try_for_each(|it| self.plain_expr(it))?;
+            return partitions.scans.iter().flatten().try_for_each(|leaf| self.scan(leaf));
+        }
+        let is_by_key = scan.range.exact && !scan.range.is_gin() && !scan.may_have_leftovers;
+        require(is_by_key, "a read that does not give a whole primary or unique key")?;
+        self.key(&scan.range)?;
+        let invariants = scan.invariants.iter().map(|(_, expr)| expr);
+        invariants.chain(scan.filter.as_deref()).try_for_each(|expr| self.plain_expr(expr))
+    }
+
+    fn key(&mut self, range: &KeyRange) -> Result<()> {
+        let lists = range.equal.iter().filter(|term| matches!(term, KeyTerm::Any(_)));
+        require(lists.count() <= 1, "a key with several lists")?;
+        range.equal.iter().try_for_each(|term| match term {
+            KeyTerm::Value(expr) | KeyTerm::Any(expr) => self.plain_expr(expr),
+            KeyTerm::Null => Ok(()),
+        })
+    }
+
+    fn write(&mut self, write: &WritePlan, rights: Rights) -> Result<()> {
+        let WritePlan { target, action, returning, returns_xmax, view_checks, effects: _ } = write;
+        require(!returns_xmax, "RETURNING xmax")?;
+        require(view_checks.is_empty(), "a view's check option")?;
+        self.target(target, rights)?;
+        // What is computed for the only row comes before any write, and so may read tables.
+        let for_row = if write.is_single() { rights.without_writes() } else { rights.only_draws() };
+        let mut exprs: Vec<&Expr> = Vec::new();
+        match action {
+            WriteAction::Insert(insert) => {
+                require(insert.source.is_none(), "INSERT … SELECT")?;
+                exprs.extend(insert.rows.iter().flatten());
+                if let Some(update) = &insert.update {
+                    self.target(&update.target, rights)?;
+                    exprs.extend(values_of(&update.assignments).chain(&update.condition));
+                }
+            }
+            WriteAction::Change(change) => {
+                exprs.extend(change.assignments.iter().flat_map(values_of));
+                match &change.victims {
+                    Victims::One(key) => {
+                        self.key(key)?;
+                        exprs.extend(&change.recheck);
+                    }
+                    Victims::Found(found) => self.node(&found.source, rights.only_reads())?,
+                }
+            }
+            WriteAction::Merge(_) => return Err(obstacle("MERGE")),
+        }
+        exprs.into_iter().try_for_each(|expr| self.expr(expr, for_row))?;
+        returning.iter().flatten().try_for_each(|expr| self.expr(expr, Rights::NONE))
+    }
+
+    /// It names each field, so a new kind of rule does not compile until it is judged here.
+    fn target(&mut self, target: &Target, rights: Rights) -> Result<()> {
+        let Target {
+            stores_rows,
+            generated,
+            checks,
+            policies,
+            indexes,
+            children,
+            before_row,
+            after_row,
+            has_statement_triggers,
+            per_statement,
+            refusal,
+            routes,
+            moves,
+            event,
+            // The machine follows these, or leaves at the row that they concern.
+            not_null: _,
+            parents: _,
+            capture: _,
+            moves_rows: _,
+            assigns_key: _,
+            lock: _,
+            relation: _,
+            layout: _,
+            leaf: _,
+            // These concern subscriptions and the actions of foreign keys.
+            runs_as: _,
+            acts_as: _,
+        } = target;
+        require(*stores_rows, "a write through a rule or an INSTEAD OF trigger")?;
+        require(policies.is_none(), "row security")?;
+        require(!has_statement_triggers && per_statement.is_empty(), "a statement's trigger")?;
+        require(moves.is_none(), "an update of a partition key")?;
+        let orphans = *event == Command::Delete && !children.is_empty();
+        require(!orphans, "a delete from a table that a foreign key refers to")?;
+        if let Some(refusal) = refusal {
+            return Err(refusal.clone());
+        }
+        let conditions = checks.iter().map(|(_, condition)| condition);
+        values_of(generated).chain(conditions).try_for_each(|expr| self.plain_expr(expr))?;
+        indexes.iter().try_for_each(|index| self.index(index))?;
+        before_row.iter().try_for_each(|rule| self.trigger(rule, rights.without_writes()))?;
+        after_row.iter().try_for_each(|rule| self.trigger(rule, rights))?;
+        if let Some(routes) = routes {
+            let mut keys = routes.partitions.levels.iter().flat_map(|level| &level.key);
+            keys.try_for_each(|part| self.plain_expr(part))?;
+            routes.leaves.iter().try_for_each(|leaf| self.target(leaf, rights))?;
+        }
+        Ok(())
+    }
+
+    fn index(&mut self, index: &IndexRule) -> Result<()> {
+        require(!index.is_gin(), "a write to a GIN index")?;
+        require(index.complete && index.takes_entries, "a write to an index that is being built")?;
+        let drifts = index.may_drift || index.predicate_may_drift;
+        require(!drifts, "a write to an index on a user's function or a cast to a domain")?;
+        let keys = index.keys.iter().map(|(key, _)| key);
+        keys.chain(&index.predicate).try_for_each(|expr| self.plain_expr(expr))
+    }
+
+    fn trigger(&mut self, rule: &Arc<TriggerRule>, rights: Rights) -> Result<()> {
+        let is_deferrable = rule.trigger.constraint.is_some_and(|it| it.deferrable);
+        require(!is_deferrable, "a deferrable trigger")?;
+        rule.condition.iter().try_for_each(|condition| self.plain_expr(condition))?;
+        let function = self.cx.catalog.function(rule.trigger.function).cloned();
+        let function = function.ok_or_else(|| obstacle("a built-in trigger"))?;
+        // Any other function would read with the snapshot of the statement, which is writing.
+        let is_volatile = function.volatility == Volatility::Volatile;
+        let rights = if is_volatile { rights } else { Rights::NONE };
+        let body = self.routine(&function, Some(&rule.relation), rights)?;
+        self.callees.triggers.push((rule.clone(), body));
+        Ok(())
+    }
+}
+
+/// Returns all of a query's expressions if it computes one row without a table, as `SELECT f(…)` and
+/// `SELECT * FROM f(…)` do. The machine evaluates each of them once.
+fn lone_values(node: &PlanNode) -> Option<Vec<&Expr>> {
+    let (input, own): (_, Vec<_>) = match &node.op {
+        Op::Values(rows) if rows.len() == 1 => return Some(rows[0].iter().collect()),
+        Op::Project(input, exprs) => (input, exprs.iter().collect()),
+        Op::Expand { input, calls, ordinality: false } => {
+            (input, calls.iter().map(|call| &call.call).collect())
+        }
+        _ => return None,
+    };
+    Some([lone_values(input)?, own].concat())
+}
+
+fn values_of(assignments: &Assignments) -> impl Iterator<Item = &Expr> {
+    assignments.iter().map(|(_, value)| value)
+}
+
+/// See [`Sql::amendment_params`].
+fn params_to_amend(write: &WritePlan) -> Option<Vec<usize>> {
+    let (target, assignments, condition) = match &write.action {
+        WriteAction::Change(change) if matches!(change.victims, Victims::One(_)) => {
+            (&write.target, change.assignments.as_ref()?, &change.recheck)
+        }
+        WriteAction::Insert(insert) => {
+            let update = insert.update.as_ref()?;
+            (&update.target, &update.assignments, &update.condition)
+        }
+        _ => return None,
+    };
+    let is_alone = |target: &Target| {
+        let rules = target.indexes.len() + target.parents.len() + target.children.len();
+        rules + target.before_row.len() + target.after_row.len() == 0
+            && !target.moves_rows
+            && !target.assigns_key
+            && !target.capture.as_ref().is_some_and(|capture| capture.is_full)
+    };
+    let exprs = || values_of(assignments).chain(condition);
+    let is_amendment = write.returning.is_none()
+        && is_alone(target)
+        && target.leaves().iter().all(is_alone)
+        && exprs().all(|expr| !expr.waits && !expr.is_volatile());
+    let mut params = Vec::new();
+    exprs().for_each(|expr| add_params(expr, &mut params));
+    is_amendment.then_some(params)
+}

@@ -1,0 +1,119 @@
+//! The values that a call draws: from sequences, and at random. It may run several times, and only its
+//! last run counts.
+
+use std::cell::Cell;
+
+use futures::FutureExt;
+use ledgerline_catalog::{Oid, Sequence};
+use ledgerline_engine::Counter;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::{FAILS, Halt, Machine, Mode, Outcome};
+use crate::exec::modify::{ROW_IDS, next_row_id};
+use crate::sequence::next_after;
+
+/// A value from a sequence, or else the key of a row whose table has no primary key.
+#[derive(Clone, Copy)]
+pub(in crate::group) struct Draw<'c> {
+    pub call: usize,
+    pub sequence: Option<(Oid, &'c Sequence)>,
+    pub value: i64,
+}
+
+impl Draw<'_> {
+    fn counter(&self) -> u64 {
+        self.sequence.map_or(ROW_IDS, |(_, sequence)| sequence.counter)
+    }
+
+    fn step(&self, position: Option<Counter>) -> Option<i64> {
+        match self.sequence {
+            Some((_, sequence)) => next_after(sequence, position),
+            None => next_row_id(position),
+        }
+    }
+}
+
+impl<'c> Machine<'c> {
+    pub(super) fn draw(&mut self, sequence: Option<(Oid, &'c Sequence)>) -> Outcome<i64> {
+        let draw = Draw { call: self.call.map_or(0, |(number, _)| number), sequence, value: 0 };
+        if self.mode != Mode::Real {
+            return self.foresee(draw).ok_or(Halt::Cold);
+        }
+        let drawing = self.cx.txn.next_counter(draw.counter(), |position| draw.step(position));
+        let Some(drawn) = drawing.now_or_never() else {
+            self.cold_counter = Some(draw);
+            return Err(Halt::Cold);
+        };
+        let value = drawn?.ok_or(FAILS)?;
+        self.foreseen.clear();
+        self.effects.draws.push(Draw { value, ..draw });
+        Ok(value)
+    }
+
+    /// Says what would be drawn if nobody else drew, so that the keys which are made of it can be read ahead.
+    fn foresee(&mut self, draw: Draw<'c>) -> Option<i64> {
+        let counter = draw.counter();
+        if let Some((_, last)) = self.foreseen.iter_mut().find(|(known, _)| *known == counter) {
+            *last = draw.step(Some(Counter { last: *last, called: true }))?;
+            return Some(*last);
+        }
+        let value = draw.step(self.cx.txn.read_counter(counter).now_or_never()?.ok()?)?;
+        self.foreseen.push((counter, value));
+        Some(value)
+    }
+
+    /// Gives back the values from this place in the list on, so that a call which runs again leaves no gap.
+    pub(super) fn give_back_draws(&mut self, from: usize) {
+        for draw in self.effects.draws.drain(from..).rev() {
+            self.cx.txn.give_back_step(draw.counter(), draw.value, |position| draw.step(position));
+        }
+    }
+
+    /// Waits until [`Machine::cold_counter`] can be drawn from at once.
+    pub async fn warm_counter(&mut self) -> Outcome<()> {
+        let Some(draw) = self.cold_counter.take() else { return Ok(()) };
+        let step = |position| draw.step(position);
+        if let Some(value) = self.cx.txn.next_counter(draw.counter(), step).await? {
+            self.cx.txn.give_back_step(draw.counter(), value, step);
+        }
+        Ok(())
+    }
+}
+
+/// The source of `gen_random_uuid()` in a group. Each run of a call gets the same values, so a key that
+/// was read ahead is the one that is used. They follow from a secret that serves one group.
+#[derive(Clone, Copy)]
+pub(in crate::group) struct Entropy {
+    secret: [u8; 32],
+}
+
+thread_local! {
+    static SECRET: Cell<[u8; 32]> = const { Cell::new([0; 32]) };
+    /// The running call's number, and how many values it has taken.
+    static POSITION: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
+}
+
+impl Entropy {
+    pub fn new() -> Entropy {
+        Entropy { secret: rand::random() }
+    }
+
+    /// Call after each wait, since other groups may have run on this thread.
+    pub fn resume(&self) {
+        SECRET.set(self.secret);
+    }
+
+    #[inline]
+    pub(super) fn start_call(number: usize) {
+        POSITION.set((number as u64, 0));
+    }
+
+    pub fn next() -> u128 {
+        let (mut seed, (call, taken)) = (SECRET.get(), POSITION.get());
+        POSITION.set((call, taken + 1));
+        let position = (u128::from(call) << 64 | u128::from(taken)).to_le_bytes();
+        seed.iter_mut().zip(position).for_each(|(byte, mixed)| *byte ^= mixed);
+        StdRng::from_seed(seed).random()
+    }
+}

@@ -1,0 +1,359 @@
+//! Running one call against a group's rows, without ever waiting.
+//!
+//! Whatever is not the plain case ends in [`Halt`], and so does every error. The ordinary code then runs
+//! the call, so nothing here needs to say what went wrong, or to notice errors in PostgreSQL's order.
+
+mod draws;
+mod queries;
+mod routines;
+mod rows;
+mod writes;
+
+use futures::FutureExt;
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_engine::{Group, GroupRow, Purpose, TreeId, Unavailable};
+use ledgerline_planner::Body;
+use ledgerline_planner::expr::{Expr, Kind, Scope};
+use ledgerline_planner::logical::SubqueryTest;
+use ledgerline_value::{SqlError, Value};
+use smallvec::SmallVec;
+
+pub(super) use self::draws::{Draw, Entropy};
+use self::writes::Amendment;
+use super::compile::{Callees, Compiled, Entry, Sql};
+use crate::Context;
+use crate::exec::{Run, RunState};
+use crate::routine::Buffers;
+use crate::session::TreeEvent;
+
+/// How many rows and passes of loops a call may have. One that has more would hold the others up.
+pub(crate) const MAX_WORK: usize = 512;
+/// The same for the bytes of its parameters, of its result, and of each value that it computes.
+pub(super) const MAX_BYTES: usize = 32 << 10;
+
+/// Why a call stops short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Halt {
+    /// It can run once the rows or the counter that it lacks have been fetched.
+    Cold,
+    Leave(&'static str),
+}
+
+type Outcome<T> = Result<T, Halt>;
+
+impl From<SqlError> for Halt {
+    fn from(_: SqlError) -> Halt {
+        Halt::Leave("it failed")
+    }
+}
+
+impl From<ledgerline_engine::Error> for Halt {
+    fn from(_: ledgerline_engine::Error) -> Halt {
+        Halt::Leave("the node could not commit a group")
+    }
+}
+
+impl From<Unavailable> for Halt {
+    fn from(why: Unavailable) -> Halt {
+        match why {
+            Unavailable::Unread | Unavailable::Cold => Halt::Cold,
+            Unavailable::Refused => Halt::Leave("a row was locked, busy or too long"),
+        }
+    }
+}
+
+const FAILS: Halt = Halt::Leave("it failed");
+const TOO_LARGE: Halt = Halt::Leave("it had too many rows, or too long a value");
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Mode {
+    /// It only names the rows that the call will probably use, so that all can be read together.
+    Rehearsal,
+    Real,
+    /// The call will be undone, and goes on only to find the cold rows that it is sure to need.
+    Scouting,
+}
+
+/// Where an expression or a statement is run.
+#[derive(Clone, Copy)]
+struct Site<'c, 'p> {
+    callees: &'c Callees,
+    params: &'p [Value],
+}
+
+/// Buffers that outlast a group.
+#[derive(Default)]
+pub(super) struct Spare {
+    frames: Vec<Buffers>,
+    values: Vec<Vec<Value>>,
+    rows: Vec<Rows>,
+    key: Vec<u8>,
+    value: Vec<u8>,
+    entries: [Vec<u8>; 2],
+}
+
+/// What the calls since the last commit have done, beside their rows.
+#[derive(Default)]
+pub(super) struct Effects<'c> {
+    pub counts: Vec<(TreeId, TreeEvent)>,
+    pub draws: Vec<Draw<'c>>,
+    amendments: Vec<Amendment<'c>>,
+    /// The values that the amendments keep.
+    kept: Vec<Value>,
+}
+
+pub(super) struct Machine<'c> {
+    pub cx: &'c mut Context,
+    pub group: &'c mut Group,
+    spare: &'c mut Spare,
+    state: RunState,
+    pub effects: Effects<'c>,
+    /// The last value that was made up for each counter, since one was really drawn from it.
+    foreseen: Vec<(u64, i64)>,
+    /// A counter that a call could not draw from without waiting.
+    pub cold_counter: Option<Draw<'c>>,
+    /// The number of the running call in its group, and its statement.
+    call: Option<(usize, &'c Compiled)>,
+    mode: Mode,
+    /// Whether the call has gone on without a row, so that what it computes may be nonsense.
+    has_guessed: bool,
+    work: usize,
+}
+
+/// Gives the result of an ordinary function that would wait only for an expression that does.
+#[inline]
+fn at_once<T>(future: impl Future<Output = T>) -> T {
+    future.now_or_never().expect("no expression of it waits")
+}
+
+impl<'c> Machine<'c> {
+    pub fn new(cx: &'c mut Context, group: &'c mut Group, spare: &'c mut Spare) -> Self {
+        Machine {
+            cx,
+            group,
+            spare,
+            state: RunState::default(),
+            effects: Effects::default(),
+            foreseen: Vec::new(),
+            cold_counter: None,
+            call: None,
+            mode: Mode::Real,
+            has_guessed: false,
+            work: 0,
+        }
+    }
+
+    /// Runs a call, and gives its count. It leaves no trace unless it succeeds, and `keeps` agrees
+    /// with the rows that it has added to `out`.
+    pub fn call(
+        &mut self,
+        (number, compiled): (usize, &'c Compiled),
+        (params, time): (&[Value], i64),
+        mode: Mode,
+        (out, keeps): (&mut Rows, impl FnOnce(&Rows) -> bool),
+    ) -> Outcome<u64> {
+        self.enter((number, compiled), time);
+        (self.mode, self.has_guessed, self.work) = (mode, false, 0);
+        let (counts, draws) = (self.effects.counts.len(), self.effects.draws.len());
+        let site = Site { callees: &compiled.callees, params };
+        out.clear();
+        let outcome = match &compiled.entry {
+            Entry::Plan(sql) => self.statement(sql, site, out),
+            Entry::Procedure(call) => self.procedure(call, site).map(|result| {
+                out.push(call.outputs_in(result));
+                0
+            }),
+        };
+        let outcome = match outcome {
+            _ if self.mode != Mode::Real => Err(Halt::Cold),
+            Ok(_) if !keeps(out) => Err(TOO_LARGE),
+            outcome => outcome,
+        };
+        self.group.end_call(outcome.is_ok());
+        if outcome.is_err() {
+            self.effects.counts.truncate(counts);
+            self.give_back_draws(draws);
+        }
+        outcome
+    }
+
+    /// Gives the context the settings and the clock of a call.
+    #[inline]
+    fn enter(&mut self, call: (usize, &'c Compiled), time: i64) {
+        let (number, compiled) = call;
+        if self.call.replace(call).is_none_or(|(_, last)| last.scope != compiled.scope) {
+            take_settings(self.cx, compiled);
+        }
+        (self.cx.env.transaction_time, self.cx.env.statement_time) = (time, time);
+        Entropy::start_call(number);
+    }
+
+    /// Undoes all the calls since the last commit.
+    pub fn forget_calls(&mut self) {
+        self.group.forget_calls();
+        self.give_back_draws(0);
+        self.forget_effects();
+    }
+
+    pub fn forget_effects(&mut self) {
+        let Effects { counts, draws, amendments, kept } = &mut self.effects;
+        counts.clear();
+        draws.clear();
+        amendments.clear();
+        kept.clear();
+        self.foreseen.clear();
+    }
+
+    /// Runs a statement, adds its rows to `out`, which is empty, and gives its count.
+    #[inline]
+    fn statement(&mut self, sql: &'c Sql, site: Site<'c, '_>, out: &mut Rows) -> Outcome<u64> {
+        match sql.plan.body() {
+            Body::Query(node) => self.query(node, site, out).map(|()| out.len() as u64),
+            Body::Write(write) => self.write((sql, write), site, out),
+        }
+    }
+
+    /// For the ordinary functions that follow a table's rules.
+    #[inline]
+    fn run<'r>(&'r mut self, params: &'r [Value]) -> Run<'r> {
+        Run::new(self.cx, params, &mut self.state)
+    }
+
+    #[inline]
+    fn scope<'s>(&'s self, params: &'s [Value], row: &'s [Value]) -> Scope<'s> {
+        Scope { row, params, outer: self.state.outer(), ..Scope::empty(&self.cx.env) }
+    }
+
+    #[inline]
+    fn eval(&mut self, expr: &'c Expr, site: Site<'c, '_>, row: &[Value]) -> Outcome<Value> {
+        match expr.waits {
+            true => self.eval_with_rows(expr, site, row),
+            false => Ok(expr.eval(&self.scope(site.params, row))?),
+        }
+    }
+
+    #[inline]
+    fn passes(&mut self, condition: &'c Expr, site: Site<'c, '_>, row: &[Value]) -> Outcome<bool> {
+        match condition.waits {
+            true => Ok(self.eval_with_rows(condition, site, row)?.is_true()),
+            false => Ok(condition.holds(&self.scope(site.params, row))?),
+        }
+    }
+
+    /// Evaluates an expression that has a subquery, a user's function or `nextval`.
+    fn eval_with_rows(&mut self, expr: &'c Expr, site: Site<'c, '_>, row: &[Value]) -> Outcome<Value> {
+        let mut args = SmallVec::<[Value; 8]>::new();
+        for arg in &expr.args {
+            let value = self.eval(arg, site, row)?;
+            if expr.is_decided_by(&value) {
+                return Ok(value);
+            }
+            args.push(value);
+        }
+        match &expr.kind {
+            Kind::And | Kind::Or | Kind::Coalesce => {
+                Ok(if args.iter().any(Value::is_null) { Value::Null } else { args.swap_remove(0) })
+            }
+            Kind::Routine(_) => self.routine(site.callees.routine(expr), &mut args),
+            Kind::System(_) => {
+                let oid = crate::system_object::function::oid(&args[0]);
+                self.draw(Some((oid, site.callees.sequence(oid)))).map(Value::Int)
+            }
+            Kind::Subplan(subplan) => {
+                let mut rows = self.take_rows();
+                self.query(&subplan.node, site, &mut rows)?;
+                let value = match (&subplan.test, rows.len()) {
+                    (SubqueryTest::Exists, count) => Value::Bool(count > 0),
+                    (_, 0) => Value::Null,
+                    (_, 1) => rows.take_row(0).next().unwrap_or_default(),
+                    _ => return Err(FAILS),
+                };
+                self.put_rows(rows);
+                Ok(value)
+            }
+            _ => Ok(expr.apply(&args, &self.cx.env)?),
+        }
+    }
+
+    #[inline]
+    fn spend(&mut self) -> Outcome<()> {
+        self.work += 1;
+        if self.work > MAX_WORK { Err(TOO_LARGE) } else { Ok(()) }
+    }
+
+    #[inline]
+    fn count(&mut self, tree: TreeId, event: TreeEvent) {
+        if self.mode == Mode::Real {
+            self.effects.counts.push((tree, event));
+        }
+    }
+
+    /// Names a row, and returns it if it can be read. If not, the call goes on with a guess, and is undone.
+    #[inline]
+    fn find(&mut self, tree: TreeId, key: &[u8], purpose: Purpose) -> Outcome<Option<GroupRow>> {
+        self.spend()?;
+        let row = self.group.row(tree, key, purpose);
+        if self.mode == Mode::Rehearsal {
+            self.has_guessed = true;
+            return Ok(None);
+        }
+        let mut found = self.group.exists(row);
+        if found == Err(Unavailable::Unread) {
+            self.group.read_cached()?;
+            found = self.group.exists(row);
+        }
+        self.has_guessed |= found.is_err();
+        self.tolerate_cold(found.map(drop))?;
+        Ok(found.is_ok().then_some(row))
+    }
+
+    #[inline]
+    fn tolerate_cold(&mut self, access: Result<(), Unavailable>) -> Outcome<()> {
+        if access == Err(Unavailable::Cold) {
+            self.mode = Mode::Scouting;
+            return Ok(());
+        }
+        Ok(access?)
+    }
+
+    #[inline]
+    fn take_values(&mut self, width: usize) -> Vec<Value> {
+        let mut values = self.spare.values.pop().unwrap_or_default();
+        values.resize_with(width, Value::default);
+        values
+    }
+
+    #[inline]
+    fn put_values(&mut self, mut values: Vec<Value>) {
+        values.clear();
+        self.spare.values.push(values);
+    }
+
+    #[inline]
+    fn take_rows(&mut self) -> Rows {
+        self.spare.rows.pop().unwrap_or_default()
+    }
+
+    #[inline]
+    fn put_rows(&mut self, mut rows: Rows) {
+        rows.clear();
+        self.spare.rows.push(rows);
+    }
+}
+
+/// Gives a runner's context the settings under which a statement was compiled.
+pub(super) fn take_settings(cx: &mut Context, compiled: &Compiled) {
+    let (env, from) = (&mut cx.env, &compiled.env);
+    (env.time_zone, env.names) = (from.time_zone.clone(), from.names.clone());
+    (env.iso_intervals, env.day_first) = (from.iso_intervals, from.day_first);
+}
+
+/// Stops a call whose values grow, as they can from step to step.
+#[inline]
+fn bounded(value: Value) -> Outcome<Value> {
+    match value {
+        Value::Int(_) | Value::Bool(_) | Value::Null => Ok(value),
+        _ if value.heap_bytes() > MAX_BYTES => Err(TOO_LARGE),
+        _ => Ok(value),
+    }
+}

@@ -1,0 +1,141 @@
+//! Queries that read rows by their keys. Each operator gives all its rows at once.
+
+use ledgerline_catalog::row_format::{Rows, split_leaf_key};
+use ledgerline_engine::Purpose;
+use ledgerline_planner::plan::{Op, PlanNode, RowLocks, Scan};
+use ledgerline_value::Value;
+
+use super::{FAILS, Halt, Machine, Outcome, Site, at_once, bounded};
+use crate::exec::{KeyPrefixes, add_item, encode_exact_key};
+use crate::session::TreeEvent;
+
+impl<'c> Machine<'c> {
+    /// Adds the node's rows to `out`, which is empty.
+    pub(super) fn query(&mut self, node: &'c PlanNode, site: Site<'c, '_>, out: &mut Rows) -> Outcome<()> {
+        let input = match &node.op {
+            Op::Scan(scan) => return self.scan(scan, site, out),
+            Op::Values(rows) => return rows.iter().try_for_each(|row| self.project(row, site, &[], out)),
+            Op::Lock { input, targets, .. } => {
+                self.query(input, site, out)?;
+                return out.iter().try_for_each(|row| self.lock(targets, row));
+            }
+            Op::Limit { input, bounds, .. } => {
+                let count = bounds.count.as_ref().map(|count| self.eval(count, site, &[]));
+                let count = count.transpose()?.and_then(|count| count.as_int());
+                let count = usize::try_from(count.unwrap_or(i64::MAX)).map_err(|_| FAILS)?;
+                if count > 0 {
+                    self.query(input, site, out)?;
+                    out.truncate(count.min(out.len()));
+                }
+                return Ok(());
+            }
+            Op::Project(input, _) | Op::Filter(input, _) | Op::Expand { input, .. } => input,
+            _ => unreachable!("no other operator is compiled"),
+        };
+        let mut rows = self.take_rows();
+        self.query(input, site, &mut rows)?;
+        for row in rows.iter() {
+            match &node.op {
+                Op::Project(_, exprs) => self.project(exprs, site, row, out)?,
+                Op::Filter(_, condition) if !self.passes(condition, site, row)? => {}
+                Op::Expand { calls, .. } => {
+                    row.iter().for_each(|value| out.push_value(value.clone()));
+                    for call in calls {
+                        let item = self.eval(&call.call, site, row)?;
+                        add_item(call, item, out)?;
+                    }
+                    out.end_row();
+                }
+                _ => out.push(row.iter().cloned()),
+            }
+        }
+        self.put_rows(rows);
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn project(
+        &mut self,
+        exprs: &'c [ledgerline_planner::expr::Expr],
+        site: Site<'c, '_>,
+        row: &[Value],
+        out: &mut Rows,
+    ) -> Outcome<()> {
+        for expr in exprs {
+            out.push_value(bounded(self.eval(expr, site, row)?)?);
+        }
+        out.end_row();
+        Ok(())
+    }
+
+    fn scan(&mut self, scan: &'c Scan, site: Site<'c, '_>, out: &mut Rows) -> Outcome<()> {
+        if let Some(partitions) = &scan.partitions {
+            let operands = partitions.pruning.operands.iter();
+            let operands = operands.map(|operand| self.eval(operand, site, &[]).map(Some));
+            let operands = operands.collect::<Outcome<Vec<_>>>()?;
+            let leaves = partitions.pruning.leaves(&operands, &self.cx.env);
+            if leaves.len() > 1 && !partitions.order.is_empty() {
+                return Err(Halt::Leave("it merged the rows of several partitions"));
+            }
+            let mut scans = leaves.into_iter().filter_map(|leaf| partitions.scans[leaf].as_ref());
+            return scans.try_for_each(|leaf| self.scan(leaf, site, out));
+        }
+        for (id, expr) in scan.invariants.iter() {
+            let value = self.eval(expr, site, &[])?;
+            self.run(site.params).set_outer(*id, value);
+        }
+        if scan.range.has_list() {
+            let mut keys = at_once(KeyPrefixes::of(scan, &mut self.run(site.params)))?;
+            while let Some(key) = keys.pop() {
+                self.read_key(scan, key, site, out)?;
+            }
+            return Ok(());
+        }
+        let mut key = std::mem::take(&mut self.spare.key);
+        if at_once(encode_exact_key(&scan.range, &mut self.run(site.params), &mut key))? {
+            self.read_key(scan, &key, site, out)?;
+        }
+        self.spare.key = key;
+        Ok(())
+    }
+
+    /// Adds the row that has this key in the scan's tree, if there is one and it passes the filter.
+    fn read_key(&mut self, scan: &Scan, key: &[u8], site: Site<'c, '_>, out: &mut Rows) -> Outcome<()> {
+        let Some(row) = self.find(scan.tree, key, Purpose::Read)? else { return Ok(()) };
+        self.count(scan.tree, TreeEvent::IndexScan);
+        let decoder = &scan.decoder;
+        let Some((_, value)) = self.group.get_columns(row, decoder.columns)? else { return Ok(()) };
+        if !decoder.reads_index() {
+            decoder.row(key, value, out)?;
+        } else {
+            let row_key = decoder.entry(key, value, out)?.to_vec();
+            let mut value = &[][..];
+            if decoder.needs_value() {
+                let Some(row) = self.find(decoder.table, &row_key, Purpose::Read)? else {
+                    // This drops the part of a row that the entry gave.
+                    out.truncate(out.len());
+                    return Ok(());
+                };
+                (_, value) = self.group.get_columns(row, decoder.columns)?.ok_or(FAILS)?;
+            }
+            decoder.row(&row_key, value, out)?;
+        }
+        self.count(scan.tree, TreeEvent::IndexRow);
+        if let Some(filter) = &scan.filter
+            && !filter.holds(&self.scope(site.params, out.last()))?
+        {
+            out.pop();
+        }
+        Ok(())
+    }
+
+    fn lock(&mut self, targets: &[RowLocks], row: &[Value]) -> Outcome<()> {
+        for target in targets {
+            let Value::Bytea(key) = &row[target.key] else { continue };
+            let (leaf, key) = if target.is_partitioned { split_leaf_key(key) } else { (0, &key[..]) };
+            let row = self.group.row(target.tables[leaf].1.tree, key, Purpose::Read);
+            self.group.lock(row, target.mode)?;
+        }
+        Ok(())
+    }
+}

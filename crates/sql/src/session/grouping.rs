@@ -1,0 +1,117 @@
+//! The session's side of grouped calls: whether it may send one, and what it keeps of one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_engine::Isolation;
+use ledgerline_value::{Oid, datetime};
+
+use super::{Session, Statement};
+use crate::group::{GroupCall, GroupCalls, MAX_WORK, Sent, compiled_for};
+use crate::settings::Logged;
+use crate::statement::plan_cache::statement::names_the_present;
+use crate::statement::plan_cache::template::Occurrence;
+
+/// A group logs no slow statement, so a session that wants those of less than this does not use groups.
+const LEAST_SLOW: Duration = Duration::from_millis(100);
+
+impl Session {
+    #[inline]
+    pub fn group_calls(&self) -> GroupCalls {
+        self.cx.session.settings.group_calls
+    }
+
+    /// Gives the prepared statement `name`, if it can run in a group now. The answer holds until the
+    /// session handles a message in the ordinary way.
+    pub fn group_call(&mut self, name: &str) -> Option<GroupCall> {
+        let statement = &self.cx.session.prepared.get(name)?.statement;
+        self.can_use_groups().then(|| self.as_group_call(statement))?
+    }
+
+    /// Does the same for the text and the types of a Parse, or for a query string, which has no types.
+    /// It finds only what this thread has compiled already, and changes nothing.
+    pub fn group_text(&mut self, text: &str, types: &[Oid]) -> Option<GroupCall> {
+        if !self.can_use_groups() {
+            return None;
+        }
+        let declared = types.iter().map(|&oid| self.declared_type(oid).ok());
+        let declared = declared.collect::<Option<Vec<_>>>()?;
+        if let Some(statement) = Statement::cached(text, &declared) {
+            return self.as_group_call(&statement);
+        }
+        let text = Arc::from(Some(text).filter(|text| !names_the_present(text))?);
+        let [occurrence] = &Occurrence::all_in(&self.cx, &text, &declared)[..] else { return None };
+        self.as_group_call(&occurrence.instantiate(&self.cx, &*occurrence.template()?)?)
+    }
+
+    /// How long a call's reply may wait for storage.
+    pub fn group_timeout(&self) -> Option<Duration> {
+        self.cx.session.settings.statement_timeout
+    }
+
+    /// Call when a group has answered a call, before the session handles a later message. Of several
+    /// such calls it needs only the last, and the last that was not [`Sent::Prepared`].
+    pub fn note_grouped(&mut self, call: &GroupCall, sent: Sent) {
+        self.start_request();
+        let state = &mut self.cx.session;
+        for (sequence, value) in state.backend.grouped_draws.lock().drain(..) {
+            state.drawn.note(sequence, value);
+        }
+        if sent != Sent::Prepared {
+            state.prepared.remove("");
+        }
+        // If the connection has no room for it, its next Bind is told that there is none.
+        if sent == Sent::Parsed {
+            self.keep_prepared("", call.statement.clone(), false).ok();
+        }
+        self.cx.session.has_seen_writer |= !self.cx.is_standby();
+        let (text, now) = (&call.statement.text, Some(self.cx.env.statement_time));
+        let mut activity = self.cx.session.backend.activity.lock();
+        (activity.query_started, activity.state_changed, activity.has_failed) = (now, now, false);
+        if !self.text.as_ref().is_some_and(|known| Arc::ptr_eq(known, text)) {
+            self.text = Some(text.clone()).filter(|text| text.len() <= super::MAX_IDLE_TEXT_BYTES);
+            let start = || text[..text.floor_char_boundary(super::MAX_IDLE_TEXT_BYTES)].into();
+            activity.query = Some(self.text.clone().unwrap_or_else(start));
+        }
+    }
+
+    /// Whether a transaction of this session's would do nothing but run its statement.
+    fn can_use_groups(&self) -> bool {
+        let (state, settings) = (&self.cx.session, &self.cx.session.settings);
+        let is_lost = |ticket: &ledgerline_engine::Ticket| matches!(ticket.check(), Some(Err(_)));
+        settings.group_calls != GroupCalls::Off
+            && !self.in_transaction()
+            && settings.default_modes.isolation.in_engine() == Isolation::ReadCommitted
+            && settings.logging.statements <= Logged::Ddl
+            && settings.logging.min_duration >= LEAST_SLOW
+            && settings.logging.min_rows_changed > MAX_WORK as u64
+            && settings.extra_errors.is_empty()
+            && settings.extra_warnings.is_empty()
+            && !settings.restricts_views
+            && state.temporaries.is_none()
+            && state.listener.is_none()
+            && !state.is_subscriber
+            && !state.replication.takes_commands
+            && state.notices.is_empty()
+            && !is_lost(&state.handed_over)
+            && !is_lost(&state.owed.ticket)
+            && !state.backend.client.has_lost_session_lock()
+            && !state.backend.is_terminated()
+    }
+
+    fn as_group_call(&self, statement: &Arc<Statement>) -> Option<GroupCall> {
+        let cx = &self.cx;
+        if !statement.is_bound() || !statement.is_current(cx) {
+            return None;
+        }
+        let compiled = compiled_for(cx, statement)?;
+        let settings = &cx.session.settings;
+        let may_modify = || !settings.default_modes.read_only && !cx.is_standby();
+        let is_useful =
+            || settings.group_calls == GroupCalls::Always || !compiled.is_resting(datetime::now);
+        (compiled.database == cx.session.tally.database
+            && (!compiled.needs.modifies || may_modify())
+            && is_useful())
+        .then(|| GroupCall { statement: statement.clone(), compiled: compiled.clone() })
+    }
+}
