@@ -23,6 +23,8 @@ pub const FIRST_ARCHIVE_SEED: u64 = 1_000_000_000;
 pub const CHANGE_LOG_SEEDS: std::ops::Range<u64> = 900_000_000..FIRST_ARCHIVE_SEED;
 /// These seeds also read and update single columns.
 pub const COLUMN_SEEDS: std::ops::Range<u64> = 370_000_000..380_000_000;
+/// In these seeds some transactions run in groups. `LEDGERLINE_GROUP_CALLS=always` does that to every seed.
+pub const GROUP_SEEDS: std::ops::Range<u64> = 380_000_000..390_000_000;
 /// R11 allows two clocks' rates to differ by a fifth.
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for
@@ -110,6 +112,8 @@ pub struct Plan {
     /// The size at which transactions move to temporary files, if it is not the engine's default.
     pub spill_bytes: Option<usize>,
     pub load: Load,
+    /// Whether some of the workloads' transactions run in groups.
+    pub has_groups: bool,
     /// The longest pause between two of a client's requests, outside bursts.
     pub think_time: Duration,
     pub scheduling: Scheduling,
@@ -144,6 +148,8 @@ impl Plan {
                 .map(|bytes| bytes.parse().expect("LEDGERLINE_SPILL_BYTES is a number"))
                 .ok(),
             load: Load::Scripted,
+            has_groups: GROUP_SEEDS.contains(&seed)
+                || std::env::var("LEDGERLINE_GROUP_CALLS").is_ok_and(|mode| mode == "always"),
             think_time: Duration::from_millis(200),
             scheduling: Scheduling::default(),
             clocks_drift: false,

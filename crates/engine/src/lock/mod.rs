@@ -52,7 +52,7 @@ pub(crate) struct Locks {
     counters: Arc<Counters>,
     table: Table,
     pub reserved_ranges: ReservedRanges,
-    pub group_turns: Arc<crate::transaction::Turns>,
+    pub group_turns: crate::Padded<crate::transaction::Turns>,
     runs: Box<Runs>,
     spillers: Spillers,
     /// Counts the strong locks on objects that are held or wanted, by the hash of their names.
@@ -194,7 +194,7 @@ impl Locks {
             counters,
             table: Table::new(),
             reserved_ranges: ReservedRanges::default(),
-            group_turns: Arc::default(),
+            group_turns: Default::default(),
             runs: Box::default(),
             spillers: Spillers::default(),
             strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),

@@ -5,15 +5,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_engine::{
-    Amount, COMMIT_SPACING, Change, Description, Increment, Incremented, Increments, Isolation,
-    Result, RowFormat, RowLock, Run, Snapshot, Transaction, TreeId, Wait,
+    Amount, COMMIT_SPACING, Change, Columns, Description, Group, Increment, Incremented,
+    Increments, Isolation, Purpose, Result, RowFormat, RowLock, Run, Snapshot, StoredRow,
+    Transaction, TreeId, Unavailable, Wait,
 };
 use ledgerline_host::BoxFuture;
+use ledgerline_simhost::Rng;
 use parking_lot::Mutex;
 
 use super::Workload;
+use super::groups::{self, Calls};
 use super::purses::Coins;
-use super::session::{Session, find_tree, open_tree, padded, scan};
+use super::session::{Session, find_tree, number, open_tree, padded, scan};
 
 const TABLE: &str = "mirrored";
 const HOT_ROWS: u64 = 6;
@@ -97,6 +100,20 @@ impl Mirror {
         transaction.record(&self.description, change).await
     }
 
+    async fn change_rows_in_group(&self, session: &mut Session) -> Result<()> {
+        let mut transaction = session.begin();
+        let snapshot = transaction.statement()?;
+        let Some(tree) = find_tree(&mut transaction, &snapshot, TABLE).await? else {
+            return self.change_rows(session).await;
+        };
+        let seeds = (0..session.rng.range(1..8)).map(|_| session.rng.next_u64()).collect();
+        let mut calls = Changes { description: &self.description, tree, seeds };
+        for (_, ticket) in groups::run(session, &mut transaction, &mut calls, false).await? {
+            session.acknowledge(ticket).await.into_result()?;
+        }
+        Ok(())
+    }
+
     async fn trim(&self, session: &mut Session) -> Result<()> {
         let position = self.consumer.lock().as_ref().map_or(0, |(position, _)| *position);
         let mut transaction = session.client.begin(Isolation::ReadCommitted);
@@ -132,6 +149,49 @@ impl Mirror {
             *consumer = Some((position, table));
         }
         Ok(())
+    }
+}
+
+/// Calls that each change a few hot rows, as their seeds say.
+struct Changes<'a> {
+    description: &'a Description,
+    tree: TreeId,
+    seeds: Vec<u64>,
+}
+
+impl Calls for Changes<'_> {
+    fn count(&self) -> usize {
+        self.seeds.len()
+    }
+
+    fn run(&mut self, call: usize, group: &mut Group) -> Result<(), Unavailable> {
+        let mut rng = Rng::new(self.seeds[call]);
+        for _ in 0..rng.range(1..4) {
+            let key = &rng.range(0..HOT_ROWS).to_be_bytes();
+            let row = group.row(self.tree, key, Purpose::Read);
+            let mut value = padded(rng.range(0..1 << 40), 40);
+            match group.get_to_amend(row)? {
+                None => {
+                    group.put(row, &value)?;
+                    group.record(self.description, Change::Insert((key, &value)));
+                }
+                Some(_) if rng.chance(0.1) => {
+                    group.delete(row)?;
+                    group.record(self.description, Change::Delete(Some((key, &[]))));
+                }
+                Some(old) => {
+                    value.clear();
+                    self.amend(0, old, &mut value);
+                    group.amend(row, 0, (&value, Columns::ALL), Some((self.description, true)))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn amend(&self, _: u64, (_, old): StoredRow<'_>, value: &mut Vec<u8>) -> bool {
+        value.extend(padded(number(old) + 1, 40));
+        true
     }
 }
 
@@ -175,8 +235,9 @@ fn apply(mut run: Run<'_>, position: &mut u64, rows: &mut Rows) -> Result<()> {
     while let Some((_, change)) = run.take(position)? {
         let fits = match change {
             Change::Insert((key, value)) => rows.insert(key.into(), value.into()).is_none(),
-            Change::Update { new: (key, value), .. } => {
-                rows.insert(key.into(), value.into()).is_some()
+            Change::Update { old, new: (key, value) } => {
+                let before = rows.insert(key.into(), value.into());
+                before.is_some_and(|before| old.is_none_or(|(_, old)| old == before))
             }
             Change::Delete(Some((key, _))) => rows.remove(key).is_some(),
             Change::Delete(None) | Change::Truncate(_) => false,
@@ -190,6 +251,7 @@ impl Workload for Mirror {
     fn write<'a>(&'a self, session: &'a mut Session) -> BoxFuture<'a, Result<()>> {
         match session.rng.chance(0.1) {
             true => Box::pin(self.trim(session)),
+            false if session.wants_group() => Box::pin(self.change_rows_in_group(session)),
             false => Box::pin(self.change_rows(session)),
         }
     }

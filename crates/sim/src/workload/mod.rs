@@ -7,6 +7,7 @@ mod cards;
 mod chains;
 mod counters;
 mod entries;
+mod groups;
 mod lists;
 mod loads;
 mod mirror;
@@ -31,7 +32,7 @@ pub use self::pages::PageClient;
 pub use self::session::COMMITS;
 use self::session::Session;
 use crate::cluster::World;
-use crate::plan::{CHANGE_LOG_SEEDS, COLUMN_SEEDS};
+use crate::plan::{CHANGE_LOG_SEEDS, COLUMN_SEEDS, GROUP_SEEDS};
 
 /// The longest pause between requests in a burst.
 const BURST_THINK_TIME: Duration = Duration::from_millis(8);
@@ -72,7 +73,10 @@ impl Workloads {
         ];
         let mut chosen: Vec<_> =
             all.into_iter().filter(|(odds, _)| rng.chance(*odds)).map(|(_, it)| it).collect();
-        if CHANGE_LOG_SEEDS.contains(&seed) {
+        if GROUP_SEEDS.contains(&seed) {
+            chosen.push(Box::new(transfers::Transfers::draw(rng).named(["wallets", "fares"])));
+        }
+        if CHANGE_LOG_SEEDS.contains(&seed) || GROUP_SEEDS.contains(&seed) && rng.chance(0.3) {
             chosen.push(Box::new(mirror::Mirror::new()));
         }
         if COLUMN_SEEDS.contains(&seed) {

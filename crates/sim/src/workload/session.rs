@@ -127,6 +127,17 @@ impl Session {
         }
     }
 
+    /// Whether the next transactions are to run as a group.
+    pub fn wants_group(&mut self) -> bool {
+        self.world.plan.has_groups && self.rng.chance(0.6)
+    }
+
+    pub async fn pause_briefly(&mut self) {
+        if self.rng.chance(0.5) {
+            self.world.sim.sleep(self.rng.any_scale(Duration::from_millis(20))).await;
+        }
+    }
+
     pub async fn commit(&mut self, transaction: Transaction) -> Verdict {
         match self.order(transaction).await {
             Ok(ticket) => self.acknowledge(ticket).await,

@@ -1,6 +1,8 @@
 //! Payments, as Farepath makes them: a row under the request's id, a debit, a credit, and a fee to
 //! one hot account. A request whose outcome is unknown is sent again, and must count once.
 
+mod grouped;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -12,12 +14,12 @@ use parking_lot::Mutex;
 use super::Workload;
 use super::session::{Session, Verdict, find_tree, number, open_tree, padded, prefetch_keys, scan};
 
-const ACCOUNTS: &str = "accounts";
-const PAYMENTS: &str = "payments";
 /// The account whose balance counts the payments. It is locked last, and so held briefly.
 const FEE_ACCOUNT: u64 = 1 << 40;
 
 pub struct Transfers {
+    /// The names of the accounts' tree and the payments'.
+    names: [&'static str; 2],
     accounts: u64,
     padding: usize,
     record: Mutex<Record>,
@@ -43,10 +45,15 @@ struct Request {
 impl Transfers {
     pub fn draw(rng: &mut Rng) -> Self {
         Self {
+            names: ["accounts", "payments"],
             accounts: *rng.pick(&[2, 10, 300]),
             padding: *rng.pick(&[0, 100, 1000]),
             record: Mutex::default(),
         }
+    }
+
+    pub fn named(self, names: [&'static str; 2]) -> Self {
+        Self { names, ..self }
     }
 
     /// What the request adds to each account, in locking order.
@@ -59,6 +66,10 @@ impl Transfers {
         postings
     }
 
+    fn account_row(&self, balance: i64) -> Vec<u8> {
+        [&balance.to_be_bytes()[..], &vec![7; self.padding]].concat()
+    }
+
     async fn post(
         &self,
         transaction: &mut Transaction,
@@ -67,7 +78,7 @@ impl Transfers {
         amount: i64,
     ) -> Result<()> {
         let (key, _statement) = (account.to_be_bytes(), transaction.statement()?);
-        let row = |balance: i64| [&balance.to_be_bytes()[..], &vec![7; self.padding]].concat();
+        let row = |balance| self.account_row(balance);
         match transaction.lock_row(tree, &key, RowLock::NoKeyUpdate, Wait::Block).await? {
             Some(found) => transaction.put(tree, &key, &row(number(&found) as i64 + amount)).await,
             None => transaction
@@ -79,8 +90,8 @@ impl Transfers {
 
     async fn pay(&self, session: &mut Session) -> Result<()> {
         let mut transaction = session.begin();
-        let payments = open_tree(&mut transaction, PAYMENTS).await?;
-        let accounts = open_tree(&mut transaction, ACCOUNTS).await?;
+        let payments = open_tree(&mut transaction, self.names[1]).await?;
+        let accounts = open_tree(&mut transaction, self.names[0]).await?;
         let id = self.record.lock().next_request(&mut session.rng);
         if id.is_multiple_of(2) {
             let rows = self.postings(id).map(|(account, _)| (accounts, account));
@@ -103,6 +114,10 @@ impl Transfers {
         }
         self.record.lock().requests[id as usize].open_attempts += 1;
         let verdict = session.commit(transaction).await;
+        self.note_verdict(session, id, verdict)
+    }
+
+    fn note_verdict(&self, session: &Session, id: u64, verdict: Verdict) -> Result<()> {
         let mut record = self.record.lock();
         let request = &mut record.requests[id as usize];
         match verdict {
@@ -122,9 +137,9 @@ impl Transfers {
         // Read the balances, and the payments too if `everything`, in one snapshot.
         let mut transaction = session.begin();
         let (snapshot, owed_before) = session.first_snapshot(&mut transaction)?;
-        let accounts = find_tree(&mut transaction, &snapshot, ACCOUNTS).await?;
+        let accounts = find_tree(&mut transaction, &snapshot, self.names[0]).await?;
         let payments =
-            find_tree(&mut transaction, &snapshot, PAYMENTS).await?.filter(|_| everything);
+            find_tree(&mut transaction, &snapshot, self.names[1]).await?.filter(|_| everything);
         let accounts = scan(session, &mut transaction, &snapshot, accounts, &[]).await?;
         let payments = scan(session, &mut transaction, &snapshot, payments, &[]).await?;
         transaction.ticket().wait().await?;
@@ -135,7 +150,7 @@ impl Transfers {
         let sum: i64 = balances.values().sum();
         ensure!(sum == 0, WholeTransactions, "the balances add up to {sum}");
         let paid = balances.get(&FEE_ACCOUNT).map_or(0, |&fees| fees as usize);
-        session.note_shown(PAYMENTS, paid as u64);
+        session.note_shown(self.names[1], paid as u64);
 
         // The snapshot must count every payment that was acknowledged early enough.
         let mut record = self.record.lock();
@@ -196,10 +211,16 @@ impl Record {
 
 impl Workload for Transfers {
     fn write<'a>(&'a self, session: &'a mut Session) -> BoxFuture<'a, Result<()>> {
-        Box::pin(self.pay(session))
+        match session.wants_group() {
+            true => Box::pin(self.pay_in_group(session)),
+            false => Box::pin(self.pay(session)),
+        }
     }
 
     fn read<'a>(&'a self, session: &'a mut Session, everything: bool) -> BoxFuture<'a, Result<()>> {
-        Box::pin(self.report(session, everything))
+        match !everything && session.wants_group() {
+            true => Box::pin(self.look_up_in_group(session)),
+            false => Box::pin(self.report(session, everything)),
+        }
     }
 }

@@ -17,7 +17,7 @@ use crate::commit::{Chunk, CommitNumber, RowKey, Written};
 use crate::lock::HeldRow;
 use crate::transaction::Transaction;
 use crate::tree::External;
-use crate::{Error, Result, RowLock, Snapshot, Wait};
+use crate::{Client, Error, Result, RowLock, Snapshot, Wait};
 
 /// After so many checks that failed, a row that has changed again is refused. So a group always ends.
 const MAX_FAILED_CHECKS: u32 = 3;
@@ -44,29 +44,38 @@ pub(crate) struct Turns {
     freed: Notify,
 }
 
-pub(super) struct Turn(Arc<Turns>);
+/// A group's turn, with the row locks that it has taken in it. Dropping it frees both.
+pub(super) struct Turn {
+    client: Client,
+    locks: Vec<HeldRow>,
+}
 
-impl Turns {
-    fn try_take(self: &Arc<Self>) -> Option<Turn> {
-        let is_free = !self.is_taken.load(Relaxed) && !self.is_taken.swap(true, Acquire);
-        is_free.then(|| Turn(self.clone()))
+impl Turn {
+    fn try_take(client: &Client) -> Option<Self> {
+        let is_taken = &client.engine().locks.group_turns.is_taken;
+        let is_free = !is_taken.load(Relaxed) && !is_taken.swap(true, Acquire);
+        is_free.then(|| Self { client: client.clone(), locks: Vec::new() })
     }
 
-    async fn take(self: &Arc<Self>) -> Turn {
+    async fn take(client: &Client) -> Self {
         for _ in 0..SPINS_FOR_TURN {
-            if let Some(turn) = self.try_take() {
+            if let Some(turn) = Self::try_take(client) {
                 return turn;
             }
             std::hint::spin_loop();
         }
-        crate::wait_until(&self.freed, || self.try_take()).await
+        let freed = &client.engine().locks.group_turns.freed;
+        crate::wait_until(freed, || Self::try_take(client)).await
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.0.is_taken.store(false, Release);
-        self.0.freed.notify_waiters();
+        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        self.locks.iter().for_each(|&row| locks.unlock_row(owner, row));
+        locks.group_turns.is_taken.store(false, Release);
+        locks.group_turns.freed.notify_waiters();
+        owner.written.clear();
     }
 }
 
@@ -178,7 +187,7 @@ impl Group {
         self.read_cached()?;
         self.merge_runs();
         if self.turn.is_none() {
-            self.turn = Some(txn.client.engine().locks.group_turns.take().await);
+            self.turn = Some(Turn::take(&txn.client).await);
         }
         Ok(())
     }
@@ -188,6 +197,8 @@ impl Group {
         let (term, has_seniors) = (txn.writer()?.term, !locks.reserved_ranges.is_empty());
         // Whoever finds one of these locks must wait for it, and not take it for a mere lock.
         owner.written.add_all();
+        let held = &mut self.turn.as_mut().expect("it is the group's turn").locks;
+        held.reserve(self.rows.len());
         let mut checked = Checked::Current;
         for at in 0..self.rows.len() {
             if let Some(later) = self.rows.get(at + AHEAD).filter(|row| row.used.lock.is_some()) {
@@ -216,7 +227,7 @@ impl Group {
                 Some(true)
                     if locks.confirm_row(owner, (term, row.tree), key.key, wanted, Wait::No)? =>
                 {
-                    self.held.push(wanted);
+                    held.push(wanted);
                     row.held = Some(lock);
                 }
                 // Another of its rows has the same hash.
@@ -272,16 +283,11 @@ impl Group {
     }
 
     /// Frees the group's row locks and its turn.
-    pub(super) fn unlock(&mut self, txn: &Transaction) {
-        if self.turn.is_none() {
-            return;
+    pub(super) fn unlock(&mut self) {
+        if self.turn.take().is_some() {
+            self.rows.iter_mut().for_each(|row| row.held = None);
+            self.checked = Some(Checked::Stale);
         }
-        let (locks, owner) = (&txn.client.engine().locks, txn.client.owner());
-        self.held.drain(..).for_each(|row| locks.unlock_row(owner, row));
-        self.turn = None;
-        owner.written.clear();
-        self.rows.iter_mut().for_each(|row| row.held = None);
-        self.checked = Some(Checked::Stale);
     }
 }
 

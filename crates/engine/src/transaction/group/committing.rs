@@ -37,13 +37,13 @@ impl Group {
                 ordered => ordered?,
             };
             txn.seen.add_commit(number);
-            self.unlock(txn);
+            self.unlock();
             for row in self.rows.iter_mut().filter(|row| row.used.is_written) {
                 (row.committed, row.source) = (row.used.value, Source::Commit(number));
             }
             Ticket { writer: txn.writer.clone(), seen: txn.seen, read_at: None, commits: true }
         };
-        self.unlock(txn);
+        self.unlock();
         self.forget_calls();
         self.failed_checks = 0;
         Ok(Some(ticket))

@@ -25,7 +25,6 @@ use super::Transaction;
 use super::rows::{Demand, Source};
 use crate::changes::{Change, Description, StoredRow};
 use crate::commit::RowKey;
-use crate::lock::HeldRow;
 use crate::tree::{External, Hint};
 use crate::{Columns, MAX_KEY_BYTES, Purpose, Result, RowLock, Snapshot, TreeId};
 
@@ -243,7 +242,6 @@ pub struct Group {
     checked: Option<Checked>,
     /// How often the calls have been found stale since the last commit.
     failed_checks: u32,
-    held: Vec<HeldRow>,
     turn: Option<checking::Turn>,
 }
 
@@ -262,8 +260,8 @@ impl Group {
 
     /// Frees the group's locks, and drops what it has not committed. It must be called before the
     /// transaction ends.
-    pub fn end(&mut self, txn: &Transaction) {
-        self.unlock(txn);
+    pub fn end(&mut self, _txn: &Transaction) {
+        self.unlock();
         self.snapshot = None;
         self.keys.clear();
         self.values.clear();

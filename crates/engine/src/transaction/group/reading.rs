@@ -117,7 +117,7 @@ impl Group {
     /// Fetches the rows that calls have found cold, all in one round trip. It first frees the group's
     /// locks and forgets its calls, so commit those that can go on. The future may be dropped.
     pub async fn read_needed(&mut self, txn: &mut Transaction) -> Result<()> {
-        self.unlock(txn);
+        self.unlock();
         self.forget_calls();
         if !self.is_read_only {
             self.catch_up(txn)?;
