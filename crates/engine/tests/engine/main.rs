@@ -8,6 +8,7 @@ mod damage;
 mod durability;
 mod erasing;
 mod forks;
+mod groups;
 mod isolation;
 mod large;
 mod loader;

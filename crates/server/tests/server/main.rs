@@ -25,6 +25,7 @@ mod extended;
 mod generated_calls;
 mod generated_ddl;
 mod gin;
+mod grouped_calls;
 mod grouping_keys;
 mod guards;
 mod handshakes;
