@@ -4,6 +4,7 @@
 //! `compile/` decides what of it a group can run. `machine/` runs that against the engine's
 //! [`Group`](ledgerline_engine::Group), and `runner.rs` takes a group from its calls to its commit.
 
+mod calls;
 mod compile;
 mod machine;
 mod registry;
@@ -62,7 +63,16 @@ pub enum Sent {
     Query,
 }
 
-/// What a call gave in its group. It may be sent once the group's ticket is ready (R2).
+/// What has become of a call. Its connection's later calls in the group have fared no better.
+pub enum Fate<'a> {
+    Answered(Answer<'a>),
+    /// It waits for [`GroupRunner::resume`].
+    Parked,
+    /// Nothing of it remains, and it must be run in the ordinary way.
+    Left,
+}
+
+/// What a call gave in its group. It may be sent once the ticket of the wave that ran it is ready (R2).
 pub struct Answer<'a> {
     /// For writing the values as text.
     pub env: &'a value::Context,
@@ -70,6 +80,8 @@ pub struct Answer<'a> {
     values: &'a [Value],
     rows: usize,
     pub tag: Tag,
+    /// Whether its transaction has changed any row.
+    pub has_written: bool,
 }
 
 impl<'a> Answer<'a> {

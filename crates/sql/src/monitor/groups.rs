@@ -43,7 +43,10 @@ impl GroupCounts {
 
 /// One group's counts for each table and index.
 #[derive(Default)]
-pub(crate) struct GroupTally(Vec<(TreeId, TreeCounts)>);
+pub(crate) struct GroupTally {
+    trees: Vec<(TreeId, TreeCounts)>,
+    pub transactions: u64,
+}
 
 /// One group's calls of one statement.
 pub(crate) struct StatementTally<'a> {
@@ -81,14 +84,14 @@ impl<'a> StatementTally<'a> {
 impl GroupTally {
     #[inline]
     pub fn count(&mut self, tree: TreeId, event: TreeEvent) {
-        let at = self.0.iter().position(|(known, _)| *known == tree).unwrap_or_else(|| {
-            self.0.push((tree, TreeCounts::default()));
-            self.0.len() - 1
+        let at = self.trees.iter().position(|(known, _)| *known == tree).unwrap_or_else(|| {
+            self.trees.push((tree, TreeCounts::default()));
+            self.trees.len() - 1
         });
-        self.0[at].1.count(event);
+        self.trees[at].1.count(event);
     }
 
-    /// Adds a group to the node's totals. Each call that stayed is one transaction, with an equal share of the cost.
+    /// Adds a group to the node's totals. Each call that stayed has an equal share of the cost.
     pub fn publish(
         &mut self,
         state: &mut State,
@@ -98,11 +101,11 @@ impl GroupTally {
         let (database, all) = (state.tally.database, statements.iter().map(|it| it.grouped()).sum());
         usage.page_uses = usage.page_uses.max(usage.page_reads);
         state.publish_counts(|totals| {
-            for (tree, counts) in self.0.drain(..) {
+            for (tree, counts) in self.trees.drain(..) {
                 totals.trees.entry((database, tree)).or_default().add(&counts);
             }
             let counts = totals.database(database);
-            counts.commits += all;
+            counts.commits += std::mem::take(&mut self.transactions);
             counts.active_time += time;
             counts.usage += usage;
             for StatementTally { label, role, counts, rows, began } in statements {

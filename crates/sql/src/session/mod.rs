@@ -7,7 +7,7 @@ pub(crate) mod clearance;
 pub(crate) mod cursor;
 pub(crate) mod databases;
 pub(crate) mod functions;
-mod grouping;
+mod group_calls;
 pub(crate) mod identity;
 pub(crate) mod login;
 pub(crate) mod notice;

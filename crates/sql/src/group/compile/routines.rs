@@ -21,6 +21,7 @@ use crate::routine::{Buffers, ProcedureCall};
 const MAX_NESTING: usize = 4;
 const MAX_BODIES: usize = 64;
 const MAX_STEPS: usize = 512;
+const MAX_BIAS: u8 = 7;
 
 /// A routine, as one caller runs it.
 pub(in crate::group) struct Body {
@@ -55,20 +56,25 @@ pub(in crate::group) struct Branch {
     pub condition: Piece,
     /// Whether the condition may depend on what the call has read.
     pub follows_rows: bool,
-    /// Counts up to 3 as calls jump, and down to 0 as they do not.
+    /// Counts up to [`MAX_BIAS`] as calls jump, and down to 0 as they do not.
     bias: AtomicU8,
 }
 
 impl Branch {
     #[inline]
     pub fn usually_jumps(&self) -> bool {
-        self.bias.load(Relaxed) >= 2
+        self.bias.load(Relaxed) > MAX_BIAS / 2
+    }
+
+    #[inline]
+    pub fn is_predictable(&self) -> bool {
+        !(2..=MAX_BIAS - 2).contains(&self.bias.load(Relaxed))
     }
 
     #[inline]
     pub fn learn(&self, jumps: bool) {
         let bias = self.bias.load(Relaxed);
-        let next = if jumps { (bias + 1).min(3) } else { bias.saturating_sub(1) };
+        let next = if jumps { (bias + 1).min(MAX_BIAS) } else { bias.saturating_sub(1) };
         if next != bias {
             self.bias.store(next, Relaxed);
         }
@@ -189,7 +195,7 @@ impl Compiler {
 
     fn step(&mut self, op: &Op, variables: &mut Variables<'_>, rights: Rights) -> Result<Step> {
         let routine = variables.frame.routine;
-        // A routine that is compiled for a step which then fails is of no use, and its address may be used again.
+        // If the step fails, its expressions are dropped, and their addresses may be used again.
         let known = self.callees.routines.len();
         let mut piece = |fragment| self.piece(fragment, &variables.frame, rights);
         let step = match op {
@@ -215,7 +221,7 @@ impl Compiler {
             | Op::Run { query: Query::Static(fragment), .. } => piece(fragment).map(Step::With),
             Op::JumpUnless(condition, _) => piece(condition).map(|condition| {
                 let follows_rows = variables.are_read_by(&condition);
-                Step::Branch(Branch { condition, follows_rows, bias: AtomicU8::new(2) })
+                Step::Branch(Branch { condition, follows_rows, bias: AtomicU8::new(MAX_BIAS - 1) })
             }),
             Op::Start(_, Source::Range { from, to, by, .. }) => {
                 [from, to].into_iter().chain(by).map(piece).collect::<Result<_>>().map(Step::Range)

@@ -5,7 +5,7 @@ use std::cell::Cell;
 
 use futures::FutureExt;
 use ledgerline_catalog::{Oid, Sequence};
-use ledgerline_engine::Counter;
+use ledgerline_engine::{Counter, Transaction};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -16,7 +16,8 @@ use crate::sequence::next_after;
 /// A value from a sequence, or else the key of a row whose table has no primary key.
 #[derive(Clone, Copy)]
 pub(in crate::group) struct Draw<'c> {
-    pub call: usize,
+    /// The number of the transaction that drew it.
+    pub number: usize,
     pub sequence: Option<(Oid, &'c Sequence)>,
     pub value: i64,
 }
@@ -36,13 +37,13 @@ impl Draw<'_> {
 
 impl<'c> Machine<'c> {
     pub(super) fn draw(&mut self, sequence: Option<(Oid, &'c Sequence)>) -> Outcome<i64> {
-        let draw = Draw { call: self.call.map_or(0, |(number, _)| number), sequence, value: 0 };
+        let draw = Draw { number: self.number, sequence, value: 0 };
         if self.mode != Mode::Real {
             return self.foresee(draw).ok_or(Halt::Cold);
         }
         let drawing = self.cx.txn.next_counter(draw.counter(), |position| draw.step(position));
         let Some(drawn) = drawing.now_or_never() else {
-            self.cold_counter = Some(draw);
+            self.cold_counter = Some(ColdCounter(sequence.map(|(oid, it)| (oid, it.clone()))));
             return Err(Halt::Cold);
         };
         let value = drawn?.ok_or(FAILS)?;
@@ -69,13 +70,19 @@ impl<'c> Machine<'c> {
             self.cx.txn.give_back_step(draw.counter(), draw.value, |position| draw.step(position));
         }
     }
+}
 
-    /// Waits until [`Machine::cold_counter`] can be drawn from at once.
-    pub async fn warm_counter(&mut self) -> Outcome<()> {
-        let Some(draw) = self.cold_counter.take() else { return Ok(()) };
+/// A counter that has to be read from storage.
+pub(in crate::group) struct ColdCounter(Option<(Oid, Sequence)>);
+
+impl ColdCounter {
+    /// Waits until it can be drawn from at once.
+    pub async fn warm(self, txn: &mut Transaction) -> Outcome<()> {
+        let sequence = self.0.as_ref().map(|(oid, sequence)| (*oid, sequence));
+        let draw = Draw { number: 0, sequence, value: 0 };
         let step = |position| draw.step(position);
-        if let Some(value) = self.cx.txn.next_counter(draw.counter(), step).await? {
-            self.cx.txn.give_back_step(draw.counter(), value, step);
+        if let Some(value) = txn.next_counter(draw.counter(), step).await? {
+            txn.give_back_step(draw.counter(), value, step);
         }
         Ok(())
     }
@@ -90,7 +97,7 @@ pub(in crate::group) struct Entropy {
 
 thread_local! {
     static SECRET: Cell<[u8; 32]> = const { Cell::new([0; 32]) };
-    /// The running call's number, and how many values it has taken.
+    /// The running transaction's number, and how many values it has taken.
     static POSITION: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
 }
 
@@ -105,7 +112,7 @@ impl Entropy {
     }
 
     #[inline]
-    pub(super) fn start_call(number: usize) {
+    pub(super) fn start_transaction(number: usize) {
         POSITION.set((number as u64, 0));
     }
 

@@ -18,7 +18,7 @@ use ledgerline_planner::logical::SubqueryTest;
 use ledgerline_value::{SqlError, Value};
 use smallvec::SmallVec;
 
-pub(super) use self::draws::{Draw, Entropy};
+pub(super) use self::draws::{ColdCounter, Draw, Entropy};
 use self::writes::Amendment;
 use super::compile::{Callees, Compiled, Entry, Sql};
 use crate::Context;
@@ -63,7 +63,7 @@ impl From<Unavailable> for Halt {
 }
 
 const FAILS: Halt = Halt::Leave("it failed");
-const TOO_LARGE: Halt = Halt::Leave("it had too many rows, or too long a value");
+pub(super) const TOO_LARGE: Halt = Halt::Leave("it had too many rows, or too long a value");
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Mode {
@@ -111,9 +111,15 @@ pub(super) struct Machine<'c> {
     /// The last value that was made up for each counter, since one was really drawn from it.
     foreseen: Vec<(u64, i64)>,
     /// A counter that a call could not draw from without waiting.
-    pub cold_counter: Option<Draw<'c>>,
-    /// The number of the running call in its group, and its statement.
-    call: Option<(usize, &'c Compiled)>,
+    pub cold_counter: Option<ColdCounter>,
+    /// False if the group draws from sequences. Whoever updates a row and then draws must get a later
+    /// value than the row's last writer did, so such an update cannot be made again by itself.
+    may_amend: bool,
+    /// The running transaction's number, and how many counts and draws there were before it.
+    number: usize,
+    start: (usize, usize),
+    /// The statement whose settings the context has.
+    compiled: Option<&'c Compiled>,
     mode: Mode,
     /// Whether the call has gone on without a row, so that what it computes may be nonsense.
     has_guessed: bool,
@@ -127,7 +133,7 @@ fn at_once<T>(future: impl Future<Output = T>) -> T {
 }
 
 impl<'c> Machine<'c> {
-    pub fn new(cx: &'c mut Context, group: &'c mut Group, spare: &'c mut Spare) -> Self {
+    pub fn new(cx: &'c mut Context, group: &'c mut Group, spare: &'c mut Spare, may_amend: bool) -> Self {
         Machine {
             cx,
             group,
@@ -136,56 +142,60 @@ impl<'c> Machine<'c> {
             effects: Effects::default(),
             foreseen: Vec::new(),
             cold_counter: None,
-            call: None,
+            may_amend,
+            number: 0,
+            start: (0, 0),
+            compiled: None,
             mode: Mode::Real,
             has_guessed: false,
             work: 0,
         }
     }
 
-    /// Runs a call, and gives its count. It leaves no trace unless it succeeds, and `keeps` agrees
-    /// with the rows that it has added to `out`.
+    /// Begins one client's transaction, which has one call or several. `number` tells it from the others.
+    #[inline]
+    pub fn begin(&mut self, number: usize, time: i64, mode: Mode) {
+        (self.mode, self.has_guessed, self.number) = (mode, false, number);
+        self.start = (self.effects.counts.len(), self.effects.draws.len());
+        self.cx.env.transaction_time = time;
+        Entropy::start_transaction(number);
+    }
+
+    /// Runs a call, leaves its rows in `out`, and gives its count.
     pub fn call(
         &mut self,
-        (number, compiled): (usize, &'c Compiled),
+        compiled: &'c Compiled,
         (params, time): (&[Value], i64),
-        mode: Mode,
-        (out, keeps): (&mut Rows, impl FnOnce(&Rows) -> bool),
+        out: &mut Rows,
     ) -> Outcome<u64> {
-        self.enter((number, compiled), time);
-        (self.mode, self.has_guessed, self.work) = (mode, false, 0);
-        let (counts, draws) = (self.effects.counts.len(), self.effects.draws.len());
+        if self.compiled.replace(compiled).is_none_or(|last| last.scope != compiled.scope) {
+            take_settings(self.cx, compiled);
+        }
+        (self.cx.env.statement_time, self.work) = (time, 0);
         let site = Site { callees: &compiled.callees, params };
         out.clear();
-        let outcome = match &compiled.entry {
+        match &compiled.entry {
             Entry::Plan(sql) => self.statement(sql, site, out),
             Entry::Procedure(call) => self.procedure(call, site).map(|result| {
                 out.push(call.outputs_in(result));
                 0
             }),
-        };
-        let outcome = match outcome {
-            _ if self.mode != Mode::Real => Err(Halt::Cold),
-            Ok(_) if !keeps(out) => Err(TOO_LARGE),
-            outcome => outcome,
-        };
+        }
+    }
+
+    /// Ends the transaction, which leaves no trace unless all its calls have really run. Says whether it wrote.
+    #[inline]
+    pub fn end(&mut self, outcome: Outcome<()>) -> Outcome<bool> {
+        use TreeEvent::{Delete, Insert, Update};
+        let outcome = if self.mode == Mode::Real { outcome } else { Err(Halt::Cold) };
+        let (counts, draws) = self.start;
         self.group.end_call(outcome.is_ok());
         if outcome.is_err() {
             self.effects.counts.truncate(counts);
             self.give_back_draws(draws);
         }
-        outcome
-    }
-
-    /// Gives the context the settings and the clock of a call.
-    #[inline]
-    fn enter(&mut self, call: (usize, &'c Compiled), time: i64) {
-        let (number, compiled) = call;
-        if self.call.replace(call).is_none_or(|(_, last)| last.scope != compiled.scope) {
-            take_settings(self.cx, compiled);
-        }
-        (self.cx.env.transaction_time, self.cx.env.statement_time) = (time, time);
-        Entropy::start_call(number);
+        let mut events = self.effects.counts[counts..].iter();
+        outcome.map(|()| events.any(|(_, event)| matches!(event, Insert | Update | Delete)))
     }
 
     /// Undoes all the calls since the last commit.

@@ -171,25 +171,22 @@ impl<'c> Machine<'c> {
         frame: &mut Frame<'c>,
         rows: &mut Rows,
     ) -> Outcome<bool> {
-        if self.mode == Mode::Real || !branch.follows_rows {
+        let is_blind = |machine: &Self| machine.has_guessed && branch.follows_rows;
+        // A subquery is run all the same, for the keys that it names.
+        if !is_blind(self) || branch.condition.sql.is_some() {
             let holds = self.value_as(&Type::Bool, &branch.condition, body, frame, rows)?.is_true();
             if self.mode == Mode::Real {
                 branch.learn(!holds);
             }
-            if self.mode == Mode::Real || !branch.follows_rows {
-                return Ok(!holds);
-            }
-        } else if !self.has_guessed || branch.condition.sql.is_some() {
-            let holds = self.value_as(&Type::Bool, &branch.condition, body, frame, rows)?.is_true();
-            if !self.has_guessed {
+            if !is_blind(self) {
                 return Ok(!holds);
             }
         }
         // Naming a row costs little, but fetching one for a branch that is not taken holds the group up.
         match self.mode {
             _ if matches!(body.steps[next], Step::Leave) => Ok(true),
-            Mode::Rehearsal => Ok(branch.usually_jumps()),
-            _ => Err(Halt::Cold),
+            Mode::Scouting if !branch.is_predictable() => Err(Halt::Cold),
+            _ => Ok(branch.usually_jumps()),
         }
     }
 

@@ -42,7 +42,8 @@ struct Edit<'c> {
 /// An update that can be made again if another transaction changes its row.
 pub(super) struct Amendment<'c> {
     compiled: &'c Compiled,
-    time: i64,
+    /// When its transaction and its statement began.
+    times: (i64, i64),
     edit: Edit<'c>,
     slots: &'c [usize],
     /// Its place in [`super::Effects::kept`], which has the values of `slots` and then an upsert's proposed row.
@@ -209,9 +210,7 @@ impl<'c> Machine<'c> {
         out: &mut Rows,
     ) -> Outcome<()> {
         let (target, site, width) = (edit.target, writing.site, edit.target.layout.width);
-        // Whoever updates a row and then draws a value must get a later one than the row's last writer.
-        let slots = writing.sql.amendment_params.as_deref();
-        let slots = slots.filter(|_| self.call.is_some_and(|(_, it)| !it.needs.draws));
+        let slots = writing.sql.amendment_params.as_deref().filter(|_| self.may_amend);
         let mut old = self.take_values(width);
         let stored = if slots.is_some() { self.group.get_to_amend(row) } else { self.group.get(row) };
         target.layout.decode(key, stored?.ok_or(FAILS)?.1, &mut old)?;
@@ -260,9 +259,10 @@ impl<'c> Machine<'c> {
         let (note, start) = (effects.amendments.len() as u64, effects.kept.len());
         effects.kept.extend(slots.iter().map(|&slot| params[slot].clone()));
         effects.kept.extend_from_slice(proposed);
-        let (compiled, time) = (self.call.ok_or(FAILS)?.1, self.cx.env.transaction_time);
+        let times = (self.cx.env.transaction_time, self.cx.env.statement_time);
+        let compiled = self.compiled.ok_or(FAILS)?;
         let kept = start..effects.kept.len();
-        effects.amendments.push(Amendment { compiled, time, edit, slots, kept });
+        effects.amendments.push(Amendment { compiled, times, edit, slots, kept });
 
         target.layout.encode_value(new, &mut self.spare.value)?;
         let value = (&self.spare.value[..], computed_columns(target, edit.assignments.ok_or(FAILS)?));
@@ -274,13 +274,13 @@ impl<'c> Machine<'c> {
     /// Makes the amendments of the rows that others have changed again. False if one does not go as it did.
     pub fn repair(&mut self) -> bool {
         let (mut params, mut old, mut new) = (Vec::new(), Vec::new(), Vec::new());
-        let Machine { cx, group, state, effects, call, .. } = self;
+        let Machine { cx, group, state, effects, compiled: current, .. } = self;
         group.repair(|note, (key, value), out| {
-            let Amendment { compiled, time, edit, slots, kept } = &effects.amendments[note as usize];
-            if call.replace((0, compiled)).is_none_or(|(_, last)| last.scope != compiled.scope) {
+            let Amendment { compiled, times, edit, slots, kept } = &effects.amendments[note as usize];
+            if current.replace(compiled).is_none_or(|last| last.scope != compiled.scope) {
                 take_settings(cx, compiled);
             }
-            (cx.env.transaction_time, cx.env.statement_time) = (*time, *time);
+            (cx.env.transaction_time, cx.env.statement_time) = *times;
             let (values, proposed) = effects.kept[kept.clone()].split_at(slots.len());
             for (&slot, value) in slots.iter().zip(values) {
                 params.resize(params.len().max(slot + 1), Value::Null);
