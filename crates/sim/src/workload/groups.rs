@@ -49,7 +49,7 @@ pub async fn run(
             match outcome {
                 Ok(()) => kept.extend(keep.then_some(call)),
                 Err(Unavailable::Cold) => parked.push(call),
-                Err(_) => world.events.count("groups: a call was refused"),
+                Err(_) => _ = world.events.count("groups: a call was refused"),
             }
         }
         // These pauses stand for other threads, which commit at any moment.
