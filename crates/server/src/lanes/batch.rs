@@ -42,7 +42,7 @@ pub struct Batch {
     pub modifies: bool,
     /// The runner's number for the first call, and how many calls it has been given.
     first: usize,
-    added: usize,
+    pub added: usize,
     pub answered: usize,
     /// How many of the answered requests wrote.
     pub commits: u32,

@@ -21,7 +21,7 @@ use ledgerline_engine::{Client, Isolation, Ticket};
 use ledgerline_host::{Counter, Metrics};
 use ledgerline_sql::group::GroupRunner;
 use ledgerline_sql::session::SharedState;
-use ledgerline_value::panics::{self, Panic};
+use ledgerline_value::panics;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -117,17 +117,13 @@ impl GroupLane {
         loop {
             self.gather().await;
             let mut group = Group { runner: runners.take(), batches: self.take_batches() };
-            let is_fresh = client.engine().is_writer() || await_freshness(&client).await;
-            let first_run = async {
-                if is_fresh {
-                    group.batches.iter().for_each(|batch| batch.lock().add_to(&mut group.runner));
-                }
-                group.runner.run().await
-            };
-            let outcome = panics::contain(pin!(first_run)).await;
+            if client.engine().is_writer() || await_freshness(&client).await {
+                group.add_calls(&runners).await;
+            }
+            let ticket = group.runner.run().await;
             runners.counters.groups.inc();
             let may_park = Arc::strong_count(&parked) <= MAX_PARKED_GROUPS;
-            if let Some(group) = group.deliver(outcome, may_park, &runners, &events) {
+            if let Some(group) = group.deliver(ticket, may_park, &runners, &events) {
                 runners.counters.parked.inc();
                 events.spawn(group.finish(runners.clone(), events.clone(), parked.clone()));
             }
@@ -198,11 +194,21 @@ async fn await_freshness(client: &Client) -> bool {
 }
 
 impl Group {
+    /// If decoding a parameter panics, all the calls leave, and the one that caused it then fails by itself.
+    async fn add_calls(&mut self, runners: &Runners) {
+        let Self { runner, batches } = self;
+        let adding = async { batches.iter().for_each(|batch| batch.lock().add_to(runner)) };
+        if panics::contain(pin!(adding)).await.is_err() {
+            batches.iter().for_each(|batch| batch.lock().added = 0);
+            *runner = runners.take();
+        }
+    }
+
     /// Runs the parked calls as their rows come. `_counted` stands for the group among those that wait.
     async fn finish(mut self, runners: Arc<Runners>, events: Arc<EventLoop>, _counted: Arc<()>) {
         loop {
-            let outcome = panics::contain(pin!(self.runner.resume())).await;
-            match self.deliver(outcome, true, &runners, &events) {
+            let ticket = self.runner.resume().await;
+            match self.deliver(ticket, true, &runners, &events) {
                 Some(group) => self = group,
                 None => return,
             }
@@ -213,7 +219,7 @@ impl Group {
     /// Returns the group if some calls are parked.
     fn deliver(
         mut self,
-        outcome: Result<Ticket, Box<Panic>>,
+        ticket: Ticket,
         may_park: bool,
         runners: &Runners,
         events: &Arc<EventLoop>,
@@ -221,12 +227,8 @@ impl Group {
         let (mut sleepers, mut answered, mut left) = (Vec::new(), 0, 0);
         self.batches.retain(|shared| {
             let mut batch = shared.lock();
-            match &outcome {
-                Ok(ticket) if !batch.take_answers(&self.runner, ticket) && may_park => return true,
-                Ok(_) => {}
-                // It is not known whether the commit was ordered.
-                Err(_) if batch.modifies => batch.failure = Some(panicked()),
-                Err(_) => {}
+            if !batch.take_answers(&self.runner, &ticket) && may_park {
+                return true;
             }
             answered += batch.answered;
             left += batch.calls.len() - batch.answered;
@@ -236,28 +238,14 @@ impl Group {
         runners.counters.answered.inc_by(answered as u64);
         runners.counters.left.inc_by(left as u64);
         if !sleepers.is_empty() {
-            events.spawn(wake_when_settled(
-                outcome.as_ref().ok().cloned().unwrap_or_default(),
-                sleepers,
-            ));
+            events.spawn(wake_when_settled(ticket, sleepers));
         }
-        match outcome {
-            Err(panic) => {
-                tracing::error!(
-                    at = panic.location,
-                    cause = panic.message,
-                    "a group of calls panicked"
-                );
-            }
-            Ok(_) if !self.batches.is_empty() => return Some(self),
-            Ok(_) => runners.put_back(self.runner),
+        if !self.batches.is_empty() {
+            return Some(self);
         }
+        runners.put_back(self.runner);
         None
     }
-}
-
-fn panicked() -> ledgerline_value::SqlError {
-    ledgerline_value::error!(INTERNAL_ERROR, "internal error in a group of calls")
 }
 
 /// Spares each connection a wake-up that could only put its replies in its outbox. Nothing here lets a reply
