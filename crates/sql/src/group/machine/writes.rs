@@ -28,9 +28,11 @@ pub(super) struct Writing<'c, 'p> {
     count: u64,
     /// The rows that an upsert has written, which it may not meet again.
     upserted: SmallVec<[GroupRow; 2]>,
-    /// The `AFTER` triggers that are due at its end, with the old row and the new.
-    pub after: Vec<(&'c Arc<TriggerRule>, [Option<Vec<Value>>; 2])>,
+    /// The `AFTER` triggers that are due at its end.
+    pub after: Vec<(&'c Arc<TriggerRule>, OldAndNew)>,
 }
+
+type OldAndNew = [Option<Vec<Value>>; 2];
 
 /// What an `UPDATE`, a `DELETE` or an upsert does to a row that it has found.
 #[derive(Clone, Copy)]
