@@ -272,16 +272,14 @@ impl Runners {
 impl Counters {
     fn new(metrics: &Metrics) -> Self {
         Self {
-            groups: metrics
-                .counter("ledgerline_call_groups_total", "Groups of calls that were run."),
-            answered: metrics
-                .counter("ledgerline_grouped_calls_total", "Calls that a group answered."),
+            groups: metrics.counter("call_groups", "Groups of calls that were run."),
+            answered: metrics.counter("grouped_calls", "Calls that a group answered."),
             left: metrics.counter(
-                "ledgerline_calls_left_group_total",
+                "calls_left_group",
                 "Calls that left their group, or followed one of their connection that did.",
             ),
             parked: metrics.counter(
-                "ledgerline_parked_groups_total",
+                "parked_groups",
                 "Groups in which some calls waited for pages from storage.",
             ),
         }
