@@ -20,7 +20,7 @@ use std::ops::Range;
 
 pub use change::{Change, frees_page, sample_change, starts_afresh, visit_added_keys};
 pub use keys::KeyHash;
-pub use search::Search;
+pub use search::{Bounds, Search};
 
 use crate::prefetch::PrefetchBatch;
 use crate::{Lsn, Malformed, prefetch};
