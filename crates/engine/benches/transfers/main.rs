@@ -1,11 +1,15 @@
 //! The engine alone under a ledger's load, for profiling: no SQL, no sockets and no disks.
 //!
-//! `cargo bench -p ledgerline-engine --bench transfers -- ACCOUNTS FEE_ACCOUNTS THREADS CACHE_MB RATE`
+//! `cargo bench -p ledgerline-engine --bench transfers -- ACCOUNTS FEE_ACCOUNTS THREADS CACHE_MB RATE GROUP`
 //!
 //! If `CACHE_MB` is not zero the ledger is aged: each account has leaves of its own, and the writer
 //! starts cold with a cache of that size. The old entries are few and wide, so that the trees have a
 //! large ledger's shape without its rows. A `RATE` of zero is flat out.
+//!
+//! If `GROUP` is not zero, so many transfers make one commit, flat out. They take no locks and may lose
+//! each other's updates, so that the applier alone bounds the rate.
 
+mod groups;
 mod volume;
 
 use std::sync::Arc;
@@ -29,7 +33,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const CLIENTS: u64 = 8192;
 const LARGE_CACHE_MB: u64 = 16 << 10;
 const PERIOD: Duration = Duration::from_secs(3);
-const PERIODS: usize = 6;
+const PERIODS: usize = 3;
 /// So many entries of this size fill three leaves.
 const OLD_ENTRIES: u64 = 24;
 const OLD_ENTRY: [u8; 880] = [0; 880];
@@ -42,6 +46,7 @@ struct Options {
     fee_accounts: u64,
     cache_mb: u64,
     rate: u64,
+    group: u64,
 }
 
 fn config(cache_mb: u64) -> Config {
@@ -81,9 +86,19 @@ async fn age(engine: Arc<Engine>, entries: TreeId, accounts: std::ops::Range<u64
     Ok(())
 }
 
+/// The rider, the driver and the fee account of a transfer.
+fn legs_of(number: u64, Options { accounts, fee_accounts, .. }: Options) -> [u64; 3] {
+    let mut rng = SmallRng::seed_from_u64(number);
+    let ranges = [accounts / 10..accounts, fee_accounts..accounts / 10, 0..fee_accounts];
+    ranges.map(|range| rng.random_range(range))
+}
+
+fn noise_of(id: u64, legs: [u64; 3]) -> [[u8; 8]; 3] {
+    [id.wrapping_mul(0x9e37_79b9_7f4a_7c15), legs[0] << 32 | legs[1], id].map(u64::to_le_bytes)
+}
+
 async fn transfer(it: &mut Transaction, trees: [TreeId; 3], id: u64, legs: [u64; 3]) -> Result<()> {
-    let noise = [id.wrapping_mul(0x9e37_79b9_7f4a_7c15), legs[0] << 32 | legs[1], id];
-    let noise = noise.map(u64::to_le_bytes);
+    let noise = noise_of(id, legs);
     let mut keys = Box::<KeyPrefetch>::default();
     keys.add_new(trees[1], &id.to_be_bytes());
     for account in legs {
@@ -109,17 +124,14 @@ async fn transfer(it: &mut Transaction, trees: [TreeId; 3], id: u64, legs: [u64;
 
 /// Makes transfers with rising ids until it is stopped.
 async fn pay(engine: Arc<Engine>, trees: [TreeId; 3], options: Options, load: Arc<Load>) {
-    let Options { accounts, fee_accounts, rate, .. } = options;
     let client = engine.connect(0);
     let mut transaction = client.begin(Isolation::ReadCommitted);
     while !load.is_stopped.load(Relaxed) {
         let number = load.started.fetch_add(1, Relaxed);
-        if let Some(micros) = (number * 1_000_000).checked_div(rate) {
+        if let Some(micros) = (number * 1_000_000).checked_div(options.rate) {
             tokio::time::sleep_until((load.began + Duration::from_micros(micros)).into()).await;
         }
-        let mut rng = SmallRng::seed_from_u64(number);
-        let ranges = [accounts / 10..accounts, fee_accounts..accounts / 10, 0..fee_accounts];
-        let legs = ranges.map(|range| rng.random_range(range));
+        let legs = legs_of(number, options);
         transaction.restart(Isolation::ReadCommitted);
         let id = OLD_ENTRIES + number;
         transfer(&mut transaction, trees, id, legs).await.expect("nothing can fail");
@@ -200,8 +212,11 @@ async fn run(options: Options) -> Result<()> {
 
     let (started, is_stopped) = Default::default();
     let load = Arc::new(Load { began: Instant::now(), started, is_stopped });
-    for _ in 0..CLIENTS {
-        tokio::spawn(pay(engine.clone(), trees, options, load.clone()));
+    for _ in 0..CLIENTS / options.group.max(1) {
+        match options.group {
+            0 => tokio::spawn(pay(engine.clone(), trees, options, load.clone())),
+            _ => tokio::spawn(groups::pay(engine.clone(), trees, options, load.clone())),
+        };
     }
     for _ in 0..PERIODS {
         report(&engine, &host).await;
@@ -220,6 +235,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         fee_accounts: argument(2, 50)?,
         cache_mb: argument(4, 0)?,
         rate: argument(5, 0)?,
+        group: argument(6, 0)?,
     };
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(argument(3, 8)? as usize).enable_all().build()?;

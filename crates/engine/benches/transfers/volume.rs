@@ -7,11 +7,14 @@ use std::time::{Duration, Instant};
 use ledgerline_engine::{Config, Engine};
 use ledgerline_host::{BoxFuture, Host};
 use ledgerline_log::port::{Compute, Log, Pages, ReadError, Tails};
-use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record, Records, varint};
+use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record, Records, Slices, varint};
+use ledgerline_protocol::Geometry;
+use ledgerline_protocol::commit::batching::Batch;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 const LATENCY: Duration = Duration::from_millis(2);
+const GEOMETRY: Geometry = Geometry { stripe_groups: 400, group_pages: 1 << 17 };
 const PACE: Duration = Duration::from_millis(1);
 
 /// Each page's records, as their LSNs and changes.
@@ -19,9 +22,9 @@ const PACE: Duration = Duration::from_millis(1);
 pub struct Volume(Mutex<Vec<Vec<u8>>>);
 
 /// A batch on its way to the volume, with the time at which it is to be durable.
-type Batch = (Instant, ReadPoint, Vec<u8>);
+type Sent = (Instant, ReadPoint, Batch);
 
-struct Sender(mpsc::UnboundedSender<Batch>);
+struct Sender(mpsc::UnboundedSender<Sent>, Mutex<Tails>);
 
 fn point(lsn: Lsn) -> ReadPoint {
     ReadPoint(Arc::new(Tails { lsn, groups: Vec::new() }))
@@ -33,7 +36,7 @@ impl Volume {
         let engine = Engine::new(host, config, self.clone());
         let (sender, batches) = mpsc::unbounded_channel();
         engine.skip(point(cut), None);
-        engine.lead(Arc::new(Sender(sender)), Lsn::first(Epoch::next(cut.epoch())));
+        engine.lead(Arc::new(Sender(sender, Mutex::new(Tails { lsn: cut, groups: Vec::new() }))), Lsn::first(Epoch::next(cut.epoch())));
         engine.leased(ledgerline_host::Instant::from_nanos(u64::MAX));
         let (volume, writer) = (self.clone(), Arc::downgrade(&engine));
         let thread = std::thread::Builder::new().name("volume".to_owned());
@@ -41,10 +44,12 @@ impl Volume {
         engine
     }
 
-    fn store(&self, mut batches: mpsc::UnboundedReceiver<Batch>, writer: &Weak<Engine>) {
-        while let Some((due, point, records)) = batches.blocking_recv() {
+    fn store(&self, mut batches: mpsc::UnboundedReceiver<Sent>, writer: &Weak<Engine>) {
+        while let Some((due, point, batch)) = batches.blocking_recv() {
             let mut pages = self.0.lock();
-            for Record { page, change } in Records(&records).flatten() {
+            let encoded = batch.whole().slices;
+            let slices = Slices::new(point.lsn(), &encoded).flatten();
+            for Record { page, change } in slices.flat_map(|it| Records(it.records)).flatten() {
                 let length = pages.len().max(page.0 as usize + 1);
                 pages.resize_with(length, Vec::new);
                 let records = &mut pages[page.0 as usize];
@@ -76,9 +81,8 @@ impl Pages for Volume {
 
 impl Log for Sender {
     fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
-        let mut encoded = Vec::with_capacity(records.iter().map(|it| it.change.len() + 8).sum());
-        records.iter().for_each(|record| record.encode(&mut encoded));
-        _ = self.0.send((Instant::now() + LATENCY, point(lsn), encoded));
+        let batch = Batch::new(GEOMETRY, &mut self.1.lock(), lsn, records);
+        _ = self.0.send((Instant::now() + LATENCY, point(lsn), batch));
         point(lsn)
     }
 
