@@ -7,7 +7,7 @@ mod group;
 
 use std::ops::Range;
 
-use ledgerline_log::page::Search;
+use ledgerline_log::page::{Bounds, Search};
 use ledgerline_log::{Lsn, Page, PageId};
 use smallvec::SmallVec;
 
@@ -57,6 +57,8 @@ struct Descent {
     /// The next page to search, or `None` once the descent has ended, at a leaf or short of one.
     next: Option<PageId>,
     above: Option<u8>,
+    /// The keys around the next page, which guide its search.
+    bounds: Bounds,
     /// The newest of the pages on its way.
     lsn: Lsn,
     hint: Hint,
@@ -179,8 +181,8 @@ impl KeyPrefetch {
                 frame.touch();
                 base.offer_top(*id, page);
             }
-            *search =
-                Search::new(page, usize::from(page.level() > 0), &self.bytes[descent.key.clone()]);
+            let key = &self.bytes[descent.key.clone()];
+            *search = Search::within(page, usize::from(page.level() > 0), key, descent.bounds);
             search.prefetch(page);
             descent.tree.check(page, descent.above).is_ok()
         });
@@ -241,6 +243,7 @@ impl Descent {
             purpose,
             next: Some(tree.root()),
             above: None,
+            bounds: Bounds::default(),
             lsn: Lsn::ZERO,
             hint: Hint::default(),
             hint_if_absent: None,
@@ -296,6 +299,7 @@ impl Descent {
         let Ok(next) = child(page, slot) else { return };
         base.cache.prefetch_bucket(next);
         self.next = Some(next);
+        self.bounds = page.bounds_of_child(slot, self.bounds);
         if page.level() > 1 {
             return;
         }

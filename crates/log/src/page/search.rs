@@ -133,11 +133,11 @@ impl Page {
         }
     }
 
-    /// Works like [`Self::search`], for a key that is probably within a few `step`s of `first`, as the
-    /// next of many sorted keys is.
+    /// Works like [`Self::search`], for a key that is probably just after `first`, as the next of many
+    /// sorted keys is.
     #[inline]
-    pub fn search_onwards(&self, first: usize, key: &[u8], step: usize) -> Result<usize, usize> {
-        let (mut low, mut high, mut step) = (first, self.len().max(first), step);
+    pub fn search_onwards(&self, first: usize, key: &[u8]) -> Result<usize, usize> {
+        let (mut low, mut high, mut step) = (first, self.len().max(first), 0);
         let (head, mut is_bounded) = (head_of(key), false);
         while low < high {
             let slot = if is_bounded { (low + high) / 2 } else { (low + step).min(high - 1) };
@@ -222,9 +222,9 @@ mod tests {
             let guessing = run(Search::within(&page, 0, &key, bounds), &page, &key);
             assert_eq!((plain.0, guessing.0), (wanted, wanted));
             sums = [sums[0] + plain.1, sums[1] + guessing.1];
-            for (step, bounds) in wrong.into_iter().enumerate() {
+            assert_eq!(page.search_onwards(0, &key), wanted);
+            for bounds in wrong {
                 assert_eq!(run(Search::within(&page, 0, &key, bounds), &page, &key).0, wanted);
-                assert_eq!(page.search_onwards(0, &key, step * 50), wanted);
             }
         }
         let means = sums.map(|sum| sum as f64 / (2 * all.len()) as f64);

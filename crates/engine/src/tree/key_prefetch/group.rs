@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use futures::FutureExt;
-use ledgerline_log::page::Search;
-use ledgerline_log::{Lsn, Page, PageId};
+use ledgerline_log::page::{Search, compare_keys};
+use ledgerline_log::{Lsn, Page, PageId, prefetch};
 use smallvec::SmallVec;
 
 use super::{Descent, Held, Purpose};
@@ -17,6 +17,8 @@ use crate::tree::{Found, Hint, TreeId, lookup_short};
 
 /// So many pages are latched and searched at a time.
 const STRIDE: usize = 24;
+/// More keys than this for one page are merged with it, each search starting where the last one ended.
+const MAX_SEARCHES_OF_PAGE: usize = 12;
 
 /// What is known of a key without asking storage.
 pub(crate) enum Arrival<'a> {
@@ -122,7 +124,16 @@ impl GroupDescents {
                 None => missing.push((id, run)),
             }
         }
-        pages.iter().for_each(|(_, held, _)| held.page().prefetch_search());
+        pages.iter().for_each(|(_, held, _)| prefetch::for_reading(held.page().as_bytes()));
+        let mut arrive = |(descent, number): &mut (Descent, u32), id, page: &Page, place| {
+            descent.pass(base, (id, page), &bytes[descent.key.clone()], place);
+            if page.level() == 0 {
+                report(*number, descent.arrival_at(page, place));
+            } else if descent.next.is_none() {
+                // The leaf's summary remembers the key.
+                report(*number, Arrival::Cold { is_repeat: true });
+            }
+        };
         let mut searches = SmallVec::<[(u32, PageId, &Page, Search); 2 * STRIDE]>::new();
         for (id, held, run) in &pages {
             let (page, (first, _)) = (held.page(), &descents[run[0] as usize]);
@@ -134,31 +145,36 @@ impl GroupDescents {
                 hindered.extend(*run);
                 continue;
             }
+            let (first, mut last) = (usize::from(page.level() > 0), None);
             for &at in *run {
                 crate::usage::count_page_use();
-                let key = &bytes[descents[at as usize].0.key.clone()];
-                let search = Search::new(page, usize::from(page.level() > 0), key);
-                if run.len() < STRIDE {
-                    search.prefetch(page);
+                let (descent, _) = &descents[at as usize];
+                let key = &bytes[descent.key.clone()];
+                if run.len() > MAX_SEARCHES_OF_PAGE {
+                    // Rows that are read again may be out of order.
+                    let place = match last.filter(|&(before, _)| compare_keys(before, key).is_le())
+                    {
+                        Some((_, slot)) => page.search_onwards(slot, key),
+                        None => page.search(first, key),
+                    };
+                    last = Some((key, place.unwrap_or_else(|after| after)));
+                    arrive(&mut descents[at as usize], *id, page, place);
+                } else {
+                    let search = Search::within(page, first, key, descent.bounds);
+                    search.prefetch_slots(page);
+                    searches.push((at, *id, page, search));
                 }
-                searches.push((at, *id, page, search));
             }
         }
         while !searches.is_empty() {
+            searches.iter().for_each(|(_, _, page, search)| search.prefetch(page));
             searches.retain(|(at, id, page, search)| {
-                let (descent, number) = &mut descents[*at as usize];
-                let key = &bytes[descent.key.clone()];
-                let Some(place) = search.narrow(page, key) else {
-                    search.prefetch(page);
+                let descent = &mut descents[*at as usize];
+                let Some(place) = search.narrow(page, &bytes[descent.0.key.clone()]) else {
+                    search.prefetch_slots(page);
                     return true;
                 };
-                descent.pass(base, (*id, page), key, place);
-                if page.level() == 0 {
-                    report(*number, descent.arrival_at(page, place));
-                } else if descent.next.is_none() {
-                    // The leaf's summary remembers the key.
-                    report(*number, Arrival::Cold { is_repeat: true });
-                }
+                arrive(descent, *id, page, place);
                 false
             });
         }
