@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, GroupId, Lsn, PageId, Record, Slice};
+use rustc_hash::FxHashMap;
 
 use crate::Geometry;
 use crate::message::Shipment;
@@ -22,22 +23,22 @@ impl Batch {
     /// Makes the batch that follows `tails`, and moves `tails` past it.
     pub fn new(geometry: Geometry, tails: &mut Tails, lsn: Lsn, records: &[Record<'_>]) -> Self {
         assert!(lsn > tails.lsn && !records.is_empty());
-        // A group and a record's index share one word, since plain words sort several times as fast.
-        let mut order: Vec<u64> = (0..)
-            .zip(records)
-            .map(|(index, record)| u64::from(geometry.group_of(record.page).0) << 32 | index)
-            .collect();
-        order.sort_unstable();
+        // Each group's records are chained in their order, so that only the groups need to be sorted.
+        let (mut first_of_group, mut next) = (FxHashMap::default(), vec![None; records.len()]);
+        for (index, record) in records.iter().enumerate().rev() {
+            next[index] = first_of_group.insert(geometry.group_of(record.page), index as u32);
+        }
+        let mut groups = Vec::from_iter(first_of_group);
+        groups.sort_unstable();
 
         let estimate = records.iter().map(|record| record.change.len() + 12).sum();
         let mut encoded = Vec::with_capacity(estimate);
         let mut slices = Vec::new();
         let mut body = Vec::new();
-        for members in order.chunk_by(|a, b| a >> 32 == b >> 32) {
-            let group = GroupId((members[0] >> 32) as u32);
+        for (group, first) in groups {
             body.clear();
-            for &member in members {
-                records[member as u32 as usize].encode(&mut body);
+            for member in std::iter::successors(Some(first), |&member| next[member as usize]) {
+                records[member as usize].encode(&mut body);
             }
             let start = encoded.len() as u32;
             Slice { group, previous: tails.of(group), records: &body }.encode(lsn, &mut encoded);
