@@ -36,7 +36,10 @@ impl Volume {
         let engine = Engine::new(host, config, self.clone());
         let (sender, batches) = mpsc::unbounded_channel();
         engine.skip(point(cut), None);
-        engine.lead(Arc::new(Sender(sender, Mutex::new(Tails { lsn: cut, groups: Vec::new() }))), Lsn::first(Epoch::next(cut.epoch())));
+        engine.lead(
+            Arc::new(Sender(sender, Mutex::new(Tails { lsn: cut, groups: Vec::new() }))),
+            Lsn::first(Epoch::next(cut.epoch())),
+        );
         engine.leased(ledgerline_host::Instant::from_nanos(u64::MAX));
         let (volume, writer) = (self.clone(), Arc::downgrade(&engine));
         let thread = std::thread::Builder::new().name("volume".to_owned());

@@ -15,10 +15,10 @@ use tokio::sync::Mutex;
 use super::costs::Costs;
 use super::history::History;
 use super::progress::Shipped;
-use super::sharing::{Grain, Sample};
+use super::sharing::{Division, Grain, Sample};
 use super::splits::SMALL_ROUND_ROWS;
-use super::threads::{Share, Threads};
-use super::worker::{Planned, Round};
+use super::threads::{PlannedShares, Threads};
+use super::worker::Round;
 use super::writer::{Closed, Pending};
 use super::{Chunk, Need, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
@@ -38,7 +38,7 @@ const EARLY_BATCHES_IN_FLIGHT: usize = 8;
 /// A round of no more bytes than this goes without early batches, if one batch is sure to hold its
 /// splits. So its LSN is known before it is planned.
 const SMALL_ROUND_BYTES: usize = 1 << 20;
-/// What a round's few splits ahead may log, with the splits above them.
+/// What the few splits ahead of [`Shares::USUAL`] shares may log, with the splits above them.
 const SPLITS_AHEAD_BYTES: usize = 1 << 20;
 /// A message has this much for records. The rest is for the headers of the batch and of its slices.
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
@@ -65,8 +65,6 @@ pub(super) struct Applier {
     samples: Vec<Sample>,
     costs: Costs,
     history: History,
-    /// Whether the applier had no share of the last round.
-    was_spared: bool,
     /// One for each transaction that is staging leaves.
     watches: Vec<Weak<Watch>>,
     /// How many free pages the round may erase.
@@ -131,7 +129,6 @@ impl Applier {
             samples: Vec::new(),
             costs: Costs::default(),
             history: History::default(),
-            was_spared: false,
             watches: Vec::new(),
             to_erase: 0,
             marks_ahead: None,
@@ -169,7 +166,7 @@ impl Applier {
     /// urgent commit closes as soon as no more than one batch is in flight.
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
-        let waiting = self.writer.last_commit().since(progress.durable_commit());
+        let waiting = self.writer.transactions_in_flight();
         let earliest =
             self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
         while earliest > host.now()
@@ -194,21 +191,21 @@ impl Applier {
     /// for readers.
     async fn round(&mut self) -> Result<()> {
         let mut closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
-        self.last_commits = closed.chunks.iter().map(|chunk| chunk.len()).sum();
+        self.last_commits = closed.pending.transactions;
         self.writer.counters.commits.inc_by(self.last_commits as u64);
 
         self.loads = super::loads::of_round(&closed);
         self.cache.turn_round();
         let own = self.rows_of_change_log(&mut closed).await?;
         let is_small = closed.is_small(&self.cache, self.writer.shares());
-        let mut shares = self.plan(&mut closed, own, is_small).await?;
+        let (shares, chores) = self.plan(&mut closed, own, is_small).await?;
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
-        let last_commit = closed.last_commit;
-        let weight = closed.weight;
-        self.ship(&mut shares, |lsn| Shipped { lsn, last_commit, weight }).await?;
+        let Closed { last_commit, weight, transactions, .. } = closed;
+        self.ship(&shares, &chores, |lsn| Shipped { lsn, last_commit, weight, transactions })
+            .await?;
         self.cache.turn_round();
-        self.note_changes(&shares);
+        self.note_changes(&shares, &chores);
 
         self.base = self.base.advance(self.point.clone());
         self.writer.finish_batch(&closed, self.base.clone());
@@ -216,8 +213,8 @@ impl Applier {
             drop(commit.large.as_ref().and_then(|large| large.unstaged_memory.lock().take()));
         }
         self.history.add(closed.chunks, closed.pending.bytes);
-        // If the next round is due, and like this one, the applier has time for this while that is planned.
-        if !(self.was_spared && self.writer.has_full_batch()) {
+        // If the next round is due, this can wait until the workers are busy with that.
+        if !self.writer.has_full_batch() {
             self.history.recycle(&self.writer.spares);
         }
         Ok(())
@@ -240,14 +237,14 @@ impl Applier {
         Ok(rows)
     }
 
-    /// Returns the workers' shares, and last that for the applier's tasks and for the pages above the
-    /// workers' ranges. In a small round the workers' threads are applying theirs already.
+    /// Returns the shares, and the plan for the applier's tasks and for the pages above the shares'
+    /// ranges. In a small round the workers' threads are applying the shares already.
     async fn plan(
         &mut self,
         closed: &mut Closed,
         mut own: Writes,
         is_small: bool,
-    ) -> Result<Vec<Share>> {
+    ) -> Result<(PlannedShares, Plan)> {
         let mut chores = Plan::default();
         // Tasks come first, since they may add rows of the applier's own to the round.
         for task in std::mem::take(&mut closed.pending.tasks) {
@@ -260,13 +257,17 @@ impl Applier {
         // The workers each merge one range of keys, and the levels above them are merged last.
         let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
         let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
-        let rows = closed.pending.rows;
-        // A large commit may fall to one worker, and its need of room assumes that one has a whole share.
-        let most_threads = if closed.has_large_commit() { Shares::WHOLE - 1 } else { usize::MAX };
-        let threads = self.threads.len().min(most_threads);
-        let ranges =
-            self.grain.divide(&mut merger, (&self.samples, &self.costs), rows, threads).await?;
-        self.was_spared = ranges.spares_applier();
+        let Pending { rows, sorted_rows, .. } = closed.pending;
+        let most_shares = match (closed.has_large_commit(), is_small) {
+            // A large commit may fall to one share, and its need of room assumes that one is whole.
+            (true, _) => Shares::WHOLE,
+            // The round was found small with the splits ahead of so many.
+            (false, true) => Shares::USUAL,
+            (false, false) => limits.most(),
+        };
+        let division = Division { rows, sorted_rows, threads: self.threads.len(), most_shares };
+        let ranges = self.grain.divide(&mut merger, (&self.samples, &self.costs), division).await?;
+        let splits_ahead_bytes = SPLITS_AHEAD_BYTES * ranges.shares().div_ceil(Shares::USUAL);
         let round = Arc::new(Round {
             runtime: self.writer.host.runtime.clone(),
             cache: self.cache.clone(),
@@ -274,16 +275,16 @@ impl Applier {
             notes: self.notes.clone(),
             last_batch,
             shares: limits,
-            may_split_ahead: self.writer.has_room_for(Need::Growth(SPLITS_AHEAD_BYTES as u64)),
+            may_split_ahead: self.writer.has_room_for(Need::Growth(splits_ahead_bytes as u64)),
             chunks: closed.chunks.clone(),
             own,
+            rows,
             ranges,
             grain: self.grain,
         });
         let recycle = || self.history.recycle(&self.writer.spares);
-        let mut shares =
-            self.threads.plan(round, is_small.then_some(self.next_lsn), recycle).await?;
-        let plans = || shares.iter().map(|share| &*share.planned);
+        let shares = self.threads.plan(round, is_small.then_some(self.next_lsn), recycle).await?;
+        let plans = || shares.plans.iter();
         self.costs.learn(&Vec::from_iter(plans().map(|it| (it.samples.len(), it.took))));
         self.samples.clear();
         self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());
@@ -319,15 +320,15 @@ impl Applier {
             space.erase(std::mem::take(&mut self.to_erase), &mut chores.unheld).await?;
         }
         space.finish(&emptied, &mut chores.changes).await?;
-        shares.push(Share::of_applier(Planned { plan: chores, ..Planned::default() }));
-        Ok(shares)
+        Ok((shares, chores))
     }
 
     /// Tells the transactions that are staging leaves which pages the last batch changed or unlinked.
-    fn note_changes(&mut self, shares: &[Share]) {
+    fn note_changes(&mut self, shares: &PlannedShares, chores: &Plan) {
         let (batch, replaced) = (self.point.lsn(), self.replaced.take());
         let pages = || {
-            let records = shares.iter().flat_map(|share| share.planned.plan.records());
+            let records =
+                shares.plans.iter().map(|it| &it.plan).chain([chores]).flat_map(Plan::records);
             let unlinked = replaced.iter().flat_map(|it| &it.leaves).map(|leaf| leaf.first);
             records.map(|record| record.page).chain(unlinked)
         };
@@ -395,12 +396,17 @@ impl Applier {
     }
 
     /// Logs the plans and applies them.
-    async fn ship(&mut self, shares: &mut [Share], shipped: impl Fn(Lsn) -> Shipped) -> Result<()> {
-        let plans: Vec<_> = shares.iter().map(|share| share.planned.clone()).collect();
-        let all = || plans.iter().map(|planned| &planned.plan);
+    async fn ship(
+        &mut self,
+        shares: &PlannedShares,
+        chores: &Plan,
+        shipped: impl Fn(Lsn) -> Shipped,
+    ) -> Result<()> {
+        let all = || shares.plans.iter().map(|planned| &planned.plan).chain([chores]);
         let has_early_batches = self.marks_ahead.is_some();
-        if let Some(marks) = self.marks_ahead.take() {
-            self.ship_early_batches(&marks, Cache::apply).await?;
+        match self.marks_ahead.take() {
+            Some(marks) => self.ship_early_batches(&marks, Cache::apply).await?,
+            None => shares.start_applying(self.next_lsn),
         }
         let mut records = Vec::with_capacity(2 + all().map(Plan::len).sum::<usize>());
         let mut stamps = Records::default();
@@ -423,17 +429,10 @@ impl Applier {
             all().for_each(|plan| plan.apply_to_old_pages(&self.cache, lsn));
             return Ok(());
         }
-        let (upper, shares) = shares.split_last_mut().expect("the applier has a share");
-        shares.iter_mut().for_each(|share| share.start_applying(lsn));
         self.append(records)?;
-        for share in shares.iter().filter(|share| share.is_own()) {
-            share.planned.plan.apply(&self.cache, lsn);
-        }
-        for share in shares {
-            share.applied().await?;
-        }
+        shares.finish_applying(lsn).await;
         // This may lead readers to the workers' new pages, so it comes last.
-        upper.planned.plan.apply(&self.cache, lsn);
+        chores.apply(&self.cache, lsn);
         Ok(())
     }
 
@@ -500,7 +499,15 @@ fn check_batch(records: &[Record<'_>]) -> Result<()> {
     if bytes > MAX_CARRIED_BYTES {
         return Err(Error::TooLarge { what: "a batch", limit: MAX_CARRIED_BYTES });
     }
-    let mut pages: Vec<_> = records.iter().map(|record| record.page).collect();
+    // Only pages that agree with another in their low bits can be repeated, so few need to be sorted.
+    let mut counts = vec![0_u8; (8 * records.len()).next_power_of_two()];
+    let mask = counts.len() - 1;
+    let pages = || records.iter().map(|record| record.page);
+    for page in pages() {
+        let count = &mut counts[page.0 as usize & mask];
+        *count = count.saturating_add(1);
+    }
+    let mut pages: Vec<_> = pages().filter(|page| counts[page.0 as usize & mask] > 1).collect();
     pages.sort_unstable();
     if !pages.is_sorted_by(|left, right| left < right) {
         return Err(Malformed("batch, which has two records for one page").into());

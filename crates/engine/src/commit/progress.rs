@@ -48,6 +48,8 @@ pub(super) struct Shipped {
     pub last_commit: CommitNumber,
     /// The total weight of the term's commits up to `last_commit`.
     pub weight: u64,
+    /// How many of their clients' transactions those commits stand for.
+    pub transactions: u64,
 }
 
 /// What becomes of the reads that were unconfirmed when their term ended.
@@ -68,6 +70,7 @@ pub(crate) struct Progress {
     durable_lsn: AtomicU64,
     durable_commit: AtomicCommitNumber,
     durable_weight: AtomicU64,
+    durable_transactions: AtomicU64,
     applied_commit: AtomicCommitNumber,
     /// The last commit whose wait for storage keeps a contended lock held.
     urgent_commit: AtomicCommitNumber,
@@ -106,6 +109,10 @@ impl Progress {
     #[inline]
     pub fn durable_weight(&self) -> u64 {
         self.durable_weight.load(Acquire)
+    }
+
+    pub(super) fn durable_transactions(&self) -> u64 {
+        self.durable_transactions.load(Acquire)
     }
 
     #[inline]
@@ -182,6 +189,7 @@ impl Progress {
         while let Some(batch) = shipped.front().filter(|batch| batch.lsn <= self.durable_lsn()) {
             self.note_durable_time(batch.last_commit, now);
             self.durable_weight.store(batch.weight, Release);
+            self.durable_transactions.store(batch.transactions, Release);
             self.durable_commit.store(batch.last_commit, Release);
             shipped.pop_front();
         }

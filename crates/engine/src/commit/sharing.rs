@@ -1,17 +1,20 @@
 //! Dividing a round's rows among the workers.
 //!
-//! Each worker takes one range of all keys, in order of tree and key. A range ends between two parents of
-//! leaves, so no two workers share a leaf or a parent. The few changes above the parents are left to the
+//! Each share is one range of all keys, in order of tree and key. A range ends between two parents of
+//! leaves, so no two have a leaf or a parent in common. The few changes above the parents are left to the
 //! applier. The ranges are chosen so that the last round would have been shared evenly (`costs.rs`).
 
 use ledgerline_log::page::compare_keys;
 
 use super::costs::Costs;
-use crate::tree::{AsRow, Merger, NO_TREE, Row};
+use super::{Write, Writes};
+use crate::tree::{AsRow, Merger, Row};
 use crate::{Config, Key, Result, TreeId};
 
 /// A blind row costs a record for its parent too, and now and then a split.
 const BLIND_WEIGHT: usize = 3;
+/// With several shares for each worker, one that is done early takes another, and they all end together.
+const SHARES_PER_WORKER: usize = 3;
 
 /// How finely rounds are divided.
 #[derive(Clone, Copy)]
@@ -20,9 +23,8 @@ pub(super) struct Grain {
     sample_every: usize,
     /// A thread costs a wake-up and a pass over all the commits, which a lighter share does not repay.
     least_share: usize,
-    /// With more workers than this, the applier is not one of them. Its own steps then take about as long
-    /// as a share, and it makes them while the others plan and apply.
-    most_with_applier: usize,
+    /// Whether unsorted rows too get several shares for each worker.
+    always_splits_finely: bool,
 }
 
 #[derive(Clone)]
@@ -32,17 +34,35 @@ pub(super) struct Sample {
     weight: usize,
 }
 
-/// Where each worker thread's range begins. Worker zero, which is the applier itself, has all before the first.
-pub(super) struct Ranges(Vec<(TreeId, Key)>);
+/// What there is to divide, and among how many.
+pub(super) struct Division {
+    pub rows: usize,
+    /// Of those, the rows in commits that are sorted. Each share passes over all the others.
+    pub sorted_rows: usize,
+    pub threads: usize,
+    pub most_shares: usize,
+}
 
-/// It is below every tree, so a thread whose range begins there leaves the applier nothing.
-const BELOW_ALL: TreeId = TreeId(NO_TREE);
+pub(super) struct Ranges {
+    /// Where each share but the first begins.
+    starts: Vec<(TreeId, Key)>,
+    /// What each share is expected to cost.
+    costs: Vec<f32>,
+    threads: usize,
+}
+
+/// The keys of one share, from `start` to just below `end`.
+#[derive(Clone, Copy)]
+pub(super) struct ShareRange<'a> {
+    start: Option<(TreeId, &'a [u8])>,
+    end: Option<(TreeId, &'a [u8])>,
+}
 
 impl Grain {
     pub fn of(config: &Config) -> Self {
         match config.always_shares {
-            true => Self { sample_every: 1, least_share: 1, most_with_applier: 2 },
-            false => Self { sample_every: 16, least_share: 300, most_with_applier: 4 },
+            true => Self { sample_every: 1, least_share: 1, always_splits_finely: true },
+            false => Self { sample_every: 16, least_share: 300, always_splits_finely: false },
         }
     }
 
@@ -56,24 +76,26 @@ impl Grain {
         rows.map(AsRow::as_row).map(sample).collect()
     }
 
-    /// Chooses the ranges for a round of so many `rows`. `samples` are the last round's, in order.
+    /// Chooses the ranges for a round. `samples` are the last round's, in order.
     pub async fn divide(
         self,
         merger: &mut Merger<'_>,
         (samples, costs): (&[Sample], &Costs),
-        rows: usize,
-        threads: usize,
+        Division { rows, sorted_rows, threads, most_shares }: Division,
     ) -> Result<Ranges> {
         let total: usize = samples.iter().map(|sample| sample.weight).sum();
         let weight = (rows * total).checked_div(samples.len()).unwrap_or(0);
         let wanted = weight / self.least_share;
-        let spares_applier = wanted.min(threads) > self.most_with_applier;
-        let workers = wanted.min(threads + usize::from(!spares_applier));
-        let mut starts = Vec::from_iter(spares_applier.then(|| (BELOW_ALL, Key::new())));
+        // The passes over unsorted rows cost no more in all than one pass over the round for each worker.
+        let each = rows.checked_div(rows - sorted_rows).unwrap_or(usize::MAX);
+        let each = if self.always_splits_finely { usize::MAX } else { each };
+        let each = if threads == 0 { 1 } else { each.min(SHARES_PER_WORKER) };
+        let shares = wanted.min((threads + 1) * each).min(most_shares);
+        let (mut starts, mut costs_of_shares) = (Vec::new(), Vec::new());
         let before = costs.before_each(samples.len());
         // Each range gets an equal part of what the earlier ones left, as nearly as the parents allow.
         let mut taken = 0;
-        for left in (2..=workers).rev() {
+        for left in (2..=shares).rev() {
             let goal = before[taken] + (before[samples.len()] - before[taken]) / left as f32;
             let at_goal = before.partition_point(|&cost| cost < goal);
             let Some(Sample { tree, key, .. }) = samples.get(at_goal) else { break };
@@ -90,33 +112,55 @@ impl Grain {
                 .min_by(|left, right| error(left.0).total_cmp(&error(right.0)));
             let Some((place, start)) = nearest else { break };
             starts.push(start);
+            costs_of_shares.push(before[place] - before[taken]);
             taken = place;
         }
-        assert!(starts.is_sorted(), "the workers' ranges do not overlap");
-        Ok(Ranges(starts))
+        assert!(starts.is_sorted(), "the shares' ranges do not overlap");
+        costs_of_shares.push(before[samples.len()] - before[taken]);
+        Ok(Ranges { threads: threads.min(starts.len()), starts, costs: costs_of_shares })
     }
 }
 
 impl Ranges {
+    /// How many threads are worth waking, beside the applier.
     pub fn threads(&self) -> usize {
-        self.0.len()
+        self.threads
     }
 
-    pub fn workers(&self) -> usize {
-        self.threads() + usize::from(!self.spares_applier())
+    pub fn shares(&self) -> usize {
+        self.starts.len() + 1
     }
 
-    pub fn spares_applier(&self) -> bool {
-        self.0.first().is_some_and(|(tree, _)| *tree == BELOW_ALL)
+    /// The order in which the shares had best be begun, so that a long one does not come last.
+    pub fn dearest_first(&self) -> Vec<usize> {
+        let mut order = Vec::from_iter(0..self.shares());
+        order.sort_by(|&left, &right| self.costs[right].total_cmp(&self.costs[left]));
+        order
     }
 
-    /// The key is looked at only in a tree that is divided.
+    pub fn of(&self, share: usize) -> ShareRange<'_> {
+        let bound = |at: usize| self.starts.get(at).map(|(tree, key)| (*tree, &key[..]));
+        ShareRange { start: share.checked_sub(1).and_then(bound), end: bound(share) }
+    }
+}
+
+impl ShareRange<'_> {
+    /// The key is looked at only in a tree where the range starts or ends.
     #[inline]
-    pub fn worker_of<'k>(&self, tree: TreeId, key: impl Fn() -> &'k [u8]) -> usize {
-        let has_begun = |(first, start): &&(TreeId, Key)| {
-            *first < tree
-                || *first == tree && (start.is_empty() || compare_keys(start, key()).is_le())
-        };
-        self.0.iter().take_while(has_begun).count()
+    pub fn has<'k>(&self, tree: TreeId, key: impl Fn() -> &'k [u8]) -> bool {
+        self.start.is_none_or(|start| !is_below(tree, &key, start))
+            && self.end.is_none_or(|end| is_below(tree, &key, end))
     }
+
+    /// Finds the range's part of writes that are in order of tree and key.
+    pub fn part_of<'w>(&self, sorted: &'w Writes) -> &'w [Write] {
+        let all = sorted.all();
+        let place = |bound| all.partition_point(|it| is_below(it.tree, || sorted.key(it), bound));
+        &all[self.start.map_or(0, place)..self.end.map_or(all.len(), place)]
+    }
+}
+
+#[inline]
+fn is_below<'k>(tree: TreeId, key: impl Fn() -> &'k [u8], bound: (TreeId, &[u8])) -> bool {
+    tree < bound.0 || tree == bound.0 && !bound.1.is_empty() && compare_keys(key(), bound.1).is_lt()
 }

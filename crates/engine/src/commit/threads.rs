@@ -1,55 +1,75 @@
-//! The threads of the apply workers, and how the applier hands them their shares of a round.
+//! The threads of the apply workers, and how they and the applier divide a round's shares.
 //!
-//! Every commit waits for the slowest share. A thread may have to wait for a core, so a share that
-//! its thread has not begun goes back to the applier.
+//! Every commit waits for the last share. Shares differ in cost, and a thread may have to wait for a core.
+//! So no share belongs to a thread: each takes the dearest that nobody has begun. It then applies the
+//! shares that it planned, whose pages are in its processor's cache, and after those any that are left.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::Lsn;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc};
 
 use super::worker::{Planned, Round};
-use crate::{Error, Result};
+use crate::cache::Cache;
+use crate::{Result, wait_until};
 
 const CORES_PER_THREAD: usize = 4;
-/// Each worker passes over all of a round's commits, so more would cost more than they save.
+/// Each thread costs two wake-ups a round, so more would cost more than they save.
 const MAX_THREADS: usize = 7;
-/// A thread that has a core to run on has begun its share by then.
-const TIME_TO_WAKE: Duration = Duration::from_micros(150);
 
 /// An apply worker on a thread of its own. The thread ends when this is dropped.
 struct WorkerThread {
-    /// A job that has not been begun. Whoever takes it out does it.
+    /// A job that has not been begun.
     offered: Arc<Mutex<Option<Job>>>,
     wake: mpsc::Sender<()>,
 }
 
-struct Job {
-    round: Arc<Round>,
-    planned: oneshot::Sender<Result<Arc<Planned>>>,
-    /// The LSN with which to apply the plan. None comes if the applier applies it itself.
-    lsn: oneshot::Receiver<Lsn>,
-    applied: oneshot::Sender<()>,
+/// The round is apart from the board, so that its commits are let go as soon as they are planned.
+type Job = (Arc<Round>, Arc<Board>);
+
+/// How far a round's shares have come.
+struct Board {
+    cache: Arc<Cache>,
+    /// In order of their keys.
+    shares: Box<[Share]>,
+    /// Indexes of `shares`, the dearest first. Those before `next_to_plan` have been begun.
+    order: Vec<usize>,
+    next_to_plan: AtomicUsize,
+    unplanned: Countdown,
+    unapplied: Countdown,
+    /// The LSN with which the shares are applied. It is `None` if the round has failed or has early
+    /// batches, and the threads must then apply nothing.
+    lsn: OnceLock<Option<Lsn>>,
+    lsn_decided: Notify,
 }
 
-/// The applier's end of a [`Job`], once it is planned.
-struct Applying {
-    /// It is `None` once the LSN has been sent.
-    lsn: Option<oneshot::Sender<Lsn>>,
-    applied: oneshot::Receiver<()>,
+#[derive(Default)]
+struct Share {
+    planned: OnceLock<Result<Arc<Planned>>>,
+    /// Whoever sets this applies the share. It is set only once the share is planned.
+    is_taken_to_apply: AtomicBool,
 }
 
-/// One planned share of a round.
-pub(super) struct Share {
-    pub planned: Arc<Planned>,
-    /// It is `None` unless a worker's thread made the plan.
-    thread: Option<Applying>,
+struct Countdown {
+    left: AtomicUsize,
+    ended: Notify,
 }
 
-/// The workers' threads. The applier itself is worker zero, and is not among them.
+/// The applier's end of a round whose shares are all planned. If it is dropped before
+/// [`Self::start_applying`], the threads apply nothing more.
+pub(super) struct PlannedShares {
+    /// In order of their keys.
+    pub plans: Vec<Arc<Planned>>,
+    board: Arc<Board>,
+    /// The shares that the applier planned itself.
+    own: Vec<usize>,
+}
+
+/// The workers' threads. The applier works beside them, and is not among them.
 pub(super) struct Threads(Vec<WorkerThread>);
 
 impl Threads {
@@ -59,101 +79,147 @@ impl Threads {
             4..6 => 2,
             cores => (cores / CORES_PER_THREAD).clamp(3, MAX_THREADS),
         };
-        Self((1..=count).map(|worker| WorkerThread::start(host, worker)).collect())
+        Self((0..count).map(|_| WorkerThread::start(host)).collect())
     }
 
     pub fn len(&self) -> usize {
         self.0.len()
     }
 
-    /// Plans all of a round's shares, and returns them in order of their keys. If the batch's `lsn`
-    /// is known already, each thread goes straight on to apply its share. `meanwhile` is called
-    /// once the threads have been woken.
+    /// Plans all of a round's shares. If the batch's `lsn` is known already, each thread applies a share
+    /// as soon as it has planned it. `meanwhile` is called once the threads have been woken.
     pub async fn plan(
         &self,
         round: Arc<Round>,
         lsn: Option<Lsn>,
         meanwhile: impl FnOnce(),
-    ) -> Result<Vec<Share>> {
+    ) -> Result<PlannedShares> {
+        let board = Arc::new(Board::new(&round, lsn));
+        let mut shares = PlannedShares { plans: Vec::new(), board: board.clone(), own: Vec::new() };
         let threads = &self.0[..round.ranges.threads()];
-        let jobs: Vec<_> = threads.iter().map(|thread| thread.offer(round.clone(), lsn)).collect();
-        let woken_by = round.runtime.now() + TIME_TO_WAKE;
+        threads.iter().for_each(|thread| thread.offer((round.clone(), board.clone())));
+        if !threads.is_empty() {
+            tracing::debug!("sharing a round among the workers");
+        }
         meanwhile();
-        let mut shares = Vec::new();
-        if !round.ranges.spares_applier() {
-            shares.push(Share::of_applier(round.plan(0).await?));
-        } else if threads.iter().any(|thread| thread.offered.lock().is_some()) {
-            round.runtime.sleep_until(woken_by).await;
+        while let Some(share) = board.plan_next(&round).await {
+            shares.own.push(share);
+            board.let_others_take_a_share().await;
         }
-        if threads.is_empty() {
-            return Ok(shares);
+        board.unplanned.end().await;
+        for share in &board.shares {
+            shares.plans.push(share.planned.get().expect("none is unplanned").clone()?);
         }
-        tracing::debug!("sharing a round among the workers");
-        // Where the workers are only tasks, this gives them their turn.
-        tokio::task::yield_now().await;
-        let mut taken_back = Vec::new();
-        for (worker, thread) in (1..).zip(threads) {
-            let is_unbegun = thread.offered.lock().take().is_some();
-            taken_back.push(if is_unbegun { Some(round.plan(worker).await?) } else { None });
-        }
-        for (taken_back, (planned, applying)) in taken_back.into_iter().zip(jobs) {
-            shares.push(match taken_back {
-                Some(planned) => Share::of_applier(planned),
-                None => {
-                    let planned = planned.await.unwrap_or(Err(Error::Deposed))?;
-                    Share { planned, thread: Some(applying) }
-                }
-            });
-        }
+        // A thread that has not woken by now would only hold on to the round's commits.
+        threads.iter().for_each(|thread| drop(thread.offered.lock().take()));
         Ok(shares)
     }
 }
 
-impl Share {
-    pub fn of_applier(planned: Planned) -> Self {
-        Self { planned: Arc::new(planned), thread: None }
+impl PlannedShares {
+    /// Has the threads apply the shares, unless they have been doing so already.
+    pub fn start_applying(&self, lsn: Lsn) {
+        let decided = self.board.decide(Some(lsn));
+        assert_eq!(decided, Some(lsn), "the shares are applied with their batch's LSN");
     }
 
-    /// Whether the applier has to apply it.
-    pub fn is_own(&self) -> bool {
-        self.thread.is_none()
-    }
-
-    /// Has the share's thread apply it, if it has a thread and that has not been told to already.
-    pub fn start_applying(&mut self, lsn: Lsn) {
-        if let Some(thread) = &mut self.thread {
-            thread.start(lsn);
-        }
-    }
-
-    /// Waits until the share's thread has applied it, if it has a thread.
-    pub async fn applied(&mut self) -> Result<()> {
-        let Some(thread) = self.thread.take() else { return Ok(()) };
-        thread.applied.await.map_err(|_| Error::Deposed)
+    /// Applies the shares that no thread has begun to, and waits for the others.
+    pub async fn finish_applying(&self, lsn: Lsn) {
+        self.board.apply_all(&self.own, lsn);
+        self.board.unapplied.end().await;
     }
 }
 
-impl Applying {
-    fn start(&mut self, lsn: Lsn) {
-        if let Some(sender) = self.lsn.take() {
-            _ = sender.send(lsn);
+impl Drop for PlannedShares {
+    fn drop(&mut self) {
+        self.board.decide(None);
+    }
+}
+
+impl Board {
+    fn new(round: &Round, lsn: Option<Lsn>) -> Self {
+        let order = round.ranges.dearest_first();
+        Self {
+            cache: round.cache.clone(),
+            shares: order.iter().map(|_| Share::default()).collect(),
+            next_to_plan: AtomicUsize::new(0),
+            unplanned: Countdown::new(order.len()),
+            unapplied: Countdown::new(order.len()),
+            order,
+            lsn: lsn.map_or_else(OnceLock::new, |lsn| OnceLock::from(Some(lsn))),
+            lsn_decided: Notify::new(),
         }
+    }
+
+    /// Plans a share that nobody has begun, if there is one, and says which.
+    async fn plan_next(&self, round: &Round) -> Option<usize> {
+        let share = *self.order.get(self.next_to_plan.fetch_add(1, Relaxed))?;
+        let planned = round.plan(share).await.map(Arc::new);
+        assert!(self.shares[share].planned.set(planned).is_ok(), "a share is planned once");
+        self.unplanned.count_one();
+        Some(share)
+    }
+
+    /// Where the workers are only tasks, this gives them their turn.
+    async fn let_others_take_a_share(&self) {
+        if self.next_to_plan.load(Relaxed) < self.order.len() {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// The first decision stands, and is returned.
+    fn decide(&self, lsn: Option<Lsn>) -> Option<Lsn> {
+        let decided = *self.lsn.get_or_init(|| lsn);
+        self.lsn_decided.notify_waiters();
+        decided
+    }
+
+    /// Applies a share if it is planned, and nobody else has begun to.
+    fn apply(&self, share: usize, lsn: Lsn) {
+        let Share { planned, is_taken_to_apply } = &self.shares[share];
+        if let Some(Ok(planned)) = planned.get()
+            && !is_taken_to_apply.swap(true, Relaxed)
+        {
+            planned.plan.apply(&self.cache, lsn);
+            self.unapplied.count_one();
+        }
+    }
+
+    /// Others' shares are taken from the end that their planners come to last.
+    fn apply_all(&self, own: &[usize], lsn: Lsn) {
+        own.iter().chain(self.order.iter().rev()).for_each(|&share| self.apply(share, lsn));
+    }
+}
+
+impl Countdown {
+    fn new(left: usize) -> Self {
+        Self { left: AtomicUsize::new(left), ended: Notify::new() }
+    }
+
+    fn count_one(&self) {
+        if self.left.fetch_sub(1, AcqRel) == 1 {
+            self.ended.notify_waiters();
+        }
+    }
+
+    async fn end(&self) {
+        wait_until(&self.ended, || (self.left.load(Acquire) == 0).then_some(())).await;
     }
 }
 
 impl WorkerThread {
-    fn start(host: &Host, worker: usize) -> Self {
+    fn start(host: &Host) -> Self {
         let (wake, mut woken) = mpsc::channel(1);
         let thread = Self { offered: Arc::default(), wake };
         let offered = thread.offered.clone();
         let work = async move {
             // A plan's memory is cheapest to free, and to use again, on the thread that allocated it.
-            let mut last_plan = None;
+            let mut last_plans = Vec::new();
             while woken.recv().await.is_some() {
-                drop(last_plan.take());
+                last_plans.clear();
                 let job = offered.lock().take();
                 if let Some(job) = job {
-                    last_plan = job.run(worker).await.filter(|planned| planned.plan.is_small());
+                    last_plans = work_on(job).await;
                 }
             }
         };
@@ -161,35 +227,27 @@ impl WorkerThread {
         thread
     }
 
-    fn offer(
-        &self,
-        round: Arc<Round>,
-        known_lsn: Option<Lsn>,
-    ) -> (oneshot::Receiver<Result<Arc<Planned>>>, Applying) {
-        let (planned, plan) = oneshot::channel();
-        let (lsn_sender, lsn) = oneshot::channel();
-        let (applied, is_applied) = oneshot::channel();
-        let mut applying = Applying { lsn: Some(lsn_sender), applied: is_applied };
-        if let Some(lsn) = known_lsn {
-            applying.start(lsn);
-        }
-        *self.offered.lock() = Some(Job { round, planned, lsn, applied });
+    fn offer(&self, job: Job) {
+        *self.offered.lock() = Some(job);
         // If the channel is full, the thread has yet to wake for an earlier job, and will find this one.
         _ = self.wake.try_send(());
-        (plan, applying)
     }
 }
 
-impl Job {
-    /// Plans the worker's share and applies it. Returns the plan if it did both.
-    async fn run(self, worker: usize) -> Option<Arc<Planned>> {
-        let cache = self.round.cache.clone();
-        let planned = self.round.plan(worker).await.map(Arc::new);
-        drop(self.round);
-        _ = self.planned.send(planned.clone());
-        let planned = planned.ok()?;
-        planned.plan.apply(&cache, self.lsn.await.ok()?);
-        _ = self.applied.send(());
-        Some(planned)
+/// A thread's part in one round. Returns those of its plans that are small enough to keep.
+async fn work_on((round, board): Job) -> Vec<Arc<Planned>> {
+    let mut own = Vec::new();
+    while let Some(share) = board.plan_next(&round).await {
+        own.push(share);
+        if let Some(&Some(lsn)) = board.lsn.get() {
+            board.apply(share, lsn);
+        }
+        board.let_others_take_a_share().await;
     }
+    drop(round);
+    if let Some(lsn) = wait_until(&board.lsn_decided, || board.lsn.get().copied()).await {
+        board.apply_all(&own, lsn);
+    }
+    let plans = own.iter().filter_map(|&share| board.shares[share].planned.get()?.as_ref().ok());
+    plans.filter(|planned| planned.plan.is_small()).cloned().collect()
 }

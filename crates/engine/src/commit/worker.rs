@@ -12,7 +12,7 @@ use ledgerline_log::{Lsn, PageId, prefetch};
 use rustc_hash::FxHashSet;
 use tokio::sync::Mutex;
 
-use super::sharing::{Grain, Ranges, Sample};
+use super::sharing::{Grain, Ranges, Sample, ShareRange};
 use super::writes::Write;
 use super::{Chunk, Commit, Large, Writes};
 use crate::cache::Cache;
@@ -38,6 +38,8 @@ pub(super) struct Round {
     pub chunks: Vec<Arc<Chunk>>,
     /// The applier's own rows.
     pub own: Writes,
+    /// How many rows there are in all.
+    pub rows: usize,
     pub ranges: Ranges,
     pub grain: Grain,
 }
@@ -69,16 +71,16 @@ impl Spoiled<'_> {
 }
 
 impl Round {
-    pub async fn plan(&self, worker: usize) -> Result<Planned> {
+    pub async fn plan(&self, share: usize) -> Result<Planned> {
         let began = self.runtime.now();
-        let chunks = self.chunks.iter();
+        let (chunks, range) = (self.chunks.iter(), self.ranges.of(share));
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
-        let shares = self.shares.among(self.ranges.workers());
+        let shares = self.shares.among(self.ranges.shares());
         let merger = Merger::new(&self.cache, &self.space, &self.notes, self.last_batch, shares);
         let mut spoiled = Spoiled::default();
         // The rows of whatever is spoiled join the others, and may spoil something else in turn.
         loop {
-            let mut work = self.gather(worker, &commits, &spoiled);
+            let mut work = self.gather(range, &commits, &spoiled);
             let known = spoiled.len();
             for &anchored in &work.prebuilt_runs {
                 if !ends_are_adjacent(&work.rows, anchored) || !merger.is_gap(anchored).await? {
@@ -95,7 +97,7 @@ impl Round {
             work.prebuilt_runs.sort_by_key(|anchored| (anchored.tree, anchored.ends[0]));
             work.full_leaves = self.notes.full_leaves.take(self.last_batch, |tree, key| {
                 self.may_split_ahead
-                    && self.ranges.worker_of(tree, || key) == worker
+                    && range.has(tree, || key)
                     && work.rows.binary_search_by_key(&tree, Sortable::tree).is_ok()
             });
             let samples = self.grain.sample(&work.rows);
@@ -104,16 +106,11 @@ impl Round {
         }
     }
 
-    #[inline]
-    fn worker_of(&self, writes: &Writes, write: &Write) -> usize {
-        self.ranges.worker_of(write.tree, || writes.key(write))
-    }
-
     /// Sorts what a large commit has prepared for this worker into `work`. Returns the ranges of its
     /// sorted rows that are thereby dealt with, in order.
     fn take_prepared<'a>(
         &self,
-        worker: usize,
+        range: ShareRange<'_>,
         (writes, large): (&'a Writes, &'a Large),
         (spoiled, fits_batch): (&Spoiled<'a>, bool),
         work: &mut Work<'a, Sortable<'a>>,
@@ -126,7 +123,7 @@ impl Round {
             assert_eq!(ends[1].tree, tree, "a prebuilt run lies in one tree");
             let is_spoiled =
                 spoiled.prebuilt_runs.iter().any(|it| std::ptr::eq(it.prebuilt_run, prebuilt_run));
-            if self.worker_of(writes, ends[0]) == worker && !is_spoiled {
+            if range.has(tree, || writes.key(ends[0])) && !is_spoiled {
                 taken.push(prebuilt_run.rows.clone());
                 work.prebuilt_runs.push(Anchored {
                     prebuilt_run,
@@ -136,7 +133,7 @@ impl Round {
             }
         }
         let Some(staged) = &large.staged else { return taken };
-        let is_own = |first_row| self.worker_of(writes, write(first_row)) == worker;
+        let is_own = |first| range.has(write(first).tree, || writes.key(write(first)));
         for leaf in staged.leaves.iter().filter(|leaf| is_own(leaf.rows.start)) {
             let candidate = Candidate { staged, leaf, key: writes.key(write(leaf.rows.start)) };
             let is_spoiled =
@@ -155,15 +152,15 @@ impl Round {
     /// The worker's share of the round.
     fn gather<'a>(
         &'a self,
-        worker: usize,
+        range: ShareRange<'_>,
         commits: &[&'a Commit],
         spoiled: &Spoiled<'a>,
     ) -> Work<'a, Sortable<'a>> {
         let mut work = Work::default();
-        let mut rows = Vec::with_capacity(commits.len() * 8);
+        let mut rows = Vec::with_capacity(2 * self.rows / self.ranges.shares());
         let mut has_blind_hints = false;
         let mut add = |writes: &'a Writes, write: &'a Write| {
-            if self.worker_of(writes, write) == worker {
+            if range.has(write.tree, || writes.key(write)) {
                 rows.push(Sortable::new(writes, write));
                 has_blind_hints |= write.hint.is_blind();
             }
@@ -181,14 +178,15 @@ impl Round {
             work.large_values |= commit.large_values;
             let writes = &commit.writes;
             let Some(large) = &commit.large else {
-                writes.all().iter().for_each(|write| add(writes, write));
+                let part = if writes.is_sorted { range.part_of(writes) } else { writes.all() };
+                part.iter().for_each(|write| add(writes, write));
                 continue;
             };
             // One commit's always fit, or it would have been refused.
             let is_first = staged_bytes == 0;
             staged_bytes += large.staged.as_ref().map_or(0, Staged::batch_bytes);
             let usable = (spoiled, is_first || staged_bytes <= self.shares.staged_in_round());
-            let taken = self.take_prepared(worker, (writes, large), usable, &mut work);
+            let taken = self.take_prepared(range, (writes, large), usable, &mut work);
             let mut start = 0;
             let all = large.sorted.len();
             for skipped in taken.into_iter().chain(std::iter::once(all..all)) {

@@ -105,6 +105,8 @@ struct Order {
     /// The sum of the weights of all the term's commits. What it exceeds the durable weight by is
     /// in flight (R3).
     weight: u64,
+    /// How many transactions the term's commits stand for. A group of calls is one commit.
+    transactions: u64,
     /// Rises by one with each commit that writes to the catalog. Such a commit starts a chunk, so
     /// that it appears in the same view as its version.
     catalog_version: u64,
@@ -181,7 +183,10 @@ pub(crate) enum Task {
 #[derive(Default)]
 pub(super) struct Pending {
     pub tasks: Vec<Task>,
+    pub transactions: usize,
     pub rows: usize,
+    /// Those of the rows whose commits are in order of tree and key.
+    pub sorted_rows: usize,
     /// It is whole only while there are at most [`SMALL_ROUND_ROWS`].
     pub rows_by_tree: RowsByTree,
     /// What the applier's history will keep of them.
@@ -198,6 +203,7 @@ pub(super) struct Closed {
     pub chunks: Vec<Arc<Chunk>>,
     pub last_commit: CommitNumber,
     pub weight: u64,
+    pub transactions: u64,
     pub pending: Pending,
 }
 
@@ -232,6 +238,7 @@ impl Writer {
             last_commit: CommitNumber::ZERO,
             small_commits: 0,
             weight: 0,
+            transactions: 0,
             catalog_version: cut.catalog_version,
             catalog_commit: CommitNumber::ZERO,
             idle: true,
@@ -428,6 +435,9 @@ impl Writer {
         let fills =
             (order.pending.rows..order.pending.rows + writes).contains(&(FULL_BATCH_ROWS - 1));
         order.pending.rows += writes;
+        order.pending.sorted_rows += if commit.writes.is_sorted { writes } else { 0 };
+        order.pending.transactions += commit.transactions();
+        order.transactions += commit.transactions() as u64;
         if order.pending.rows <= SMALL_ROUND_ROWS {
             commit.writes.all().iter().for_each(|write| order.pending.rows_by_tree.add(write.tree));
         }
@@ -509,6 +519,11 @@ impl Writer {
         self.work.notify_one();
     }
 
+    pub(super) fn transactions_in_flight(&self) -> u64 {
+        let durable = self.progress.durable_transactions();
+        self.order.lock().transactions - durable
+    }
+
     pub(super) fn has_full_batch(&self) -> bool {
         self.order.lock().pending.rows >= FULL_BATCH_ROWS
     }
@@ -524,7 +539,8 @@ impl Writer {
         self.start_chunk(&mut order, next);
         order.idle = true;
         let pending = std::mem::take(&mut order.pending);
-        Closed { chunks, last_commit: order.last_commit, weight: order.weight, pending }
+        let Order { last_commit, weight, transactions, .. } = *order;
+        Closed { chunks, last_commit, weight, transactions, pending }
     }
 
     /// Publishes `base`, in whose pages the applier has put the commits of `closed`.

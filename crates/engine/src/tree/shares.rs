@@ -15,6 +15,14 @@ impl Shares {
     /// A batch has room for this many times [`Self::changes_of_worker`], beside the applier's own.
     pub const WHOLE: usize = 4;
 
+    /// A round may be divided into so many shares, however small the batch.
+    pub const USUAL: usize = 8;
+
+    /// How many shares a round may have. Each may overrun its part of the batch by a page's record.
+    pub fn most(self) -> usize {
+        Self::USUAL.max(Self::WHOLE * self.changes_of_worker() / (8 * PAGE_SIZE))
+    }
+
     /// When a round makes more new pages than this, they go ahead in batches of this size.
     pub fn early_batch(self) -> usize {
         (self.0 / 4).clamp(2 * PAGE_SIZE, 2 << 20)
@@ -80,7 +88,7 @@ mod tests {
         let all = Shares(MAX_BATCH_BYTES);
         let (link, upper_levels) = (MAX_BATCH_BYTES / 3, all.changes_of_worker());
         let others = all.staged_in_round() + link + upper_levels + all.early_batch();
-        for workers in 1..=16 {
+        for workers in 1..=32 {
             let changes = workers * all.among(workers).changes_of_worker();
             assert!(changes + others < ledgerline_host::MAX_MESSAGE_BYTES, "{workers} workers");
         }
