@@ -334,8 +334,16 @@ impl Leader {
         }
         match self.relays_batches() {
             true => self.send_by_relays(frames, Some(now)),
-            false => self.send_frames(frames),
+            false => self.send_lane_by_lane(frames),
         }
+    }
+
+    /// Frames leave one after another, and each lane has one copy of every group. So a batch can be durable
+    /// once four lanes have been sent it. In any other order nearly all its frames would have to leave first.
+    fn send_lane_by_lane(&mut self, frames: Frames) {
+        let (nodes, mut frames) = (&self.state.layout.nodes, Vec::from_iter(frames));
+        frames.sort_unstable_by_key(|(id, _)| (nodes.get(id).map(|it| (&it.zone, it.lane)), *id));
+        self.send_frames(frames);
     }
 
     fn send_by_relays(&mut self, frames: Frames, expecting: Option<Instant>) {
