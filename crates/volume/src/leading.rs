@@ -249,6 +249,8 @@ impl LeaderDriver<'_> {
             }
             if now >= next_report {
                 next_report = now + REPORT_EVERY;
+                // A report passes over every segment, and commits should not wait for that.
+                self.act()?;
                 self.report(now);
                 self.review_offer(now);
                 self.consider_hand_over(now);
@@ -386,6 +388,8 @@ impl LeaderDriver<'_> {
                     break Flow::Break("another node holds it too, so the metadata store is split");
                 }
                 Some(Action::Send { to, frame }) => {
+                    // A batch takes a system call for each node, which earlier commits need not wait for.
+                    self.announce_durable(durable.take());
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.leader.state().layout, to, frame);
                 }
@@ -427,14 +431,18 @@ impl LeaderDriver<'_> {
                 }
             }
         };
-        // Tell the engine of the last batch that became durable.
+        self.announce_durable(durable);
+        self.time_shipping();
+        self.first_reply = None;
+        outcome
+    }
+
+    /// Tells the engine of the last batch that became durable, if any did.
+    fn announce_durable(&mut self, durable: Option<ReadPoint>) {
         if let Some(point) = durable {
             *self.pace.lock() = self.leader.pace();
             self.replica.compute.durable(point);
         }
-        self.time_shipping();
-        self.first_reply = None;
-        outcome
     }
 
     /// The confirmer, from when the volume opens until the epoch is over.

@@ -8,6 +8,10 @@ use ledgerline_protocol::message::Request;
 use ledgerline_protocol::{Layout, NodeId, codec};
 use rustc_hash::FxHashMap;
 
+/// A larger frame takes longer to encrypt and write than its link's task takes to wake. Left to those tasks, a
+/// batch's six copies are written side by side, and the leader is free to count acknowledgments.
+const LARGE_FRAME_BYTES: usize = 64 << 10;
+
 /// Links that can be measured for as long as their owner keeps them open.
 pub type WeakLinks = Vec<(NodeId, Weak<dyn Route>)>;
 
@@ -34,7 +38,10 @@ impl Links {
     }
 
     pub fn send(&mut self, layout: &Layout, node: NodeId, frame: Bytes) -> bool {
-        self.get(layout, node).is_some_and(|link| link.send(frame))
+        self.get(layout, node).is_some_and(|link| match frame.len() < LARGE_FRAME_BYTES {
+            true => link.send(frame),
+            false => link.send_soon(frame),
+        })
     }
 
     /// Encodes the requests to nodes that have been dialled, for a caller who sends them outside its lock.
