@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
@@ -13,10 +12,10 @@ use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, prefetch};
 use tokio::sync::Mutex;
 
 use super::costs::Costs;
+use super::fit::RECORD_HEADER_BYTES;
 use super::history::History;
 use super::progress::Shipped;
 use super::sharing::{Division, Grain, Sample};
-use super::splits::SMALL_ROUND_ROWS;
 use super::threads::{PlannedShares, Threads};
 use super::worker::Round;
 use super::writer::{Closed, Pending};
@@ -29,21 +28,12 @@ use crate::tree::{
 };
 use crate::{Config, Error, Result, TreeId};
 
-/// A batch costs nearly every storage node a wake-up and an fsync. So the more commits are waiting
-/// for storage the longer one stays open, while a few clients are not held up at all.
-const LINGER_PER_COMMIT: Duration = Duration::from_micros(10);
-const MAX_LINGERING_COMMITS: u64 = 200;
 /// How many batches of new pages that go ahead of a round's last may be in flight (R3).
 const EARLY_BATCHES_IN_FLIGHT: usize = 8;
-/// A round of no more bytes than this goes without early batches, if one batch is sure to hold its
-/// splits. So its LSN is known before it is planned.
-const SMALL_ROUND_BYTES: usize = 1 << 20;
 /// What the few splits ahead of [`Shares::USUAL`] shares may log, with the splits above them.
 const SPLITS_AHEAD_BYTES: usize = 1 << 20;
 /// A message has this much for records. The rest is for the headers of the batch and of its slices.
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
-/// A record's page and length, at most.
-const RECORD_HEADER_BYTES: usize = 8;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
@@ -83,21 +73,6 @@ pub(super) struct Applier {
 impl Closed {
     fn has_large_commit(&self) -> bool {
         self.chunks.iter().any(|chunk| chunk.is_large())
-    }
-
-    fn is_small(&self, cache: &Cache, limits: Shares) -> bool {
-        let Pending { tasks, rows, rows_by_tree, bytes, .. } = &self.pending;
-        let root_level = |tree: TreeId| {
-            let mut level = None;
-            cache.peek_if_ready(tree.root(), |root| level = Some(root.level()));
-            level
-        };
-        tasks.is_empty()
-            && *rows <= SMALL_ROUND_ROWS
-            && *bytes <= SMALL_ROUND_BYTES
-            && !self.has_large_commit()
-            && rows_by_tree
-                .splits_at_most(limits.splits(SMALL_ROUND_BYTES + SPLITS_AHEAD_BYTES), root_level)
     }
 }
 
@@ -166,9 +141,7 @@ impl Applier {
     /// urgent commit closes as soon as no more than one batch is in flight.
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
-        let waiting = self.writer.transactions_in_flight();
-        let earliest =
-            self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
+        let earliest = self.last_close + self.writer.time_to_linger();
         while earliest > host.now()
             && !self.writer.has_full_batch()
             && !progress.has_urgent_commit()
@@ -197,8 +170,7 @@ impl Applier {
         self.loads = super::loads::of_round(&closed);
         self.cache.turn_round();
         let own = self.rows_of_change_log(&mut closed).await?;
-        let is_small = closed.is_small(&self.cache, self.writer.shares());
-        let (shares, chores) = self.plan(&mut closed, own, is_small).await?;
+        let (shares, chores) = self.plan(&mut closed, own).await?;
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
         let Closed { last_commit, weight, transactions, .. } = closed;
@@ -233,18 +205,18 @@ impl Applier {
         let spacing = if self.writer.host.wire.is_cluster_upgraded() { COMMIT_SPACING } else { 0 };
         let rows = self.change_log.rows_for(commits, &self.cache, when, spacing).await?;
         pending.rows += rows.all().len();
-        rows.all().iter().for_each(|write| pending.rows_by_tree.add(write.tree));
         Ok(rows)
     }
 
     /// Returns the shares, and the plan for the applier's tasks and for the pages above the shares'
-    /// ranges. In a small round the workers' threads are applying the shares already.
+    /// ranges. The workers' threads may be applying the shares already.
     async fn plan(
         &mut self,
         closed: &mut Closed,
         mut own: Writes,
-        is_small: bool,
     ) -> Result<(PlannedShares, Plan)> {
+        // What tasks and large commits log has no bound before it is planned.
+        let is_bounded = closed.pending.tasks.is_empty() && !closed.has_large_commit();
         let mut chores = Plan::default();
         // Tasks come first, since they may add rows of the applier's own to the round.
         for task in std::mem::take(&mut closed.pending.tasks) {
@@ -258,13 +230,10 @@ impl Applier {
         let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
         let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
         let Pending { rows, sorted_rows, .. } = closed.pending;
-        let most_shares = match (closed.has_large_commit(), is_small) {
-            // A large commit may fall to one share, and its need of room assumes that one is whole.
-            (true, _) => Shares::WHOLE,
-            // The round was found small with the splits ahead of so many.
-            (false, true) => Shares::USUAL,
-            (false, false) => limits.most(),
-        };
+        // A large commit may fall to one share, and its need of room assumes that one is whole.
+        let most_shares = if closed.has_large_commit() { Shares::WHOLE } else { limits.most() };
+        let row_bytes = closed.pending.bytes + own.memory();
+        let room = if is_bounded { limits.0.saturating_sub(row_bytes) } else { 0 };
         let division = Division { rows, sorted_rows, threads: self.threads.len(), most_shares };
         let ranges = self.grain.divide(&mut merger, (&self.samples, &self.costs), division).await?;
         let splits_ahead_bytes = SPLITS_AHEAD_BYTES * ranges.shares().div_ceil(Shares::USUAL);
@@ -283,7 +252,7 @@ impl Applier {
             grain: self.grain,
         });
         let recycle = || self.history.recycle(&self.writer.spares);
-        let shares = self.threads.plan(round, is_small.then_some(self.next_lsn), recycle).await?;
+        let shares = self.threads.plan(round, (self.next_lsn, room), recycle).await?;
         let plans = || shares.plans.iter();
         self.costs.learn(&Vec::from_iter(plans().map(|it| (it.samples.len(), it.took))));
         self.samples.clear();
@@ -309,8 +278,8 @@ impl Applier {
         // Nothing is allocated from here on.
         let all = || plans().map(|planned| &planned.plan).chain([&chores]);
         let new_bytes: usize = all().map(|plan| plan.fresh.bytes() + plan.prebuilt.bytes()).sum();
-        self.marks_ahead =
-            (!is_small && new_bytes > limits.early_batch()).then(|| space.mark_taken());
+        self.marks_ahead = (!shares.are_being_applied() && new_bytes > limits.early_batch())
+            .then(|| space.mark_taken());
         let mut emptied = Vec::new();
         if space.is_freeing() {
             let records = all().flat_map(Plan::records_of_old_pages);
@@ -422,7 +391,7 @@ impl Applier {
         }
         let (lsn, stamps) = (self.next_lsn, Vec::from_iter(stamps.iter()));
         records.splice(0..0, stamps.iter().copied());
-        self.writer.progress.ship(shipped(lsn));
+        self.writer.progress.ship(shipped(lsn), self.writer.host.now());
         if has_early_batches {
             self.append(records)?;
             self.cache.apply_unheld(lsn, &stamps);

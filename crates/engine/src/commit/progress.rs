@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::Lsn;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use super::lingering::SLOWEST_STORAGE;
 use super::{AtomicCommitNumber, CommitNumber};
 use crate::{Error, Padded, Result, wait_until};
 
@@ -77,7 +79,9 @@ pub(crate) struct Progress {
     lease_end: AtomicU64,
     deposed: AtomicBool,
     last_reads: Mutex<LastReads>,
-    shipped: Padded<Mutex<VecDeque<Shipped>>>,
+    shipped: Padded<Mutex<VecDeque<(Shipped, Instant)>>>,
+    /// A moving average of the time from shipping a batch to its being durable, in microseconds.
+    storage_wait: AtomicU64,
     /// The last commit of each recent batch, and when it became durable. Oldest first.
     durable_times: Mutex<VecDeque<(CommitNumber, Instant)>>,
     /// Replies wait here, so that a batch wakes only its own.
@@ -109,6 +113,10 @@ impl Progress {
     #[inline]
     pub fn durable_weight(&self) -> u64 {
         self.durable_weight.load(Acquire)
+    }
+
+    pub(super) fn storage_wait(&self) -> Duration {
+        Duration::from_micros(self.storage_wait.load(Acquire))
     }
 
     pub(super) fn durable_transactions(&self) -> u64 {
@@ -178,15 +186,18 @@ impl Progress {
 
     /// Notes which commits a batch holds. This must come before the batch is handed to the log,
     /// which may report it durable at once.
-    pub(super) fn ship(&self, shipped: Shipped) {
-        self.shipped.lock().push_back(shipped);
+    pub(super) fn ship(&self, shipped: Shipped, now: Instant) {
+        self.shipped.lock().push_back((shipped, now));
     }
 
     /// Takes the volume's new durable point, and releases the replies that waited for it.
     pub fn set_durable(&self, lsn: Lsn, now: Instant) {
         let mut shipped = self.shipped.lock();
         self.durable_lsn.fetch_max(lsn.0, Release);
-        while let Some(batch) = shipped.front().filter(|batch| batch.lsn <= self.durable_lsn()) {
+        while let Some((batch, sent)) = shipped.front().filter(|it| it.0.lsn <= self.durable_lsn())
+        {
+            let wait = (self.storage_wait() * 15 + now.since(*sent).min(SLOWEST_STORAGE)) / 16;
+            self.storage_wait.store(wait.as_micros() as u64, Release);
             self.note_durable_time(batch.last_commit, now);
             self.durable_weight.store(batch.weight, Release);
             self.durable_transactions.store(batch.transactions, Release);

@@ -13,6 +13,7 @@ use ledgerline_log::Lsn;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use super::fit::Fit;
 use super::worker::{Planned, Round};
 use crate::cache::Cache;
 use crate::{Result, wait_until};
@@ -41,6 +42,9 @@ struct Board {
     next_to_plan: AtomicUsize,
     unplanned: Countdown,
     unapplied: Countdown,
+    /// The LSN of the next batch.
+    next_lsn: Lsn,
+    fit: Fit,
     /// The LSN with which the shares are applied. It is `None` if the round has failed or has early
     /// batches, and the threads must then apply nothing.
     lsn: OnceLock<Option<Lsn>>,
@@ -86,15 +90,15 @@ impl Threads {
         self.0.len()
     }
 
-    /// Plans all of a round's shares. If the batch's `lsn` is known already, each thread applies a share
-    /// as soon as it has planned it. `meanwhile` is called once the threads have been woken.
+    /// Plans all of a round's shares. The threads begin to apply them once they are sure to add less than
+    /// `room` to the batch `next_lsn`. `meanwhile` is called once the threads have been woken.
     pub async fn plan(
         &self,
         round: Arc<Round>,
-        lsn: Option<Lsn>,
+        (next_lsn, room): (Lsn, usize),
         meanwhile: impl FnOnce(),
     ) -> Result<PlannedShares> {
-        let board = Arc::new(Board::new(&round, lsn));
+        let board = Arc::new(Board::new(&round, next_lsn, room));
         let mut shares = PlannedShares { plans: Vec::new(), board: board.clone(), own: Vec::new() };
         let threads = &self.0[..round.ranges.threads()];
         threads.iter().for_each(|thread| thread.offer((round.clone(), board.clone())));
@@ -117,6 +121,11 @@ impl Threads {
 }
 
 impl PlannedShares {
+    /// Whether the round has been proven to fit the next batch. It must then have no early batches.
+    pub fn are_being_applied(&self) -> bool {
+        self.board.lsn.get().is_some()
+    }
+
     /// Has the threads apply the shares, unless they have been doing so already.
     pub fn start_applying(&self, lsn: Lsn) {
         let decided = self.board.decide(Some(lsn));
@@ -137,7 +146,7 @@ impl Drop for PlannedShares {
 }
 
 impl Board {
-    fn new(round: &Round, lsn: Option<Lsn>) -> Self {
+    fn new(round: &Round, next_lsn: Lsn, room: usize) -> Self {
         let order = round.ranges.dearest_first();
         Self {
             cache: round.cache.clone(),
@@ -145,8 +154,10 @@ impl Board {
             next_to_plan: AtomicUsize::new(0),
             unplanned: Countdown::new(order.len()),
             unapplied: Countdown::new(order.len()),
+            next_lsn,
+            fit: Fit::new(room, order.len()),
             order,
-            lsn: lsn.map_or_else(OnceLock::new, |lsn| OnceLock::from(Some(lsn))),
+            lsn: OnceLock::new(),
             lsn_decided: Notify::new(),
         }
     }
@@ -154,7 +165,12 @@ impl Board {
     /// Plans a share that nobody has begun, if there is one, and says which.
     async fn plan_next(&self, round: &Round) -> Option<usize> {
         let share = *self.order.get(self.next_to_plan.fetch_add(1, Relaxed))?;
-        let planned = round.plan(share).await.map(Arc::new);
+        let bound = |bytes| {
+            if self.lsn.get().is_none() && self.fit.is_proven_by(share, bytes) {
+                self.decide(Some(self.next_lsn));
+            }
+        };
+        let planned = round.plan(share, bound).await.map(Arc::new);
         assert!(self.shares[share].planned.set(planned).is_ok(), "a share is planned once");
         self.unplanned.count_one();
         Some(share)
@@ -239,13 +255,13 @@ async fn work_on((round, board): Job) -> Vec<Arc<Planned>> {
     let mut own = Vec::new();
     while let Some(share) = board.plan_next(&round).await {
         own.push(share);
-        if let Some(&Some(lsn)) = board.lsn.get() {
-            board.apply(share, lsn);
-        }
         board.let_others_take_a_share().await;
     }
     drop(round);
     if let Some(lsn) = wait_until(&board.lsn_decided, || board.lsn.get().copied()).await {
+        if board.unplanned.left.load(Relaxed) > 0 && !own.is_empty() {
+            tracing::debug!("applying a share while others are planned");
+        }
         board.apply_all(&own, lsn);
     }
     let plans = own.iter().filter_map(|&share| board.shares[share].planned.get()?.as_ref().ok());

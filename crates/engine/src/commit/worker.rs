@@ -12,6 +12,7 @@ use ledgerline_log::{Lsn, PageId, prefetch};
 use rustc_hash::FxHashSet;
 use tokio::sync::Mutex;
 
+use super::fit::WorstCase;
 use super::sharing::{Grain, Ranges, Sample, ShareRange};
 use super::writes::Write;
 use super::{Chunk, Commit, Large, Writes};
@@ -71,7 +72,8 @@ impl Spoiled<'_> {
 }
 
 impl Round {
-    pub async fn plan(&self, share: usize) -> Result<Planned> {
+    /// Plans one share. `bound` is told the most that it can add to the batch, whenever more is known.
+    pub async fn plan(&self, share: usize, bound: impl Fn(usize)) -> Result<Planned> {
         let began = self.runtime.now();
         let (chunks, range) = (self.chunks.iter(), self.ranges.of(share));
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
@@ -101,9 +103,26 @@ impl Round {
                     && work.rows.binary_search_by_key(&tree, Sortable::tree).is_ok()
             });
             let samples = self.grain.sample(&work.rows);
+            let worst = self.worst_case(&work);
+            bound(worst.before_planning());
             let (plan, lifts) = merger.merge(work).await?;
+            bound(worst.after_planning(&plan, &lifts));
             return Ok(Planned { plan, lifts, samples, took: self.runtime.now().since(began) });
         }
+    }
+
+    /// It leaves out what large commits have prepared, as no round with one is proven to fit.
+    fn worst_case(&self, work: &Work<'_, Sortable<'_>>) -> WorstCase {
+        let (mut worst, mut rows) = (WorstCase::default(), &work.rows[..]);
+        while let Some(&Sortable { tree, .. }) = rows.first() {
+            let count = rows.partition_point(|row| row.tree == tree);
+            let splits_ahead = work.full_leaves.iter().filter(|leaf| leaf.tree() == tree).count();
+            let mut root_level = None;
+            self.cache.peek_if_ready(tree.root(), |root| root_level = Some(root.level()));
+            worst.add(count + splits_ahead, root_level);
+            rows = &rows[count..];
+        }
+        worst
     }
 
     /// Sorts what a large commit has prepared for this worker into `work`. Returns the ranges of its

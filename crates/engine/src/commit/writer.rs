@@ -15,10 +15,10 @@ use tokio::sync::{Notify, mpsc};
 
 use super::applier::Applier;
 use super::growth::PromisedPages;
+use super::lingering::Lingering;
 use super::progress::Progress;
 use super::room::{Crowd, Promised};
 use super::spares::Spares;
-use super::splits::{RowsByTree, SMALL_ROUND_ROWS};
 use super::{Chunk, Commit, CommitNumber, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
 use crate::counters::Counters;
@@ -40,8 +40,6 @@ const BYTES_PER_WEIGHT: usize = 512;
 const MAX_COMMIT_WEIGHT: u64 = MAX_WEIGHT_IN_FLIGHT / 3;
 /// About what the commit in a spill's stand-in takes.
 const STAND_IN_BYTES: usize = 1024;
-/// By this size a batch's fixed cost is a small part of its rows', and lingering only adds to their wait.
-const FULL_BATCH_ROWS: usize = 700;
 /// How long a commit waits at the bound before it is refused.
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
 /// How long one step of a bulk load waits for storage. It is longer than a commit's wait, as a load
@@ -116,6 +114,8 @@ struct Order {
     idle: bool,
     /// Describes exactly the commits that were ordered since the applier last closed a batch.
     pending: Pending,
+    /// When those commits make a batch.
+    lingering: Lingering,
     /// Set for good once the term is draining or deposed. `last_commit` then stays as it is.
     refusing: bool,
     /// The trees whose commits are held back (`gate.rs`). `None` while the gate is open.
@@ -187,8 +187,6 @@ pub(super) struct Pending {
     pub rows: usize,
     /// Those of the rows whose commits are in order of tree and key.
     pub sorted_rows: usize,
-    /// It is whole only while there are at most [`SMALL_ROUND_ROWS`].
-    pub rows_by_tree: RowsByTree,
     /// What the applier's history will keep of them.
     pub bytes: usize,
     pub changes_catalog: bool,
@@ -243,6 +241,7 @@ impl Writer {
             catalog_commit: CommitNumber::ZERO,
             idle: true,
             pending: Pending::default(),
+            lingering: Lingering::new(Duration::ZERO),
             refusing: false,
             gated: None,
         };
@@ -432,15 +431,12 @@ impl Writer {
         first(&mut order.pending)?;
 
         // The commit can no longer fail. It is counted towards the next batch.
-        let fills =
-            (order.pending.rows..order.pending.rows + writes).contains(&(FULL_BATCH_ROWS - 1));
+        let last_row = order.lingering.full_rows - 1;
+        let fills = (order.pending.rows..order.pending.rows + writes).contains(&last_row);
         order.pending.rows += writes;
         order.pending.sorted_rows += if commit.writes.is_sorted { writes } else { 0 };
         order.pending.transactions += commit.transactions();
         order.transactions += commit.transactions() as u64;
-        if order.pending.rows <= SMALL_ROUND_ROWS {
-            commit.writes.all().iter().for_each(|write| order.pending.rows_by_tree.add(write.tree));
-        }
         order.pending.bytes += history_bytes;
         order.pending.changes_catalog |= changes_catalog;
         order.pending.has_changes |= !commit.recordings().is_empty();
@@ -519,13 +515,14 @@ impl Writer {
         self.work.notify_one();
     }
 
-    pub(super) fn transactions_in_flight(&self) -> u64 {
-        let durable = self.progress.durable_transactions();
-        self.order.lock().transactions - durable
+    pub(super) fn time_to_linger(&self) -> Duration {
+        let (durable, order) = (self.progress.durable_transactions(), self.order.lock());
+        order.lingering.time(order.transactions - durable)
     }
 
     pub(super) fn has_full_batch(&self) -> bool {
-        self.order.lock().pending.rows >= FULL_BATCH_ROWS
+        let order = self.order.lock();
+        order.pending.rows >= order.lingering.full_rows
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -538,6 +535,7 @@ impl Writer {
         let chunks = order.chunks.clone();
         self.start_chunk(&mut order, next);
         order.idle = true;
+        order.lingering = Lingering::new(self.progress.storage_wait());
         let pending = std::mem::take(&mut order.pending);
         let Order { last_commit, weight, transactions, .. } = *order;
         Closed { chunks, last_commit, weight, transactions, pending }

@@ -15,6 +15,12 @@ use crate::{Error, Key, Result};
 #[derive(Default)]
 pub(crate) struct Lifts(pub(super) Vec<Lift>);
 
+impl Lifts {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+}
+
 /// What a page's change asks of its parent.
 #[derive(Clone)]
 pub(super) struct Lift {

@@ -37,8 +37,11 @@ impl Plan {
 
     /// Whether it takes so little memory that it may be kept after its round.
     pub fn is_small(&self) -> bool {
+        self.bytes() < 256 << 10
+    }
+
+    pub fn bytes(&self) -> usize {
         self.fresh.bytes() + self.prebuilt.bytes() + self.unheld.bytes() + self.changes.bytes()
-            < 256 << 10
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {

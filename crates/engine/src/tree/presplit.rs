@@ -44,6 +44,12 @@ pub(crate) struct FullLeaf {
     since: Lsn,
 }
 
+impl FullLeaf {
+    pub fn tree(&self) -> TreeId {
+        self.place.tree
+    }
+}
+
 /// The leaves that wait to be split.
 #[derive(Default)]
 pub(crate) struct FullLeaves(Mutex<Vec<FullLeaf>>);

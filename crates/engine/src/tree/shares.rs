@@ -56,12 +56,6 @@ impl Shares {
         self.0 / 4
     }
 
-    /// How many pages may be split in a round that is to go without early batches. Each split logs
-    /// at most two pages, and `other_bytes` are set aside.
-    pub fn splits(self, other_bytes: usize) -> usize {
-        self.0.saturating_sub(other_bytes) / (2 * PAGE_SIZE)
-    }
-
     /// Checks the bytes that linking a spilled commit adds to its batch. A batch links at most one.
     pub fn check_link(self, bytes: usize) -> Result<()> {
         let limit = self.0 / 3;

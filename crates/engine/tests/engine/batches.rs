@@ -98,6 +98,50 @@ fn loads_that_commit_side_by_side_on_a_full_cache_all_commit() {
     assert!(largest < 8 << 20, "the leaves of many loads made a batch of {largest} bytes");
 }
 
+/// The rounds range from those that are proven to fit before any share is planned, through those that are
+/// proven to on the way, to those that need early batches though their rows are few bytes.
+#[test]
+fn rounds_of_small_commits_that_each_split_a_leaf_stay_within_a_batch() {
+    const BATCH_BYTES: usize = 1 << 20;
+    const ROWS: usize = 24_000;
+    let sim = Sim::new(1);
+    let machine = sim.machine("writer");
+    machine.set_cores(32);
+    let volume = MemoryVolume::on(machine.start().host());
+    volume.set_batch_bytes(BATCH_BYTES);
+    // Long keys give each parent few leaves, so that a round has many shares.
+    let key = |row: usize, round: u8| [&[0; 200][..], &row.to_be_bytes(), &[round]].concat();
+    sim.run(async {
+        let writer = volume.replica_with(Config { always_shares: true, ..Config::default() });
+        volume.promote(&writer);
+        let (tree, mut load) = (tree_with(&writer, &[]).await, begin(&writer));
+        let mut model = std::collections::BTreeMap::new();
+        for row in 0..ROWS {
+            load.put(tree, &key(row, 0), &noise(row, 500)).await.unwrap();
+            model.insert(key(row, 0), noise(row, 500));
+        }
+        commit(load).await;
+        let mut rng = StdRng::seed_from_u64(1);
+        for (round, commits) in (1..).zip([8, 8, 20, 40, 80, 160, 320, 400, 10]) {
+            let mut transactions = Vec::new();
+            for row in rand::seq::index::sample(&mut rng, ROWS, commits) {
+                let (mut transaction, value) = (begin(&writer), noise(row, 1200));
+                transaction.put(tree, &key(row, round), &value).await.unwrap();
+                model.insert(key(row, round), value);
+                transactions.push(transaction);
+            }
+            futures::future::join_all(transactions.into_iter().map(commit)).await;
+            let largest = volume.largest_batch_bytes();
+            assert!(largest <= BATCH_BYTES, "{commits} commits made a batch of {largest} bytes");
+        }
+        for engine in [&writer, &volume.replica()] {
+            let rows = all_rows(&mut begin(engine), tree).await.unwrap();
+            assert!(rows.into_iter().eq(model.clone()));
+        }
+    });
+    assert_eq!(machine.halted(), None);
+}
+
 #[tokio::test]
 async fn on_small_journals_a_commit_is_split_or_else_refused_before_it_is_ordered() {
     commit_on_small_journals(usize::MAX).await;
