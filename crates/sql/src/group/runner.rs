@@ -1,0 +1,358 @@
+//! Taking a group from its calls to its commit.
+//!
+//! The calls are rehearsed, so that their rows can be read together, and then run in their order. Those
+//! that lack a row are parked, with their connections' later calls, and the rest commit. That is one
+//! *wave*. The missing rows are then fetched, and the next wave runs the calls that were parked.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use ledgerline_catalog::DatabaseId;
+use ledgerline_engine::usage::Usage;
+use ledgerline_engine::{Checked, Group, Isolation, LockName, Ticket, Wait};
+use ledgerline_value::datetime;
+use ledgerline_value::panics::{Panic, contain};
+
+use super::calls::{Call, Calls, FOLLOWS, State, Transaction};
+use super::compile::{Compiled, Entry};
+use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
+use super::{Answer, Fate, GroupCall};
+use crate::monitor::{GroupTally, StatementTally};
+use crate::session::requests::decode_parameter;
+use crate::session::{Backend, Formats, Session, SharedState, Tag};
+
+/// Parked calls keep the group's table locks and notice no cancel, so they leave after either of these.
+const MAX_WAVES: usize = 8;
+const MAX_FETCH: Duration = Duration::from_millis(100);
+/// The engine refuses the rows that keep changing, so this is only a safeguard.
+const MAX_RUNS_OF_WAVE: usize = 6;
+/// After a wave has had to run again, so many take their turn before they run.
+const CAUTIOUS_WAVES: u32 = 64;
+
+/// Runs one group after another. Its futures must not be dropped before they are ready.
+pub struct GroupRunner {
+    node: Arc<SharedState>,
+    /// It is no role and has no client. It holds the table locks, and lends the calls its context.
+    session: Session,
+    group: Group,
+    spare: Spare,
+    statements: Vec<Arc<Compiled>>,
+    calls: Calls,
+    required: Vec<Ticket>,
+    entropy: Entropy,
+    /// How many waves the group has had.
+    waves: usize,
+    /// That of the last wave, once it has committed.
+    ticket: Ticket,
+    cold_counter: Option<ColdCounter>,
+    tally: GroupTally,
+    /// When the group began, and what its thread had used by then.
+    began: (Instant, Usage),
+    cautious_waves: u32,
+}
+
+impl GroupRunner {
+    pub fn new(node: &Arc<SharedState>) -> GroupRunner {
+        let mut session = Session::in_background(node, DatabaseId::FIRST);
+        session.cx.env.entropy = Entropy::next;
+        GroupRunner {
+            node: node.clone(),
+            session,
+            group: Group::default(),
+            spare: Spare::default(),
+            statements: Vec::new(),
+            calls: Calls::default(),
+            required: Vec::new(),
+            entropy: Entropy::new(),
+            waves: 0,
+            ticket: Ticket::default(),
+            cold_counter: None,
+            tally: GroupTally::default(),
+            began: (Instant::now(), Usage::now()),
+            cautious_waves: 0,
+        }
+    }
+
+    /// Starts the next group.
+    pub fn clear(&mut self) {
+        if self.waves > 0 && self.has_parked() {
+            self.finish("its group was given up");
+        }
+        self.waves = 0;
+        self.calls.clear();
+        self.statements.clear();
+        self.required.clear();
+        self.session.cx.env.holdings.forget();
+    }
+
+    /// Has all the calls leave if this ticket has failed by the time that the group begins. A connection's
+    /// calls must not run in a later term than its commits that were lost (R2).
+    #[inline]
+    pub fn require(&mut self, ticket: &Ticket) {
+        if ticket.check() != Some(Ok(())) {
+            self.required.push(ticket.clone());
+        }
+    }
+
+    /// Adds a call, and returns its number, which counts from zero. One connection's calls must be added in
+    /// their order. A call that `continues` is in one transaction with the call that was added last.
+    ///
+    /// A call leaves if its parameters or formats are wrong, or if the first is of another database.
+    pub fn add(
+        &mut self,
+        call: &GroupCall,
+        backend: &Arc<Backend>,
+        params: &[Option<&[u8]>],
+        [param_formats, result_formats]: [&Formats; 2],
+        continues: bool,
+    ) -> usize {
+        let GroupCall { statement, compiled } = call;
+        let calls = &mut self.calls;
+        let number = calls.all.len();
+        if number == 0 && self.session.cx.session.tally.database != compiled.database {
+            self.session.enter_database(compiled.database);
+        }
+        let cx = &mut self.session.cx;
+        let known = self.statements.iter().position(|known| Arc::ptr_eq(known, compiled));
+        let index = known.unwrap_or_else(|| {
+            self.statements.push(compiled.clone());
+            self.statements.len() - 1
+        });
+        if calls.all.last().is_none_or(|last| self.statements[last.statement].scope != compiled.scope) {
+            take_settings(cx, compiled);
+        }
+        let caller = calls.caller(backend);
+        if !continues {
+            let (state, has_written) = (State::Waiting, false);
+            calls.transactions.push(Transaction { caller, calls: number..number, state, has_written });
+        }
+        let place = calls.transactions.len() - 1;
+        let transaction = &mut calls.transactions[place];
+        assert!(transaction.caller == caller, "a transaction is one connection's");
+        transaction.calls.end += 1;
+        // One connection's statements never begin at the same time.
+        let last_time = &mut calls.callers[caller].last_time;
+        *last_time = datetime::now().max(*last_time + 1);
+        let began = *last_time;
+        cx.env.statement_time = began;
+        cx.env.transaction_time = calls.all.get(transaction.calls.start).map_or(began, |it| it.began);
+
+        let start = calls.params.len();
+        let decode = |(index, (bytes, ty)): (usize, (&Option<&[u8]>, _))| {
+            let value = decode_parameter(&cx.env, ty, *bytes, param_formats.is_binary(index));
+            value.map(|value| calls.params.push(value)).is_ok()
+        };
+        let is_valid = compiled.database == cx.session.tally.database
+            && params.len() == statement.param_types.len()
+            && param_formats.suits(params.len())
+            && call.columns().is_none_or(|columns| result_formats.suits(columns.len()))
+            && params.iter().flatten().map(|bytes| bytes.len()).sum::<usize>() <= MAX_BYTES
+            && params.iter().zip(&statement.param_types).enumerate().all(decode);
+        if !is_valid {
+            transaction.state = State::Left("a parameter was bad or long");
+        }
+        calls.params.extend_from_slice(&statement.literals);
+        calls.all.push(Call {
+            statement: index,
+            transaction: place,
+            params: start..calls.params.len(),
+            began,
+            has_binary_result: result_formats.0.contains(&true),
+            results: 0..0,
+            rows: 0,
+            count: 0,
+        });
+        number
+    }
+
+    /// Runs the calls whose rows are in memory, and orders their commit. It waits only for other groups'
+    /// turns, and cannot fail: a call that has any trouble leaves.
+    pub async fn run(&mut self) -> Ticket {
+        (self.began, self.entropy, self.waves) = ((Instant::now(), Usage::now()), Entropy::new(), 0);
+        self.session.cx.txn.restart(Isolation::ReadCommitted);
+        let wave = async {
+            self.admit().await?;
+            self.wave().await
+        };
+        let outcome = contain(pin!(wave)).await;
+        self.end_wave(outcome)
+    }
+
+    /// Fetches the rows that the parked calls lack, and runs those calls. Call it for as long as any is parked.
+    pub async fn resume(&mut self) -> Ticket {
+        let wave = async {
+            let fetched = tokio::time::timeout(MAX_FETCH, self.fetch()).await;
+            fetched.map_err(|_| Halt::Leave("storage was slow"))??;
+            self.wave().await
+        };
+        let outcome = contain(pin!(wave)).await;
+        self.end_wave(outcome)
+    }
+
+    pub fn has_parked(&self) -> bool {
+        self.calls.has_waiting()
+    }
+
+    #[inline]
+    pub fn fate(&self, number: usize) -> Fate<'_> {
+        let call = &self.calls.all[number];
+        let transaction = &self.calls.transactions[call.transaction];
+        match transaction.state {
+            State::Committed => {}
+            State::Waiting | State::Ran => return Fate::Parked,
+            State::Left(_) => return Fate::Left,
+        }
+        let compiled = &self.statements[call.statement];
+        let columns = compiled.kind.columns();
+        Fate::Answered(Answer {
+            env: &compiled.env,
+            columns,
+            values: &self.calls.results[call.results.clone()],
+            rows: if columns.is_some() { call.rows } else { 0 },
+            tag: match &compiled.entry {
+                Entry::Plan(sql) => Tag::of(sql.plan.command, call.count),
+                Entry::Procedure(_) => Tag::Plain("CALL"),
+            },
+            has_written: transaction.has_written,
+        })
+    }
+
+    /// Takes the table locks and then the snapshot, and has the calls leave that are not compiled for its catalog.
+    async fn admit(&mut self) -> Result<(), Halt> {
+        const OUTDATED: &str = "the catalog had changed";
+        if self.required.iter().any(|ticket| matches!(ticket.check(), Some(Err(_)))) {
+            return Err(Halt::Leave("the writer had changed"));
+        }
+        let cx = &mut self.session.cx;
+        let is_writer = cx.txn.check_writable().is_ok();
+        let mut refusals = vec![None; self.statements.len()];
+        for (compiled, refusal) in self.statements.iter().zip(&mut refusals) {
+            if compiled.needs.modifies && !is_writer {
+                *refusal = Some("the node was not the writer");
+            }
+            for &(oid, mode) in &compiled.needs.locks {
+                let name = LockName::Object(oid.into());
+                if refusal.is_none() && cx.txn.lock(name, mode, Wait::No).await.is_err() {
+                    *refusal = Some("a table was locked");
+                }
+            }
+        }
+        let is_read_only = !is_writer || self.statements.iter().all(|it| !it.needs.modifies);
+        self.group.begin(&mut cx.txn, is_read_only)?;
+        // This catalog is no older than the group's snapshot, and those of the statements are no newer.
+        let refreshed = cx.catalogs.refresh(&mut cx.txn, &mut cx.catalog).now_or_never();
+        refreshed.ok_or(Halt::Leave(OUTDATED))??;
+        for (compiled, refusal) in self.statements.iter().zip(&mut refusals) {
+            if cx.catalog.plan_generation(&compiled.path) != compiled.generation {
+                *refusal = Some(OUTDATED);
+            }
+        }
+        for call in &self.calls.all {
+            if let Some(why) = refusals[call.statement] {
+                self.calls.transactions[call.transaction].state = State::Left(why);
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch(&mut self) -> Result<(), Halt> {
+        let txn = &mut self.session.cx.txn;
+        self.group.read_needed(txn).await?;
+        match self.cold_counter.take() {
+            Some(counter) => counter.warm(txn).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Runs the calls that wait until all that they have read is current, and commits them.
+    async fn wave(&mut self) -> Result<(), Halt> {
+        let Self { session, group, spare, statements, calls, entropy, cautious_waves, .. } = self;
+        let draws = statements.iter().any(|compiled| compiled.needs.draws);
+        let machine = &mut Machine::new(&mut session.cx, group, spare, !draws);
+        if self.waves == 0 {
+            entropy.resume();
+            calls.run(machine, statements, Mode::Rehearsal);
+            machine.group.read_cached()?;
+        }
+        // A wave that runs again draws again, and the values of its first run would often be lost.
+        if draws || *cautious_waves > 0 {
+            *cautious_waves = cautious_waves.saturating_sub(1);
+            machine.group.take_turn(&mut machine.cx.txn).await?;
+        }
+        let results = calls.results.len();
+        for _ in 0..MAX_RUNS_OF_WAVE {
+            entropy.resume();
+            calls.run(machine, statements, Mode::Real);
+            let committed = commit(machine).await;
+            if let Ok(Some(ticket)) = committed {
+                self.ticket = ticket;
+                calls.keep_wave(machine, &mut self.tally);
+                self.cold_counter = machine.cold_counter.take();
+                return Ok(());
+            }
+            machine.forget_calls();
+            calls.results.truncate(results);
+            calls.replace_state(State::Ran, State::Waiting);
+            committed?;
+            *cautious_waves = CAUTIOUS_WAVES;
+        }
+        Err(Halt::Leave("its rows kept changing"))
+    }
+
+    fn end_wave(&mut self, outcome: Result<Result<(), Halt>, Box<Panic>>) -> Ticket {
+        self.waves += 1;
+        match outcome {
+            Ok(Ok(())) if self.waves < MAX_WAVES && self.has_parked() => {}
+            Ok(Ok(()) | Err(Halt::Cold)) => self.finish("its rows took too many fetches"),
+            Ok(Err(Halt::Leave(why))) => self.finish(why),
+            Err(panic) => {
+                tracing::error!(message = panic.message, location = panic.location, "a group panicked");
+                self.finish("it met an internal error");
+                let fresh = GroupRunner::new(&self.node);
+                (self.session, self.group, self.spare) = (fresh.session, fresh.group, fresh.spare);
+            }
+        }
+        std::mem::take(&mut self.ticket)
+    }
+
+    /// Ends the group. The calls that have not committed leave, for the reason `why`.
+    fn finish(&mut self, why: &'static str) {
+        let cx = &mut self.session.cx;
+        self.group.end(&cx.txn);
+        cx.txn.rollback_in_place();
+        self.cold_counter = None;
+        self.calls.replace_state(State::Waiting, State::Left(why));
+        self.calls.replace_state(State::Ran, State::Left(why));
+
+        let tallies = self.statements.iter().map(|it| StatementTally::new(&it.label, it.path.role));
+        let mut tallies = Vec::from_iter(tallies);
+        let mut troubles = vec![0; tallies.len()];
+        for call in &self.calls.all {
+            match self.calls.transactions[call.transaction].state {
+                State::Left(why) => {
+                    tallies[call.statement].add_left(Some(why).filter(|why| *why != FOLLOWS));
+                    troubles[call.statement] += u32::from(why != FOLLOWS);
+                }
+                _ => tallies[call.statement].add_grouped(call.count, call.began),
+            }
+        }
+        let now = self.calls.all.last().map_or(0, |call| call.began);
+        for ((compiled, tally), left) in self.statements.iter().zip(&tallies).zip(troubles) {
+            compiled.note_outcomes(tally.grouped() as u32, left, now);
+        }
+        let cost = (self.began.0.elapsed(), self.began.1.elapsed());
+        self.tally.publish(&mut cx.session, &tallies, cost);
+    }
+}
+
+/// Commits what the calls have done. Gives `None` if they must run again.
+async fn commit(machine: &mut Machine<'_>) -> Result<Option<Ticket>, Halt> {
+    let is_current = match machine.group.check(&mut machine.cx.txn).await? {
+        Checked::Current => true,
+        Checked::Repairable => machine.repair(),
+        Checked::Stale => false,
+    };
+    Ok(if is_current { machine.group.commit(&mut machine.cx.txn)? } else { None })
+}
