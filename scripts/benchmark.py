@@ -18,6 +18,7 @@ and with its data files dropped from the kernel's cache each second. These defau
     scripts/benchmark.py --rides 600 --keep /var/tmp/aged against-cached eightfold misses switchover kill
     scripts/benchmark.py --rides 600 --seconds 60 archive restore
     scripts/benchmark.py --rides 600 --uuid-keys steady@40000
+    scripts/benchmark.py --rides 600 --keys random --round-trip-ms 2 steady steady-links
     scripts/benchmark.py --rides 600 --peer --clients 128 flat
 
 `aged` does the same with the other schemas in workloads/aged, and with stock pgbench.
@@ -25,7 +26,8 @@ and with its data files dropped from the kernel's cache each second. These defau
     scripts/benchmark.py --riders 1000 --cache-mb 150 --clients 256 aged
 
 After each rate come the costs. For each role: CPU and bytes written to disk for each payment, and
-the largest process. Then the writer's cache misses for each payment; what storage read for each page
+the largest process. Then the writer's cache misses, probes, waits for storage and messages for each
+payment, where a wait is a round trip that the payment's others did not cover; what storage read for each page
 that it served; and the machine's busy cores, with those that its host withheld.
 """
 
@@ -46,8 +48,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmark_backup import run_archive, run_restore
+from benchmark_delay import delay_ports
 from benchmark_neighbours import NEIGHBOURS, run_neighbour
-from benchmark_rig import ROOT, Ledgerline, Meter, Peer, describe_stages, disk_reads_per_second, measure, output
+from benchmark_rig import ROOT, Ledgerline, Meter, Peer, check_options, describe_stages, disk_reads_per_second, measure, output
 from benchmark_schemas import SCRIPTS, run_aged
 
 FAREPATH = ROOT / "workloads/farepath"
@@ -61,6 +64,7 @@ SCENARIOS = {
     "steady": "--rate {rate} --clients 1000 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "steady-wide": "--rate {rate} --clients 2500 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "steady-pipelined": "--rate {rate} --clients 250 --pipeline 8 --lookup-rate {lookups} --lookup-clients 450 --lag",
+    "steady-links": "--rate {rate} --clients 16 --pipeline 256 --lookup-rate {lookups} --lookup-clients 16 --lookup-pipeline 256",
     "lookups-pipelined": "--rate {rate} --clients 1000 --lookup-rate 500000 --lookup-clients 120 --lookup-pipeline 64",
     "lookups-one-client": "--rate {rate} --clients 1000 --lookup-rate 500 --lookup-clients 1",
     "open": "--rate {rate}",
@@ -127,9 +131,20 @@ def describe_costs(costs, rate):
         parts.append(f"{role} {used['cpu'] * 1e6 / rate:.0f} us {used['resident_mb']} MB{written}")
     writer, storage = costs.get("writer", Counter()), costs.get("storage", Counter())
     if writer["misses"] >= 1:
-        parts.append(f"{writer['misses'] / rate:.3f} misses each, {writer['hedges'] / (writer['misses'] + writer['probes']):.0%} hedged")
+        parts.append(f"{writer['misses'] / rate:.3f} misses each ({writer['inner_misses'] / rate:.3f} inner) "
+                     f"of {writer['miss_seconds'] * 1e3 / writer['misses']:.1f} ms, {writer['hedges'] / (writer['misses'] + writer['probes']):.0%} hedged")
     if writer["probes"] >= 1:
-        parts.append(f"{writer['probes'] / rate:.3f} probes each, {storage['filtered'] / writer['probes']:.0%} answered by a filter")
+        parts.append(f"{writer['probes'] / rate:.3f} probes each of {writer['probe_seconds'] * 1e3 / writer['probes']:.1f} ms, "
+                     f"{storage['filtered'] / writer['probes']:.0%} answered by a filter")
+    if writer["waits"] >= 1:
+        parts.append(f"{writer['waits'] / rate:.3f} waits each of {writer['wait_seconds'] * 1e3 / writer['waits']:.1f} ms")
+    causes = {"/".join(re.findall(r'"([^"]+)"', name)): count / rate for name, count in storage.items() if "_bytes_total{" in name}
+    if causes := [f"{cause} {each:.0f}" for cause, each in causes.items() if each >= 1]:
+        parts.append(f"log {writer['log_bytes'] / rate:.0f} B, and storage wrote for {', '.join(causes)}")
+    if writer["messages"]:
+        parts.append(f"{writer['messages'] / rate:.2f} messages each from the writer, {storage['messages'] / rate:.2f} from storage")
+    if (replica := costs.get("replica", Counter()))["misses"] >= 1:
+        parts.append(f"replicas {replica['misses']:.0f} misses/s of {replica['miss_seconds'] * 1e3 / replica['misses']:.1f} ms")
     if (pages := storage["pages"]) >= 1:
         # The disk's own count includes the reads of merges. Older builds do not count their own.
         own = f" ({storage['page_disk_reads'] / pages:.2f} without merges)" if storage["page_disk_reads"] else ""
@@ -142,13 +157,18 @@ def describe_costs(costs, rate):
     return "".join(f"; {part}" for part in parts)
 
 
+def key_options(args):
+    """Older builds have no such option, and make rising keys."""
+    return ["--keys", args.keys] * (args.keys != "rising")
+
+
 def drive(args, target, name, options, at_start=None):
     """One run of `ledgerline bench`. Returns its report and the costs. `at_start` is told when the measured seconds begin."""
     options = options if "--clients" in options else [*options, "--clients", args.clients]
     # Each login costs PostgreSQL a process, and either server a password hash.
     logins = sum(int(count) for option, count in zip(options, options[1:]) if str(option).endswith("clients"))
     start = int(time.time()) + 4 + logins // (250 if args.peer else 1000)
-    command = [args.bench_binary, "bench", "--dsn", target.dsn, "--quiet", "--json", "-", "--check", "payments",
+    command = [args.bench_binary, "bench", "--dsn", target.dsn, "--quiet", "--json", "-", "--check", "payments", *key_options(args),
                "--start-at", start, "--warmup", args.warmup, "--seconds", args.seconds, *options]
     if at_start:
         at_start(start + args.warmup)
@@ -481,6 +501,8 @@ def parse_arguments():
     parser.add_argument("--archive", metavar="URL", help="for the scenarios archive and restore; default: a folder beside the cluster")
     parser.add_argument("--save", metavar="FOLDER", help="keep each scenario's JSON, with its timeline")
     parser.add_argument("--keep", metavar="FOLDER", help="keep the stopped cluster here, and use the one that is here already")
+    parser.add_argument("--keys", default="rising", choices=["rising", "servers", "random"], help="the order of payments' keys, in the history too")
+    parser.add_argument("--round-trip-ms", type=float, default=0, help="delay packets between nodes by this much, there and back; needs root")
     parser.add_argument("--uuid-keys", action="store_true", help="payments also have a random unique key, and an index on (rider, paid_at)")
     parser.add_argument("--warm-storage", action="store_true", help="with --rides, leave the data files in the kernel's cache")
     parser.add_argument("--stages", action="store_true", help="after each scenario, show the time in each stage of a commit")
@@ -507,6 +529,8 @@ def parse_arguments():
             parser.error(f"there is no scenario {scenario}")
         if args.peer and scenario in ("switchover", "kill", "small-cache", "disk", "archive", "restore", *NEIGHBOURS) or args.peer and "commutative" in scenario:
             parser.error(f"{scenario} is not for the peer")
+    if args.peer and args.round_trip_ms:
+        parser.error("--round-trip-ms is not for the peer")
     args.bench_binary = args.bench_binary or args.binary
     args.cold = args.rides > 0 and not args.warm_storage
     return args
@@ -514,7 +538,7 @@ def parse_arguments():
 
 def load(args, target):
     """Starts the target and loads it, unless a kept folder holds this very ledger."""
-    options = ["--riders", args.riders] + ["--rides", args.rides] * (args.rides > 0) + ["--uuid-keys"] * args.uuid_keys
+    options = ["--riders", args.riders] + ["--rides", args.rides] * (args.rides > 0) + ["--uuid-keys"] * args.uuid_keys + key_options(args)
     note, ledger = target.folder.with_name("loaded"), " ".join(map(str, options))
     if note.exists():
         if note.read_text() != ledger:
@@ -556,14 +580,18 @@ def run_scenario(args, target, name):
 def check(args, target):
     """Whether the ledger adds up. The kernel may cache the files again, as this is not measured."""
     target.run_with(target.cache_mb or args.cache_mb, cold=False)
-    began, script = time.time(), "check-recent.sql" if args.rides and not args.full_check else "check.sql"
-    count, *faults = output("psql", target.dsn, "-XAt", "-f", FAREPATH / script).strip().split("|")
-    print(f"{script}: {count} payments, {' '.join(faults)}, in {time.time() - began:.0f} s")
+    began, options = time.time(), check_options(args)
+    count, *faults = output("psql", target.dsn, "-XAt", *options).strip().split("|")
+    print(f"{options[-1].name}: {count} payments, {' '.join(faults)}, in {time.time() - began:.0f} s")
     return faults == ["0", "0", "0"]
 
 
 def main():
     args = parse_arguments()
+    if args.round_trip_ms:
+        # A cluster's SQL ports come first, and the rest are its nodes' own.
+        first = args.port + args.replicas + 1
+        delay_ports(range(first, first + 2 * (args.replicas + args.storage_nodes + 8)), args.round_trip_ms)
     parent = Path(args.keep or tempfile.mkdtemp(prefix="ledgerline-benchmark-")).resolve()
     parent.mkdir(parents=True, exist_ok=True)
     parent.chmod(0o755)

@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
-from benchmark_rig import ROOT, Ledgerline, LocalCluster, metrics, output, process_counters
+from benchmark_rig import Ledgerline, LocalCluster, check_options, metrics, output, process_counters
 
 LAG_EVERY = 0.1
 
@@ -150,8 +150,7 @@ def run_restore(args: Namespace, target: Ledgerline) -> str:
     def weigh(status: dict[str, Any]) -> tuple[Counter[str], int]:
         used = process_counters(node["pid"] for node in status["nodes"] if node["role"] == "storage")
         layers = sum(path.stat().st_size for kind in ("layers", "parity") for path in copy.folder.glob(f"data/*/*-{kind}-*"))
-        script = "check-recent.sql" if args.rides and not args.full_check else "check.sql"
-        check = output("psql", status["dsn"], "-XAt", "-f", ROOT / "workloads/farepath" / script).strip()
+        check = output("psql", status["dsn"], "-XAt", *check_options(args)).strip()
         if not check.endswith("|0|0|0") or look_up(status)[1] != newest:
             sys.exit(f"the restored ledger is wrong: {check}")
         return used, layers

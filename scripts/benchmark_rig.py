@@ -19,6 +19,20 @@ ROOT = Path(__file__).resolve().parent.parent
 STAGES = "execution batching planning page_wait shipping quorum storage_queue storage_fsync counting waking reply".split()
 TICKS = os.sysconf("SC_CLK_TCK")
 
+# The variables of check-scattered.sql, for each kind of key that needs it.
+SCATTERED_KEYS = {"servers": (10**18, 10**12), "random": (4_194_301, 1)}
+
+
+def check_options(args):
+    """Options for psql that check the ledger. The last is the script."""
+    folder = ROOT / "workloads/farepath"
+    if not args.rides or args.full_check:
+        return ["-f", folder / "check.sql"]
+    if args.keys == "rising":
+        return ["-f", folder / "check-recent.sql"]
+    modulus, span = SCATTERED_KEYS[args.keys]
+    return ["-v", f"modulus={modulus}", "-v", f"span={span}", "-f", folder / "check-scattered.sql"]
+
 
 def output(*command, **options):
     return subprocess.run([str(word) for word in command], check=True, text=True, stdout=subprocess.PIPE, **options).stdout
@@ -124,6 +138,10 @@ class Ledgerline(LocalCluster, Target):
             pages=found["storage_read_seconds_count"], blocks=found["storage_blocks_read_total"],
             page_seconds=found["storage_read_seconds_sum"], miss_seconds=found["page_read_seconds_sum"],
             page_disk_reads=found['storage_disk_reads_total{for="pages"}'],
+            messages=found["net_sent_messages_total"], inner_misses=found["cache_inner_page_misses_total"],
+            waits=found["engine_storage_wait_seconds_count"], wait_seconds=found["engine_storage_wait_seconds_sum"],
+            probe_seconds=found["probe_seconds_sum"],
+            **{name: value for name, value in found.items() if name.startswith(("storage_written_bytes_total{", "storage_merged_bytes_total{"))},
             layers=found["storage_layers"], segments=found["storage_segments"],
             **{name: value for name, value in found.items() if name.startswith("commit_stage_seconds")})
 

@@ -1,6 +1,6 @@
 //! The metrics that the parts of the engine count in. They run from the start of the process.
 
-use ledgerline_host::{Counter, Metrics};
+use ledgerline_host::{Counter, Histogram, Metrics};
 
 use crate::stages::StageTimes;
 
@@ -14,6 +14,7 @@ pub(crate) struct Counters {
     pub pages_freed: Counter,
     pub probes: Counter,
     pub cache_misses: Counter,
+    pub storage_waits: Histogram,
     pub inner_page_misses: Counter,
     pub cache_unpacks: Counter,
     pub cache_filters: Counter,
@@ -38,6 +39,10 @@ impl Counters {
             pages_freed: metrics.counter("engine_pages_freed", "Pages that were given back"),
             probes: metrics.counter("engine_probes", "Times that storage was asked about a key"),
             cache_misses: metrics.counter("cache_misses", "Pages read from storage"),
+            storage_waits: metrics.histogram(
+                "engine_storage_wait_seconds",
+                "Times that work stopped for a page or a probe",
+            ),
             inner_page_misses: metrics
                 .counter("cache_inner_page_misses", "Inner pages read into a full cache"),
             cache_unpacks: metrics.counter("cache_unpacks", "Cached pages that were unpacked"),

@@ -7,6 +7,7 @@ use clap::{ValueEnum, value_parser};
 use serde::Serialize;
 
 use super::history::MAX_RIDES;
+use super::keys::Keys;
 use crate::client::Target;
 
 /// Keys keep the client's number in their last four digits, as `pay.pgbench` does.
@@ -38,6 +39,9 @@ pub struct Args {
     /// Connections that load each of that history's four parts
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
     pub loaders: u32,
+    /// The order of payments' keys, in the run and in the history that --rides loads
+    #[arg(long, value_enum, default_value_t = Keys::Rising)]
+    pub keys: Keys,
     /// Give payments a random UUID under a unique index, and an index on (rider, paid_at). The
     /// ledger keeps them
     #[arg(long)]
@@ -94,7 +98,7 @@ pub struct Args {
     #[arg(long, short = 'j', value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
     /// Picks the keys. Give each machine its own when several run at once [default: one more than
-    /// the last]
+    /// the last, or any for random keys]
     #[arg(long, value_parser = value_parser!(i64).range(..=MAX_RUN))]
     pub run: Option<i64>,
     /// Start at this Unix time, so that several machines' timelines line up
@@ -131,7 +135,8 @@ pub enum Hot {
 pub enum Check {
     /// This run's payments against those acknowledged, and then all of check.sql
     Ledger,
-    /// The same, but with check-recent.sql, which does not read the history that --rides loads
+    /// The same, but with check-recent.sql, which does not read the history that --rides loads.
+    /// Unless keys are rising it takes check-scattered.sql, which does
     Recent,
     /// Only this run's payments against those acknowledged
     Payments,

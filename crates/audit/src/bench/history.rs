@@ -7,6 +7,7 @@ use std::collections::HashSet;
 
 use futures::future::try_join_all;
 
+use super::keys::Keys;
 use super::load::{UNDEFINED_TABLE, insert_once, last_id};
 use super::locator::Locator;
 use super::progress::Progress;
@@ -22,6 +23,7 @@ pub(super) const MAX_RIDES: i64 = 30_000;
 pub(super) struct History {
     pub riders: i64,
     pub rides: i64,
+    pub keys: Keys,
 }
 
 /// One transaction of the load.
@@ -60,7 +62,7 @@ impl History {
 
     /// The formulas for the fares and the balances hold only for these sizes.
     async fn check_size(self, database: &Locator) -> Result<(), Error> {
-        let Self { riders, rides } = self;
+        let Self { riders, rides, .. } = self;
         let present = last_id(database, "accounts", RIDER_BASE, i64::MAX).await?;
         let problem = if riders % CITIES != 0 || rides % 2 != 0 {
             "--rides must be even, and --riders a multiple of 50".into()
@@ -87,6 +89,10 @@ impl History {
                 other[1], other[2]
             )));
         }
+        if rows.iter().any(|row| row[0].find(':').map_or("", |end| &row[0][..=end]) != self.mark())
+        {
+            return Err(Error::Setup("the ledger has a history with other --keys".into()));
+        }
         if rows.is_empty() {
             if last_id(database, "payments", 0, i64::MAX).await? > 0 {
                 return Err(Error::Setup("--rides needs a ledger without payments".into()));
@@ -98,13 +104,22 @@ impl History {
         Ok(rows.into_iter().map(|mut row| row.swap_remove(0)).collect())
     }
 
+    /// Begins the name of each step, so that a history is not resumed with other keys.
+    fn mark(self) -> &'static str {
+        match self.keys {
+            Keys::Rising => "",
+            Keys::Servers => "servers:",
+            Keys::Random => "random:",
+        }
+    }
+
     async fn run_in_order(
         self,
         database: &Locator,
         steps: &[Step],
         progress: &Progress,
     ) -> Result<(), Error> {
-        let Self { riders, rides } = self;
+        let Self { riders, rides, .. } = self;
         for Step { name, sql, rows } in steps {
             let note = format!("INSERT INTO history_steps VALUES ('{name}', {riders}, {rides})");
             insert_once(database, &format!("{note}; {sql}")).await?;
@@ -116,16 +131,25 @@ impl History {
     /// The parts can be loaded side by side. Within each, the rows come in key order.
     fn parts(self) -> [Vec<Step>; 5] {
         let (riders, drivers) = (self.riders, self.riders / 10);
+        let key = self.keys.of_history(riders * self.rides);
         let payments = format!(
-            "payments SELECT id + 1, 100000001 + id % {riders}, 1001 + id % {drivers}, 5 * fee, \
+            "payments SELECT {key}, 100000001 + id % {riders}, 1001 + id % {drivers}, 5 * fee, \
              timestamptz '2026-01-01 00:00+00' + id * interval '1 ms'"
         );
         [
             self.balances(),
             self.inserts("payments", 1, &payments),
-            self.inserts("cities", CITIES, "entries SELECT 1 + owner, id + 1, fee"),
-            self.inserts("drivers", drivers, "entries SELECT 1001 + owner, id + 1, 4 * fee"),
-            self.inserts("riders", riders, "entries SELECT 100000001 + owner, id + 1, -5 * fee"),
+            self.inserts("cities", CITIES, &format!("entries SELECT 1 + owner, {key}, fee")),
+            self.inserts(
+                "drivers",
+                drivers,
+                &format!("entries SELECT 1001 + owner, {key}, 4 * fee"),
+            ),
+            self.inserts(
+                "riders",
+                riders,
+                &format!("entries SELECT 100000001 + owner, {key}, -5 * fee"),
+            ),
         ]
     }
 
@@ -140,7 +164,7 @@ impl History {
         for (base, accounts, per_ride) in kinds {
             let change = per_ride * self.rides;
             steps.extend(ranges(base + 1, accounts).map(|(first, last)| Step {
-                name: format!("balances {first}"),
+                name: format!("{}balances {first}", self.mark()),
                 sql: format!(
                     "UPDATE accounts SET balance = balance + {change} \
                      WHERE id BETWEEN {first} AND {last}"
@@ -158,7 +182,7 @@ impl History {
         let (n, payments) = (self.riders, self.riders * self.rides);
         let each = payments / owners;
         let step = |(first, last): (i64, i64)| Step {
-            name: format!("{part} {first}"),
+            name: format!("{}{part} {first}", self.mark()),
             sql: format!(
                 "INSERT INTO {target} FROM (SELECT owner, id, 650 + (1 - id / {n} % 2 * 2) \
                  * ((id % {n} * 7919 + id / {n} / 2 * 4099) % 550) AS fee \

@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use super::keys::Keys;
 use super::locator::Locator;
-use super::workload::{KEYS_PER_RUN, Payment};
+use super::workload::Payment;
 use crate::client::Error;
 
 const CHECK: &str = include_str!("../../../../workloads/farepath/check.sql");
 const CHECK_RECENT: &str = include_str!("../../../../workloads/farepath/check-recent.sql");
+const CHECK_SCATTERED: &str = include_str!("../../../../workloads/farepath/check-scattered.sql");
 /// A prime, which folds a key small enough for millions to be summed.
 const KEY_MODULUS: i64 = 1_000_000_007;
 
@@ -52,18 +54,26 @@ impl Ledger {
         self.fingerprint.fetch_add(print as u64, Relaxed);
     }
 
-    pub(super) async fn compare(&self, database: &Locator, run: i64) -> Result<Comparison, Error> {
+    pub(super) async fn compare(
+        &self,
+        database: &Locator,
+        keys: Keys,
+        run: i64,
+    ) -> Result<Comparison, Error> {
         let unknown: Vec<_> = self.unknown.lock().iter().map(i64::to_string).collect();
-        let mut sql = format!(
-            "SELECT count(*), coalesce(sum(id % {KEY_MODULUS} + rider + driver + fare), 0) \
-             FROM payments WHERE id >= {} AND id < {}",
-            run * KEYS_PER_RUN,
-            (run + 1) * KEYS_PER_RUN,
-        );
-        if !unknown.is_empty() {
-            sql += &format!(" AND id NOT IN ({})", unknown.join(", "));
+        let (mut found, mut fingerprint) = (0, 0);
+        for condition in keys.conditions_of_run(run) {
+            let mut sql = format!(
+                "SELECT count(*), coalesce(sum(id % {KEY_MODULUS} + rider + driver + fare), 0) \
+                 FROM payments WHERE {condition}"
+            );
+            if !unknown.is_empty() {
+                sql += &format!(" AND id NOT IN ({})", unknown.join(", "));
+            }
+            let [count, sum] = numbers(database.query(&sql).await?)?;
+            found += count;
+            fingerprint += sum;
         }
-        let [found, fingerprint] = numbers(database.query(&sql).await?)?;
         Ok(Comparison {
             acknowledged: self.acknowledged.load(Relaxed),
             found: found as u64,
@@ -87,9 +97,16 @@ impl Totals {
         Self::from_rows(database.query(CHECK).await?)
     }
 
-    /// The totals of the payments made since the history, which is not read.
-    pub(super) async fn read_recent(database: &Locator) -> Result<Self, Error> {
-        Self::from_rows(database.query(CHECK_RECENT).await?)
+    /// The totals of the payments made since the history.
+    pub(super) async fn read_recent(database: &Locator, keys: Keys) -> Result<Self, Error> {
+        if keys == Keys::Rising {
+            return Self::from_rows(database.query(CHECK_RECENT).await?);
+        }
+        let (modulus, span) = keys.layout();
+        let sql = CHECK_SCATTERED
+            .replace(":modulus", &modulus.to_string())
+            .replace(":span", &span.to_string());
+        Self::from_rows(database.query(&sql).await?)
     }
 
     fn from_rows(rows: Vec<Vec<String>>) -> Result<Self, Error> {

@@ -38,7 +38,9 @@ pub(super) async fn prepare(database: &Locator, args: &Args) -> Result<i64, Erro
         database.query(ADD_UUID_KEY).await?;
     }
     if let Some(rides) = args.rides {
-        History { riders, rides }.load(database, args.loaders as usize, args.quiet).await?;
+        History { riders, rides, keys: args.keys }
+            .load(database, args.loaders as usize, args.quiet)
+            .await?;
     }
     if args.uuid_keys {
         for (name, create) in UUID_VARIANT_INDEXES {

@@ -5,6 +5,7 @@ mod args;
 mod delay;
 mod driver;
 mod history;
+mod keys;
 mod lag;
 mod ledger;
 mod load;
@@ -23,6 +24,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 pub use args::{Args, Check, Hot};
+pub use keys::Keys;
 pub use ledger::{Comparison, Ledger, Totals};
 pub use load::load;
 pub use locator::Locator;
@@ -33,7 +35,7 @@ use crate::client::{Error, Target};
 use driver::{Crowd, Route};
 use lag::Sampler;
 use tally::{Meter, Tally};
-use workload::{KEYS_PER_RUN, Mix, Payer, REPEAT_EVERY, Reader, Workload};
+use workload::{Mix, Payer, REPEAT_EVERY, Reader, Workload};
 
 const SECOND: Duration = Duration::from_secs(1);
 const WINDOW_SECONDS: u64 = 10;
@@ -78,15 +80,10 @@ pub async fn run(args: &Args, live: &Live) -> Result<Option<Report>, Error> {
     if args.seconds == 0 {
         return Ok(None);
     }
-    let run = match args.run {
-        Some(run) => run,
-        None => 1 + load::last_id(&database, "payments", 0, i64::MAX).await? / KEYS_PER_RUN,
-    };
-    if run > args::MAX_RUN {
-        return Err(Error::Setup("the highest keys are taken; pick an unused --run".into()));
-    }
+    let run = args.keys.choose_run(args.run, &database).await?;
     let mix = Mix {
         run,
+        keys: args.keys,
         riders,
         hot: args.hot,
         statements: args.statements,
@@ -97,10 +94,10 @@ pub async fn run(args: &Args, live: &Live) -> Result<Option<Report>, Error> {
     let mut report =
         Drivers::connect(args, &database, &mix).await?.measure(args, &mix, live).await?;
     if args.clients > 0 {
-        let mut comparison = live.ledger.compare(&database, run).await?;
+        let mut comparison = live.ledger.compare(&database, args.keys, run).await?;
         comparison.totals = match args.check {
             Check::Ledger => Some(Totals::read(&database).await?),
-            Check::Recent => Some(Totals::read_recent(&database).await?),
+            Check::Recent => Some(Totals::read_recent(&database, args.keys).await?),
             Check::Payments => None,
         };
         report.ledger = Some(comparison);

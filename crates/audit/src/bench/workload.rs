@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::args::{Hot, MAX_CLIENTS};
+use super::keys::Keys;
 use super::lag::Sampler;
 use super::ledger::Ledger;
 use crate::client::{Connection, Reply, ServerError};
@@ -102,6 +103,7 @@ pub(super) struct Payer {
 #[derive(Clone)]
 pub(super) struct Mix {
     pub run: i64,
+    pub keys: Keys,
     pub riders: i64,
     pub hot: Hot,
     pub statements: bool,
@@ -135,7 +137,7 @@ impl Payer {
             }
         };
         Payment {
-            id: self.mix.run * KEYS_PER_RUN + self.calls * MAX_CLIENTS + self.client,
+            id: self.mix.keys.of_call(self.mix.run, self.client, self.calls),
             rider: RIDER_BASE + random.random_range(1..=self.mix.riders),
             driver: DRIVER_BASE + random.random_range(1..=drivers),
             city,

@@ -1,8 +1,11 @@
 //! Cache misses.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::task::Poll;
 use std::time::Duration;
 
 use ledgerline_host::Backoff;
@@ -107,7 +110,19 @@ impl Cache {
     pub async fn load(self: &Arc<Self>, id: PageId, pin: bool) -> Result<()> {
         let (waiter, outcome) = oneshot::channel();
         let _waiting = self.start_load(id, Some(waiter), pin).map(Waiting);
-        WaitEvent::Page.during(outcome).await.map_or(Ok(()), Err)
+        self.wait_for_storage(outcome).await.map_or(Ok(()), Err)
+    }
+
+    /// Awaits storage's answer, and counts the wait unless the answer had come already.
+    pub async fn wait_for_storage<T>(&self, answer: impl Future<Output = T>) -> T {
+        let mut answer = pin!(answer);
+        if let Poll::Ready(answer) = poll_fn(|task| Poll::Ready(answer.as_mut().poll(task))).await {
+            return answer;
+        }
+        let began = self.host.now();
+        let answer = WaitEvent::Page.during(answer).await;
+        self.counters.storage_waits.observe(self.host.now().since(began));
+        answer
     }
 
     /// Works like `load`, but outlasts an outage: an ordered commit cannot be given up.
@@ -156,7 +171,7 @@ impl Cache {
         .await?;
         self.counters.cache_misses.inc();
         usage::count_page_read();
-        checked(WaitEvent::Page.during(self.pages.read(id, point)).await?)
+        checked(self.wait_for_storage(self.pages.read(id, point)).await?)
     }
 
     /// Sends for the page unless it is cached or on its way. Gives the load's demand, unless the

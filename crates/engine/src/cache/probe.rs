@@ -11,7 +11,6 @@ use ledgerline_log::page::KeyHash;
 use ledgerline_log::{Lsn, PageId};
 
 use super::{Base, Cache};
-use crate::usage::WaitEvent;
 use crate::{Config, Purpose, Result, TreeId};
 
 /// A probe that proves nothing is followed by a read, so probes pay only while about this many keys
@@ -104,7 +103,7 @@ impl Base {
         let lsn = in_flight.last().map_or(at.lsn(), |&(lsn, _)| lsn.min(self.lsn()));
 
         cache.counters.probes.inc();
-        let may_hold = WaitEvent::Page.during(cache.pages.may_hold(leaf, key, at));
+        let may_hold = cache.pages.may_hold(leaf, key, at);
         Some(Box::pin(async move { Ok((!may_hold.await?).then_some(lsn)) }))
     }
 }

@@ -88,7 +88,8 @@ impl KeyProbe {
     async fn proves_absent(&mut self, base: &Base, row: RowKey<'_>) -> Result<bool> {
         if let Some(answer) = self.answer.take() {
             self.hint.leaf().inspect(|&leaf| base.cache.count_used_probe(leaf));
-            let Some(proved_at) = answer.into_inner().await? else { return Ok(false) };
+            let answer = base.cache.wait_for_storage(answer.into_inner()).await?;
+            let Some(proved_at) = answer else { return Ok(false) };
             self.lsn = self.lsn.max(proved_at);
         }
         let was_written =

@@ -170,3 +170,29 @@ async fn bench_loads_the_rows_of_history_sql_once_and_checks_what_came_after() {
     let row = succeed(by_bench.psql().arg("-f").arg(workload("check-recent.sql"))).await;
     assert_eq!(row.trim(), format!("{}|0|1|1", totals.payments));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bench_checks_every_payment_whatever_the_order_of_its_keys() {
+    for (keys, other) in [("servers", "random"), ("random", "rising")] {
+        let cluster = Cluster::up("").await;
+        let aged = format!("--riders 500 --rides 16 --keys {keys}");
+        cluster.run(&format!("bench --seconds 0 {aged}")).await;
+        let mut paid = 0;
+        for _ in 0..2 {
+            let load = cluster.pay(&aged).await;
+            load.until_more(100).await;
+            let report = load.finish().await;
+            paid += acknowledged(&report);
+            assert_eq!(report.ledger.unwrap().totals.unwrap().payments, paid);
+        }
+        check(&cluster, 8000 + paid).await;
+
+        let resumed = format!("bench -T 0 --riders 500 --rides 16 --keys {other}");
+        assert!(!ledgerline_testbed::run(&mut cluster.command(&resumed)).await.status.success());
+        let lose_entries = "DELETE FROM entries WHERE account = 1";
+        succeed(cluster.psql().args(["-c", lose_entries])).await;
+        let mut again = cluster.command(&format!("bench -T 1 -c 2 {aged}"));
+        let output = ledgerline_testbed::run(&mut again).await;
+        assert!(String::from_utf8_lossy(&output.stdout).contains("ledger DIFFERS"));
+    }
+}
