@@ -84,19 +84,17 @@ pub trait Pages: Send + Sync {
     /// The page as of `at`, which must be durable. A page never written is all zeros.
     fn read(&self, page: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>>;
 
-    /// Says whether the page, as of `at`, may have a key with this hash. Only the answer "no" is
-    /// certain (R14).
-    fn may_hold(
+    /// Reads a page as `read` does, unless it surely has no key with this hash (R14).
+    fn probe(
         &self,
         page: PageId,
         key: KeyHash,
         at: ReadPoint,
-    ) -> BoxFuture<'static, Result<bool, ReadError>> {
+    ) -> BoxFuture<'static, Result<Option<Page>, ReadError>> {
         let read = self.read(page, at);
-        Box::pin(async move {
-            let page = read.await?;
-            Ok(page.check().is_err() || page.key_hashes().any(|held| held == key))
-        })
+        let may_hold =
+            move |page: &Page| page.check().is_err() || page.key_hashes().any(|held| held == key);
+        Box::pin(async move { Ok(Some(read.await?).filter(may_hold)) })
     }
 
     /// Reads a page as `read` does, and gives it to the request's recipient. The recipient is

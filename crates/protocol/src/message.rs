@@ -45,6 +45,7 @@ impl Message for Request {
             RequestBody::Append(_)
             | RequestBody::ReadPage(_)
             | RequestBody::Probe(..)
+            | RequestBody::Probes(_)
             | RequestBody::Relay(_)
             | RequestBody::Echo(_)
             | RequestBody::Peer(_) => Encoding::Positional,
@@ -104,7 +105,7 @@ pub enum RequestBody {
         slices: Bytes,
     },
 
-    /// From any database node: may the page that this read would give hold the key (R14)?
+    /// From a database node before wire 12: may the page that this read would give hold the key (R14)?
     Probe(ReadPage, KeyHash),
 
     /// From the epoch's leader, and answered by [`ReplyBody::Archived`] once it has been carried out.
@@ -113,6 +114,10 @@ pub enum RequestBody {
     /// From the epoch's leader, or from a replica under the leader's view. It is answered by
     /// [`ReplyBody::Echoed`] or not at all, and teaches the node nothing.
     Echo(Echo),
+
+    /// From any database node: reads that are wanted only if their page has the key (R14). Each is answered
+    /// by [`ReplyBody::Absent`], or else as a [`RequestBody::ReadPage`] is.
+    Probes(Vec<(ReadPage, KeyHash)>),
 }
 
 impl RequestBody {
@@ -146,6 +151,7 @@ impl Message for Reply {
             ReplyBody::Ack(_)
             | ReplyBody::Page { .. }
             | ReplyBody::Probed { .. }
+            | ReplyBody::Absent(_)
             | ReplyBody::Relayed(_)
             | ReplyBody::Echoed { .. }
             | ReplyBody::Peer(_) => Encoding::Positional,
@@ -213,6 +219,8 @@ pub enum ReplyBody {
         sent: Instant,
         boot: BootNumber,
     },
+    /// The ids of probes whose page has no key with their hash.
+    Absent(Vec<u64>),
 }
 
 /// Slices to journal; with none, a heartbeat, which is sent during recovery too.

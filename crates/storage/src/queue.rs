@@ -17,13 +17,15 @@ pub struct Queue<T> {
 
 struct Inner<T> {
     items: VecDeque<(T, usize)>,
+    /// How many of the first items were offered ahead.
+    ahead: usize,
     weight: usize,
     closed: bool,
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        let inner = Inner { items: VecDeque::new(), weight: 0, closed: false };
+        let inner = Inner { items: VecDeque::new(), ahead: 0, weight: 0, closed: false };
         Self { inner: Mutex::new(inner), arrival: Notify::new() }
     }
 }
@@ -31,12 +33,23 @@ impl<T> Default for Queue<T> {
 impl<T> Queue<T> {
     /// Gives the item back if what already waits weighs `limit` or more.
     pub fn offer(&self, item: T, weight: usize, limit: usize) -> Result<(), T> {
+        self.add(item, (weight, limit), false)
+    }
+
+    /// Does what [`Self::offer`] does, but the item goes before all that came that way.
+    pub fn offer_ahead(&self, item: T, weight: usize, limit: usize) -> Result<(), T> {
+        self.add(item, (weight, limit), true)
+    }
+
+    fn add(&self, item: T, (weight, limit): (usize, usize), is_ahead: bool) -> Result<(), T> {
         let mut inner = self.inner.lock();
         if inner.closed || inner.weight >= limit {
             return Err(item);
         }
         inner.weight += weight;
-        inner.items.push_back((item, weight));
+        let place = if is_ahead { inner.ahead } else { inner.items.len() };
+        inner.items.insert(place, (item, weight));
+        inner.ahead += usize::from(is_ahead);
         let waiting = inner.items.len();
         drop(inner);
         if waiting % ITEMS_PER_WAKE == 1 {
@@ -60,6 +73,7 @@ impl<T> Queue<T> {
     pub fn try_pop(&self) -> Option<T> {
         let mut inner = self.inner.lock();
         let (item, weight) = inner.items.pop_front()?;
+        inner.ahead = inner.ahead.saturating_sub(1);
         inner.weight -= weight;
         Some(item)
     }
@@ -80,7 +94,7 @@ impl<T> Queue<T> {
     }
 
     pub fn close(&self) {
-        *self.inner.lock() = Inner { items: VecDeque::new(), weight: 0, closed: true };
+        *self.inner.lock() = Inner { items: VecDeque::new(), ahead: 0, weight: 0, closed: true };
         self.arrival.notify_waiters();
     }
 }

@@ -187,9 +187,7 @@ impl Reader {
                 let unpack = |bytes: Bytes| Page::unpack(&bytes).map_err(|_| Refusal::TryAnother);
                 self.handle_answer(from, id, page.and_then(unpack).map(Fetched::Page));
             }
-            ReplyBody::Probed { id, may_hold } => {
-                self.handle_answer(from, id, may_hold.map(Fetched::MayHold));
-            }
+            ReplyBody::Absent(ids) => self.handle_absent(from, ids),
             ReplyBody::Changes { id, .. } | ReplyBody::Hearing { id, .. } => {
                 let waiting = self.0.state.lock().questions.get(&id).cloned();
                 if let Some(waiting) = waiting {
@@ -217,11 +215,21 @@ impl Reader {
         }
     }
 
+    fn handle_absent(&self, from: NodeId, ids: Vec<u64>) {
+        let (now, mut state) = (self.0.host.now(), self.0.state.lock());
+        let answer = |id| state.reads.handle_answer(now, from, id, Ok(Fetched::Absent));
+        let finished: Vec<_> = ids.into_iter().filter_map(answer).collect();
+        self.unlock_and_wake_sender(state);
+        for finished in finished {
+            self.deliver(finished);
+        }
+    }
+
     fn deliver(&self, finished: Finished) {
-        match finished.outcome {
-            Ok(Fetched::Page(_)) => self.0.waits.observe(finished.waited),
-            Ok(Fetched::MayHold(_)) => self.0.probe_waits.observe(finished.waited),
-            Err(_) => {}
+        match (&finished.outcome, &finished.request) {
+            (Ok(_), Wanted::Page(_)) => self.0.waits.observe(finished.waited),
+            (Ok(_), Wanted::Probe { .. }) => self.0.probe_waits.observe(finished.waited),
+            (Err(_), _) => {}
         }
         finished.deliver();
     }
@@ -241,13 +249,13 @@ fn encode_request(map: &Map, to: NodeId, body: RequestBody) -> Bytes {
 /// A future that waits for a page, or for the answer to a probe.
 struct Awaited<T>(oneshot::Sender<Result<T, ReadError>>);
 
-impl Prober for Awaited<bool> {
+impl Prober for Awaited<Option<Page>> {
     fn is_waiting(&self) -> bool {
         !self.0.is_closed()
     }
 
-    fn receive(self: Box<Self>, may_hold: Result<bool, ReadError>) {
-        _ = self.0.send(may_hold);
+    fn receive(self: Box<Self>, outcome: Result<Option<Page>, ReadError>) {
+        _ = self.0.send(outcome);
     }
 }
 
@@ -269,12 +277,12 @@ impl Pages for Reader {
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
     }
 
-    fn may_hold(
+    fn probe(
         &self,
         page: PageId,
         key: KeyHash,
         at: ReadPoint,
-    ) -> BoxFuture<'static, Result<bool, ReadError>> {
+    ) -> BoxFuture<'static, Result<Option<Page>, ReadError>> {
         let (sender, outcome) = oneshot::channel();
         self.enqueue(Wanted::Probe { page, key, at, prober: Box::new(Awaited(sender)) });
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })

@@ -279,7 +279,7 @@ impl Cache {
     }
 }
 
-fn checked(page: Page) -> Result<Page> {
+pub(super) fn checked(page: Page) -> Result<Page> {
     page.check()?;
     // The applier would take it for empty, and find otherwise only once a commit to it was ordered.
     if page.lsn() == ledgerline_log::Lsn::ZERO && !page.is_empty() {

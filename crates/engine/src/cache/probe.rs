@@ -2,7 +2,8 @@
 //!
 //! An insert under a random key needs its leaf only to learn that the key is new, and so does a
 //! client that looks for the key first. Storage can mostly tell that from a filter in its memory, and
-//! the row is then logged blind.
+//! the row is then logged blind. If the key is there, as for a client's retry, the answer is the leaf. That is
+//! searched and not kept, since the cache has not collected the records that came while it was on its way.
 
 use std::sync::atomic::{AtomicI16, Ordering::Relaxed};
 
@@ -10,8 +11,9 @@ use ledgerline_host::BoxFuture;
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::{Lsn, PageId};
 
+use super::load::checked;
 use super::{Base, Cache};
-use crate::{Config, Purpose, Result, TreeId};
+use crate::{Blob, Config, Key, Purpose, Result, TreeId};
 
 /// A probe that proves nothing is followed by a read, so probes pay only while about this many keys
 /// are absent for each that is there.
@@ -23,8 +25,15 @@ const LEAST_SCORE_FOR_READS: i16 = 16;
 /// Trees that are created one after another have places of their own, up to this many.
 const SCORED_TREES: usize = 251;
 
-/// Gives the last batch on which a proof of absence depends, or `None` if the key may be there.
-pub(crate) type Probe = BoxFuture<'static, Result<Option<Lsn>>>;
+/// Gives `None` if the leaf has to be read after all.
+pub(crate) type Probe = BoxFuture<'static, Result<Option<Probed>>>;
+
+/// What a probe has shown of a key, as of its base.
+pub(crate) struct Probed {
+    pub value: Option<Blob>,
+    /// The last batch on which that depends.
+    pub lsn: Lsn,
+}
 
 pub(super) struct Probing {
     is_forced: bool,
@@ -81,11 +90,11 @@ impl Cache {
 }
 
 impl Base {
-    /// Asks storage to prove that `leaf` lacks the key as of this base. `None` means that the leaf has
+    /// Asks storage whether `leaf` has the key as of this base, and with what value. `None` means that the leaf has
     /// to be read.
     pub fn probe(&self, leaf: PageId, key: &[u8]) -> Option<Probe> {
         let cache = &self.cache;
-        let key = KeyHash::of(key);
+        let (whole_key, key) = (Key::from_slice(key), KeyHash::of(key));
         if cache.has_entry(leaf) || !cache.probing.is_forced && cache.admission.would_prove(leaf) {
             return None;
         }
@@ -103,7 +112,19 @@ impl Base {
         let lsn = in_flight.last().map_or(at.lsn(), |&(lsn, _)| lsn.min(self.lsn()));
 
         cache.counters.probes.inc();
-        let may_hold = cache.pages.may_hold(leaf, key, at);
-        Some(Box::pin(async move { Ok((!may_hold.await?).then_some(lsn)) }))
+        let is_current = in_flight.first().is_none_or(|&(first, _)| first > self.lsn());
+        let answer = cache.pages.probe(leaf, key, at);
+        Some(Box::pin(async move {
+            let Some(page) = answer.await? else { return Ok(Some(Probed { value: None, lsn })) };
+            // A record in flight may have changed the row, or removed it.
+            if !is_current {
+                return Ok(None);
+            }
+            let page = checked(page)?;
+            let cell = page.search(0, &whole_key).ok().map(|slot| page.cell(slot));
+            let cell = cell.filter(|cell| page.level() == 0 && !cell.external);
+            Ok(cell
+                .map(|cell| Probed { value: Some(Blob::from_slice(cell.value)), lsn: page.lsn() }))
+        }))
     }
 }

@@ -4,8 +4,8 @@
 //! A statement that wants several cold keys would wait for storage once for each. So a client that has
 //! been waiting lately says which keys come next, and their reads and probes go out side by side.
 //!
-//! A probe shows that a key was absent from the pages of one batch. It may be made before the key is
-//! locked, so the key counts as absent later only if no commit after that batch has written it.
+//! A probe shows what the pages of one batch have for a key. It may be made before the key is
+//! locked, so its answer holds later only if no commit after that batch has written the key.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -51,7 +51,9 @@ struct KeyProbe {
     /// The hint for a blind write, and the newest of the pages that led to the leaf.
     hint: Hint,
     lsn: Lsn,
-    /// `None` once it has proved the key absent. The mutex only makes the transaction `Sync`.
+    /// The key's value, once the answer has come.
+    value: Option<Blob>,
+    /// `None` once it has come. The mutex only makes the transaction `Sync`.
     answer: Option<Mutex<Probe>>,
 }
 
@@ -81,20 +83,32 @@ impl KeyProbe {
         let later_commits = view.chunks.first().filter(|_| !tree.is_built_in())?.clone();
         let answer = Some(Mutex::new(view.base.probe(found.hint.leaf()?, key)?));
         let (key, as_of) = (Key::from_slice(key), view.base.lsn());
-        Some(Self { tree, key, as_of, later_commits, hint: found.hint, lsn: found.lsn, answer })
+        Some(Self {
+            tree,
+            key,
+            as_of,
+            later_commits,
+            hint: found.hint,
+            lsn: found.lsn,
+            value: None,
+            answer,
+        })
     }
 
-    /// Waits for storage's answer, and says whether it shows that the key is absent as of `base`.
-    async fn proves_absent(&mut self, base: &Base, row: RowKey<'_>) -> Result<bool> {
+    /// Waits for storage's answer, and gives what a look-up as of `base` would find, if it shows that.
+    async fn finish(&mut self, base: &Base, row: RowKey<'_>) -> Result<Option<Found>> {
         if let Some(answer) = self.answer.take() {
             self.hint.leaf().inspect(|&leaf| base.cache.count_used_probe(leaf));
             let answer = base.cache.wait_for_storage(answer.into_inner()).await?;
-            let Some(proved_at) = answer else { return Ok(false) };
-            self.lsn = self.lsn.max(proved_at);
+            let Some(probed) = answer else { return Ok(None) };
+            self.lsn = if probed.value.is_some() { probed.lsn } else { self.lsn.max(probed.lsn) };
+            self.value = probed.value;
         }
         let was_written =
             || self.later_commits.write_after(row, CommitNumber::ZERO).map(|it| it.is_some());
-        Ok(self.as_of <= base.lsn() && was_written() == Some(false))
+        let holds = self.as_of <= base.lsn() && was_written() == Some(false);
+        let hint = if self.value.is_some() { Hint::default() } else { self.hint };
+        Ok(holds.then(|| Found { value: self.value.clone(), hint, lsn: self.lsn }))
     }
 }
 
@@ -175,13 +189,12 @@ impl ColdKeys {
             probe = KeyProbe::begin(view, row.tree, row.key, &found);
         }
         if let Some(mut probe) = probe
-            && probe.proves_absent(base, row).await?
+            && let Some(found) = probe.finish(base, row).await?
         {
             self.patience = PATIENCE;
-            base.cache.count_cold_lookup(row.tree, purpose, true);
-            let found = Found { value: None, hint: probe.hint, lsn: probe.lsn };
-            // A client that finds no row often inserts one next.
-            if purpose == Purpose::Read {
+            base.cache.count_cold_lookup(row.tree, purpose, found.value.is_none());
+            // A client that finds no row often inserts one next, and one that finds a row may update it.
+            if purpose == Purpose::Read || found.value.is_some() {
                 self.keep(probe);
             }
             return Ok(found);
@@ -189,7 +202,7 @@ impl ColdKeys {
         self.read(base, row, purpose, Need::Value).await
     }
 
-    /// Probes a key's leaf if that seems worth it, and gives what was found if the key is absent.
+    /// Probes a key's leaf if that seems worth it, and gives what was found if that settles it.
     pub async fn probe_once(
         view: &View,
         row: RowKey<'_>,
@@ -200,10 +213,10 @@ impl ColdKeys {
             && let Some(found) = find_leaf_to_probe(base, row.tree, row.key).await?
             && found.hint.allows(HEADROOM + row.key.len(), 0)
             && let Some(mut probe) = KeyProbe::begin(view, row.tree, row.key, &found)
-            && probe.proves_absent(base, row).await?
+            && let Some(found) = probe.finish(base, row).await?
         {
-            base.cache.count_cold_lookup(row.tree, purpose, true);
-            return Ok(Some(Found { value: None, hint: probe.hint, lsn: probe.lsn }));
+            base.cache.count_cold_lookup(row.tree, purpose, found.value.is_none());
+            return Ok(Some(found));
         }
         Ok(None)
     }

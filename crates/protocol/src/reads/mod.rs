@@ -9,8 +9,10 @@
 //! - A late read is *hedged*, that is, also sent to another copy, but only within a budget.
 //! - Once every copy has been asked, the read backs off before it starts again.
 //!
-//! A *probe* asks only whether the page may hold a key (R14). Probes have a queue and a bound of
-//! their own, and keep to the copy that has their filters.
+//! A *probe* is a read that wants its page only if that has a certain key (R14). Most are answered from a
+//! filter in memory, so far more may be outstanding. A group's probes keep to one of its six copies, its
+//! *home*, which is the same for every database node. So each filter is kept once, all nodes' memory
+//! serves, and a writer in another zone finds the filters in place.
 
 pub mod asking;
 mod budget;
@@ -23,7 +25,7 @@ pub mod point_set;
 pub mod retention;
 mod source;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,8 +35,8 @@ use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{PageRequest, ReadError};
 use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint};
 use rustc_hash::FxHashMap;
-pub use source::MAX_OUTSTANDING;
 use source::Source;
+pub use source::{MAX_OUTSTANDING, MAX_OUTSTANDING_PROBES};
 
 use self::feed::Map;
 use crate::NodeId;
@@ -56,8 +58,6 @@ const LOST_AFTER: Duration = Duration::from_secs(1);
 /// random, so that reads which failed together do not return together.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MOST_BACKOFF_DOUBLINGS: u32 = 4;
-/// A probe keeps to this many copies, which is as many as a group has in one zone.
-const PROBED_COPIES: usize = 2;
 /// A probe at a node that is answering others is not hedged before this, since another copy would most
 /// likely have to read its disk. One that takes longer is waiting for a slow disk itself.
 const PROBE_PATIENCE: Duration = Duration::from_millis(8);
@@ -69,7 +69,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Whoever waits for the answer to a probe. The methods are as those of a page's `Recipient`.
 pub trait Prober: Send {
     fn is_waiting(&self) -> bool;
-    fn receive(self: Box<Self>, may_hold: Result<bool, ReadError>);
+    fn receive(self: Box<Self>, outcome: Result<Option<Page>, ReadError>);
 }
 
 pub enum Wanted {
@@ -99,10 +99,10 @@ impl Wanted {
     }
 }
 
-/// What a copy has answered. Only a probe ever ends with `MayHold`.
+/// What a copy has answered. Only a probe ever ends with `Absent`.
 pub enum Fetched {
     Page(Page),
-    MayHold(bool),
+    Absent,
 }
 
 /// A read that has ended. The driver tells its recipient, outside any lock.
@@ -117,11 +117,11 @@ impl Finished {
         match self.request {
             Wanted::Page(request) => request.recipient.receive(self.outcome.map(|it| match it {
                 Fetched::Page(page) => page,
-                Fetched::MayHold(_) => unreachable!("a read of a page ends only with a page"),
+                Fetched::Absent => unreachable!("a read of a page ends only with a page"),
             })),
             Wanted::Probe { prober, .. } => prober.receive(self.outcome.map(|it| match it {
-                Fetched::Page(page) => !page.is_empty(),
-                Fetched::MayHold(may_hold) => may_hold,
+                Fetched::Page(page) => Some(page),
+                Fetched::Absent => None,
             })),
         }
     }
@@ -143,6 +143,8 @@ pub struct Reads {
     map: Option<Arc<Map>>,
     /// For each group, the places of its voters in `sources`, in order of preference.
     copies: Vec<[usize; COPIES]>,
+    /// For each group, the ranks of those copies in the order in which probes try them.
+    homes: Vec<[u8; COPIES]>,
     sources: Vec<Source>,
     places: FxHashMap<NodeId, usize>,
     /// The reads that have not ended, by id. Each is in one queue, or in `backing_off`, or has one
@@ -155,6 +157,8 @@ pub struct Reads {
     second_queue: VecDeque<u64>,
     /// The probes that have not been sent yet. May name reads that have ended.
     probe_queue: VecDeque<u64>,
+    /// The probes that wait for room at a node, so that it holds up no other's. May name reads that have ended.
+    waiting_probes: BTreeMap<NodeId, VecDeque<u64>>,
     backing_off: BTreeSet<(Instant, u64)>,
     budget: HedgeBudget,
     /// The moving average of the time from a request to the answer that ended its read.
@@ -182,6 +186,8 @@ enum Choice {
     /// The copy with this rank in the group's order of preference.
     Copy(usize),
     AllBusy,
+    /// The probe is to wait for this node.
+    HomeBusy(NodeId),
     AllAsked,
 }
 
@@ -193,6 +199,7 @@ impl Reads {
             zone,
             map: None,
             copies: Vec::new(),
+            homes: Vec::new(),
             sources: Vec::new(),
             places: FxHashMap::default(),
             reads: FxHashMap::default(),
@@ -200,6 +207,7 @@ impl Reads {
             first_queue: VecDeque::new(),
             second_queue: VecDeque::new(),
             probe_queue: VecDeque::new(),
+            waiting_probes: BTreeMap::new(),
             backing_off: BTreeSet::new(),
             budget: HedgeBudget::default(),
             usual_latency: LEAST_PATIENCE,
@@ -227,6 +235,7 @@ impl Reads {
         !self.first_queue.is_empty()
             || !self.second_queue.is_empty()
             || !self.probe_queue.is_empty()
+            || !self.waiting_probes.is_empty()
     }
 
     pub fn handle_map(&mut self, map: Arc<Map>) {
@@ -251,6 +260,14 @@ impl Reads {
             copies
         };
         self.copies = layout.iter().map(in_order).collect();
+        let homes_of = |((group, _), copies): ((GroupId, _), &[usize; COPIES])| {
+            let mut ranks = std::array::from_fn(|rank| rank as u8);
+            ranks.sort_by_key(|&rank| {
+                scramble(self.sources[copies[usize::from(rank)]].node, !u64::from(group.0))
+            });
+            ranks
+        };
+        self.homes = layout.iter().zip(&self.copies).map(homes_of).collect();
         self.map = Some(map);
     }
 
@@ -294,9 +311,8 @@ impl Reads {
         let sent = source.note_answer(now, id);
         let read = self.reads.get_mut(&id)?;
         let is_apt = |fetched: &Fetched| match (fetched, &read.request) {
-            (Fetched::Page(page), Wanted::Page(_)) => page.lsn() <= read.upto,
-            (Fetched::MayHold(_), Wanted::Probe { .. }) => true,
-            _ => false,
+            (Fetched::Page(page), _) => page.lsn() <= read.upto,
+            (Fetched::Absent, request) => request.key().is_some(),
         };
         match answer {
             Ok(fetched) if is_apt(&fetched) => {
@@ -344,16 +360,34 @@ impl Reads {
         {
             self.first_queue.pop_front().or_else(|| self.second_queue.pop_front());
         }
-        // A probe that waits to be sent again goes before those that are new.
-        let retried = self.first_queue.front().and_then(|id| self.reads.get(id));
-        let is_held_back = retried.is_some_and(|read| read.request.key().is_some());
-        while let Some(&id) = self.probe_queue.front().filter(|_| !is_held_back)
+        self.send_waiting_probes(now, actions);
+        while let Some(&id) = self.probe_queue.front()
             && self.try_send(now, id, actions)
         {
             self.probe_queue.pop_front();
         }
         let next_retry = self.backing_off.first().map_or(self.next_expiry, |&(due, _)| due);
         (!self.reads.is_empty()).then(|| self.next_lateness_check.min(next_retry))
+    }
+
+    /// Sends the probes whose node has room for them by now, or is no longer worth waiting for.
+    fn send_waiting_probes(&mut self, now: Instant, actions: &mut Actions) {
+        let is_busy = |reads: &Self, node| {
+            let source = reads.places.get(&node).map(|&place| &reads.sources[place]);
+            source.is_some_and(|source| source.is_worth_asking() && !source.has_room(true))
+        };
+        let nodes: Vec<NodeId> = self.waiting_probes.keys().copied().collect();
+        for node in nodes {
+            while !is_busy(self, node) {
+                let Some(id) = self.waiting_probes.get_mut(&node).and_then(VecDeque::pop_front)
+                else {
+                    break;
+                };
+                // There is a map, so a probe is always taken.
+                self.try_send(now, id, actions);
+            }
+        }
+        self.waiting_probes.retain(|_, ids| !ids.is_empty());
     }
 
     fn patience(&self) -> Duration {
@@ -432,14 +466,25 @@ impl Reads {
         read.upto = at.0.of(group);
 
         let choice = match self.copies.get(group.index()) {
-            Some(copies) => choose(now, copies.map(|place| &self.sources[place]), read),
+            Some(copies) => {
+                let copies = copies.map(|place| &self.sources[place]);
+                match key {
+                    Some(_) => choose_for_probe(now, copies, self.homes[group.index()], read.asked),
+                    None => choose(now, copies, read.asked),
+                }
+            }
             // The map is older than the read point.
             None => Choice::AllAsked,
         };
         let outcome = match choice {
             _ if !read.request.is_waiting() => Err(ReadError::Abandoned),
+            _ if read.upto == Lsn::ZERO && key.is_some() => Ok(Fetched::Absent),
             _ if read.upto == Lsn::ZERO => Ok(Fetched::Page(Page::zeroed())),
             Choice::AllBusy => return false,
+            Choice::HomeBusy(node) => {
+                self.waiting_probes.entry(node).or_default().push_back(id);
+                return true;
+            }
             Choice::AllAsked if read.too_old => Err(ReadError::TooOld),
             Choice::AllAsked => {
                 let pause = FIRST_BACKOFF * (1 << read.backoffs.min(MOST_BACKOFF_DOUBLINGS));
@@ -471,16 +516,11 @@ impl Reads {
 /// Chooses the least loaded of the copies that have not been asked. It is better to wait for room
 /// at a node that answers than to be sent to a silent one, so those are asked only if there is no
 /// other.
-fn choose(now: Instant, copies: [&Source; COPIES], read: &Read) -> Choice {
-    let is_probe = read.request.key().is_some();
-    if is_probe && let Some(choice) = choose_for_probe(now, copies, read.asked) {
-        return choice;
-    }
-    let unasked = || copies.into_iter().enumerate().filter(|(rank, _)| read.asked >> rank & 1 == 0);
+fn choose(now: Instant, copies: [&Source; COPIES], asked: u8) -> Choice {
+    let unasked = || copies.into_iter().enumerate().filter(|(rank, _)| asked >> rank & 1 == 0);
     let some_answer = unasked().any(|(_, source)| source.is_worth_asking());
-    let usable = unasked().filter(|(_, source)| {
-        source.has_room(is_probe) && (source.is_worth_asking() || !some_answer)
-    });
+    let usable = unasked()
+        .filter(|(_, source)| source.has_room(false) && (source.is_worth_asking() || !some_answer));
     match usable.min_by_key(|(rank, source)| source.cost(now, *rank)) {
         Some((rank, _)) => Choice::Copy(rank),
         None if some_answer => Choice::AllBusy,
@@ -489,15 +529,21 @@ fn choose(now: Instant, copies: [&Source; COPIES], read: &Read) -> Choice {
     }
 }
 
-/// Chooses a copy for a probe, or returns `None` if the first two are silent or have been asked. Each copy that is
-/// probed has to read the page from its disk once, to make a filter of its own. To spread an
-/// overload would therefore add to it, so a probe keeps to those two, and to the first while that
-/// has room.
-fn choose_for_probe(now: Instant, copies: [&Source; COPIES], asked: u8) -> Option<Choice> {
-    let is_usable = |&rank: &usize| asked >> rank & 1 == 0 && copies[rank].is_worth_asking();
-    let answering = || (0..PROBED_COPIES).filter(is_usable);
-    answering().next()?;
-    let with_room = answering().filter(|&rank| copies[rank].has_room(true));
-    let best = with_room.min_by_key(|&rank| copies[rank].is_avoided(now + PROBE_LOYALTY));
-    Some(best.map_or(Choice::AllBusy, Choice::Copy))
+/// Chooses the first of a group's `homes` that answers and has not been asked. Any other copy would have to
+/// read the page from its disk, to make a filter of its own. To spread an overload would therefore add to it.
+fn choose_for_probe(
+    now: Instant,
+    copies: [&Source; COPIES],
+    homes: [u8; COPIES],
+    asked: u8,
+) -> Choice {
+    let unasked = || homes.into_iter().map(usize::from).filter(|rank| asked >> rank & 1 == 0);
+    let answering = unasked().filter(|&rank| copies[rank].is_worth_asking());
+    match answering.min_by_key(|&rank| copies[rank].is_avoided(now + PROBE_LOYALTY)) {
+        Some(rank) if copies[rank].has_room(true) => Choice::Copy(rank),
+        Some(rank) => Choice::HomeBusy(copies[rank].node),
+        None => unasked()
+            .find(|&rank| copies[rank].has_room(true))
+            .map_or(Choice::AllAsked, Choice::Copy),
+    }
 }

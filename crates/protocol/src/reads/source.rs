@@ -9,9 +9,11 @@ use crate::NodeId;
 
 /// Bounds the requests outstanding at one node. It is enough to keep a disk busy across a round
 /// trip of 2 ms. More would only wait in the storage node's queue, where a read can be neither
-/// dropped nor given to another copy. As many probes may be outstanding beside them, since most of
-/// those are answered from memory and should not wait for the disk.
+/// dropped nor given to another copy.
 pub const MAX_OUTSTANDING: usize = 64;
+/// Bounds the probes that are outstanding beside those. Most are answered from memory, so it is what a node
+/// can answer in a round trip. Those that need its disk wait there behind all page reads.
+pub const MAX_OUTSTANDING_PROBES: usize = 1024;
 /// A copy other than the group's first choice is asked once it has this many fewer requests
 /// outstanding: one in the same zone, the group's first in another zone, any other there, and one that
 /// has just let a read down. Each copy that is asked must first fill its own cache with the group's
@@ -33,7 +35,7 @@ pub(super) struct Source {
     pub node: NodeId,
     /// Whether it is in the database node's zone.
     pub is_near: bool,
-    /// The unanswered requests, oldest first, and at most [`MAX_OUTSTANDING`] of each kind. A request stays
+    /// The unanswered requests, oldest first, within the bound for each kind. A request stays
     /// after another copy has ended its read, because the node is still working on it.
     outstanding: VecDeque<Sent>,
     /// How many of those are probes.
@@ -69,7 +71,11 @@ impl Source {
     }
 
     pub fn has_room(&self, for_probe: bool) -> bool {
-        (if for_probe { self.probes } else { self.page_reads() }) < MAX_OUTSTANDING
+        if for_probe {
+            self.probes < MAX_OUTSTANDING_PROBES
+        } else {
+            self.page_reads() < MAX_OUTSTANDING
+        }
     }
 
     fn page_reads(&self) -> usize {

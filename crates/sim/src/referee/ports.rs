@@ -32,19 +32,26 @@ impl Pages for WatchedPages {
         })
     }
 
-    fn may_hold(
+    fn probe(
         &self,
         id: PageId,
         key: KeyHash,
         at: ReadPoint,
-    ) -> BoxFuture<'static, Result<bool, ReadError>> {
-        let WatchedRead { world, lsn, .. } = WatchedRead::begin(&self.world, id, at.lsn());
-        let probe = self.inner.may_hold(id, key, at);
+    ) -> BoxFuture<'static, Result<Option<Page>, ReadError>> {
+        let watch = WatchedRead::begin(&self.world, id, at.lsn());
+        let probe = self.inner.probe(id, key, at);
         Box::pin(async move {
             let outcome = probe.await;
-            if outcome == Ok(false) {
-                world.referee().log.check_absent(id, lsn, key);
-                world.events.count("checked: keys that storage proved absent");
+            match &outcome {
+                Ok(None) => {
+                    watch.world.referee().log.check_absent(id, watch.lsn, key);
+                    watch.world.events.count("checked: keys that storage proved absent");
+                }
+                Ok(Some(page)) => {
+                    watch.world.events.count("checked: pages that answered a probe");
+                    watch.check(&Ok(page.clone()));
+                }
+                Err(_) => {}
             }
             outcome
         })

@@ -116,7 +116,7 @@ fn bypass_journal(
     store: &Store,
     queues: &Queues,
     link: &Link,
-    request: Request,
+    mut request: Request,
 ) -> Option<Request> {
     let theirs = request.view;
     let ours = store.view();
@@ -130,9 +130,17 @@ fn bypass_journal(
         RequestBody::ReadPage(page) if is_due(page) => {
             read::enqueue(store, &queues.queries, Query::Page(link.clone(), page))
         }
-        RequestBody::Probe(page, key) if read::answer_probe_at_once(store, link, page, key) => {}
         RequestBody::Probe(page, key) if is_due(page) => {
-            read::enqueue(store, &queues.queries, Query::Probe(link.clone(), page, key));
+            read::enqueue(store, &queues.queries, Query::BareProbe(link.clone(), page, key));
+        }
+        RequestBody::Probes(ref mut probes) => {
+            read::answer_probes_at_once(store, link, probes);
+            for (page, key) in probes.extract_if(.., |&mut (page, _)| is_due(page)) {
+                read::enqueue(store, &queues.queries, Query::Probe(link.clone(), page, key));
+            }
+            if !probes.is_empty() {
+                return Some(request);
+            }
         }
         RequestBody::Peer(ref ask) if theirs.history_len == ours.history_len => {
             match codec::decode(ask) {

@@ -102,7 +102,17 @@ impl StorageNode {
                 read::enqueue(&self.store, &self.queues.queries, Query::Page(link, page))
             }
             RequestBody::Probe(page, key) => {
-                read::enqueue(&self.store, &self.queues.queries, Query::Probe(link, page, key))
+                read::enqueue(&self.store, &self.queues.queries, Query::BareProbe(link, page, key))
+            }
+            RequestBody::Probes(mut probes) => {
+                read::answer_probes_at_once(&self.store, &link, &mut probes);
+                for (page, key) in probes {
+                    read::enqueue(
+                        &self.store,
+                        &self.queues.queries,
+                        Query::Probe(link.clone(), page, key),
+                    );
+                }
             }
             RequestBody::ListChanges(list) => {
                 read::enqueue(&self.store, &self.queues.queries, Query::Changes(link, list))

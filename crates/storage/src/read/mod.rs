@@ -49,7 +49,10 @@ const MAX_SLICES_AT_ONCE: usize = 64;
 
 pub enum Query {
     Page(Link, ReadPage),
+    /// Wants the page only if it has the key.
     Probe(Link, ReadPage, KeyHash),
+    /// A probe from before wire 12, which never wants the page.
+    BareProbe(Link, ReadPage, KeyHash),
     Changes(Link, ListChanges),
 }
 
@@ -57,18 +60,24 @@ pub enum Query {
 pub type Queries = Queue<(Query, Instant)>;
 
 pub fn enqueue(store: &Store, queries: &Queries, query: Query) {
-    let weight = match &query {
-        Query::Page(..) | Query::Probe(..) => 1,
-        Query::Changes(_, list) => 1 + list.groups.len(),
+    let now = store.host.now();
+    // A node without filters may have thousands of probes to read pages for, and commits may wait for a
+    // page read. So those go first, and have room of their own.
+    let offered = match &query {
+        Query::Page(..) => queries.offer_ahead((query, now), 1, MAX_QUERIES),
+        Query::Probe(..) | Query::BareProbe(..) => queries.offer((query, now), 1, MAX_QUERIES / 2),
+        Query::Changes(_, list) => {
+            let weight = 1 + list.groups.len();
+            queries.offer_ahead((query, now), weight, MAX_QUERIES)
+        }
     };
-    let offered = queries.offer((query, store.host.now()), weight, MAX_QUERIES);
     let busy = Refusal::TryAnother;
     let (link, refusal) = match offered {
-        Err((Query::Page(link, ReadPage { id, .. }), _)) => {
-            (link, ReplyBody::Page { id, page: Err(busy) })
+        Err((Query::Page(link, read) | Query::Probe(link, read, _), _)) => {
+            (link, ReplyBody::Page { id: read.id, page: Err(busy) })
         }
-        Err((Query::Probe(link, ReadPage { id, .. }, _), _)) => {
-            (link, ReplyBody::Probed { id, may_hold: Err(busy) })
+        Err((Query::BareProbe(link, read, _), _)) => {
+            (link, ReplyBody::Probed { id: read.id, may_hold: Err(busy) })
         }
         Ok(()) | Err((Query::Changes(..), _)) => return,
     };
@@ -77,11 +86,16 @@ pub fn enqueue(store: &Store, queries: &Queries, query: Query) {
     store.reply(&link, refusal);
 }
 
-/// Answers a probe if a filter can, which costs less than waking a reader thread. Says whether it did.
-pub fn answer_probe_at_once(store: &Store, link: &Link, read: ReadPage, key: KeyHash) -> bool {
-    let Some(may_hold) = ask_filter(store, read, key, MAX_SLICES_AT_ONCE) else { return false };
-    link.send_soon(store.encode_reply(ReplyBody::Probed { id: read.id, may_hold: Ok(may_hold) }));
-    true
+/// Answers in one message the probes whose keys filters show to be absent, which costs less than waking a
+/// reader thread. The others stay in `probes`.
+pub fn answer_probes_at_once(store: &Store, link: &Link, probes: &mut Vec<(ReadPage, KeyHash)>) {
+    let is_absent =
+        |&mut (read, key): &mut _| ask_filter(store, read, key, MAX_SLICES_AT_ONCE) == Some(false);
+    let absent: Vec<u64> = probes.extract_if(.., is_absent).map(|(read, _)| read.id).collect();
+    if !absent.is_empty() {
+        store.metrics.probes_by_filter.inc_by(absent.len() as u64);
+        link.send_soon(store.encode_reply(ReplyBody::Absent(absent)));
+    }
 }
 
 fn ask_filter(store: &Store, read: ReadPage, key: KeyHash, most_slices: usize) -> Option<bool> {
@@ -90,9 +104,7 @@ fn ask_filter(store: &Store, read: ReadPage, key: KeyHash, most_slices: usize) -
     if tail.end() < read.upto || filters.lags_by(tail, read.upto, most_slices) {
         return None;
     }
-    let may_hold = filters.may_hold(tail, read.page, key, read.upto)?;
-    store.metrics.probes_by_filter.inc();
-    Some(may_hold)
+    filters.may_hold(tail, read.page, key, read.upto)
 }
 
 /// Versions of costly pages. Each is durable, so it stays true whatever happens to its segment.
@@ -209,17 +221,17 @@ async fn answer(
             (link, store.encode_reply(ReplyBody::Page { id: read.id, page }))
         }
         Query::Probe(link, read, key) => {
-            let search = |segment: &Segment, page: &Page| {
-                keep_filter(store, segment, read, page)?;
-                store.metrics.probes_by_page.inc();
-                let leaf = UnfilteredLeaf { group: read.group, page: read.page, tree: page.tree() };
-                store.note_unfiltered(leaf);
-                Ok(page.key_hashes().any(|held| held == key))
-            };
-            let may_hold = match ask_filter(store, read, key, usize::MAX) {
-                Some(may_hold) => Ok(may_hold),
-                None => serve_read(store, remembered, (&link, arrived), read, search).await,
-            };
+            let reply =
+                match serve_probe(store, remembered, (&link, arrived), read, key).await.transpose()
+                {
+                    Some(page) => ReplyBody::Page { id: read.id, page },
+                    None => ReplyBody::Absent(vec![read.id]),
+                };
+            (link, store.encode_reply(reply))
+        }
+        Query::BareProbe(link, read, key) => {
+            let page = serve_probe(store, remembered, (&link, arrived), read, key).await;
+            let may_hold = page.map(|page| page.is_some());
             (link, store.encode_reply(ReplyBody::Probed { id: read.id, may_hold }))
         }
         Query::Changes(link, list) => {
@@ -227,6 +239,35 @@ async fn answer(
             (link, store.encode_reply(ReplyBody::Changes { id: list.id, groups }))
         }
     }
+}
+
+/// Gives the packed page if it has the key. Unless a filter shows that it has not, the page is read, so a
+/// false positive costs no second round trip, and renews the filter that gave it.
+async fn serve_probe(
+    store: &Store,
+    remembered: &Remembered,
+    asker: (&Link, Instant),
+    read: ReadPage,
+    key: KeyHash,
+) -> Result<Option<Bytes>, Refusal> {
+    let by_filter = ask_filter(store, read, key, usize::MAX);
+    if by_filter == Some(false) {
+        store.metrics.probes_by_filter.inc();
+        return Ok(None);
+    }
+    let search = |segment: &Segment, page: &Page| {
+        keep_filter(store, segment, read, page)?;
+        store.metrics.probes_by_page.inc();
+        if by_filter.is_none() {
+            store.note_unfiltered(UnfilteredLeaf {
+                group: read.group,
+                page: read.page,
+                tree: page.tree(),
+            });
+        }
+        Ok(page.key_hashes().any(|held| held == key).then(|| page.pack(Bytes::copy_from_slice)))
+    };
+    serve_read(store, remembered, asker, read, search).await
 }
 
 /// Checks the page, and makes its filter anew.

@@ -3,7 +3,7 @@
 //! A leaf gets a filter when it is first probed, or when its neighbours are (`background/filters.rs`). The
 //! filter then takes in the keys of each later record for the leaf.
 //! Keys are never taken out, so it is true at every point from its start on. It is
-//! made anew whenever the leaf is read, as that is after a false positive and before a split.
+//! made anew whenever the leaf is read, as it is for a false positive.
 //!
 //! A filter is a cache entry of about a twentieth of its page's size, and nothing relies on keeping it.
 //! Each segment holds its own under its own lock, and all draw on one [`FilterRoom`].
@@ -11,7 +11,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use ledgerline_log::page::{KeyHash, visit_added_keys};
+use ledgerline_log::page::{CAPACITY, KeyHash, visit_added_keys};
 use ledgerline_log::{Lsn, Page, PageId};
 
 use crate::layer::changes::Changes;
@@ -19,7 +19,8 @@ use crate::layer::{ClockMap, allocated};
 use crate::segment::Segment;
 use crate::segment::tail::{self, Tail};
 
-/// These give one false positive in a hundred, and four once a leaf has gained half as many keys again.
+/// A filter has this many bits for each key that its leaf could hold. A full leaf's then gives one false positive
+/// in a hundred, and that of a leaf which has just been split one in two thousand.
 const BITS_PER_KEY: usize = 10;
 const BITS_SET_PER_KEY: u32 = 5;
 /// About what a filter takes beside its words, in a table that is two thirds full.
@@ -97,8 +98,9 @@ impl FilterRoom {
 impl Filter {
     /// Makes the filter of a page's keys. The page must have passed [`Page::check`].
     pub fn of(page: &Page) -> Self {
+        let most_keys = page.len() * CAPACITY / page.used().max(CAPACITY / 2);
         // The allocator rounds a size up, and those bytes may as well be bits.
-        let bytes = allocated((page.len() * BITS_PER_KEY).div_ceil(8));
+        let bytes = allocated((most_keys * BITS_PER_KEY).div_ceil(8));
         let words = vec![0; bytes.div_ceil(size_of::<u64>()).max(1)].into();
         let mut filter = Self { since: page.lsn(), words };
         page.key_hashes().for_each(|key| filter.add_key(key));

@@ -106,14 +106,19 @@ impl Sender {
                 self.reader.handle_loss(node);
                 continue;
             };
-            let encode = |&(_, read, key): &Outgoing| {
-                encode_request(
-                    map,
-                    node,
-                    key.map_or(RequestBody::ReadPage(read), |it| RequestBody::Probe(read, it)),
-                )
-            };
-            self.frames.extend(reads.iter().map(encode));
+            // All of a node's probes share one message.
+            let mut probes = Vec::new();
+            for &(_, read, key) in reads {
+                match key {
+                    Some(key) => probes.push((read, key)),
+                    None => {
+                        self.frames.push(encode_request(map, node, RequestBody::ReadPage(read)))
+                    }
+                }
+            }
+            if !probes.is_empty() {
+                self.frames.push(encode_request(map, node, RequestBody::Probes(probes)));
+            }
             link.send_all(&mut self.frames);
         }
     }
