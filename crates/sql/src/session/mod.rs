@@ -7,6 +7,8 @@ pub(crate) mod clearance;
 pub(crate) mod cursor;
 pub(crate) mod databases;
 pub(crate) mod functions;
+mod group_calls;
+mod grouped_replies;
 pub(crate) mod identity;
 pub(crate) mod login;
 pub(crate) mod notice;
