@@ -259,11 +259,7 @@ async fn serve_probe(
         keep_filter(store, segment, read, page)?;
         store.metrics.probes_by_page.inc();
         if by_filter.is_none() {
-            store.note_unfiltered(UnfilteredLeaf {
-                group: read.group,
-                page: read.page,
-                tree: page.tree(),
-            });
+            store.note_unfiltered(UnfilteredLeaf { group: read.group, tree: page.tree() });
         }
         Ok(page.key_hashes().any(|held| held == key).then(|| page.pack(Bytes::copy_from_slice)))
     };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::{GroupId, PageId};
+use ledgerline_log::GroupId;
 use parking_lot::Mutex;
 
 use super::Store;
@@ -13,7 +13,7 @@ use crate::queue::Queue;
 const WINDOW: Duration = Duration::from_millis(500);
 /// A walk is worth making while more than one probe in this many finds no filter. Fewer are those that
 /// come here only because another copy is late.
-const PROBES_PER_UNFILTERED: u64 = 8;
+const PROBES_PER_UNFILTERED: u64 = 32;
 /// The leaves that wait are soon out of date, since each walk makes many filters.
 const MAX_WAITING: usize = 1;
 
@@ -21,7 +21,6 @@ const MAX_WAITING: usize = 1;
 #[derive(Clone, Copy)]
 pub struct UnfilteredLeaf {
     pub group: GroupId,
-    pub page: PageId,
     pub tree: u64,
 }
 
