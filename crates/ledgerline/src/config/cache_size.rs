@@ -1,4 +1,4 @@
-//! The size of a database node's page cache, where `cache_mb` does not give it.
+//! The sizes of the nodes' caches, where `cache_mb` and `storage_cache_mb` do not give them.
 
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -12,11 +12,31 @@ const LEAST_MB: u64 = 128;
 const LOCAL_MB: RangeInclusive<u64> = LEAST_MB..=16_384;
 /// For a node that cannot tell how much memory there is, or how many others share it.
 const MODEST_MB: u64 = 2048;
+/// A smaller share of a machine than this leaves storage its own default.
+const LEAST_STORAGE_MB: u64 = 256;
 
 impl Cluster {
     pub fn cache_bytes(&self, node: &Node) -> usize {
         let default = || memory_mb().map_or(MODEST_MB, |memory| self.share_mb(node, memory));
         (self.cache_mb.map_or_else(default, u64::from) as usize) << 20
+    }
+
+    /// `None` stands for storage's own default.
+    pub fn storage_cache_bytes(&self, node: &Node) -> Option<usize> {
+        let default = || self.storage_share_mb(node, memory_mb()?);
+        Some((self.storage_cache_mb.map(u64::from).or_else(default)? as usize) << 20)
+    }
+
+    /// A machine's storage nodes share a third of its memory, since random keys need filters in proportion
+    /// to the data. Beside a database node they share a sixteenth, and on loopback the default stays.
+    fn storage_share_mb(&self, node: &Node, memory_mb: u64) -> Option<u64> {
+        let address = node.advertised();
+        let here = |role| {
+            self.with_role(role).filter(|it| it.advertised().host == address.host).count() as u64
+        };
+        let share =
+            memory_mb / if here(Role::Db) > 0 { 16 } else { 3 } / here(Role::Storage).max(1);
+        (!address.is_loopback() && share > LEAST_STORAGE_MB).then_some(share)
     }
 
     /// What `up` gives each database node. They share two thirds of the memory, and the rest is for
@@ -70,6 +90,22 @@ mod tests {
         assert_eq!(shares(65_536), [32_768, 16_384, 16_384, 2048]);
         assert_eq!(shares(8192), [3072, 2048, 2048, 2048]);
         assert_eq!(shares(400), [200, 128, 128, 200]);
+    }
+
+    #[test]
+    fn the_storage_nodes_of_a_machine_share_a_third_of_it() {
+        let node = |(role, host)| {
+            format!("[[node]]\nname = 'n'\nrole = '{role}'\nlisten = '{host}:7000'\n")
+        };
+        let stores =
+            ["alone", "shared", "shared", "mixed", "127.0.0.1"].map(|host| ("storage", host));
+        let file = stores.map(node).concat() + &node(("db", "mixed"));
+        let cluster: Cluster = toml::from_str(&file).unwrap();
+        let shares = |memory| {
+            Vec::from_iter(cluster.nodes[..5].iter().map(|it| cluster.storage_share_mb(it, memory)))
+        };
+        assert_eq!(shares(49_152), [Some(16_384), Some(8192), Some(8192), Some(3072), None]);
+        assert_eq!(shares(1200), [Some(400), None, None, None, None]);
     }
 
     #[test]

@@ -225,8 +225,8 @@ fn storage_config(
         limits.flush_bytes = limits.flush_bytes / (limits.journal_bytes >> 20) * megabytes;
         limits.journal_bytes = megabytes << 20;
     }
-    if let Some(megabytes) = cluster.storage_cache_mb {
-        limits.cache_bytes = (megabytes as usize) << 20;
+    if let Some(bytes) = cluster.storage_cache_bytes(node) {
+        limits.cache_bytes = bytes;
     }
     if cluster.direct_reads == Some(true) {
         limits.kernel_cache = ledgerline_host::KernelCache::Bypass;
