@@ -27,6 +27,8 @@ const PIECE_BYTES: usize = 32 << 10;
 pub struct Client<'a> {
     socket: &'a Mutex<Socket>,
     pub input: BytesMut,
+    /// How many bytes have been added to `input` in all.
+    pub bytes_read: u64,
     /// This charge covers the largest message since the input buffer was last freed.
     input_memory: Charge,
     read_size: usize,
@@ -57,6 +59,7 @@ impl<'a> Client<'a> {
     ) -> Self {
         Self {
             socket,
+            bytes_read: input.len() as u64,
             input,
             input_memory: account.charge(),
             output_memory: account.charge(),
@@ -95,6 +98,9 @@ impl<'a> Client<'a> {
     pub fn poll_input(&mut self, task: &mut Context) -> Poll<bool> {
         let read = self.socket.lock().poll_read(task, &mut self.input, self.read_size);
         self.has_new_input |= read.is_ready();
+        if let Poll::Ready(Ok(count)) = read {
+            self.bytes_read += count as u64;
+        }
         match read {
             Poll::Ready(Ok(count)) if count == self.read_size => {
                 self.read_size = LARGEST_READ.min(count * 4);

@@ -24,6 +24,7 @@ use tokio::time::{Sleep, sleep_until, timeout};
 
 use crate::balancer::LoopAssignment;
 use crate::client::Client;
+use crate::foresight::Foresight;
 use crate::lanes::{Caller, Next};
 use crate::login::Handshake;
 use crate::login_queue::LoginQueue;
@@ -50,6 +51,7 @@ struct Connection<'a> {
     request_count: &'a RequestCount,
     prefetcher: Prefetcher,
     caller: Caller,
+    foresight: Foresight,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
     /// A message of the request at hand was refused, and not for a mistake of the client's.
@@ -127,6 +129,7 @@ async fn converse(
             request_count: &request_count,
             prefetcher: Prefetcher::default(),
             caller: Caller::default(),
+            foresight: Foresight::default(),
             is_skipping: false,
             is_refused: false,
         };
@@ -282,6 +285,7 @@ impl Connection<'_> {
             }
             let polled = if is_idle { Poll::Pending } else { self.client.poll_frame(task) };
             if polled.is_pending() {
+                self.session.forget_foreseen();
                 if self.session.takes_notifications() {
                     self.send_notifications_while_idle(task);
                 }
@@ -348,6 +352,7 @@ impl Connection<'_> {
                 client.replies.bare(PARSE_COMPLETE);
             }
             kind::BIND => {
+                self.foresight.before_bind(session, client);
                 let bind = client.decoded(fields.bind())?;
                 session
                     .bind(

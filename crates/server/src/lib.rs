@@ -10,6 +10,7 @@ mod connection;
 mod cpu_time;
 mod crowd;
 mod event_loop;
+mod foresight;
 mod gate;
 mod lanes;
 mod listener;

@@ -20,15 +20,17 @@ use super::Transaction;
 use crate::cache::{Base, Probe};
 use crate::commit::{Chunk, CommitNumber, RowKey};
 use crate::tree::{
-    External, Found, HEADROOM, Hint, Need, find_leaf_to_probe, lookup_for, lookup_locked,
+    External, Found, HEADROOM, Hint, Need, find_leaf_to_probe, first_uncached_page, lookup_for,
+    lookup_locked,
 };
-use crate::view::View;
+use crate::view::{State, View};
 use crate::{Blob, Key, KeyPrefetch, Purpose, Result, TreeId};
 
 /// Keys are worth foreseeing until this many in a row have needed nothing from storage.
 const PATIENCE: u8 = 32;
 /// These bound the probes that a transaction keeps for later, and the key of each.
 const MAX_KEPT_PROBES: usize = 128;
+const MAX_LATER_PROBES: usize = 256;
 const MAX_KEPT_KEY_BYTES: usize = 256;
 
 #[derive(Default)]
@@ -38,11 +40,15 @@ pub(super) struct ColdKeys {
     patience: u8,
     /// The probes that a later look-up may use, oldest first.
     probes: VecDeque<KeyProbe>,
+    /// The same for the client's later transactions, whose requests are waiting.
+    later_probes: VecDeque<KeyProbe>,
 }
 
 struct KeyProbe {
     tree: TreeId,
     key: Key,
+    /// The writer's term. Its commits say nothing of a later one's.
+    term: u64,
     /// The batch whose pages were probed.
     as_of: Lsn,
     /// The first chunk of the commits that those pages lack. The probe proves nothing once a
@@ -65,7 +71,25 @@ impl ColdKeys {
     }
 
     fn position(&self, tree: TreeId, key: &[u8]) -> Option<usize> {
-        self.probes.iter().position(|probe| probe.tree == tree && probe.key[..] == *key)
+        self.probes.iter().position(|probe| probe.is_for(tree, key))
+    }
+
+    /// Takes a key's probe out. Those that later requests had sent before it belong to requests that
+    /// are over, or else to this one, so they stay only until this transaction ends.
+    fn take(&mut self, tree: TreeId, key: &[u8]) -> Option<KeyProbe> {
+        if let Some(at) = self.position(tree, key) {
+            return self.probes.remove(at);
+        }
+        let at = self.later_probes.iter().position(|probe| probe.is_for(tree, key))?;
+        for _ in 0..at {
+            let passed = self.later_probes.pop_front()?;
+            self.keep(passed);
+        }
+        self.later_probes.pop_front()
+    }
+
+    fn has_probe(&self, tree: TreeId, key: &[u8]) -> bool {
+        self.probes.iter().chain(&self.later_probes).any(|probe| probe.is_for(tree, key))
     }
 
     fn keep(&mut self, probe: KeyProbe) {
@@ -77,15 +101,21 @@ impl ColdKeys {
 }
 
 impl KeyProbe {
+    fn is_for(&self, tree: TreeId, key: &[u8]) -> bool {
+        self.tree == tree && self.key[..] == *key
+    }
+
     /// Probes the leaf of `found`, to which a descent of the view's own pages has led. Only a writer's
     /// view has commits, and the applier writes to built-in trees outside any.
     fn begin(view: &View, tree: TreeId, key: &[u8], found: &Found) -> Option<Self> {
+        let term = term_of(view)?;
         let later_commits = view.chunks.first().filter(|_| !tree.is_built_in())?.clone();
         let answer = Some(Mutex::new(view.base.probe(found.hint.leaf()?, key)?));
         let (key, as_of) = (Key::from_slice(key), view.base.lsn());
         Some(Self {
             tree,
             key,
+            term,
             as_of,
             later_commits,
             hint: found.hint,
@@ -95,8 +125,12 @@ impl KeyProbe {
         })
     }
 
-    /// Waits for storage's answer, and gives what a look-up as of `base` would find, if it shows that.
-    async fn finish(&mut self, base: &Base, row: RowKey<'_>) -> Result<Option<Found>> {
+    /// Waits for storage's answer, and gives what a look-up in `view` would find, if it shows that.
+    async fn finish(&mut self, view: &View, row: RowKey<'_>) -> Result<Option<Found>> {
+        if term_of(view) != Some(self.term) {
+            return Ok(None);
+        }
+        let base = &view.base;
         if let Some(answer) = self.answer.take() {
             self.hint.leaf().inspect(|&leaf| base.cache.count_used_probe(leaf));
             let answer = base.cache.wait_for_storage(answer.into_inner()).await?;
@@ -110,6 +144,10 @@ impl KeyProbe {
         let hint = if self.value.is_some() { Hint::default() } else { self.hint };
         Ok(holds.then(|| Found { value: self.value.clone(), hint, lsn: self.lsn }))
     }
+}
+
+fn term_of(view: &View) -> Option<u64> {
+    if let State::Writer(writer) = &view.state { Some(writer.term) } else { None }
 }
 
 impl Transaction {
@@ -131,6 +169,47 @@ impl Transaction {
         }
     }
 
+    /// Whether there is room for more of [`Transaction::foresee_later`].
+    pub fn may_foresee_later(&self) -> bool {
+        self.cold_keys.later_probes.len() < MAX_LATER_PROBES / 2
+            && self.client.view().base.cache.may_read_ahead()
+    }
+
+    /// Does what [`Transaction::foresee`] does, for keys that one of the client's next transactions will
+    /// want. It leaves the present one as it is, and there need be none.
+    pub fn foresee_later(&mut self, keys: &mut KeyPrefetch) {
+        let (view, cold_keys) = (self.client.view(), &mut self.cold_keys);
+        if !matches!(view.state, State::Writer(_) | State::Replica) {
+            return;
+        }
+        let is_any_cold = keys.descend(&view.base, |tree, key, found| {
+            let has_room =
+                cold_keys.later_probes.len() < MAX_LATER_PROBES && key.len() <= MAX_KEPT_KEY_BYTES;
+            let probe = has_room.then(|| KeyProbe::begin(&view, tree, key, found)).flatten();
+            probe.map(|probe| cold_keys.later_probes.push_back(probe)).is_some()
+        });
+        cold_keys.patience =
+            if is_any_cold { PATIENCE } else { cold_keys.patience.saturating_sub(1) };
+    }
+
+    /// Sends for the leaf at which a later transaction's scan will begin.
+    pub fn foresee_leaf(&self, tree: TreeId, key: &[u8]) {
+        let view = self.client.view();
+        if matches!(view.state, State::Writer(_) | State::Replica)
+            && let Some(page) = first_uncached_page(&view.base, tree, key)
+        {
+            view.base.cache.prefetch(page);
+        }
+    }
+
+    /// Drops the probes for later transactions. Call once none is waiting, since each holds some commits.
+    #[inline]
+    pub fn forget_foreseen(&mut self) {
+        if self.cold_keys.later_probes.capacity() > 0 {
+            self.cold_keys.later_probes = VecDeque::new();
+        }
+    }
+
     /// Returns a guess at the key's value, from which to foresee other keys. It is `None` if the key's leaf
     /// is not cached. The guess must not reach an answer, since it may be of no snapshot at all.
     pub fn guess(&self, tree: TreeId, key: &[u8]) -> Option<Option<Blob>> {
@@ -143,7 +222,7 @@ impl Transaction {
     pub(super) fn send_for(&mut self, keys: &mut KeyPrefetch, is_sure: bool) {
         let (view, cold_keys) = (&self.view, &mut self.cold_keys);
         let is_any_cold = keys.descend(&view.base, |tree, key, found| {
-            cold_keys.position(tree, key).is_some()
+            cold_keys.has_probe(tree, key)
                 || key.len() <= MAX_KEPT_KEY_BYTES
                     && KeyProbe::begin(view, tree, key, found)
                         .map(|it| cold_keys.keep(it))
@@ -178,7 +257,7 @@ impl ColdKeys {
         let base = &view.base;
         let purpose = if inserted.is_some() { Purpose::Insert } else { Purpose::Read };
         let cell = Cell::new(row.key, inserted.unwrap_or_default());
-        let mut probe = self.position(row.tree, row.key).and_then(|at| self.probes.remove(at));
+        let mut probe = self.take(row.tree, row.key);
         if probe.is_none()
             && !view.chunks.is_empty()
             && base.cache.prefers_probe(row.tree, purpose)
@@ -189,7 +268,7 @@ impl ColdKeys {
             probe = KeyProbe::begin(view, row.tree, row.key, &found);
         }
         if let Some(mut probe) = probe
-            && let Some(found) = probe.finish(base, row).await?
+            && let Some(found) = probe.finish(view, row).await?
         {
             self.patience = PATIENCE;
             base.cache.count_cold_lookup(row.tree, purpose, found.value.is_none());
@@ -213,7 +292,7 @@ impl ColdKeys {
             && let Some(found) = find_leaf_to_probe(base, row.tree, row.key).await?
             && found.hint.allows(HEADROOM + row.key.len(), 0)
             && let Some(mut probe) = KeyProbe::begin(view, row.tree, row.key, &found)
-            && let Some(found) = probe.finish(base, row).await?
+            && let Some(found) = probe.finish(view, row).await?
         {
             base.cache.count_cold_lookup(row.tree, purpose, found.value.is_none());
             return Ok(Some(found));

@@ -195,6 +195,24 @@ pub(crate) async fn find_leaf_to_probe(
     Ok(descent.hint_if_absent.map(|hint| Found { hint, ..descent.found }))
 }
 
+/// Returns the first page on the way to a key's leaf that is not cached, as far as cached pages tell.
+pub(crate) fn first_uncached_page(base: &Base, tree: TreeId, key: &[u8]) -> Option<PageId> {
+    let mut descent = Descent::new(base, tree, key, Need::Leaf);
+    loop {
+        let id = descent.next;
+        let at_leaf = match base.top(id) {
+            Some(page) => Some(descent.step(page)),
+            None => base.cache.peek(id, |frame| descent.step(&frame.page)),
+        };
+        match at_leaf {
+            Some(Ok(false)) => {}
+            Some(Ok(true) | Err(_)) => return None,
+            // A newer page may lead to one that storage does not have yet.
+            None => return (descent.found.lsn <= base.lsn()).then_some(id),
+        }
+    }
+}
+
 /// Looks a key up in cached pages alone, and returns `None` if a full look-up is needed. It is a
 /// shortcut for a key that nobody has written since `base`, or whose newest value is wanted. It
 /// reads pages that are newer than `base` as they are, which spares undoing a busy page's changes.

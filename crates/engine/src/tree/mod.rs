@@ -44,7 +44,8 @@ pub use key_prefetch::{KeyPrefetch, Purpose};
 use ledgerline_log::page::{CAPACITY, Cell};
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 pub(crate) use lookup::{
-    Found, Need, find_leaf_to_probe, lookup, lookup_for, lookup_locked, lookup_near, lookup_short,
+    Found, Need, find_leaf_to_probe, first_uncached_page, lookup, lookup_for, lookup_locked,
+    lookup_near, lookup_short,
 };
 pub(crate) use merge::{AsRow, Merger, Row, Work};
 pub(crate) use parents::Lifts;

@@ -71,31 +71,24 @@ impl<'p> Expand<'p> {
 
 /// Adds the columns that one item of a call gives to the row that is being made.
 pub(crate) fn add_item(call: &SetCall, item: Value, out: &mut Rows) -> Result<()> {
-            match (&call.fields, item) {
-                (None, item) => out.push_value(item),
-                (Some(fields), Value::Null) => {
-                    fields.iter().for_each(|_| out.push_value(Value::Null))
+    match (&call.fields, item) {
+        (None, item) => out.push_value(item),
+        (Some(fields), Value::Null) => fields.iter().for_each(|_| out.push_value(Value::Null)),
+        (Some(fields), item) => match item.as_record() {
+            Some(record)
+                if record.fields.iter().map(|f| &f.ty).eq(fields.iter().map(|f| &f.ty)) =>
+            {
+                // The binder trusts the modifiers, which may be only a column list's.
+                for (value, field) in record.values.iter().zip(fields.iter()) {
+                    out.push_value(apply_typmod(value.clone(), &field.ty, field.typmod, false)?);
                 }
-                (Some(fields), item) => match item.as_record() {
-                    Some(record)
-                        if record.fields.iter().map(|f| &f.ty).eq(fields.iter().map(|f| &f.ty)) =>
-                    {
-                        // The binder trusts the modifiers, which may be only a column list's.
-                        for (value, field) in record.values.iter().zip(fields.iter()) {
-                            out.push_value(apply_typmod(
-                                value.clone(),
-                                &field.ty,
-                                field.typmod,
-                                false,
-                            )?);
-                        }
-                    }
-                    _ => bail!(
-                        DATATYPE_MISMATCH,
-                        "function return row and query-specified return row do not match"
-                    ),
-                },
             }
+            _ => bail!(
+                DATATYPE_MISMATCH,
+                "function return row and query-specified return row do not match"
+            ),
+        },
+    }
     Ok(())
 }
 

@@ -94,7 +94,12 @@ impl Calls {
     }
 
     /// Runs the transactions that wait, in their order.
-    pub fn run<'c>(&mut self, machine: &mut Machine<'c>, statements: &'c [Arc<Compiled>], mode: Mode) {
+    pub fn run<'c>(
+        &mut self,
+        machine: &mut Machine<'c>,
+        statements: &'c [Arc<Compiled>],
+        mode: Mode,
+    ) {
         for caller in &mut self.callers {
             let is_interrupted = caller.backend.check_interrupt().is_err();
             caller.halt = is_interrupted.then_some(Halt::Leave("it was canceled"));
@@ -132,9 +137,13 @@ impl Calls {
                 Ok(())
             });
             match machine.end(outcome) {
-                Ok(has_written) => (transaction.state, transaction.has_written) = (State::Ran, has_written),
+                Ok(has_written) => {
+                    (transaction.state, transaction.has_written) = (State::Ran, has_written)
+                }
                 Err(Halt::Cold) => *halt = Some(Halt::Cold),
-                Err(Halt::Leave(why)) => (*halt, transaction.state) = (Some(Halt::Leave(why)), State::Left(why)),
+                Err(Halt::Leave(why)) => {
+                    (*halt, transaction.state) = (Some(Halt::Leave(why)), State::Left(why))
+                }
             }
         }
     }
@@ -167,5 +176,6 @@ fn can_be_sent(compiled: &Compiled, rows: &Rows, is_binary: bool) -> bool {
     let (columns, mut bytes) = (compiled.kind.columns().unwrap_or_default(), Vec::new());
     let mut values = rows.iter().flat_map(|row| row.iter().zip(columns));
     rows.bytes() <= MAX_BYTES
-        && (!is_binary || values.all(|(value, it)| wire::write_binary(&it.ty, value, &mut bytes).is_ok()))
+        && (!is_binary
+            || values.all(|(value, it)| wire::write_binary(&it.ty, value, &mut bytes).is_ok()))
 }

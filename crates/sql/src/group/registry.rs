@@ -28,7 +28,10 @@ pub(crate) struct Registry(Mutex<FxHashMap<Key, Weak<Compiled>>>);
 
 /// `statement` must be current.
 #[inline]
-pub(crate) fn compiled_for<'s>(cx: &Context, statement: &'s Statement) -> Option<&'s Arc<Compiled>> {
+pub(crate) fn compiled_for<'s>(
+    cx: &Context,
+    statement: &'s Statement,
+) -> Option<&'s Arc<Compiled>> {
     if statement.grouping.get().is_none() {
         find_or_compile(cx, statement);
     }

@@ -120,13 +120,22 @@ impl GroupRunner {
             self.statements.push(compiled.clone());
             self.statements.len() - 1
         });
-        if calls.all.last().is_none_or(|last| self.statements[last.statement].scope != compiled.scope) {
+        if calls
+            .all
+            .last()
+            .is_none_or(|last| self.statements[last.statement].scope != compiled.scope)
+        {
             take_settings(cx, compiled);
         }
         let caller = calls.caller(backend);
         if !continues {
             let (state, has_written) = (State::Waiting, false);
-            calls.transactions.push(Transaction { caller, calls: number..number, state, has_written });
+            calls.transactions.push(Transaction {
+                caller,
+                calls: number..number,
+                state,
+                has_written,
+            });
         }
         let place = calls.transactions.len() - 1;
         let transaction = &mut calls.transactions[place];
@@ -137,7 +146,8 @@ impl GroupRunner {
         *last_time = datetime::now().max(*last_time + 1);
         let began = *last_time;
         cx.env.statement_time = began;
-        cx.env.transaction_time = calls.all.get(transaction.calls.start).map_or(began, |it| it.began);
+        cx.env.transaction_time =
+            calls.all.get(transaction.calls.start).map_or(began, |it| it.began);
 
         let start = calls.params.len();
         let decode = |(index, (bytes, ty)): (usize, (&Option<&[u8]>, _))| {
@@ -170,7 +180,8 @@ impl GroupRunner {
     /// Runs the calls whose rows are in memory, and orders their commit. It waits only for other groups'
     /// turns, and cannot fail: a call that has any trouble leaves.
     pub async fn run(&mut self) -> Ticket {
-        (self.began, self.entropy, self.waves) = ((Instant::now(), Usage::now()), Entropy::new(), 0);
+        (self.began, self.entropy, self.waves) =
+            ((Instant::now(), Usage::now()), Entropy::new(), 0);
         self.session.cx.txn.restart(Isolation::ReadCommitted);
         let wave = async {
             self.admit().await?;
@@ -308,7 +319,11 @@ impl GroupRunner {
             Ok(Ok(()) | Err(Halt::Cold)) => self.finish("its rows took too many fetches"),
             Ok(Err(Halt::Leave(why))) => self.finish(why),
             Err(panic) => {
-                tracing::error!(message = panic.message, location = panic.location, "a group panicked");
+                tracing::error!(
+                    message = panic.message,
+                    location = panic.location,
+                    "a group panicked"
+                );
                 self.finish("it met an internal error");
                 let fresh = GroupRunner::new(&self.node);
                 (self.session, self.group, self.spare) = (fresh.session, fresh.group, fresh.spare);

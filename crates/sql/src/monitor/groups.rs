@@ -98,7 +98,8 @@ impl GroupTally {
         statements: &[StatementTally<'_>],
         (time, mut usage): (Duration, Usage),
     ) {
-        let (database, all) = (state.tally.database, statements.iter().map(|it| it.grouped()).sum());
+        let (database, all) =
+            (state.tally.database, statements.iter().map(|it| it.grouped()).sum());
         usage.page_uses = usage.page_uses.max(usage.page_reads);
         state.publish_counts(|totals| {
             for (tree, counts) in self.trees.drain(..) {
@@ -114,7 +115,12 @@ impl GroupTally {
                 let usage = Usage { page_uses, page_reads, ..Usage::default() };
                 let one = Runs::one(time / u64::max(all, 1) as u32, *rows, usage, *began);
                 let key = StatementKey { database, role: *role, query_id: label.query_id };
-                totals.add_grouped(key, &label.normalized, one.times(counts.grouped), counts.clone());
+                totals.add_grouped(
+                    key,
+                    &label.normalized,
+                    one.times(counts.grouped),
+                    counts.clone(),
+                );
             }
         });
     }
@@ -141,7 +147,8 @@ fn rows(cx: &Context) -> Vec<Row> {
     let all = Vec::from_iter(offered.map(|(key, counts)| (*key, counts.clone())));
     drop(gathered);
     let viewer = cx.session.role();
-    let sees = |role| cx.catalog.acts_as(viewer, READ_ALL_STATS) || cx.catalog.acts_as(viewer, role);
+    let sees =
+        |role| cx.catalog.acts_as(viewer, READ_ALL_STATS) || cx.catalog.acts_as(viewer, role);
     let shown = all.into_iter().filter(|(key, _)| sees(key.role));
     let rows = shown.map(|(StatementKey { database, role, query_id }, counts)| {
         let GroupCounts { grouped, left, obstacle: (_, obstacle), last_reason, .. } = counts.groups;

@@ -123,12 +123,18 @@ impl Totals {
 
     #[inline]
     pub fn add_runs(&mut self, key: StatementKey, text: &Arc<str>, runs: Runs) {
-        (self.statements.entry(key))
-            .and_modify(|known| known.runs.add(runs))
-            .or_insert_with(|| StatementCounts { text: text.clone(), runs, groups: Default::default() });
+        (self.statements.entry(key)).and_modify(|known| known.runs.add(runs)).or_insert_with(
+            || StatementCounts { text: text.clone(), runs, groups: Default::default() },
+        );
     }
 
-    pub fn add_grouped(&mut self, key: StatementKey, text: &Arc<str>, runs: Runs, groups: GroupCounts) {
+    pub fn add_grouped(
+        &mut self,
+        key: StatementKey,
+        text: &Arc<str>,
+        runs: Runs,
+        groups: GroupCounts,
+    ) {
         self.add_runs(key, text, runs);
         self.statements.entry(key).and_modify(|known| known.groups.add(groups));
     }

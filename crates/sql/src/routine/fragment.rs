@@ -482,9 +482,7 @@ impl Variant {
         let same_tag =
             |(slot, ty): &(Slot, Option<Type>)| tagged_type(&frame[*slot]) == ty.as_ref();
         let Shapes { records, rows, tags } = &self.shapes;
-        records.iter().all(same)
-            && rows.iter().all(same_row)
-            && tags.iter().all(same_tag)
+        records.iter().all(same) && rows.iter().all(same_row) && tags.iter().all(same_tag)
     }
 }
 

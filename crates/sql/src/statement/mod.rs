@@ -73,6 +73,7 @@ pub struct Plan {
     /// Set if statistics might lead to better operators than those in `writes` and `body`.
     tuning: Option<Box<tuning::Tuning>>,
     key_templates: Vec<prefetch::KeyTemplate>,
+    range_starts: Vec<prefetch::KeyTemplate>,
     explain: Option<explain::Request>,
 }
 
@@ -153,6 +154,7 @@ impl Plan {
             secured_table: None,
             tuning: None,
             key_templates: Vec::new(),
+            range_starts: Vec::new(),
             explain: None,
             ..*self
         }
@@ -296,6 +298,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         failure: found.denial.take().or(found.failure.take()),
         modifies: found.modifies,
         key_templates: prefetch::key_templates(&writes, &body),
+        range_starts: prefetch::range_starts(&body),
         writes,
         body,
         tuning: bound.map(tuning::Tuning::new),

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{KeyPrefetch, Purpose, TreeId};
+use ledgerline_engine::{Direction, KeyPrefetch, Purpose, TreeId};
 use ledgerline_planner::Body;
 use ledgerline_planner::expr::{Expr, Kind, Scope};
 use ledgerline_planner::partitions::Partitions;
@@ -81,11 +81,29 @@ impl KeysToPrefetch {
         }
     }
 
+    /// Sends for what the plan will need in a later transaction: its keys, and the first leaf of its ranges.
+    pub fn foresee_later(mut self, cx: &mut Context, plan: &Plan, params: &[Value]) {
+        self.add(cx, plan, params);
+        cx.txn.foresee_later(&mut self.keys);
+        for start in &plan.range_starts {
+            if start.encode(&Scope { params, ..Scope::empty(&cx.env) }, &mut self.buffer).is_some()
+            {
+                cx.txn.foresee_leaf(start.tree, &self.buffer);
+            }
+        }
+    }
+
     /// A single key has nothing to overlap with.
     pub fn announce(self, cx: &mut Context) {
         if self.keys.len() > 1 {
             cx.txn.prefetch_keys(self.keys);
         }
+    }
+}
+
+impl Plan {
+    pub fn has_keys_to_foresee(&self) -> bool {
+        self.has_keys_to_prefetch() || !self.range_starts.is_empty()
     }
 }
 
@@ -170,6 +188,24 @@ pub(super) fn key_templates(writes: &[(usize, Arc<WritePlan>)], body: &Body) -> 
     }
     key_templates.truncate(MAX_KEY_TEMPLATES);
     key_templates
+}
+
+/// Makes a key in the first leaf of each scan that reads all the entries with some leading columns.
+pub(super) fn range_starts(body: &Body) -> Vec<KeyTemplate> {
+    let Body::Query(node) = body else { return Vec::new() };
+    let mut starts = Vec::new();
+    for node in node.operators() {
+        if let Op::Scan(scan) = &node.op
+            && let KeyRange { low: None, high: None, exact: false, .. } = &*scan.range
+            && scan.partitions.is_none()
+            && let Some(start) = of_range(scan.tree, &scan.range)
+        {
+            // A key that is not whole comes after all others with its columns.
+            starts.push(KeyTemplate { is_whole: scan.direction == Direction::Forward, ..start });
+        }
+    }
+    starts.truncate(MAX_KEY_TEMPLATES);
+    starts
 }
 
 fn of_write(write: &WritePlan, key_templates: &mut Vec<KeyTemplate>) {

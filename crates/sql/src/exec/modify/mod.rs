@@ -30,9 +30,10 @@ pub use in_use::{InUse, TablesInUse};
 pub use policy::{Checked, check_policies};
 pub use replicated::ReplicatedTable;
 pub use row::{
-    Conflict, Entry, ROW_IDS, Writing, columns_differ, computed_columns, encode_hidden_key, next_row_id, take_trigger_row, trigger_applies, can_insert_at_once, delete_row, fire_before_row,
-    fire_before_statement, index_entry, index_entry_at_once, insert_row, insert_row_at_once,
-    may_change, move_row_out, prepare_row, prepare_row_at_once, queue_after_statement, route,
-    row_of_entry, update_row,
+    Conflict, Entry, ROW_IDS, Writing, can_insert_at_once, columns_differ, computed_columns,
+    delete_row, encode_hidden_key, fire_before_row, fire_before_statement, index_entry,
+    index_entry_at_once, insert_row, insert_row_at_once, may_change, move_row_out, next_row_id,
+    prepare_row, prepare_row_at_once, queue_after_statement, route, row_of_entry, take_trigger_row,
+    trigger_applies, update_row,
 };
 pub use violation::outside_view;

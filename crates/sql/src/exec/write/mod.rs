@@ -33,8 +33,9 @@ use super::scan::foresight::{
 use super::unfenced::EarlyWrites;
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::exec::modify::{
-    AfterQueue, Checked, Conflict, Writing, check_policies, computed_columns, delete_row, fire_before_statement,
-    insert_row, may_change, prepare_row, queue_after_statement, route, spill_load, update_row,
+    AfterQueue, Checked, Conflict, Writing, check_policies, computed_columns, delete_row,
+    fire_before_statement, insert_row, may_change, prepare_row, queue_after_statement, route,
+    spill_load, update_row,
 };
 use crate::session::TreeEvent;
 

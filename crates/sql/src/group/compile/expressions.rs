@@ -46,9 +46,30 @@ impl Compiler {
         require(expr.depth() <= MAX_DEPTH && expr.size() <= MAX_NODES, "so large an expression")?;
         require(!expr.returns_set(), "a function that returns a set")?;
         match &expr.kind {
-            Const(_) | Param(_) | Slot(_) | Outer(_) | Operand | Not | Is(_) | AllFieldsNull(_)
-            | Compare(_) | CompareRows(_) | Among(_) | Int(..) | Cast(_) | Fit { .. } | Greatest
-            | Least | Array | Row(_) | Field(_) | Element | Partition(_) | And | Or | Coalesce => {}
+            Const(_)
+            | Param(_)
+            | Slot(_)
+            | Outer(_)
+            | Operand
+            | Not
+            | Is(_)
+            | AllFieldsNull(_)
+            | Compare(_)
+            | CompareRows(_)
+            | Among(_)
+            | Int(..)
+            | Cast(_)
+            | Fit { .. }
+            | Greatest
+            | Least
+            | Array
+            | Row(_)
+            | Field(_)
+            | Element
+            | Partition(_)
+            | And
+            | Or
+            | Coalesce => {}
             Let | Case | Trial | Guarded | Domain(_) => {
                 require(!expr.waits, "a subquery or a user's function in a CASE or a domain")?
             }

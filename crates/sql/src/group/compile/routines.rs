@@ -120,7 +120,8 @@ impl Compiler {
         let callees = std::mem::take(&mut self.callees);
         self.callers.push(function.clone());
         let is_volatile = function.volatility == Volatility::Volatile;
-        let body = self.body(function, table, if is_volatile { rights } else { rights.only_reads() });
+        let body =
+            self.body(function, table, if is_volatile { rights } else { rights.only_reads() });
         self.callers.pop();
         self.callees = callees;
 
@@ -134,7 +135,12 @@ impl Compiler {
         body
     }
 
-    fn body(&mut self, function: &Function, table: Option<&Relation>, rights: Rights) -> Result<Body> {
+    fn body(
+        &mut self,
+        function: &Function,
+        table: Option<&Relation>,
+        rights: Rights,
+    ) -> Result<Body> {
         for (name, value) in &function.settings {
             self.cx.session.settings.set(name, Some(value), true)?;
             self.cx.resolve_path();
@@ -159,7 +165,8 @@ impl Compiler {
             let compiled = match compiled {
                 Err(error) if is_passing(&error) => return Err(error),
                 Err(error) => {
-                    let place = format!("{} ({}, line {})", error.message, function.name, step.line);
+                    let place =
+                        format!("{} ({}, line {})", error.message, function.name, step.line);
                     first_obstacle.get_or_insert(place);
                     Step::Leave
                 }
@@ -237,7 +244,12 @@ impl Compiler {
         step
     }
 
-    fn note_assignments(&mut self, op: &Op, step: Step, variables: &mut Variables<'_>) -> Result<Step> {
+    fn note_assignments(
+        &mut self,
+        op: &Op,
+        step: Step,
+        variables: &mut Variables<'_>,
+    ) -> Result<Step> {
         let Step::With(piece) = &step else { return Ok(step) };
         let (frame, form) = (&mut variables.frame, &piece.variant.form);
         match (op, form) {
@@ -257,7 +269,8 @@ impl Compiler {
                 variables.follows_rows[*slot] |= variables.are_read_by(piece);
             }
             (Op::Run { into: Some(into), .. }, Form::Plan(plan)) => {
-                let columns = plan.columns.as_deref().ok_or_else(|| obstacle("INTO without rows"))?;
+                let columns =
+                    plan.columns.as_deref().ok_or_else(|| obstacle("INTO without rows"))?;
                 frame.assign_row(&mut self.cx, &into.targets, columns, None, None).ok();
                 into.targets.iter().for_each(|target| variables.follows_rows[target.slot] = true);
             }
@@ -273,7 +286,8 @@ impl Compiler {
     fn piece(&mut self, fragment: &Fragment, frame: &Frame<'_>, rights: Rights) -> Result<Piece> {
         let names = &frame.routine.program.namespace;
         let variant = fragment.compile_to_share(&self.cx, names, &frame.values)?;
-        let variant = variant.ok_or_else(|| obstacle("a literal that depends on the time or its zone"))?;
+        let variant =
+            variant.ok_or_else(|| obstacle("a literal that depends on the time or its zone"))?;
         let mut sql = None;
         match &variant.form {
             Form::Scalar(scalar) => self.values(&[scalar.expr()], rights)?,

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use ledgerline_planner::Body;
+use ledgerline_planner::Command;
 use ledgerline_planner::expr::Expr;
 use ledgerline_planner::logical::Assignments;
 use ledgerline_planner::plan::{
     KeyRange, KeyTerm, Op, PlanNode, Scan, Victims, WriteAction, WritePlan,
 };
 use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
-use ledgerline_planner::Command;
 use ledgerline_value::{Result, Volatility};
 
 use super::expressions::add_params;

@@ -133,7 +133,12 @@ fn at_once<T>(future: impl Future<Output = T>) -> T {
 }
 
 impl<'c> Machine<'c> {
-    pub fn new(cx: &'c mut Context, group: &'c mut Group, spare: &'c mut Spare, may_amend: bool) -> Self {
+    pub fn new(
+        cx: &'c mut Context,
+        group: &'c mut Group,
+        spare: &'c mut Spare,
+        may_amend: bool,
+    ) -> Self {
         Machine {
             cx,
             group,
@@ -251,7 +256,12 @@ impl<'c> Machine<'c> {
     }
 
     /// Evaluates an expression that has a subquery, a user's function or `nextval`.
-    fn eval_with_rows(&mut self, expr: &'c Expr, site: Site<'c, '_>, row: &[Value]) -> Outcome<Value> {
+    fn eval_with_rows(
+        &mut self,
+        expr: &'c Expr,
+        site: Site<'c, '_>,
+        row: &[Value],
+    ) -> Outcome<Value> {
         let mut args = SmallVec::<[Value; 8]>::new();
         for arg in &expr.args {
             let value = self.eval(arg, site, row)?;

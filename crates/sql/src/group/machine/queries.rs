@@ -11,10 +11,17 @@ use crate::session::TreeEvent;
 
 impl<'c> Machine<'c> {
     /// Adds the node's rows to `out`, which is empty.
-    pub(super) fn query(&mut self, node: &'c PlanNode, site: Site<'c, '_>, out: &mut Rows) -> Outcome<()> {
+    pub(super) fn query(
+        &mut self,
+        node: &'c PlanNode,
+        site: Site<'c, '_>,
+        out: &mut Rows,
+    ) -> Outcome<()> {
         let input = match &node.op {
             Op::Scan(scan) => return self.scan(scan, site, out),
-            Op::Values(rows) => return rows.iter().try_for_each(|row| self.project(row, site, &[], out)),
+            Op::Values(rows) => {
+                return rows.iter().try_for_each(|row| self.project(row, site, &[], out));
+            }
             Op::Lock { input, targets, .. } => {
                 self.query(input, site, out)?;
                 return out.iter().try_for_each(|row| self.lock(targets, row));
@@ -100,7 +107,13 @@ impl<'c> Machine<'c> {
     }
 
     /// Adds the row that has this key in the scan's tree, if there is one and it passes the filter.
-    fn read_key(&mut self, scan: &Scan, key: &[u8], site: Site<'c, '_>, out: &mut Rows) -> Outcome<()> {
+    fn read_key(
+        &mut self,
+        scan: &Scan,
+        key: &[u8],
+        site: Site<'c, '_>,
+        out: &mut Rows,
+    ) -> Outcome<()> {
         let Some(row) = self.find(scan.tree, key, Purpose::Read)? else { return Ok(()) };
         self.count(scan.tree, TreeEvent::IndexScan);
         let decoder = &scan.decoder;
@@ -132,7 +145,8 @@ impl<'c> Machine<'c> {
     fn lock(&mut self, targets: &[RowLocks], row: &[Value]) -> Outcome<()> {
         for target in targets {
             let Value::Bytea(key) = &row[target.key] else { continue };
-            let (leaf, key) = if target.is_partitioned { split_leaf_key(key) } else { (0, &key[..]) };
+            let (leaf, key) =
+                if target.is_partitioned { split_leaf_key(key) } else { (0, &key[..]) };
             let row = self.group.row(target.tables[leaf].1.tree, key, Purpose::Read);
             self.group.lock(row, target.mode)?;
         }

@@ -17,8 +17,13 @@ use crate::routine::program::{Into, Op, Source};
 use crate::routine::{Items, ProcedureCall, convert, row_from_trigger, trigger_arguments};
 
 impl<'c> Machine<'c> {
-    pub(super) fn procedure(&mut self, call: &'c ProcedureCall, site: Site<'c, '_>) -> Outcome<Value> {
-        let args = call.arguments.iter().map(|argument| self.eval(argument.expr(), site, site.params));
+    pub(super) fn procedure(
+        &mut self,
+        call: &'c ProcedureCall,
+        site: Site<'c, '_>,
+    ) -> Outcome<Value> {
+        let args =
+            call.arguments.iter().map(|argument| self.eval(argument.expr(), site, site.params));
         let mut args = args.collect::<Outcome<SmallVec<[Value; 8]>>>()?;
         self.routine(site.callees.routine(call), &mut args)
     }
@@ -91,7 +96,9 @@ impl<'c> Machine<'c> {
                 }
                 (Op::Jump(to), Step::Bare) => next = *to,
                 (Op::Return(None) | Op::End, Step::Bare) => return Ok(frame.outputs(self.cx)?),
-                (Op::ReturnFirst(_), Step::With(piece)) => return self.first(piece, body, frame, rows),
+                (Op::ReturnFirst(_), Step::With(piece)) => {
+                    return self.first(piece, body, frame, rows);
+                }
                 (Op::Next { iteration, targets, done }, Step::Bare) => {
                     let number = frame.iterations[*iteration].as_mut().ok_or(FAILS)?.next_number();
                     let has_item = match number {

@@ -132,7 +132,8 @@ impl<'c> Machine<'c> {
         let mut entries = std::mem::take(&mut self.spare.entries);
         if let Some(capture) = target.capture.as_ref().filter(|_| self.mode == Mode::Real) {
             let stored = new.map(|new| (new, (key, &self.spare.value[..])));
-            let change = change_of((target, capture), old.map(|old| (old, key)), stored, &mut entries[0])?;
+            let change =
+                change_of((target, capture), old.map(|old| (old, key)), stored, &mut entries[0])?;
             self.group.record(&capture.description, change);
         }
         for index in &target.indexes {

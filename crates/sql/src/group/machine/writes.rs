@@ -7,7 +7,9 @@ use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::{GroupRow, Purpose, RowLock};
 use ledgerline_planner::expr::{Expr, Scope};
 use ledgerline_planner::logical::{Assignments, ConflictUpdate};
-use ledgerline_planner::plan::{Change, Insert, KeyRange, KeyTerm, Victims, WriteAction, WritePlan};
+use ledgerline_planner::plan::{
+    Change, Insert, KeyRange, KeyTerm, Victims, WriteAction, WritePlan,
+};
 use ledgerline_planner::write_rules::{Target, TriggerRule};
 use ledgerline_value::Value;
 use smallvec::SmallVec;
@@ -144,7 +146,12 @@ impl<'c> Machine<'c> {
         self.edit(writing, Edit { target, condition, assignments }, (row, key), proposed, out)
     }
 
-    fn change(&mut self, writing: &mut Writing<'c, '_>, change: &'c Change, out: &mut Rows) -> Outcome<()> {
+    fn change(
+        &mut self,
+        writing: &mut Writing<'c, '_>,
+        change: &'c Change,
+        out: &mut Rows,
+    ) -> Outcome<()> {
         let (named, site) = (&writing.plan.target, writing.site);
         let assignments = change.assignments.as_ref();
         let found = match &change.victims {
@@ -212,7 +219,8 @@ impl<'c> Machine<'c> {
         let (target, site, width) = (edit.target, writing.site, edit.target.layout.width);
         let slots = writing.sql.amendment_params.as_deref().filter(|_| self.may_amend);
         let mut old = self.take_values(width);
-        let stored = if slots.is_some() { self.group.get_to_amend(row) } else { self.group.get(row) };
+        let stored =
+            if slots.is_some() { self.group.get_to_amend(row) } else { self.group.get(row) };
         target.layout.decode(key, stored?.ok_or(FAILS)?.1, &mut old)?;
         old.extend_from_slice(others);
         if let Some(condition) = edit.condition
@@ -231,7 +239,13 @@ impl<'c> Machine<'c> {
                     Some(slots) => self.amend((edit, slots), (row, &new), site.params, others)?,
                     None => {
                         let computed = computed_columns(target, assignments);
-                        self.store_changed(writing, target, (row, key), [&old[..width], &new], computed)?
+                        self.store_changed(
+                            writing,
+                            target,
+                            (row, key),
+                            [&old[..width], &new],
+                            computed,
+                        )?
                     }
                 }
                 self.count(target.layout.tree, TreeEvent::Update);
@@ -265,7 +279,8 @@ impl<'c> Machine<'c> {
         effects.amendments.push(Amendment { compiled, times, edit, slots, kept });
 
         target.layout.encode_value(new, &mut self.spare.value)?;
-        let value = (&self.spare.value[..], computed_columns(target, edit.assignments.ok_or(FAILS)?));
+        let value =
+            (&self.spare.value[..], computed_columns(target, edit.assignments.ok_or(FAILS)?));
         let capture = target.capture.as_ref().map(|capture| (&capture.description, false));
         let amended = self.group.amend(row, note, value, capture);
         self.tolerate_cold(amended)
@@ -276,7 +291,8 @@ impl<'c> Machine<'c> {
         let (mut params, mut old, mut new) = (Vec::new(), Vec::new(), Vec::new());
         let Machine { cx, group, state, effects, compiled: current, .. } = self;
         group.repair(|note, (key, value), out| {
-            let Amendment { compiled, times, edit, slots, kept } = &effects.amendments[note as usize];
+            let Amendment { compiled, times, edit, slots, kept } =
+                &effects.amendments[note as usize];
             if current.replace(compiled).is_none_or(|last| last.scope != compiled.scope) {
                 take_settings(cx, compiled);
             }
@@ -294,7 +310,9 @@ impl<'c> Machine<'c> {
                 new.clone_from(&old);
                 old.extend_from_slice(proposed);
                 let scope = Scope { row: &old, params: &params, ..Scope::empty(&cx.env) };
-                if edit.condition.map(|condition| condition.holds(&scope)).transpose()? == Some(false) {
+                if edit.condition.map(|condition| condition.holds(&scope)).transpose()?
+                    == Some(false)
+                {
                     return Err(Halt::Cold);
                 }
                 for (id, expr) in edit.assignments.into_iter().flatten() {
@@ -309,7 +327,12 @@ impl<'c> Machine<'c> {
 
     /// Counts a written row, and computes its `RETURNING` list.
     #[inline]
-    fn wrote(&mut self, writing: &mut Writing<'c, '_>, row: &[Value], out: &mut Rows) -> Outcome<()> {
+    fn wrote(
+        &mut self,
+        writing: &mut Writing<'c, '_>,
+        row: &[Value],
+        out: &mut Rows,
+    ) -> Outcome<()> {
         writing.count += 1;
         match &writing.plan.returning {
             Some(exprs) => self.project(exprs, writing.site, row, out),
