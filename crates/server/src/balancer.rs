@@ -6,18 +6,18 @@
 use std::io;
 use std::ops::Deref;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use ledgerline_host::real::client_socket::SocketHandle;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::cpu_time::CpuTime;
 use crate::loops::Loop;
 use crate::naps;
-use crate::tcp::SocketHandle;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(40);
 /// More loops are used once those in use run for this much of the time, on average.
@@ -47,6 +47,8 @@ pub struct Balancer {
 pub struct LoopAssignment {
     balancer: Arc<Balancer>,
     index: AtomicUsize,
+    /// Connections with the same seat share a loop, whatever the width.
+    seat: OnceLock<usize>,
     plan: AtomicU32,
     review: AtomicU32,
 }
@@ -62,8 +64,8 @@ impl Balancer {
     /// Logins come in crowds, so all the loops watch their sockets. They run in a lane of their own.
     pub fn assign_for_login(self: &Arc<Self>) -> Arc<LoopAssignment> {
         let index = self.connections.fetch_add(1, Relaxed) % self.loops.len();
-        let (plan, review) = Default::default();
-        Arc::new(LoopAssignment { balancer: self.clone(), index: index.into(), plan, review })
+        let (seat, plan, review) = Default::default();
+        Arc::new(LoopAssignment { balancer: self.clone(), index: index.into(), seat, plan, review })
     }
 
     pub fn connections(&self) -> usize {
@@ -136,6 +138,11 @@ impl Governor {
 }
 
 impl LoopAssignment {
+    /// Call before the connection first runs on its loop.
+    pub fn take_seat(&self, seat: usize) {
+        self.seat.get_or_init(|| seat);
+    }
+
     /// Takes a new loop if the plan has changed. Says whether the connection has to move.
     #[inline]
     pub fn moves(&self) -> bool {
@@ -144,7 +151,9 @@ impl LoopAssignment {
             return false;
         }
         self.plan.store(plan, Relaxed);
-        let index = self.balancer.turn.fetch_add(1, Relaxed) % self.balancer.width();
+        let turn = self.seat.get().copied();
+        let index = turn.unwrap_or_else(|| self.balancer.turn.fetch_add(1, Relaxed))
+            % self.balancer.width();
         self.index.swap(index, Relaxed) != index
     }
 

@@ -117,6 +117,17 @@ impl<'a> Client<'a> {
         }
     }
 
+    /// Returns how many bytes have been read from the stream, and are in no message that was taken.
+    #[inline]
+    pub fn unread_bytes(&self) -> usize {
+        self.input.len() + self.socket.lock().bytes_read_ahead()
+    }
+
+    /// Takes those of them that the socket does not hold.
+    pub fn take_input(&mut self) -> BytesMut {
+        std::mem::take(&mut self.input)
+    }
+
     /// Notes whether a message was malformed.
     #[inline]
     pub fn decoded<T>(&mut self, decoded: Result<T>) -> Result<T> {

@@ -12,6 +12,8 @@ use ledgerline_sql::session::SUPERUSER_RESERVED_CONNECTIONS;
 pub struct Config {
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
+    /// Checks the certificates of gateways. A node that has `tls` and not this takes no gateway.
+    pub members: Option<Current<ledgerline_host::real::Tls>>,
     pub superuser: Superuser,
     pub site: ledgerline_log::site::Site,
     /// The superuser logs in with the password above, whichever the volume has. This is for a node
@@ -55,6 +57,7 @@ impl Config {
         Self {
             listen,
             tls: None,
+            members: None,
             superuser,
             site: Default::default(),
             superuser_password_overrides: false,

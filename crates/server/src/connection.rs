@@ -23,8 +23,9 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Sleep, sleep_until, timeout};
 
 use crate::balancer::LoopAssignment;
+use crate::carried::{self, Carried};
 use crate::client::Client;
-use crate::login::Handshake;
+use crate::login::{Admitted, Handshake};
 use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::loops::{ConnectionTask, RequestCount};
@@ -32,7 +33,7 @@ use crate::outbox::Outbox;
 use crate::prefetch::Prefetcher;
 use crate::requests::{Fields, Frame, Target, kind};
 use crate::socket::Socket;
-use crate::{Shared, login, overload};
+use crate::{Shared, links, login, overload};
 
 /// A pipelining client lets its loop's other connections run after this many transactions.
 const REQUESTS_PER_TURN: u32 = 16;
@@ -52,6 +53,7 @@ struct Connection<'a> {
     assignment: &'a LoopAssignment,
     request_count: &'a RequestCount,
     prefetcher: Prefetcher,
+    carried: Option<&'a mut Carried>,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
     /// A message of the request at hand was refused, and not for a mistake of the client's.
@@ -75,7 +77,25 @@ pub async fn serve(
     let Some(admitted) = slot.during(admitted).await else {
         return attempt.record("too many clients are logging in");
     };
-    let Some((handshake, session)) = admitted else { return };
+    match admitted {
+        Some(Admitted::Client(client)) => {
+            start(client.0, client.1, Some(socket), shared, assignment)
+        }
+        Some(Admitted::Gateway(it)) => {
+            links::start(it, peer, socket, shared.clone(), assignment.clone())
+        }
+        None => {}
+    }
+}
+
+/// Gives a client that has logged in a task on the assigned loop.
+pub fn start(
+    handshake: Handshake,
+    session: Session,
+    socket: Option<OwnedSemaphorePermit>,
+    shared: &Arc<Shared>,
+    assignment: &Arc<LoopAssignment>,
+) {
     let (backend, request_count) = (session.backend().clone(), Arc::new(RequestCount::default()));
     let connection = converse(
         handshake,
@@ -104,10 +124,11 @@ async fn converse(
     shared: Arc<Shared>,
     assignment: Arc<LoopAssignment>,
     request_count: Arc<RequestCount>,
-    _socket: OwnedSemaphorePermit,
+    _socket: Option<OwnedSemaphorePermit>,
 ) {
+    let mut carried = handshake.carried;
     let backend = session.backend().clone();
-    let _registration = shared.sockets.register(backend.pid, handshake.socket);
+    let _registration = shared.sockets.register(backend.pid, handshake.peers);
     // Only this task ever locks it. It is shared by the requests and the loop that polls them.
     let socket = Mutex::new(Socket::new(
         handshake.stream,
@@ -128,6 +149,7 @@ async fn converse(
             assignment: &assignment,
             request_count: &request_count,
             prefetcher: Prefetcher::default(),
+            carried: carried.as_deref_mut(),
             is_skipping: false,
             is_refused: false,
         };
@@ -159,7 +181,11 @@ async fn converse(
         })
         .await;
     }
-    Box::pin(close(socket.into_inner())).await;
+    let mut socket = socket.into_inner();
+    if carried.is_some_and(|carried| carried.is_released) {
+        _ = Box::pin(timeout(DRAIN_LIMIT, carried::return_unread(&mut socket))).await;
+    }
+    Box::pin(close(socket)).await;
 }
 
 /// Has the task woken when an interrupt that a commit has put off is due, and then raises it.
@@ -250,6 +276,11 @@ impl Connection<'_> {
         let may_pause = !is_between_requests && self.session.block() == Block::None;
         poll_fn(|task| {
             self.prefetcher.after_wait();
+            if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests)
+                && let Some(held) = carried.poll_hold(task, &mut self.session, &mut self.client)
+            {
+                return held;
+            }
             let backend = self.session.backend();
             if backend.is_terminated() {
                 backend.check_interrupt()?;
@@ -262,6 +293,9 @@ impl Connection<'_> {
             if polled.is_pending() {
                 if self.session.takes_notifications() {
                     self.send_notifications_while_idle(task);
+                }
+                if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests) {
+                    carried.rest(&mut self.session, &mut self.client);
                 }
                 self.prefetcher.before_wait(&self.session, &self.client);
             }

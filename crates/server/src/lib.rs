@@ -3,6 +3,7 @@
 #![doc = include_str!("../README.md")]
 
 mod balancer;
+mod carried;
 mod catalog_reader;
 mod client;
 mod config;
@@ -11,6 +12,7 @@ mod cpu_time;
 mod crowd;
 mod event_loop;
 mod gate;
+mod links;
 mod listener;
 mod login;
 mod login_queue;
@@ -26,7 +28,6 @@ mod requests;
 mod socket;
 mod stages;
 mod stats;
-mod tcp;
 mod vanished;
 mod watchdog;
 
@@ -44,6 +45,7 @@ use tokio::task::JoinHandle;
 pub use config::{Certificate, Config, Superuser, Tls};
 pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
+pub use links::Yield;
 pub use login_record::LOGIN_LOG;
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
 /// Returns the settings for an engine whose keys are SQL's.
@@ -72,6 +74,8 @@ struct Shared {
     node: Arc<SharedState>,
     loops: loops::Loops,
     authenticator: login::Authenticator,
+    logins: listener::Logins,
+    links: links::Links,
     sockets: vanished::ClientSockets,
     gate: gate::Gate,
     catalog_reader: Arc<catalog_reader::CatalogReader>,
@@ -101,6 +105,8 @@ impl Server {
             node,
             pressure: overload::Pressure::new(config.threads),
             config,
+            logins: listener::Logins::start(&loops.logins),
+            links: links::Links::default(),
             loops,
             authenticator,
             sockets: vanished::ClientSockets::default(),
@@ -124,6 +130,7 @@ impl Server {
         };
         chores.spawn(shared.clone().bootstrap_when_writer());
         chores.spawn(shared.clone().remind_old_sessions());
+        chores.spawn(shared.clone().keep_reviewing_standing());
         chores.spawn(vanished::keep_watch(shared.node.clone(), shared.sockets.clone()));
         chores.spawn(shared.node.clone().keep_sampling());
         chores.spawn(shared.node.clone().keep_sizing());
@@ -174,6 +181,7 @@ impl Server {
     /// Closes every connection of a writer that is cut off. A commit that is waiting gets 08007, and
     /// nobody can log in again without the lease.
     pub fn send_clients_away(&self) {
+        self.shared.send_gateways_away(true);
         self.shared.node.backends().iter().for_each(|it| it.interrupt(Interrupt::CutOff));
     }
 
@@ -191,6 +199,13 @@ impl Server {
     /// While there is a `reason`, logins fail at once, in the way that sends libpq to its next host.
     pub fn refuse_logins(&self, reason: Option<&'static str>) {
         self.shared.gate.set(reason);
+        self.shared.send_gateways_away(reason.is_some());
+    }
+
+    /// Call before a handover, and keep the result until that has ended. The sessions of gateways then
+    /// finish their transactions here, and begin their next on whichever node is the writer afterwards.
+    pub async fn yield_role(&self) -> Yield {
+        self.shared.yield_role().await
     }
 
     /// Gives the superuser of a restored volume the password of this node's configuration.
@@ -203,11 +218,12 @@ impl Server {
     pub async fn shutdown(&self) {
         self.accepting.abort();
         self.shared.is_closing.store(true, Ordering::SeqCst);
+        self.shared.send_gateways_away(true);
         for backend in self.shared.node.backends() {
             backend.interrupt(Interrupt::Terminate);
         }
         let closed = async {
-            while self.shared.loops.balancer.connections() > 0 {
+            while self.shared.loops.balancer.connections() > self.shared.links.count() {
                 tokio::time::sleep(SHUTDOWN_POLL).await;
             }
         };
@@ -253,9 +269,18 @@ async fn run_subscriptions(node: Arc<SharedState>, lane: loops::Lane) {
 
 impl Shared {
     fn stats(&self) -> Stats {
-        let connections = self.node.connections() as u64;
+        let carried_sessions = self.node.carried_sessions() as u64;
+        let connections = (self.node.connections() as u64).saturating_sub(carried_sessions);
         let loops = self.loops.balancer.width();
-        let mut stats = Stats { connections, loops_in_use: loops as u64, ..Stats::default() };
+        let mut stats = Stats {
+            connections,
+            carried_sessions,
+            links: self.links.count() as u64,
+            loops_in_use: loops as u64,
+            resumed_sessions: self.links.resumed.load(Ordering::Relaxed),
+            link_writes: self.links.writes.load(Ordering::Relaxed),
+            ..Stats::default()
+        };
         self.loops.balancer.loops.iter().for_each(|each| each.counters.add_to(&mut stats));
         stats
     }

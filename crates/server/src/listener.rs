@@ -1,17 +1,18 @@
 //! Accepting connections, and giving each to an event loop for its login.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::real::PendingConnections;
+use ledgerline_host::real::{PendingConnections, PendingSlot, client_socket};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 use crate::login_queue::LoginQueue;
-use crate::{Shared, connection, tcp};
+use crate::loops::Lane;
+use crate::{Shared, connection};
 
 /// The queue of connections to accept is long, because after a failover every client of the old
 /// writer arrives at once.
@@ -23,6 +24,26 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// How often a full port looks whether its logins have made room.
 const ROOM_POLL: Duration = Duration::from_millis(5);
 
+/// The clients that are logging in, whether they came to the port or through a gateway.
+pub struct Logins {
+    pending: PendingConnections,
+    queues: Vec<Arc<LoginQueue>>,
+}
+
+impl Logins {
+    pub fn start(lane: &Lane) -> Self {
+        let queues = lane.loops().iter().map(LoginQueue::start).collect();
+        Self { pending: PendingConnections::new(MAX_LOGINS), queues }
+    }
+
+    /// Gives a client its slot, and the queue in which its login must run.
+    pub fn enter(&self, client: IpAddr) -> (PendingSlot, Arc<LoginQueue>) {
+        let slot = self.pending.enter(client);
+        let queue = self.queues[slot.arrival() as usize % self.queues.len()].clone();
+        (slot, queue)
+    }
+}
+
 pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
@@ -33,9 +54,8 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 }
 
 pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
-    let pending = PendingConnections::new(MAX_LOGINS);
+    let Logins { pending, queues } = &shared.logins;
     let sockets = Arc::new(Semaphore::new(shared.config.max_sockets.min(Semaphore::MAX_PERMITS)));
-    let queues = Vec::from_iter(shared.loops.logins.loops().iter().map(LoginQueue::start));
     loop {
         // A newcomer to a full port pushes out an old login. While the node is behind, those are the
         // ones that it is serving, so newcomers wait in the kernel's queue.
@@ -58,12 +78,11 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
             pending.evict();
         }
         let socket = sockets.clone().acquire_owned().await.expect("it is never closed");
-        let slot = pending.enter(peer.ip());
+        let (slot, queue) = shared.logins.enter(peer.ip());
         let assignment = shared.loops.balancer.assign_for_login();
         let shared = shared.clone();
-        let queue = queues[slot.arrival() as usize % queues.len()].clone();
         queue.events().clone().spawn(async move {
-            let tuned = tcp::tune(SockRef::from(&stream));
+            let tuned = client_socket::tune(SockRef::from(&stream));
             let watched_by_its_seat = |()| {
                 let _inside = assignment.events.handle().enter();
                 TcpStream::from_std(stream)

@@ -1,5 +1,6 @@
 //! From an accepted socket to a session: TLS, the startup message, SCRAM, and cancel requests.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
@@ -7,6 +8,10 @@ use std::sync::atomic::Ordering;
 
 use bytes::{Buf, BytesMut};
 use ledgerline_catalog::ScramVerifier;
+use ledgerline_link::startup::{
+    CANCEL_REQUEST, GSS_REQUEST, TLS_HANDSHAKE, TLS_REQUEST, tls_for_clients,
+};
+use ledgerline_link::{LINK_REQUEST, MAX_STATE_BYTES, decode_state, state_cost};
 use ledgerline_sql::session::{Interrupt, Session};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth};
@@ -16,26 +21,16 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::balancer::{LoopAssignment, MovableStream};
+use crate::carried::Carried;
+use crate::links::{self, Arrival};
 use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::loops::Loop;
 use crate::replies::Replies;
 use crate::requests::{Fields, MAX_SMALL_MESSAGE_BYTES, take_frame, violation};
 use crate::socket::Stream;
-use crate::tcp::SocketHandle;
+use crate::vanished::Peer;
 use crate::{Config, Shared, Superuser, Tls};
-
-// What a first message has in place of a protocol version.
-const CANCEL_REQUEST: i32 = 80877102;
-const TLS_REQUEST: i32 = 80877103;
-const GSS_REQUEST: i32 = 80877104;
-/// The first byte of a TLS handshake, which no startup message can begin with.
-const TLS_HANDSHAKE: u8 = 0x16;
-/// PostgreSQL sends no larger record, and libpq relies on that: it makes room for this much, reads,
-/// and waits on the socket, while the rest of a larger record would lie in OpenSSL's buffer.
-const MAX_TLS_RECORD_BYTES: usize = 8192;
-/// libpq refuses `sslnegotiation=direct` unless the server selects this.
-const ALPN_NAME: &str = "postgresql";
 
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
@@ -51,12 +46,23 @@ pub struct Authenticator {
 /// A client that has not logged in yet.
 pub struct Handshake {
     pub stream: Box<dyn Stream>,
-    pub socket: SocketHandle,
+    pub peers: Vec<Peer>,
     pub input: BytesMut,
     pub replies: Replies,
     is_secure: bool,
     /// This is bound to the certificate that this client saw, which may have been replaced since.
     scram: ScramServerAuth,
+    /// Its gateway decides whether it needs TLS.
+    is_carried: bool,
+    /// What each part of a resumed session's state costs its gateway.
+    pub state_costs: HashMap<Box<[u8]>, usize>,
+    /// This is set once a gateway's client has logged in.
+    pub carried: Option<Box<Carried>>,
+}
+
+pub enum Admitted {
+    Client(Box<(Handshake, Session)>),
+    Gateway(Arrival),
 }
 
 #[derive(Default)]
@@ -118,20 +124,22 @@ pub async fn admit(
     arrival: u64,
     shared: &Shared,
     assignment: &Arc<LoopAssignment>,
-) -> Option<(Handshake, Session)> {
+) -> Option<Admitted> {
     // The first bytes show whether the client begins TLS at once, or only comes to cancel.
     let (limit, mut first) = (shared.config.login_timeout, [0; 8]);
     timeout(limit, stream.peek(&mut first)).await.ok()?.ok().filter(|&count| count > 0)?;
     attempt.is_open = true;
     let stream = MovableStream::new(stream, assignment.clone());
-    let handshake = Handshake {
-        socket: stream.handle(),
-        stream: Box::new(stream),
-        input: BytesMut::new(),
-        replies: Replies::default(),
-        is_secure: false,
-        scram: ScramServerAuth::new(),
-    };
+    if first[4..] == LINK_REQUEST.to_be_bytes() {
+        let arrival = queue.run(arrival, limit, Box::pin(links::admit(stream, shared))).await;
+        let arrival = arrival.and_then(io::Result::ok);
+        if arrival.is_none() {
+            attempt.record("a gateway's link could not be set up");
+        }
+        return arrival.map(Admitted::Gateway);
+    }
+    let peers = vec![Peer::Socket(stream.handle())];
+    let handshake = Handshake::new(Box::new(stream), peers);
     let is_tls = first[0] == TLS_HANDSHAKE;
     let steps = Box::pin(negotiate(handshake, is_tls, attempt, shared, assignment));
     // A cancel in the clear costs next to nothing, and is of no use if it is late.
@@ -146,7 +154,27 @@ pub async fn admit(
         Some(None) => attempt.record("TLS could not be set up"),
         Some(Some(_)) => {}
     }
-    outcome.flatten()
+    outcome.flatten().map(|client| Admitted::Client(Box::new(client)))
+}
+
+/// Logs in a gateway's client, or with `bearer` takes up its session from another node.
+pub async fn admit_carried(
+    mut handshake: Handshake,
+    bearer: Option<&[u8]>,
+    attempt: &mut Attempt,
+    shared: &Shared,
+    assignment: &Loop,
+) -> Option<(Handshake, Session)> {
+    attempt.is_open = true;
+    let outcome = async {
+        if let Some(bearer) = bearer {
+            return handshake.resume(bearer, attempt, shared).await;
+        }
+        let mut packet = handshake.first_message(MAX_SMALL_MESSAGE_BYTES).await?;
+        handshake.log_in(packet.get_i32(), Fields(&packet), attempt, shared, assignment).await
+    };
+    let outcome = outcome.await;
+    handshake.conclude(outcome, attempt).await
 }
 
 async fn negotiate(
@@ -162,7 +190,7 @@ async fn negotiate(
     // Answer requests for encryption until a startup message or a cancel request comes.
     let mut requests = 0;
     let outcome = loop {
-        let mut packet = match handshake.first_message().await {
+        let mut packet = match handshake.first_message(MAX_SMALL_MESSAGE_BYTES).await {
             Ok(packet) => packet,
             Err(error) => break Err(error),
         };
@@ -170,7 +198,10 @@ async fn negotiate(
         match (packet.get_i32(), &shared.config.tls) {
             (CANCEL_REQUEST, _) => {
                 attempt.is_open = false;
-                cancel(shared, Fields(&packet));
+                let mut fields = Fields(&packet);
+                if let (Ok(pid), Ok(secret)) = (fields.i32(), fields.i32()) {
+                    cancel(shared, pid, secret as u32);
+                }
                 // libpq takes TLS that ends without `close_notify` for a failure of the cancel.
                 return handshake.stream.shutdown().await.ok().and(None);
             }
@@ -189,26 +220,13 @@ async fn negotiate(
             }
         }
     };
-    // Tell a client that is turned away why, before its connection is closed.
-    match outcome {
-        Ok(session) => Some((handshake, session)),
-        Err(error) => {
-            attempt.record_error(&error);
-            handshake.replies.error(&error, true);
-            handshake.flush().await.ok()?;
-            handshake.stream.shutdown().await.ok().and(None)
-        }
-    }
+    handshake.conclude(outcome, attempt).await
 }
 
-fn cancel(shared: &Shared, mut fields: Fields) -> Option<()> {
-    let (pid, secret) = (fields.i32().ok()?, fields.i32().ok()? as u32);
-    shared
-        .node
-        .backend(pid)
-        .filter(|backend| backend.secret == secret)?
-        .interrupt(Interrupt::Cancel);
-    Some(())
+pub fn cancel(shared: &Shared, pid: i32, secret: u32) {
+    if let Some(backend) = shared.node.backend(pid).filter(|backend| backend.secret == secret) {
+        backend.interrupt(Interrupt::Cancel);
+    }
 }
 
 fn refuse_if_closing(shared: &Shared) -> Result<()> {
@@ -223,6 +241,85 @@ fn lost(error: io::Error) -> SqlError {
 }
 
 impl Handshake {
+    fn new(stream: Box<dyn Stream>, peers: Vec<Peer>) -> Self {
+        Self {
+            stream,
+            peers,
+            input: BytesMut::new(),
+            replies: Replies::default(),
+            is_secure: false,
+            scram: ScramServerAuth::new(),
+            is_carried: false,
+            state_costs: HashMap::new(),
+            carried: None,
+        }
+    }
+
+    /// `scram` is given if the client speaks TLS to its gateway, and is bound to that one's certificate.
+    pub fn carried(
+        stream: Box<dyn Stream>,
+        peers: Vec<Peer>,
+        scram: Option<ScramServerAuth>,
+    ) -> Self {
+        let (is_secure, scram) = (scram.is_some(), scram.unwrap_or_default());
+        Self { is_secure, scram, is_carried: true, ..Self::new(stream, peers) }
+    }
+
+    /// Tells a client that is turned away why, before its connection is closed.
+    async fn conclude(
+        mut self,
+        outcome: Result<Session>,
+        attempt: &mut Attempt,
+    ) -> Option<(Handshake, Session)> {
+        match outcome {
+            Ok(session) => Some((self, session)),
+            Err(error) => {
+                attempt.record_error(&error);
+                self.replies.error(&error, true);
+                self.flush().await.ok()?;
+                self.stream.shutdown().await.ok().and(None)
+            }
+        }
+    }
+
+    fn new_session(&self, attempt: &Attempt, shared: &Shared) -> Result<Session> {
+        refuse_if_closing(shared)?;
+        let session = Session::new(&shared.node, Some(attempt.peer));
+        session.backend().is_carried.store(self.is_carried, Ordering::Relaxed);
+        Ok(session)
+    }
+
+    /// Ends a login with the key for cancels.
+    fn welcome(&mut self, session: Session, shared: &Shared) -> Result<Session> {
+        // A shutdown ends the sessions that it can see, and it could not see this one until now.
+        refuse_if_closing(shared)?;
+        let backend = session.backend();
+        self.replies.message(b'K', |body| {
+            body.extend([backend.pid as u32, backend.secret].map(u32::to_be_bytes).concat())
+        });
+        Ok(session)
+    }
+
+    async fn resume(
+        &mut self,
+        bearer: &[u8],
+        attempt: &Attempt,
+        shared: &Shared,
+    ) -> Result<Session> {
+        let state = self.first_message(MAX_STATE_BYTES).await?;
+        let parts = decode_state(&state).map_err(violation)?;
+        self.state_costs =
+            parts.iter().map(|&(key, value)| (key.into(), state_cost(key, value))).collect();
+        self.input = BytesMut::new();
+        let mut session = self.new_session(attempt, shared)?;
+        let resumed = async {
+            shared.catalog_reader.catch_up().await;
+            session.resume(bearer, &parts).await
+        };
+        shared.gate.pass(shared.config.login_timeout / 2, resumed).await?;
+        self.welcome(session, shared)
+    }
+
     async fn secure(mut self, tls: &Tls) -> Option<Handshake> {
         // Bytes sent before the handshake would pass for having come through it.
         if !self.input.is_empty() {
@@ -231,10 +328,10 @@ impl Handshake {
         let certificate = tls.certificate.get();
         // A certificate that allows no channel binding leaves plain SCRAM.
         self.scram.configure_certificate(&certificate.pem).ok();
-        let mut server = rustls::ServerConfig::clone(&certificate.server);
-        server.max_fragment_size = Some(MAX_TLS_RECORD_BYTES);
-        server.alpn_protocols = vec![ALPN_NAME.into()];
-        let stream = TlsAcceptor::from(Arc::new(server)).accept(self.stream).await.ok()?;
+        let stream = TlsAcceptor::from(tls_for_clients(&certificate.server))
+            .accept(self.stream)
+            .await
+            .ok()?;
         Some(Handshake { stream: Box::new(stream), is_secure: true, ..self })
     }
 
@@ -253,10 +350,10 @@ impl Handshake {
 
     /// Reads a message that has no type byte, as a client's first ones do. It has at least four
     /// bytes.
-    async fn first_message(&mut self) -> Result<BytesMut> {
+    async fn first_message(&mut self, limit: usize) -> Result<BytesMut> {
         loop {
             match self.input.first_chunk().map(|length| u32::from_be_bytes(*length) as usize) {
-                Some(length) if !(8..=MAX_SMALL_MESSAGE_BYTES).contains(&length) => {
+                Some(length) if !(8..=limit).contains(&length) => {
                     return Err(violation("invalid length of startup packet"));
                 }
                 Some(length) if self.input.len() >= length => {
@@ -293,12 +390,12 @@ impl Handshake {
         if known.is_some_and(|catalog| catalog.role_named(&startup.user).is_some()) {
             attempt.role = Some(startup.user.clone());
         }
-        if !self.is_secure && shared.config.tls.as_ref().is_some_and(|tls| tls.required) {
+        let needs_tls = shared.config.tls.as_ref().is_some_and(|tls| tls.required);
+        if needs_tls && !self.is_secure && !self.is_carried {
             return Err(error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
                 .with_hint("Connect with sslmode=require, or stricter."));
         }
-        let mut session = Session::new(&shared.node, Some(attempt.peer));
-        refuse_if_closing(shared)?;
+        let mut session = self.new_session(attempt, shared)?;
         let look_up_role = async {
             shared.bootstrap().await;
             shared.catalog_reader.catch_up().await;
@@ -317,13 +414,7 @@ impl Handshake {
             session.take_replication_commands();
         }
         session.log_in(&startup.user, &startup.database, &startup.settings).await?;
-        // A shutdown ends the sessions that it can see, and it could not see this one until now.
-        refuse_if_closing(shared)?;
-        let backend = session.backend();
-        self.replies.message(b'K', |body| {
-            body.extend([backend.pid as u32, backend.secret].map(u32::to_be_bytes).concat())
-        });
-        Ok(session)
+        self.welcome(session, shared)
     }
 
     fn read_startup(&mut self, version: i32, mut fields: Fields) -> Result<Startup> {

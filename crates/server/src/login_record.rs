@@ -40,6 +40,7 @@ impl Attempt {
             state::INSUFFICIENT_PRIVILEGE => "permission is denied",
             state::CONNECTION_FAILURE if !self.has_answered => return self.is_open = false,
             state::CONNECTION_FAILURE => "the client left",
+            state::ADMIN_SHUTDOWN => "a gateway's session could not move here",
             state::PROTOCOL_VIOLATION => "the client broke the protocol",
             // These messages are the server's own words, with at most a role's name.
             state::INVALID_AUTHORIZATION_SPECIFICATION

@@ -168,6 +168,10 @@ impl Socket {
         self.outbox.add_working_set(set);
     }
 
+    pub fn bytes_read_ahead(&self) -> usize {
+        self.ahead.len()
+    }
+
     pub fn is_drained(&self) -> bool {
         self.outbox.is_empty() && !self.needs_flush
     }

@@ -9,12 +9,17 @@ pub const WAIT_BOUNDS_MICROS: [u64; 20] = [
     50_000, 100_000, 250_000, 500_000, 1_000_000, 2_500_000, 10_000_000,
 ];
 
-/// Totals since the server started, except the first two.
+/// Totals since the server started, except the first four.
 #[derive(Clone, Debug, Default)]
 pub struct Stats {
-    /// This many connections are open now.
+    /// This many connections are open now, besides the sessions that gateways carry.
     pub connections: u64,
+    pub carried_sessions: u64,
+    pub links: u64,
     pub loops_in_use: u64,
+    /// Sessions that a gateway has brought from another node.
+    pub resumed_sessions: u64,
+    pub link_writes: u64,
     pub failed_logins: u64,
     pub statements: u64,
     /// Transactions that wrote, and were acknowledged.

@@ -16,10 +16,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_engine::{LockName, LockWait};
+use ledgerline_host::real::client_socket::{Signs, SocketHandle};
 use ledgerline_sql::session::{Interrupt, SESSION_LOG, SharedState};
 use parking_lot::Mutex;
 
-use crate::tcp::{Signs, SocketHandle};
+use crate::carried::Behind;
 
 const ROUND: Duration = Duration::from_millis(200);
 /// Silence is counted in rounds, so a pause of this node is not held against its clients.
@@ -34,21 +35,45 @@ const MIN_UNANSWERED: u8 = 3;
 /// Waiters with a `lock_timeout` come and go, so a client is still probed for this long after the last.
 const REMEMBERED_ROUNDS: u32 = 10;
 
-/// The sockets of the clients that have logged in, by their sessions' pids.
+/// A machine on which a session depends. One that a gateway carries has two.
+#[derive(Clone)]
+pub enum Peer {
+    Socket(SocketHandle),
+    Behind(Arc<Behind>),
+}
+
+impl Peer {
+    fn signs(&self) -> Option<Signs> {
+        match self {
+            Peer::Socket(socket) => socket.signs(),
+            Peer::Behind(client) => client.signs(),
+        }
+    }
+
+    fn set_probing(&self, is_probing: bool) {
+        match self {
+            Peer::Socket(socket) if is_probing => socket.probe(),
+            Peer::Socket(socket) => socket.stop_probing(),
+            Peer::Behind(client) => client.set_probing(is_probing),
+        }
+    }
+}
+
+/// The peers of the clients that have logged in, by their sessions' pids.
 #[derive(Clone, Default)]
-pub struct ClientSockets(Arc<Mutex<HashMap<i32, SocketHandle>>>);
+pub struct ClientSockets(Arc<Mutex<HashMap<i32, Vec<Peer>>>>);
 
 /// Keeps a socket among the [`ClientSockets`] until it is dropped.
 pub struct Registration(ClientSockets, i32);
 
 impl ClientSockets {
-    pub fn register(&self, pid: i32, socket: SocketHandle) -> Registration {
-        self.0.lock().insert(pid, socket);
+    pub fn register(&self, pid: i32, peers: Vec<Peer>) -> Registration {
+        self.0.lock().insert(pid, peers);
         Registration(self.clone(), pid)
     }
 
-    fn get(&self, pid: i32) -> Option<SocketHandle> {
-        self.0.lock().get(&pid).cloned()
+    fn get(&self, pid: i32) -> Vec<Peer> {
+        self.0.lock().get(&pid).cloned().unwrap_or_default()
     }
 }
 
@@ -83,7 +108,7 @@ impl Silence {
 
 /// A client that is being watched.
 struct Suspect {
-    socket: SocketHandle,
+    socket: Peer,
     silence: Silence,
     /// How many more rounds it is watched for, unless it is involved in a wait again.
     rounds_left: u32,
@@ -91,7 +116,7 @@ struct Suspect {
 }
 
 impl Suspect {
-    fn new(socket: SocketHandle) -> Self {
+    fn new(socket: Peer) -> Self {
         Self { socket, silence: Silence::default(), rounds_left: 0, is_probed: false }
     }
 
@@ -105,7 +130,7 @@ impl Suspect {
         self.is_probed = true;
         // One that is in nobody's way is now probed rarely, or the kernel would give up on it early.
         if !has_vanished || self.silence.rounds.is_multiple_of(SILENT_ROUNDS) {
-            self.socket.probe();
+            self.socket.set_probing(true);
         }
         has_vanished
     }
@@ -114,25 +139,25 @@ impl Suspect {
 impl Drop for Suspect {
     fn drop(&mut self) {
         if self.is_probed {
-            self.socket.stop_probing();
+            self.socket.set_probing(false);
         }
     }
 }
 
 pub async fn keep_watch(node: Arc<SharedState>, sockets: ClientSockets) {
-    let mut suspects = HashMap::<i32, Suspect>::new();
+    let mut suspects = HashMap::<(i32, usize), Suspect>::new();
     loop {
         tokio::time::sleep(ROUND).await;
         let waits = node.engine.lock_waits();
         let in_the_way = in_the_way(&node, &waits);
         let waiters = waits.iter().filter(|wait| wait.waited >= ROUND / 2 && !wait.is_for_session);
         for pid in waiters.map(|wait| wait.client).chain(in_the_way.iter().copied()) {
-            if let Some(socket) = sockets.get(pid) {
-                let suspect = suspects.entry(pid).or_insert_with(|| Suspect::new(socket));
+            for (index, socket) in sockets.get(pid).into_iter().enumerate() {
+                let suspect = suspects.entry((pid, index)).or_insert_with(|| Suspect::new(socket));
                 suspect.rounds_left = REMEMBERED_ROUNDS;
             }
         }
-        suspects.retain(|&pid, suspect| {
+        suspects.retain(|&(pid, _), suspect| {
             if suspect.look() && in_the_way.contains(&pid) {
                 end_session(&node, pid);
                 return false;

@@ -24,7 +24,25 @@ pub struct Drawn {
     last: Option<(Oid, u32)>,
 }
 
+impl FromIterator<((Oid, u32), i64)> for Drawn {
+    /// Takes what [`Drawn::values`] gave.
+    fn from_iter<I: IntoIterator<Item = ((Oid, u32), i64)>>(values: I) -> Self {
+        let values = Vec::from_iter(values);
+        let current: FxHashMap<_, _> = values.iter().copied().collect();
+        let last = values.last().filter(|_| values.len() > current.len()).map(|&(last, _)| last);
+        Self { current: Arc::new(current), last }
+    }
+}
+
 impl Drawn {
+    /// Gives each sequence's value, and then once more that of the one which `lastval` means.
+    #[inline]
+    pub(crate) fn values(&self) -> impl Iterator<Item = ((Oid, u32), i64)> {
+        let Drawn { current, last } = self;
+        let last = last.and_then(|last| current.get_key_value(&last));
+        current.iter().chain(last).map(|(&sequence, &value)| (sequence, value))
+    }
+
     /// For sequences whose creation was rolled back.
     pub(crate) fn forget(&mut self, oids: &[Oid]) {
         if !oids.is_empty() {

@@ -1,5 +1,6 @@
 //! The machine itself: tokio, TCP and a folder of files.
 
+pub mod client_socket;
 mod current;
 pub mod descriptors;
 mod disk;
@@ -33,7 +34,7 @@ pub use objects::{check_object_store_url, object_store};
 pub use pending::{PendingConnections, PendingSlot};
 pub use revocations::{Revocations, Serial};
 pub use runtime::{HALT_TARGET, TokioRuntime, background_threads, strangers_thread};
-pub use tls::{NODE_NAME, Tls, crypto_provider};
+pub use tls::{Credentials, GATEWAY_NAME, NODE_NAME, Tls, crypto_provider};
 
 use crate::{Host, Metrics, Wire};
 

@@ -8,14 +8,17 @@ use rustls::crypto::ring::{self, cipher_suite};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, Connection, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, CommonState, Connection, RootCertStore, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::{Revocations, Serial};
 
 /// The name that every node's certificate carries.
 pub const NODE_NAME: &str = "node.ledgerline";
+/// The name that every gateway's certificate carries, in place of that.
+pub const GATEWAY_NAME: &str = "gateway.ledgerline";
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs no cmake")]
 pub fn crypto_provider() -> rustls::crypto::CryptoProvider {
@@ -37,7 +40,7 @@ pub(super) struct Membership {
 }
 
 /// The certificates that the two ends of a session presented.
-pub(super) struct Credentials {
+pub struct Credentials {
     serials: Vec<Serial>,
     revocations: Revocations,
 }
@@ -107,8 +110,34 @@ impl Tls {
         Ok((socket, self.admit(session.into())?))
     }
 
-    /// Checks a session whose handshake is done against the revocations, before it carries anything.
+    /// Secures, on a node, a link that a gateway has dialled. The node takes the part of TLS's client.
+    /// A gateway's certificate then only needs to be a server's, so no node port or etcd lets it in.
+    pub async fn meet_gateway<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<(client::TlsStream<S>, Credentials)> {
+        let name = ServerName::try_from(GATEWAY_NAME).expect("a valid name");
+        let stream = TlsConnector::from(self.client.clone()).connect(name, socket).await?;
+        let credentials = self.credentials(stream.get_ref().1)?;
+        Ok((stream, credentials))
+    }
+
+    /// Secures the gateway's end of such a link. Only a member has a client's certificate.
+    pub async fn meet_node(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(server::TlsStream<TcpStream>, Credentials)> {
+        let stream = TlsAcceptor::from(self.server.clone()).accept(socket).await?;
+        let credentials = self.credentials(stream.get_ref().1)?;
+        Ok((stream, credentials))
+    }
+
     fn admit(&self, session: Connection) -> io::Result<Membership> {
+        Ok(Membership { credentials: self.credentials(&session)?, session })
+    }
+
+    /// Checks a session whose handshake is done against the revocations, before it carries anything.
+    fn credentials(&self, session: &CommonState) -> io::Result<Credentials> {
         let mut serials = vec![self.own.clone()];
         for certificate in session.peer_certificates().unwrap_or_default() {
             serials.push(Serial::of_certificate(certificate)?);
@@ -118,7 +147,6 @@ impl Tls {
             let why = format!("{whose} certificate has been revoked");
             return Err(io::Error::new(io::ErrorKind::InvalidData, why));
         }
-        let credentials = Credentials { serials, revocations: self.revocations.clone() };
-        Ok(Membership { session, credentials })
+        Ok(Credentials { serials, revocations: self.revocations.clone() })
     }
 }

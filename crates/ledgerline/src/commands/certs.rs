@@ -45,6 +45,27 @@ pub fn issue(
     Ok(())
 }
 
+pub fn issue_for_gateway(
+    folder: &Path,
+    name: &str,
+    hosts: &[String],
+    life: Option<Life>,
+) -> anyhow::Result<()> {
+    let out = secrets::gateway_directory(folder, name);
+    let expires = secrets::create_for_gateway(folder, &out, hosts, life)?;
+    println!(
+        "Wrote {}. Copy it to that gateway's machine, and give it to --secrets.",
+        out.display()
+    );
+    match expires {
+        Some(end) => {
+            println!("gateway.pem expires at {end}. Before then, run this and copy it again.")
+        }
+        None => println!("gateway.pem never expires; --valid-for would give it an end."),
+    }
+    Ok(())
+}
+
 pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<()> {
     let count = secrets::revoke(folder, files)?;
     println!("Certificates revoked in {}: {count}.", folder.join("revoked.crl").display());

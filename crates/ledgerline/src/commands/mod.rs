@@ -22,6 +22,7 @@ use clap::error::{ContextKind, ErrorKind};
 use clap::{Parser, Subcommand};
 
 use crate::config::certificates::issue::Life;
+use crate::config::gateway::GatewayFlags;
 use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags};
 use crate::node;
 use crate::status::Observer;
@@ -232,8 +233,11 @@ pub enum Command {
         /// Issue a certificate for one machine, in DIR/machines/NAME, so that it can be revoked alone
         #[arg(long, value_name = "NAME", value_parser = certs::machine_name)]
         machine: Option<String>,
+        /// Issue a certificate for one gateway, in DIR/gateways/NAME. --hosts then names that gateway
+        #[arg(long, value_name = "NAME", value_parser = certs::machine_name, conflicts_with = "machine")]
+        gateway: Option<String>,
         /// Add the certificates in these files to DIR/revoked.crl, and issue none
-        #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["hosts", "valid_for", "machine"])]
+        #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["hosts", "valid_for", "machine", "gateway"])]
         revoke: Vec<PathBuf>,
     },
     /// Run one node of a configuration file
@@ -242,6 +246,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Carry an application's connections over a few links, and keep them open through a failover
+    Gateway(GatewayFlags),
     /// Run a database node, which is a replica until it has to be the writer
     Db(DbFlags),
     /// Run a storage node
@@ -274,9 +280,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Db(flags) => flags.describe()?,
         Command::Storage(flags) => flags.describe()?,
         Command::Meta(flags) => flags.describe()?,
+        Command::Gateway(flags) => return node::gateway::run(flags),
         Command::Node { name, config } => {
             crate::process::await_record()?;
             let cluster = Cluster::read(&config)?;
+            if cluster.is_gateway(&name) {
+                return node::gateway::run(cluster.gateway_flags()?);
+            }
             let node = cluster.node(&name)?.clone();
             (cluster, node)
         }
@@ -349,10 +359,17 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
                 .await
         }
         Command::Certs { out, revoke, .. } if !revoke.is_empty() => certs::revoke(&out, &revoke),
+        Command::Certs { out, hosts, valid_for, gateway: Some(name), .. } => {
+            certs::issue_for_gateway(&out, &name, &hosts, valid_for)
+        }
         Command::Certs { out, hosts, valid_for, machine, .. } => {
             certs::issue(&out, machine.as_deref(), &hosts, valid_for)
         }
-        Command::Node { .. } | Command::Db(_) | Command::Storage(_) | Command::Meta(_) => {
+        Command::Node { .. }
+        | Command::Db(_)
+        | Command::Storage(_)
+        | Command::Meta(_)
+        | Command::Gateway(_) => {
             unreachable!("nodes are not tools")
         }
     }

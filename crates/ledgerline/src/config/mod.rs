@@ -7,6 +7,7 @@ mod cache_size;
 pub mod certificates;
 mod file;
 mod flags;
+pub mod gateway;
 pub mod metadata;
 pub mod secrets;
 
@@ -85,6 +86,8 @@ pub struct Cluster {
     pub read_only: bool,
     /// `restore` writes this. Unless the cluster is read-only, it removes it when it has finished.
     pub origin: Option<Origin>,
+    /// `up --gateway` writes this.
+    pub gateway: Option<gateway::Gateway>,
     #[serde(default, rename = "node")]
     pub nodes: Vec<Node>,
 }

@@ -55,6 +55,23 @@ pub fn create_for_machine(
     issue(folder, out, hosts, life)
 }
 
+pub fn gateway_directory(folder: &Path, name: &str) -> PathBuf {
+    folder.join("gateways").join(name)
+}
+
+/// Issues a gateway's certificate into `out`, under the authority that `folder` has.
+pub fn create_for_gateway(
+    folder: &Path,
+    out: &Path,
+    hosts: &[String],
+    life: Option<Life>,
+) -> anyhow::Result<Option<Timestamp>> {
+    read(folder, AUTHORITY).context("run `ledgerline certs` without --gateway first")?;
+    let _locked = lock(folder)?;
+    make_private_folder(out)?;
+    super::certificates::gateway::issue(folder, out, hosts, life)
+}
+
 /// [Revokes](issue::revoke) the certificates in `files`.
 pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<usize> {
     let _locked = lock(folder)?;

@@ -236,9 +236,15 @@ impl Db {
         Ok(self.server.adopt_superuser().await?)
     }
 
+    /// Makes a replica the writer, once the short transactions of gateways' sessions have ended.
+    pub async fn hand_over(&self, to: Option<String>) -> Result<String, volume::HandOverError> {
+        let _held = self.server.yield_role().await;
+        self.volume.hand_over(to).await
+    }
+
     /// Hands over if this is the writer, and then closes. Clients get the replies they have earned.
     pub async fn retire(&self) {
-        if let Ok(Ok(_)) = timeout(RETIRE_STEP_LIMIT, self.volume.hand_over(None)).await {
+        if let Ok(Ok(_)) = timeout(RETIRE_STEP_LIMIT, self.hand_over(None)).await {
             // The successor may not have heard yet that it may fence, and nobody else can
             // tell it. It surely has once it feeds this node.
             let followed = async {
@@ -278,6 +284,10 @@ impl Db {
             db.server.stats().refusals
         });
         counter("failed_logins", "Logins refused", |db| db.server.stats().failed_logins);
+        counter("resumed_sessions", "Sessions that gateways brought from other nodes", |db| {
+            db.server.stats().resumed_sessions
+        });
+        counter("link_writes", "Writes to gateways' links", |db| db.server.stats().link_writes);
 
         // Register the gauges.
         let gauge = |name, help, read: fn(&Self) -> f64| {
@@ -285,6 +295,10 @@ impl Db {
             metrics.sampled(name, help, move || read(&db));
         };
         gauge("connections", "Open SQL connections", |db| db.server.stats().connections as f64);
+        gauge("carried_sessions", "Open sessions that come through gateways", |db| {
+            db.server.stats().carried_sessions as f64
+        });
+        gauge("links", "Open links from gateways", |db| db.server.stats().links as f64);
         gauge("connection_limit", "Connections at which only a superuser can log in", |db| {
             db.server.connection_limit() as f64
         });
@@ -413,6 +427,7 @@ pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::C
         let most = config.max_connections;
         tracing::warn!("a limit of {open_files} open files allows only {most} connections");
     }
+    config.members = cluster.node_tls()?;
     config.tls = cluster.public_tls()?.map(|certificate| server::Tls {
         certificate,
         required: !address.is_loopback() && !cluster.insecure,

@@ -3,6 +3,7 @@
 mod cache_shortage;
 pub mod console;
 mod db;
+pub mod gateway;
 mod health;
 pub mod http;
 mod log_queue;
@@ -271,7 +272,7 @@ impl Controls {
                         .map_or(0, |it| it.get() as usize),
                 }))
             }
-            (ControlRequest::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
+            (ControlRequest::HandOver { to }, Some(db)) => match db.hand_over(to).await {
                 Ok(successor) => ControlReply::HandedTo(successor),
                 Err(error) => ControlReply::Refused(error.to_string()),
             },

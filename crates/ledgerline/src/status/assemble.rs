@@ -76,6 +76,12 @@ pub(super) fn status(
         oldest_commit_ms: leader.map_or(0, |db| db.oldest_commit.as_millis() as u64),
         dsn: dsn(nodes.iter().filter_map(|node| node.sql.as_ref()), password)
             .map(|dsn| dsn + "?target_session_attrs=read-write"),
+        gateway: cluster.gateway.as_ref().map(|gateway| {
+            let [writer, replicas, http] = gateway.addresses();
+            let dsn = |address| dsn([address].into_iter(), password).unwrap_or_default();
+            let http = http.http_url(cluster.uses_tls() && !http.is_loopback());
+            super::GatewayView { dsn: dsn(&writer), replicas_dsn: dsn(&replicas), http, pid: None }
+        }),
         problems: Vec::new(),
         nodes,
         groups: Groups { total, by_copies, copies: Some(copies) },

@@ -214,6 +214,16 @@ impl From<Outlook> for ZoneAndNode {
     }
 }
 
+/// Says how to reach the gateway that the cluster's file names. Others are not known here.
+#[derive(Clone, Serialize)]
+pub struct GatewayView {
+    pub dsn: String,
+    pub replicas_dsn: String,
+    pub http: String,
+    /// Absent unless it runs, and belongs to a local cluster.
+    pub pid: Option<u32>,
+}
+
 #[derive(Clone, Serialize)]
 pub struct Status {
     pub health: Health,
@@ -228,6 +238,7 @@ pub struct Status {
     pub oldest_commit_ms: u64,
     /// Lists every database node. It holds the password only if the reader can read that anyway.
     pub dsn: Option<String>,
+    pub gateway: Option<GatewayView>,
     pub problems: Vec<Problem>,
     pub nodes: Vec<NodeView>,
     pub groups: Groups,

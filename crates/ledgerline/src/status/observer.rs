@@ -127,7 +127,12 @@ impl Observer {
             known_nodes.retain(|known| !seen.iter().any(|it| known.is(&it.known)));
             seen.extend(self.poll(known_nodes, request).await);
         }
-        assemble::status(&self.current_file(), seen, records, password.as_deref())
+        let mut status = assemble::status(&self.current_file(), seen, records, password.as_deref());
+        if let Some((gateway, dir)) = status.gateway.as_mut().zip(self.dir.as_ref()) {
+            let process = Process::running(dir, crate::config::gateway::LOCAL_NAME);
+            gateway.pid = process.map(|process| process.pid);
+        }
+        status
     }
 
     /// Returns the nodes of the cluster. The file may have been read before a node was added, so

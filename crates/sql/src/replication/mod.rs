@@ -46,6 +46,16 @@ pub(crate) struct Replication {
     export: Option<Export>,
 }
 
+impl Replication {
+    /// Whether the session has anything here that no other node could give it.
+    #[inline]
+    pub fn is_in_use(&self) -> bool {
+        let Replication { takes_commands, temporary, moves, hidden, export } = self;
+        *takes_commands
+            || !(temporary.is_empty() && moves.is_empty() && hidden.is_empty() && export.is_none())
+    }
+}
+
 pub(crate) fn require_right(catalog: &Catalog, role: Oid) -> Result<()> {
     if !catalog.role(role).is_some_and(|role| role.superuser || role.replication) {
         bail!(

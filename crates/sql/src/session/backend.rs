@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
@@ -23,6 +23,10 @@ use crate::notify;
 
 /// The last connections are kept for superusers, so that one can log in to end the others.
 pub const SUPERUSER_RESERVED_CONNECTIONS: usize = 3;
+
+/// The most sessions that gateways may carry to one node. They take no socket there, and do not count
+/// towards `max_connections`.
+pub const MAX_CARRIED_SESSIONS: usize = 60_000;
 
 type Spawner = Box<dyn Fn(BoxFuture<'static, ()>) + Send + Sync>;
 
@@ -45,6 +49,8 @@ pub struct SharedState {
     pub slow_spawner: std::sync::OnceLock<Spawner>,
     pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
+    /// How many of `backends` are carried. It changes only under their lock.
+    carried: AtomicUsize,
     next_pid: AtomicI32,
     pub(crate) samples: crate::statistics::Samples,
     pub(super) exports: Exports,
@@ -63,6 +69,8 @@ pub struct Backend {
     /// Proves that a cancel request comes from this session's client.
     pub secret: u32,
     pub address: Option<SocketAddr>,
+    /// Whether a gateway carries the session. It is set before the login.
+    pub is_carried: AtomicBool,
     pub started: i64,
     pub client: Client,
     pub(crate) activity: Mutex<Activity>,
@@ -154,6 +162,7 @@ impl SharedState {
             slow_spawner: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),
+            carried: AtomicUsize::new(0),
             next_pid: AtomicI32::new(1),
             samples: Default::default(),
             exports: Exports::default(),
@@ -174,6 +183,19 @@ impl SharedState {
 
     pub fn connections(&self) -> usize {
         self.backends.lock().len()
+    }
+
+    /// Returns how many of the [connections](Self::connections) come through gateways.
+    pub fn carried_sessions(&self) -> usize {
+        self.carried.load(Ordering::Relaxed)
+    }
+
+    /// Says whether any session of a gateway's is running a request or has a transaction open.
+    pub fn has_carried_work(&self) -> bool {
+        let is_at_work = |backend: &Arc<Backend>| {
+            backend.is_carried.load(Ordering::Relaxed) && backend.activity.lock().state != "idle"
+        };
+        self.backends().iter().any(is_at_work)
     }
 
     /// Interrupts every statement that is past its timeout. One that computes without yielding
@@ -225,12 +247,15 @@ impl SharedState {
     ) -> Result<()> {
         backend.activity.lock().role = role.oid;
         let mut backends = self.backends.lock();
-        if backends.len() >= self.max_connections {
+        let is_carried = backend.is_carried.load(Ordering::Relaxed);
+        let (count, limit) = match is_carried {
+            true => (self.carried_sessions(), MAX_CARRIED_SESSIONS),
+            false => (backends.len() - self.carried_sessions(), self.max_connections),
+        };
+        if count >= limit {
             bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
         }
-        if !role.superuser
-            && backends.len() + SUPERUSER_RESERVED_CONNECTIONS >= self.max_connections
-        {
+        if !role.superuser && count + SUPERUSER_RESERVED_CONNECTIONS >= limit {
             bail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for superusers");
         }
         let is_full = |limit: Option<u32>, counts: &dyn Fn(&Activity) -> bool| {
@@ -244,6 +269,7 @@ impl SharedState {
             bail!(TOO_MANY_CONNECTIONS, "too many connections for database \"{}\"", database.name);
         }
         backends.insert(backend.pid, backend.clone());
+        self.carried.fetch_add(is_carried.into(), Ordering::Relaxed);
         Ok(())
     }
 
@@ -258,7 +284,10 @@ impl SharedState {
     }
 
     pub(crate) fn forget(&self, pid: i32) {
-        self.backends.lock().remove(&pid);
+        let mut backends = self.backends.lock();
+        if backends.remove(&pid).is_some_and(|backend| backend.is_carried.load(Ordering::Relaxed)) {
+            self.carried.fetch_sub(1, Ordering::Relaxed);
+        }
     }
 }
 
@@ -268,6 +297,7 @@ impl Backend {
             pid,
             secret: rand::random(),
             address,
+            is_carried: AtomicBool::new(false),
             started: datetime::now(),
             client,
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),

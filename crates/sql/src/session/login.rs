@@ -17,7 +17,9 @@ use crate::settings::table::REPORTED;
 pub(super) struct Reported {
     /// The settings' version, and whether this node was a standby.
     as_of: Option<(u64, bool)>,
-    values: [Option<Box<str>>; REPORTED.len()],
+    pub values: [Option<Box<str>>; REPORTED.len()],
+    /// How many values have been reported.
+    pub count: u64,
 }
 
 /// What a role's sessions in a database begin with. A later value overrides an earlier one.
@@ -47,6 +49,7 @@ impl Session {
             is_active: false,
             wait_ended_by: None,
             reported: Reported::default(),
+            proven: None,
         }
     }
 
@@ -93,7 +96,8 @@ impl Session {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
         }
         self.cx.session.node.engine.confirm_readable().await.sql()?;
-        let proven_role = self.cx.catalog.role_named(user).map(|role| role.oid);
+        self.proven = self.cx.catalog.role_named(user).cloned();
+        let proven_role = self.proven.as_ref().map(|role| role.oid);
         let id = self.cx.catalog.find_database(database)?.id;
         if id != DatabaseId::FIRST {
             // The reading must outlast a login that times out, or a large catalog would never be read.
@@ -173,6 +177,7 @@ impl Reported {
             if told.as_deref() != Some(&value) {
                 report(name, &value);
                 *told = Some(value.into());
+                self.count += 1;
             }
         }
     }

@@ -9,15 +9,18 @@ pub(crate) mod databases;
 pub(crate) mod functions;
 pub(crate) mod identity;
 pub(crate) mod login;
+mod moving;
 pub(crate) mod notice;
 pub(crate) mod outcome;
 pub(crate) mod output;
 pub(crate) mod portal;
+mod prepared;
 mod refusal;
 pub(crate) mod requests;
 pub(crate) mod run;
 pub(crate) mod state;
 pub(crate) mod stream;
+mod ticket;
 pub(crate) mod timeout;
 pub(crate) mod transaction;
 mod verbs;
@@ -36,13 +39,16 @@ pub use crate::replication::SlotUpkeep;
 pub use crate::replication::subscriber::Launcher;
 pub(crate) use crate::settings::set::{node_text, option_text};
 pub(crate) use crate::statement::plan_cache::statement::Statement;
-pub use backend::{Backend, Interrupt, SUPERUSER_RESERVED_CONNECTIONS, SharedState};
+pub use backend::{
+    Backend, Interrupt, MAX_CARRIED_SESSIONS, SUPERUSER_RESERVED_CONNECTIONS, SharedState,
+};
 use clearance::Reveals;
 pub(crate) use functions::functions;
 pub(crate) use identity::StoredFor;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::panics::Panic;
 use ledgerline_value::{SqlError, datetime, state as code};
+pub use moving::{Told, cannot_move};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
 pub use output::{Clearance, Formats, Output, Tag};
@@ -92,6 +98,8 @@ pub struct Session {
     /// What cut short this request's wait for the writer, on a replica.
     wait_ended_by: Option<Interrupt>,
     reported: login::Reported,
+    /// The role as it was when its password was proved, until a ticket's key has been made from it.
+    proven: Option<Arc<ledgerline_catalog::Role>>,
 }
 
 /// An error as the client gets it.
@@ -159,7 +167,7 @@ impl Session {
             buffers.add_working_set(set);
         }
         if state.prepared.len() <= MAX_PREFETCHED_STATEMENTS {
-            for (name, prepared) in &state.prepared {
+            for (name, prepared) in state.prepared.iter() {
                 set.add(name);
                 set.add(name.as_str());
                 set.add_counts(&prepared.statement);

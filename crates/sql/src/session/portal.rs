@@ -125,6 +125,11 @@ impl Portals {
         }
     }
 
+    #[inline]
+    pub fn has_named(&self) -> bool {
+        !self.named.is_empty()
+    }
+
     pub fn next_number(&self) -> u64 {
         self.opened
     }

@@ -245,7 +245,7 @@ impl Session {
         Ok(statement)
     }
 
-    fn declared_type(&self, oid: Oid) -> Result<Option<Type>> {
+    pub(super) fn declared_type(&self, oid: Oid) -> Result<Option<Type>> {
         match self.cx.catalog.type_by_oid(oid) {
             None if oid != 0 => {
                 bail!(FEATURE_NOT_SUPPORTED, "the type with OID {oid} is not supported")

@@ -242,7 +242,7 @@ impl Session {
                 self.prepare(statement, prepare).await.map(|()| "PREPARE")?
             }
             NodeEnum::DeallocateStmt(all) if all.isall => {
-                self.cx.session.prepared.retain(|name, _| name.is_empty());
+                self.cx.session.prepared.remove_named();
                 "DEALLOCATE ALL"
             }
             NodeEnum::DeallocateStmt(one) => {
@@ -345,7 +345,7 @@ impl Session {
                 }
                 self.cx.unlisten(None)?;
                 self.cx.session.portals.close_all();
-                self.cx.session.prepared.retain(|name, _| name.is_empty());
+                self.cx.session.prepared.remove_named();
                 let session = &mut self.cx.session;
                 session.backend.client.unlock_all_for_session();
                 session.settings.reset_all()?;

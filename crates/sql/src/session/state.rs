@@ -10,7 +10,7 @@ use ledgerline_value::{Result, SqlError};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::portal::Portals;
-use super::requests::Prepared;
+use super::prepared::PreparedStatements;
 use super::{Backend, Clearance, Notice, Severity, SharedState};
 use crate::Context;
 use crate::notify::Listener;
@@ -54,8 +54,8 @@ pub struct State {
     /// Whether its node was the writer at the login or at the end of any request.
     pub(crate) has_seen_writer: bool,
     /// A keyed hash of the role, the search path and the time zone.
-    naming: u64,
-    pub(crate) prepared: FxHashMap<String, Prepared>,
+    pub(super) naming: u64,
+    pub(crate) prepared: PreparedStatements,
     pub(crate) portals: Portals,
     pub(crate) listener: Option<Box<Listener>>,
     pub(crate) replication: crate::replication::Replication,
@@ -65,7 +65,7 @@ pub struct State {
     pub drawn: crate::sequence::Drawn,
     /// Each statement and each stable function that has a snapshot holds a clone. Rows that a load
     /// spills would show in that snapshot, so a load spills only while it has the only one.
-    open: Arc<()>,
+    pub(super) open: Arc<()>,
     pub(crate) request: RequestState,
     pub(super) statement: StatementState,
 }
@@ -103,7 +103,7 @@ pub(super) struct StatementState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Scope {
     catalog: u64,
-    naming: u64,
+    pub(super) naming: u64,
     in_immutable: bool,
 }
 
@@ -179,7 +179,7 @@ impl State {
             earlier_replies: Ticket::default(),
             has_seen_writer: false,
             naming: 0,
-            prepared: FxHashMap::default(),
+            prepared: PreparedStatements::default(),
             portals: Portals::default(),
             listener: None,
             replication: Default::default(),

@@ -3,6 +3,7 @@
 mod extra_checks;
 mod logging;
 mod modes;
+mod moving;
 mod parallel;
 pub(crate) mod set;
 pub mod table;
@@ -21,6 +22,7 @@ use ledgerline_value::{Result, TimeZone, bail};
 pub use self::extra_checks::{ExtraCheck, ExtraChecks};
 pub use self::logging::{Logged, Logging};
 pub use self::modes::Modes;
+pub(crate) use self::moving::{MovedSettings, SettingsStamp};
 use crate::session::Severity;
 
 /// Bounds the memory that a client can take with settings of its own invention.

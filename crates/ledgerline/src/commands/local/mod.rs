@@ -2,6 +2,7 @@
 //!
 //! The folder holds `cluster.toml`, `secrets/`, `data/NAME/`, `logs/NAME.log` and `run/NAME.pid`.
 
+mod gateway;
 mod plan;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use tokio::time::sleep;
 pub use plan::{Shape, ZONES};
 
 use super::backup::init;
+use crate::config::gateway::LOCAL_NAME;
 use crate::config::{Cluster, LOCAL_FILE, Node, Role};
 use crate::process::{Process, State, exit_reason};
 use crate::status::control::{ControlReply, ControlRequest};
@@ -52,7 +54,11 @@ pub async fn up(dir: &Path, shape: &Shape) -> anyhow::Result<Cluster> {
     let cluster = prepare(dir, || shape.plan(dir)).await?;
     let mut launch =
         Launch { names_archive: shape.archive_flags.names_url(), ..Launch::new(dir, &cluster) };
-    if let Err(error) = launch.wait_until_open().await {
+    let opened = async {
+        launch.wait_until_open().await?;
+        gateway::start(dir, &cluster).await
+    };
+    if let Err(error) = opened.await {
         stop(launch.started.into_values().collect(), Signal::INT).await?;
         return Err(error);
     }
@@ -269,7 +275,9 @@ pub fn is_running_from(dir: &Path, cluster: &Cluster) -> bool {
 
 pub fn processes(dir: &Path) -> anyhow::Result<Vec<Process>> {
     let cluster = Cluster::read_local(dir)?;
-    Ok(cluster.nodes.iter().filter_map(|node| Process::find(dir, &node.name)).collect())
+    let gateway = Some(LOCAL_NAME).filter(|name| cluster.is_gateway(name));
+    let names = cluster.nodes.iter().map(|node| node.name.as_str()).chain(gateway);
+    Ok(names.filter_map(|name| Process::find(dir, name)).collect())
 }
 
 pub async fn down(dir: &Path) -> anyhow::Result<()> {
@@ -316,6 +324,9 @@ async fn close_writer(dir: &Path, cluster: &Cluster) -> anyhow::Result<()> {
 /// the metadata store.
 pub async fn start(dir: &Path, name: &str) -> anyhow::Result<()> {
     let cluster = Cluster::read_local(dir)?;
+    if cluster.is_gateway(name) {
+        return gateway::start(dir, &cluster).await;
+    }
     let node = cluster.node(name)?;
     let locked = lock(dir)?;
     if is_running(dir, node).await? {
@@ -375,6 +386,9 @@ pub fn print_welcome(dir: &Path, cluster: &Cluster, status: &Status) -> anyhow::
     println!("Ledgerline is up: {}\n", status.headline);
     println!("  SQL prompt  {}", run("psql"));
     println!("  Drivers     {}", status.dsn.as_deref().unwrap_or_default());
+    if let Some(gateway) = &status.gateway {
+        println!("  Gateway     {}", gateway.dsn);
+    }
     let writer = status.nodes.iter().find(|node| node.role == NodeRole::Writer);
     if let Some(url) = writer.and_then(|writer| writer.http.as_ref()) {
         println!("  Console     {url}#token={}", cluster.console_token()?);

@@ -8,6 +8,7 @@ use ledgerline_protocol::origin::Origin;
 
 use crate::config::archive::ArchiveFlags;
 use crate::config::certificates::issue::{self, Life};
+use crate::config::gateway::Gateway;
 use crate::config::secrets;
 use crate::config::{
     Address, Cluster, DEFAULT_GROUPS, LOCAL_FILE, MAX_REPLICAS, Node, Role, StorageTuning, Tuning,
@@ -33,6 +34,9 @@ pub struct Shape {
     /// [default: 2]
     #[arg(long, value_parser = value_parser!(u16).range(..=MAX_REPLICAS as i64))]
     replicas: Option<u16>,
+    /// Run a gateway too, on three more ports
+    #[arg(long)]
+    gateway: bool,
     /// Keep metadata in this etcd, not in the embedded store
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Vec<String>,
@@ -141,6 +145,16 @@ impl Shape {
         if is_new || moved.is_some() {
             number_ports(&mut cluster, self.port.unwrap_or(DEFAULT_PORT))?;
         }
+        let has_gateway = cluster.gateway.is_some();
+        if has_gateway && moved.is_some() || self.gateway && !has_gateway {
+            ensure!(!cluster.read_only, "a read-only cluster has one node, and takes no gateway");
+            let mut gateway = cluster.gateway.take();
+            let last = last_port(&cluster);
+            ensure!(last <= u16::MAX - 3, "the gateway needs three more ports; lower --port");
+            let listen = Address::loopback(last + 1);
+            gateway.get_or_insert_with(|| Gateway::at(listen.clone())).listen = listen.clone();
+            cluster.gateway = gateway;
+        }
         Ok(cluster)
     }
 
@@ -224,7 +238,7 @@ pub fn add(
             cluster.node(name).is_err() && !retired
         })
         .expect("names never run out");
-    let last = cluster.nodes.iter().flat_map(Node::addresses).map(|it| it.port).max().unwrap_or(0);
+    let last = last_port(cluster);
     let port = |offset| last.checked_add(offset).map(Address::loopback).context("out of ports");
     let node = Node {
         zone: (role != Role::Meta).then(|| zone.to_owned()),
@@ -239,6 +253,12 @@ pub fn add(
     };
     cluster.nodes.push(node.clone());
     Ok(node)
+}
+
+fn last_port(cluster: &Cluster) -> u16 {
+    let of_gateway = cluster.gateway.iter().flat_map(Gateway::addresses);
+    let addresses = cluster.nodes.iter().flat_map(Node::addresses).chain(of_gateway);
+    addresses.map(|it| it.port).max().unwrap_or(0)
 }
 
 fn first_port(cluster: &Cluster) -> u16 {

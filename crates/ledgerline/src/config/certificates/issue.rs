@@ -18,15 +18,15 @@ use crate::config::secrets::{read, read_file, read_secret, replace};
 /// Needed only to issue certificates, so it stays off the nodes.
 const AUTHORITY_KEY: &str = "ca.key";
 /// The names in the certificate, one a line, for a folder out of which that has been moved.
-const HOSTS: &str = "hosts";
+pub(super) const HOSTS: &str = "hosts";
 /// Every certificate that a renewal has replaced, so that it can still be named for revoking.
-const REPLACED: &str = "replaced.pem";
+pub(super) const REPLACED: &str = "replaced.pem";
 /// The life that was last asked for, which a renewal gives again.
-const VALID_FOR: &str = "valid-for";
+pub(super) const VALID_FOR: &str = "valid-for";
 /// For the renewal of a certificate that has an end, in a folder that does not say what life it had.
 const RENEWED_LIFE: Life = Life::Limited(Duration::from_secs(365 * 24 * 3600));
 /// The start of the year 4096, at which a certificate that "never" expires does.
-const NEVER: Timestamp = Timestamp::constant(67_090_118_400, 0);
+pub(super) const NEVER: Timestamp = Timestamp::constant(67_090_118_400, 0);
 
 /// How long a certificate is valid after it is issued.
 #[derive(Clone, Copy)]
@@ -58,7 +58,7 @@ impl std::fmt::Display for Life {
 impl Life {
     /// Returns the life of the folder's last certificate. No cluster gets an end unasked, since
     /// nobody would be ready to renew its certificate.
-    fn last(folder: &Path) -> anyhow::Result<Self> {
+    pub(super) fn last(folder: &Path) -> anyhow::Result<Self> {
         let last_end = end_of_certificate(folder);
         if last_end == Some(NEVER) {
             return Ok(Self::Forever);
@@ -113,12 +113,8 @@ pub fn issue(
     let always = [NODE_NAME, "localhost", "127.0.0.1"];
     let names = always.into_iter().chain(earlier.iter().chain(hosts).map(String::as_str));
     let names = Vec::from_iter(BTreeSet::from_iter(names.map(str::to_owned)));
-    // Its beginning stays decades in the past, so that a peer whose clock is behind accepts it.
-    let mut params = CertificateParams::new(names.clone())?;
-    params.not_after =
-        (SystemTime::UNIX_EPOCH + Duration::from_secs(life.end().as_second().try_into()?)).into();
+    let mut params = parameters(&names, life)?;
     params.distinguished_name.push(DnType::CommonName, NODE_NAME);
-    params.use_authority_key_identifier_extension = true;
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     let key = KeyPair::generate()?;
@@ -149,6 +145,24 @@ pub fn issue(
     ];
     replace(out, &files)?;
     Ok(Some(loaded.expires).filter(|end| *end < NEVER))
+}
+
+pub(super) fn parameters(names: &[String], life: Life) -> anyhow::Result<CertificateParams> {
+    // Its beginning stays decades in the past, so that a peer whose clock is behind accepts it.
+    let mut params = CertificateParams::new(names)?;
+    params.not_after =
+        (SystemTime::UNIX_EPOCH + Duration::from_secs(life.end().as_second().try_into()?)).into();
+    params.use_authority_key_identifier_extension = true;
+    Ok(params)
+}
+
+/// Returns the names in the certificate that the folder's nodes share, and in those of single machines.
+pub(super) fn members_hosts(folder: &Path) -> anyhow::Result<Vec<String>> {
+    let mut hosts = earlier_hosts(folder)?;
+    for machine in std::fs::read_dir(folder.join("machines")).into_iter().flatten() {
+        hosts.extend(earlier_hosts(&machine?.path())?);
+    }
+    Ok(hosts)
 }
 
 /// Adds the certificates in `files` to the folder's revocation list, and returns its new length.
@@ -200,7 +214,7 @@ fn earlier_hosts(folder: &Path) -> anyhow::Result<Vec<String>> {
 
 /// Makes the authority, or reuses the key of the one that exists. It does not expire, because every
 /// client holds a copy.
-fn authority(folder: &Path) -> anyhow::Result<(rcgen::Certificate, KeyPair)> {
+pub(super) fn authority(folder: &Path) -> anyhow::Result<(rcgen::Certificate, KeyPair)> {
     let is_new = !folder.join(AUTHORITY).try_exists()?;
     for name in [AUTHORITY_KEY, KEY] {
         ensure!(

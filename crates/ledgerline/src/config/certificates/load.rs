@@ -46,6 +46,7 @@ pub struct Loaded {
     pub expires: Timestamp,
     pub links: Arc<Tls>,
     pub public: Arc<Certificate>,
+    pub gateway: Arc<ledgerline_gateway::Identity>,
     pub https: Arc<Https>,
     pub serial: Serial,
     /// All that this process has seen revoked, which every reload hands on.
@@ -118,8 +119,11 @@ impl Files {
             serial: serial.clone(),
             revocations: revocations.clone(),
         };
+        let links = Arc::new(links.with_revocations(revocations.clone()));
+        let clients = public.server.clone();
         Ok(Loaded {
-            links: Arc::new(links.with_revocations(revocations.clone())),
+            gateway: Arc::new(ledgerline_gateway::Identity { links: links.clone(), clients }),
+            links,
             public,
             https: Arc::new(https),
             serial,

@@ -3,6 +3,7 @@
 //! Links between nodes, SQL, HTTP and the etcd client all take theirs from here for each new
 //! connection. A connection that is open keeps what it began with, until that is revoked.
 
+pub mod gateway;
 pub mod issue;
 mod load;
 mod reload;

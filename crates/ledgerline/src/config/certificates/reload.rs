@@ -55,7 +55,8 @@ fn describe(error: anyhow::Error) -> String {
 
 /// An etcd with an authority of its own has no part in the cluster's revocations.
 fn read_list(files: &Files) -> anyhow::Result<Option<Vec<u8>>> {
-    if files.is_member { revocation_list::read(&files.folder) } else { Ok(None) }
+    let is_ours = files.is_member || files.names == super::gateway::FILES;
+    if is_ours { revocation_list::read(&files.folder) } else { Ok(None) }
 }
 
 pub struct Watched {

@@ -292,6 +292,10 @@ impl Statement {
         found.filter(|statement| statement.declared == declared)
     }
 
+    pub fn moment(&self) -> Option<&Moment> {
+        self.moment.as_deref()
+    }
+
     /// Whether a literal has read the clock. The plan then has that time in it, and suits no other statement.
     pub fn has_read_clock(&self) -> bool {
         self.moment.as_ref().is_some_and(|it| it.reads_clock())

@@ -35,7 +35,7 @@ fn patient(probes_sent: u32) -> TcpKeepalive {
 pub struct SocketHandle(Arc<Mutex<Option<RawFd>>>);
 
 /// The signs of life of a socket's peer.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Signs {
     /// How many packets have come from it. The count wraps around.
     pub packets: u32,
@@ -73,6 +73,11 @@ impl SocketHandle {
             let keepalive = patient(tcp_info(socket)?.tcpi_probes.into());
             SockRef::from(&socket).set_tcp_keepalive(&keepalive)
         });
+    }
+
+    /// Has the kernel close the socket once anything sent has gone unacknowledged for `limit`.
+    pub fn limit_silence(&self, limit: Duration) {
+        self.with(|socket| SockRef::from(&socket).set_tcp_user_timeout(Some(limit)));
     }
 
     /// Gives `None` if the socket is closed or has failed, which its owner finds out for itself.

@@ -1,0 +1,355 @@
+//! One client's task: it passes bytes on in both directions, and finds the session a node when it
+//! needs one. What is safe to do is for [`Conversation::position`] to say.
+
+use std::future::poll_fn;
+use std::mem::MaybeUninit;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use ledgerline_link::{Channel, Conversation, Opening, Outcome, Position, Purpose, Signal};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::Worker;
+use crate::cancels::Registration;
+use crate::farewell::{self, Farewell};
+use crate::greeting::Client;
+use crate::routes::Route;
+
+/// Nothing more is read from one side while this much waits for the other.
+const BUFFER_BYTES: usize = 32 << 10;
+/// An empty buffer that has held more is freed.
+const MAX_IDLE_BYTES: usize = 2 << 10;
+/// A request or a login waits this long for a node.
+const HOLD_LIMIT: Duration = Duration::from_secs(30);
+/// A node that could not take a session just now is asked again after this long.
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// A session that has lost its node gets another with its next request, or else at some time in this
+/// range of seconds. Thousands of idle ones then do not crowd out those that have work.
+const IDLE_RETURN_SECONDS: std::ops::Range<f64> = 5.0..30.0;
+/// A cancel for a request that was held follows it after this long, since an idle session would ignore it.
+const CANCEL_DELAY: Duration = Duration::from_millis(50);
+const TERMINATE: &[u8] = b"X\0\0\0\x04";
+
+struct Session<'a> {
+    worker: &'a Worker,
+    client: Client,
+    opening: Opening,
+    conversation: Conversation,
+    node: Option<Attachment>,
+    has_client_finished: bool,
+    /// TLS may hold bytes that it has accepted.
+    needs_flush: bool,
+    /// One of the conversation's buffers has been large.
+    has_grown: bool,
+    /// This is set once the client has its key.
+    cancels: Option<Registration<'a>>,
+    cancel: Cancel,
+    /// When the client's bytes began to wait for a node.
+    held_since: Option<Instant>,
+    /// A session without a node looks for one when this ends.
+    pause: Option<Pause>,
+    last_review: u32,
+}
+
+/// A session's channel to its present node.
+struct Attachment {
+    route: Arc<Route>,
+    channel: Channel,
+}
+
+enum Cancel {
+    None,
+    /// It has come for a request that no node has yet.
+    Held,
+    Delayed(Pin<Box<Sleep>>),
+}
+
+struct Pause {
+    timer: Pin<Box<Sleep>>,
+    ends_with_request: bool,
+}
+
+enum End {
+    ClientGone,
+    /// The node has ended the session, or the client has asked for that.
+    Finished,
+    Failed(Farewell),
+}
+
+pub async fn serve(mut client: Client, peer: SocketAddr, purpose: Purpose, worker: &Worker) {
+    let (shared, is_secure) = (&worker.shared, client.is_secure);
+    let Ok(_permit) = shared.sessions.try_acquire() else {
+        return Box::pin(farewell::close(&mut client.stream, &Farewell::TooManyClients.encode()))
+            .await;
+    };
+    let mut conversation = Conversation::default();
+    conversation.requests.extend_from_slice(&std::mem::take(&mut client.startup));
+    let mut session = Session {
+        worker,
+        client,
+        opening: Opening {
+            session: rand::random(),
+            client: peer,
+            is_secure,
+            purpose,
+            resumes: false,
+        },
+        conversation,
+        node: None,
+        has_client_finished: false,
+        needs_flush: false,
+        has_grown: false,
+        cancels: None,
+        cancel: Cancel::None,
+        held_since: None,
+        pause: None,
+        last_review: 0,
+    };
+    shared.stats.sessions.inc();
+    let end = poll_fn(|task| session.advance(task).err().map_or(Poll::Pending, Poll::Ready)).await;
+    shared.stats.sessions.dec();
+    session.node = None;
+    let mut last = std::mem::take(&mut session.conversation.replies);
+    match end {
+        End::ClientGone => return,
+        End::Finished => {}
+        End::Failed(farewell) => {
+            shared.stats.lost_sessions.inc();
+            shared
+                .stats
+                .unknown_outcomes
+                .inc_by(matches!(farewell, Farewell::OutcomeUnknown).into());
+            // In the middle of a message, the connection's end has to say it all.
+            if session.conversation.is_between_messages() {
+                last.extend(farewell.encode());
+            }
+        }
+    }
+    Box::pin(farewell::close(&mut session.client.stream, &last)).await;
+}
+
+impl Session<'_> {
+    /// Does all that can be done without waiting.
+    fn advance(&mut self, task: &mut Context) -> Result<(), End> {
+        let mut scratch = [MaybeUninit::uninit(); BUFFER_BYTES];
+        let mut scratch = ReadBuf::uninit(&mut scratch);
+        loop {
+            let has_received = self.receive(task, &mut scratch)?;
+            let has_written = self.write_to_client(task)?;
+            let has_read = self.read_from_client(task, &mut scratch)?;
+            let has_sent = self.send(task)?;
+            if !(has_received || has_written || has_read || has_sent) {
+                break;
+            }
+        }
+        self.pass_cancel_on(task);
+        let Conversation { requests, replies, .. } = &mut self.conversation;
+        if self.has_grown && requests.is_empty() && replies.is_empty() {
+            (*requests, *replies, self.has_grown) = (BytesMut::new(), BytesMut::new(), false);
+        }
+        Ok(())
+    }
+
+    fn read_from_client(&mut self, task: &mut Context, scratch: &mut ReadBuf) -> Result<bool, End> {
+        if self.has_client_finished || self.conversation.requests.len() >= BUFFER_BYTES {
+            return Ok(false);
+        }
+        scratch.clear();
+        let Poll::Ready(read) = Pin::new(&mut self.client.stream).poll_read(task, scratch) else {
+            return Ok(false);
+        };
+        // A client sends its next request only once its cancel has been taken, which must not strike that.
+        self.pass_cancel_on(task);
+        // What a client sent before it left still runs, as it would without a gateway.
+        self.has_client_finished = read.is_err() || scratch.filled().is_empty();
+        self.conversation.requests.extend_from_slice(scratch.filled());
+        self.has_grown |= self.conversation.requests.len() > MAX_IDLE_BYTES;
+        Ok(true)
+    }
+
+    fn write_to_client(&mut self, task: &mut Context) -> Result<bool, End> {
+        let (replies, mut has_written) = (&mut self.conversation.replies, false);
+        while !replies.is_empty()
+            && let Poll::Ready(written) =
+                Pin::new(&mut self.client.stream).poll_write(task, replies)
+        {
+            replies.advance(written.ok().filter(|&count| count > 0).ok_or(End::ClientGone)?);
+            (has_written, self.needs_flush) = (true, true);
+        }
+        if self.needs_flush {
+            self.needs_flush = Pin::new(&mut self.client.stream).poll_flush(task).is_pending();
+        }
+        Ok(has_written)
+    }
+
+    fn receive(&mut self, task: &mut Context, scratch: &mut ReadBuf) -> Result<bool, End> {
+        let has_room = self.conversation.replies.len() < BUFFER_BYTES;
+        let Some(node) = self.node.as_ref().filter(|_| has_room) else { return Ok(false) };
+        scratch.clear();
+        let Poll::Ready(received) = node.channel.poll_receive(task, scratch) else {
+            return Ok(false);
+        };
+        let outcome = match received {
+            Ok(0) if self.conversation.position() == Position::Busy => return Err(End::Finished),
+            Ok(0) | Err(_) => return self.lose_node().map(|()| true),
+            Ok(_) => self.conversation.handle_replies(scratch.filled()),
+        };
+        self.has_grown |= self.conversation.replies.len() > MAX_IDLE_BYTES;
+        if let (None, Some(key)) = (&self.cancels, self.conversation.key) {
+            self.cancels = self.worker.shared.cancels.register(key, task.waker());
+        }
+        match outcome {
+            Ok(None) => {}
+            Ok(Some(Outcome::Resumed)) => _ = self.worker.shared.stats.moves.inc(),
+            Ok(Some(Outcome::Refused(error))) if !farewell::is_passing(&error) => {
+                return Err(End::Failed(Farewell::Refused(error)));
+            }
+            Ok(Some(Outcome::Released | Outcome::Refused(_))) => self.lose_node()?,
+            Err(violation) => {
+                tracing::warn!(%violation, "ending a session");
+                return Err(End::Failed(Farewell::OutcomeUnknown));
+            }
+        }
+        Ok(true)
+    }
+
+    /// Goes on without a node, if the client need not notice.
+    #[cold]
+    fn lose_node(&mut self) -> Result<(), End> {
+        self.node = None;
+        let (pause, ends_with_request) = match self.conversation.position() {
+            Position::Free => {
+                (Duration::from_secs_f64(rand::random_range(IDLE_RETURN_SECONDS)), true)
+            }
+            Position::Resuming => (RETRY_AFTER, false),
+            Position::Busy if self.conversation.key.is_none() => {
+                return Err(End::Failed(Farewell::LoginInterrupted));
+            }
+            Position::Busy => return Err(End::Failed(Farewell::OutcomeUnknown)),
+            Position::InTransaction => return Err(End::Failed(Farewell::RolledBack)),
+            Position::Tied(reason) => return Err(End::Failed(Farewell::CannotMove(reason.into()))),
+            Position::Returning => {
+                let reason = "its node was lost while it sent requests back";
+                return Err(End::Failed(Farewell::CannotMove(reason.into())));
+            }
+        };
+        self.pause = Some(Pause { timer: Box::pin(sleep(pause)), ends_with_request });
+        Ok(())
+    }
+
+    fn send(&mut self, task: &mut Context) -> Result<bool, End> {
+        let (position, requests) = (self.conversation.position(), &self.conversation.requests);
+        let is_idle = matches!(position, Position::Free | Position::Tied(_));
+        let is_nowhere = self.node.is_none() || position == Position::Resuming;
+        let is_leaving = requests == TERMINATE || requests.is_empty() && self.has_client_finished;
+        if is_leaving && (is_nowhere || position == Position::Free) {
+            return Err(End::Finished);
+        }
+        let Some(node) = &self.node else { return self.find_node(task) };
+        let bytes = self.conversation.sendable();
+        if bytes.is_empty() {
+            if requests.is_empty() && self.has_client_finished {
+                node.channel.finish();
+            }
+            return Ok(false);
+        }
+        // A replica's session that cannot move stays for as long as its node will have it.
+        let would_move = position == Position::Free || self.opening.purpose == Purpose::Writes;
+        if is_idle && would_move && !node.route.suits(self.opening.purpose) {
+            return self.find_node(task);
+        }
+        // If the channel has ended, `receive` will find out how.
+        let Poll::Ready(Ok(count @ 1..)) = node.channel.poll_send(task, bytes) else {
+            return Ok(false);
+        };
+        if !is_nowhere {
+            self.held_since = None;
+            self.worker
+                .gather
+                .note_request(&mut self.last_review, position == Position::InTransaction);
+        }
+        self.conversation.mark_sent(count);
+        Ok(true)
+    }
+
+    /// Opens a channel to a node that suits the session, or waits for one. No request is under way.
+    #[cold]
+    fn find_node(&mut self, task: &mut Context) -> Result<bool, End> {
+        let has_request = !self.conversation.requests.is_empty();
+        if has_request && self.held_since.get_or_insert_with(Instant::now).elapsed() > HOLD_LIMIT {
+            return Err(End::Failed(Farewell::NoNode));
+        }
+        if let Some(pause) = &mut self.pause
+            && !(has_request && pause.ends_with_request)
+            && pause.timer.as_mut().poll(task).is_pending()
+        {
+            return Ok(false);
+        }
+        self.pause = None;
+        let (routes, purpose) = (&self.worker.routes, self.opening.purpose);
+        let same = routes.choose(purpose, |route| route.shows(self.client.identity.as_ref()));
+        // A link with another certificate cannot take the session either, but its node says why.
+        let Some(route) = same.or_else(|| routes.choose(purpose, |_| self.opening.resumes)) else {
+            routes.wait(task.waker());
+            return Ok(false);
+        };
+        match self.conversation.position() {
+            Position::Tied(reason) => return Err(End::Failed(Farewell::CannotMove(reason.into()))),
+            _ if self.opening.resumes => self.conversation.resume(),
+            _ => {}
+        }
+        let channel = route.link.open(&self.opening);
+        route.clients.lock().insert(channel.id(), self.client.socket.clone());
+        self.node = Some(Attachment { route, channel });
+        self.opening.resumes = true;
+        Ok(true)
+    }
+
+    #[inline]
+    fn pass_cancel_on(&mut self, task: &mut Context) {
+        let is_raised = self.cancels.as_ref().is_some_and(Registration::take);
+        if is_raised || !matches!(self.cancel, Cancel::None) {
+            self.handle_cancel(is_raised, task);
+        }
+    }
+
+    #[cold]
+    fn handle_cancel(&mut self, is_raised: bool, task: &mut Context) {
+        let is_busy = self.conversation.position() == Position::Busy;
+        let (Some(node), Some(key), true) = (&self.node, self.conversation.key, is_busy) else {
+            let is_returning = self.conversation.position() == Position::Returning;
+            let is_held = is_returning || !self.conversation.requests.is_empty();
+            self.cancel = if is_held { Cancel::Held } else { Cancel::None };
+            return;
+        };
+        if matches!(self.cancel, Cancel::Held) {
+            self.cancel = Cancel::Delayed(Box::pin(sleep(CANCEL_DELAY)));
+        }
+        if let Cancel::Delayed(timer) = &mut self.cancel
+            && timer.as_mut().poll(task).is_pending()
+            && !is_raised
+        {
+            return;
+        }
+        self.cancel = Cancel::None;
+        node.route.link.signal(node.channel.id(), Signal::Cancel(key));
+    }
+}
+
+/// This runs before the client's socket is closed, whose number another may then get.
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        *self.client.socket.lock() = None;
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.route.clients.lock().remove(&self.channel.id());
+    }
+}

@@ -1,0 +1,65 @@
+//! What the two ends of a link tell each other, besides their sessions' bytes.
+
+use std::net::SocketAddr;
+
+use ledgerline_host::real::client_socket::Signs;
+use serde::{Deserialize, Serialize};
+
+/// A gateway's first message has this in place of PostgreSQL's protocol version, as a request for
+/// TLS does. Its lower half is [`VERSION`].
+pub const LINK_REQUEST: i32 = 0x4c4c << 16 | VERSION;
+/// Raise this with any change to the link's frames or notes. A node refuses a version that it lacks.
+pub const VERSION: i32 = 1;
+
+/// Describes the client for which the gateway opens a channel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opening {
+    /// Names the session for as long as its client is connected, on whichever node.
+    pub session: u128,
+    pub client: SocketAddr,
+    /// Whether the client speaks TLS to the gateway, and so can bind its login to that.
+    pub is_secure: bool,
+    pub purpose: Purpose,
+    /// Whether the channel begins with a session's state, and not with a startup message.
+    pub resumes: bool,
+}
+
+/// Which of the gateway's two addresses a client came to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Writes,
+    Reads,
+}
+
+/// What a node can do for sessions now. No answer rests on this, only the choice of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    Unavailable,
+    Replica,
+    Writer {
+        epoch: u64,
+    },
+    /// The writer is about to hand its role over, and starts no more transactions of gateways'.
+    Yielding,
+}
+
+/// What proves a request to cancel, as in PostgreSQL's BackendKeyData.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CancelKey {
+    pub pid: i32,
+    pub secret: u32,
+}
+
+/// A small message that no window holds back.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Signal {
+    /// The node sends this when it changes, and as its heartbeat.
+    Standing(Standing),
+    Cancel(CancelKey),
+    /// The node asks for the [`Signs`] of a channel's client, which is in another's way.
+    Look,
+    /// The node has the gateway probe that client's machine, or stop doing so.
+    Probe(bool),
+    Signs(Signs),
+}

@@ -1,0 +1,272 @@
+//! A session that a gateway carries. It is an ordinary connection on a channel of a link, which also
+//! does two things between its requests: it tells the gateway its state, and it leaves a node that
+//! is no longer the right one.
+//!
+//! It leaves only between transactions, and then sends back every byte that it has not run. So the
+//! gateway never has to guess what a node has done. crates/gateway/README.md has the argument.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+
+use bytes::BytesMut;
+use ledgerline_host::real::client_socket::Signs;
+use ledgerline_link::{
+    Channel, ChannelId, MAX_STATE_BYTES, Note, Opening, Purpose, Signal, Tie, state_cost,
+};
+use ledgerline_sql::session::{Clearance, Session, Told, cannot_move};
+use ledgerline_value::Result;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::client::Client;
+use crate::links::Gateway;
+use crate::login::Handshake;
+use crate::login_record::Attempt;
+use crate::replies::Replies;
+use crate::requests::Frame;
+use crate::socket::Socket;
+use crate::vanished::Peer;
+use crate::{Shared, connection, login};
+
+/// Bytes go back to the gateway in notes of at most this size.
+const RETURN_BYTES: usize = 32 << 10;
+
+pub struct Carried {
+    shared: Arc<Shared>,
+    purpose: Purpose,
+    /// How many of the client's bytes have been read from the channel.
+    received: Arc<AtomicU64>,
+    told: Told,
+    /// How many of them the last note of rest said were answered.
+    rested_at: Option<u64>,
+    /// What each part of the state costs the gateway, and their sum.
+    costs: HashMap<Box<[u8]>, usize>,
+    total_cost: usize,
+    /// A part has been left out, so the gateway's copy of the state is of no use any more.
+    has_overflowed: bool,
+    pub is_released: bool,
+}
+
+/// A channel that counts what is read from it.
+struct Counted(Channel, Arc<AtomicU64>);
+
+/// A client's machine, which only its gateway can probe.
+pub struct Behind(Arc<Gateway>, ChannelId);
+
+/// Logs in the client of a new channel, in the lane and within the limits of any other login.
+pub fn start(channel: Channel, opening: Opening, gateway: Arc<Gateway>, shared: Arc<Shared>) {
+    // A client on the gateway's own machine is known by that machine's address.
+    let is_beside = opening.client.ip().to_canonical().is_loopback();
+    let machine = if is_beside { gateway.address.ip() } else { opening.client.ip() };
+    let mut attempt = Attempt::new(SocketAddr::new(machine, opening.client.port()));
+    let (slot, queue) = shared.logins.enter(machine);
+    queue.events().clone().spawn(async move {
+        let assignment = shared.loops.balancer.assign_for_login();
+        assignment.take_seat(gateway.seat);
+        let received = Arc::<AtomicU64>::default();
+        let behind = Peer::Behind(Arc::new(Behind(gateway.clone(), channel.id())));
+        let handshake = Handshake::carried(
+            Box::new(Counted(channel, received.clone())),
+            vec![Peer::Socket(gateway.socket.clone()), behind],
+            opening.is_secure.then(|| gateway.scram.clone()),
+        );
+        let Opening { session, client, purpose, resumes, .. } = opening;
+        let names = format!("{session} {client} {purpose:?} ");
+        let bearer = [names.as_bytes(), &gateway.certificate].concat();
+        let (arrival, resuming) = (slot.arrival(), resumes.then_some(&*bearer));
+        let steps = login::admit_carried(handshake, resuming, &mut attempt, &shared, &assignment);
+        let steps = Box::pin(queue.run(arrival, shared.config.login_timeout, steps));
+        let (mut handshake, mut session) = match slot.during(steps).await {
+            None => return attempt.record("too many clients are logging in"),
+            Some(None) => return attempt.record("the client took too long"),
+            Some(Some(None)) => return,
+            Some(Some(Some(admitted))) => admitted,
+        };
+        if resumes {
+            // The state is none of the client's bytes, and the gateway sends those only from now on.
+            received.store(0, Relaxed);
+            shared.links.resumed.fetch_add(1, Relaxed);
+        }
+        let costs = std::mem::take(&mut handshake.state_costs);
+        handshake.carried = Some(Box::new(Carried {
+            shared: shared.clone(),
+            purpose,
+            received,
+            told: session.begin_telling(&bearer),
+            rested_at: None,
+            total_cost: costs.values().sum(),
+            costs,
+            has_overflowed: false,
+            is_released: false,
+        }));
+        connection::start(handshake, session, None, &shared, &assignment);
+    });
+}
+
+impl Carried {
+    /// Call between requests, before reading the next. Gives `None` if that may run here, and otherwise
+    /// what the wait for it comes to.
+    #[inline]
+    pub fn poll_hold(
+        &mut self,
+        task: &mut Context,
+        session: &mut Session,
+        client: &mut Client,
+    ) -> Option<Poll<Result<Option<Frame>>>> {
+        let links = &self.shared.links;
+        let is_misplaced = self.purpose == Purpose::Writes && !self.shared.node.engine.is_writer();
+        let is_usual = !(is_misplaced || links.is_sending_away() || links.is_yielding());
+        if is_usual || session.in_transaction() {
+            return None;
+        }
+        self.hold_or_release(task, session, client)
+    }
+
+    #[cold]
+    fn hold_or_release(
+        &mut self,
+        task: &mut Context,
+        session: &mut Session,
+        client: &mut Client,
+    ) -> Option<Poll<Result<Option<Frame>>>> {
+        let links = &self.shared.links;
+        let (is_ended, is_sent_away) = (session.backend().is_terminated(), links.is_sending_away());
+        if is_ended && !is_sent_away {
+            return None;
+        } else if !is_sent_away && links.wait_for_handover(task.waker()) {
+            self.rest(session, client);
+            return Some(Poll::Pending);
+        }
+        let is_misplaced = self.purpose == Purpose::Writes && !self.shared.node.engine.is_writer();
+        if !is_misplaced && !is_sent_away {
+            return None;
+        }
+        self.rest(session, client);
+        if let Some(reason) = self.tie(session) {
+            // It goes on for as long as a connection without a gateway could, unless it is there to write.
+            return (is_misplaced && !is_ended).then(|| Poll::Ready(Err(cannot_move(reason))));
+        }
+        Note::Released.put(&mut client.replies.0);
+        for piece in client.take_input().chunks(RETURN_BYTES) {
+            Note::Returned(piece).put(&mut client.replies.0);
+        }
+        client.queue_replies(Clearance::default());
+        self.is_released = true;
+        Some(Poll::Ready(Ok(None)))
+    }
+
+    /// Call between requests, when the connection has to wait. The notes follow all replies so far,
+    /// whose clearances cover whatever the state was made from (R2).
+    #[inline]
+    pub fn rest(&mut self, session: &mut Session, client: &mut Client) {
+        let taken = self.received.load(Relaxed) - client.unread_bytes() as u64;
+        let notes = &mut client.replies.0;
+        debug_assert!(notes.is_empty());
+        let is_in_transaction = session.in_transaction();
+        if !is_in_transaction && !self.has_overflowed {
+            session.tell(&mut self.told, |key, value| {
+                self.total_cost -= self.costs.remove(key).unwrap_or(0);
+                if let Some(cost) = value.map(|value| state_cost(key, value)) {
+                    self.total_cost += cost;
+                    self.costs.insert(key.into(), cost);
+                }
+                self.has_overflowed |= self.total_cost > MAX_STATE_BYTES;
+                if !self.has_overflowed {
+                    Note::State { key, value }.put(notes);
+                }
+            });
+        }
+        if self.rested_at.replace(taken) != Some(taken) || self.has_overflowed && !notes.is_empty()
+        {
+            let tie = match is_in_transaction {
+                true => Some(Tie::Transaction),
+                false => self.tie(session).map(Tie::Lasting),
+            };
+            Note::Rest { taken, tie }.put(notes);
+        }
+        if !notes.is_empty() {
+            client.queue_replies(Clearance::default());
+        }
+    }
+
+    fn tie(&self, session: &Session) -> Option<&'static str> {
+        let too_large = "its prepared statements and settings have taken over 8 MB";
+        session.tie(&self.told).or(self.has_overflowed.then_some(too_large))
+    }
+}
+
+/// Sends a released session's replies, and then all that still arrives, until the gateway closes the channel.
+pub async fn return_unread(socket: &mut Socket) {
+    let (mut input, mut notes) = (BytesMut::new(), Replies::default());
+    poll_fn(|task| {
+        loop {
+            socket.send(task);
+            if !socket.is_drained() {
+                return Poll::Pending;
+            }
+            if !matches!(ready!(socket.poll_read(task, &mut input, RETURN_BYTES)), Ok(1..)) {
+                return Poll::Ready(());
+            }
+            Note::Returned(&input.split()).put(&mut notes.0);
+            socket.outbox.push(&mut notes, Clearance::default());
+        }
+    })
+    .await;
+}
+
+impl Behind {
+    /// Gives the signs that the last call asked for.
+    pub fn signs(&self) -> Option<Signs> {
+        let latest = *self.0.signs.lock().entry(self.1).or_default();
+        self.0.link.signal(self.1, Signal::Look);
+        latest
+    }
+
+    pub fn set_probing(&self, is_probing: bool) {
+        self.0.link.signal(self.1, Signal::Probe(is_probing));
+    }
+}
+
+impl Drop for Behind {
+    fn drop(&mut self) {
+        self.0.signs.lock().remove(&self.1);
+    }
+}
+
+impl AsyncRead for Counted {
+    #[inline]
+    fn poll_read(
+        self: Pin<&mut Self>,
+        task: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let count = ready!(self.0.poll_receive(task, buffer))?;
+        self.1.store(self.1.load(Relaxed) + count as u64, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Counted {
+    #[inline]
+    fn poll_write(
+        self: Pin<&mut Self>,
+        task: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.0.poll_send(task, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.0.finish();
+        Poll::Ready(Ok(()))
+    }
+}
