@@ -100,16 +100,18 @@ impl Caller {
         self.sent_at.is_some()
     }
 
-    /// Collects what a group has decided, and passes on the calls that come next.
+    /// Collects what a group has decided, and passes on the calls that come next if they `may_run` here.
     #[inline]
     pub fn poll(
         &mut self,
         task: &mut Context,
         (session, client): (&mut Session, &mut Client),
         assignment: &LoopAssignment,
+        may_run: bool,
     ) -> Next {
         let mode = self.known.as_ref().map_or_else(|| session.group_calls(), |known| known.mode);
         let is_on = match mode {
+            _ if !may_run => false,
             GroupCalls::Off => false,
             GroupCalls::UnderLoad => {
                 assignment.lane.is_open() || self.had_backlog || self.has_backlog(&client.input)
