@@ -133,6 +133,7 @@ impl Group {
         assert!(self.undo.is_empty(), "a call is still running");
         let mut checked = self.checked.unwrap_or(Checked::Current);
         if !self.is_read_only {
+            self.hold_leaves();
             self.prepare_turn(txn).await?;
             checked = checked.max(self.lock_rows(txn)?).max(self.catch_up(txn)?);
         }

@@ -49,9 +49,10 @@ impl Row {
         self.committed = Span::store(to, value.filter(|_| self.stage == Stage::Read));
     }
 
-    /// Takes what a look-up for the row's need has found in pages.
+    /// Takes what a look-up for the row's need has found in pages. Those may still be latched, so this
+    /// must not touch the cache.
     #[inline]
-    fn take_found(&mut self, found: Arrival<'_>, view: &View, values: &mut Vec<u8>) {
+    fn take_found(&mut self, found: Arrival<'_>, values: &mut Vec<u8>) {
         let (value, hint, lsn) = match found {
             Arrival::Found { value, hint, lsn } => (value, hint, lsn),
             Arrival::Unusable => return self.stage = Stage::Refused,
@@ -61,10 +62,6 @@ impl Row {
         };
         let stage = if self.need() == Need::Hint { Stage::Located } else { Stage::Read };
         self.take(stage, value, (hint, Source::Pages(lsn)), values);
-        // The applier will need the leaf, if the row is written.
-        if let Some(leaf) = hint.searched_leaf().filter(|_| view.base.cache.turnover() > 0) {
-            view.base.cache.hold(leaf);
-        }
     }
 }
 
@@ -104,7 +101,7 @@ impl Group {
         }
         named.clear();
         descents.run(&view.base, self.is_read_only, keys, |at, arrival| {
-            rows[at as usize].take_found(arrival, view, values);
+            rows[at as usize].take_found(arrival, values);
         });
         Ok(())
     }
@@ -130,9 +127,18 @@ impl Group {
         let fetches = needed.iter().map(|row| fetch(view, row.key(keys), row.need(), row.purpose));
         let fetched = try_join_all(fetches.collect::<Vec<_>>()).await?;
         for (row, found) in needed.iter_mut().zip(fetched) {
-            row.take_found(Arrival::of(&found), view, values);
+            row.take_found(Arrival::of(&found), values);
         }
         Ok(())
+    }
+
+    /// If the cache has begun to evict, asks it to keep the leaves that the applier will need.
+    pub(super) fn hold_leaves(&self) {
+        let cache = &self.snapshot.as_ref().expect("the group has begun").view.base.cache;
+        if cache.turnover() > 0 {
+            let written = self.rows.iter().filter(|row| row.used.is_written);
+            written.filter_map(|row| row.hint.searched_leaf()).for_each(|leaf| cache.hold(leaf));
+        }
     }
 
     /// Puts all of `sorted` in order. Each read has left a sorted run in it.

@@ -69,7 +69,7 @@ impl GroupDescents {
     }
 
     /// Reports on each key once, and never waits. If `is_exact`, values are as of `base`. Otherwise a key
-    /// that has been written since may have a newer value.
+    /// that has been written since may have a newer value. `report` is called under latches.
     pub fn run(
         &mut self,
         base: &Base,
