@@ -86,7 +86,7 @@ pub struct RunState {
     pub snapshot: Option<Snapshot>,
     /// The outer queries' columns that correlated subqueries read, indexed by
     /// [`ledgerline_planner::expr::ColId`].
-    outer: Vec<Value>,
+    pub(crate) outer: Vec<Value>,
     /// The answers of subqueries that read no outer column.
     answers: Vec<(usize, evaluate::Answer)>,
     /// The last round of each recursion, by its id.
@@ -118,13 +118,6 @@ pub struct RunState {
     /// Keeps the session's own DDL off the statement's tables.
     pub in_use: Option<crate::exec::modify::InUse>,
     pub role: Role,
-}
-
-impl RunState {
-    #[inline]
-    pub(crate) fn outer(&self) -> &[Value] {
-        &self.outer
-    }
 }
 
 impl<'r> Run<'r> {

@@ -9,6 +9,8 @@ mod compile;
 mod machine;
 mod registry;
 mod runner;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use futures::FutureExt;
 use ledgerline_catalog::{DatabaseId, Oid};
-use ledgerline_value::panics::{Mutex, contain};
+use ledgerline_value::panics::{Mutex, Panic, contain};
 use ledgerline_value::{Type, state};
 use rustc_hash::FxHashMap;
 
@@ -49,8 +49,7 @@ fn find_or_compile(cx: &Context, statement: &Statement) {
         statement.grouping.get_or_init(|| Some(known));
         return;
     }
-    let compiling = pin!(async { Compiled::new(cx, statement) });
-    let compiled = match contain(compiling).now_or_never().expect("compiling never waits") {
+    let compiled = match contained(|| Compiled::new(cx, statement)) {
         Ok(compiled) => compiled,
         Err(panic) => Err(super::obstacle(format!("an internal error at {}", panic.location))),
     };
@@ -71,6 +70,11 @@ fn find_or_compile(cx: &Context, statement: &Statement) {
         }
     }
     statement.grouping.get_or_init(|| compiled);
+}
+
+/// Runs `work` so that a bug in it does not stop the process.
+pub(super) fn contained<T>(work: impl FnOnce() -> T) -> Result<T, Box<Panic>> {
+    contain(pin!(async { work() })).now_or_never().expect("it never waits")
 }
 
 /// Whether compiling may go otherwise the next time.

@@ -18,6 +18,7 @@ use ledgerline_value::panics::{Panic, contain};
 use super::calls::{Call, Calls, FOLLOWS, State, Transaction};
 use super::compile::{Compiled, Entry};
 use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
+use super::registry::contained;
 use super::{Answer, Fate, GroupCall};
 use crate::monitor::{GroupTally, StatementTally};
 use crate::session::requests::decode_parameter;
@@ -159,7 +160,8 @@ impl GroupRunner {
             && param_formats.suits(params.len())
             && call.columns().is_none_or(|columns| result_formats.suits(columns.len()))
             && params.iter().flatten().map(|bytes| bytes.len()).sum::<usize>() <= MAX_BYTES
-            && params.iter().zip(&statement.param_types).enumerate().all(decode);
+            && contained(|| params.iter().zip(&statement.param_types).enumerate().all(decode))
+                .unwrap_or(false);
         if !is_valid {
             transaction.state = State::Left("a parameter was bad or long");
         }

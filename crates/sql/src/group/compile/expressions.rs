@@ -82,6 +82,9 @@ impl Compiler {
                 ("nextval", [Expr { kind: Const(name), .. }]) if !name.is_null() => {
                     self.sequence(crate::system_object::function::oid(name), rights)?
                 }
+                ("current_user", []) => {
+                    self.callees.user = self.cx.catalog.role_name(self.cx.session.role()).into()
+                }
                 (name, _) => return Err(obstacle(format_args!("the built-in {name}"))),
             },
             Routine(function) => {
@@ -91,7 +94,11 @@ impl Compiler {
             }
             Subplan(subplan) => {
                 let is_simple = matches!(subplan.test, SubqueryTest::Exists | SubqueryTest::Scalar);
-                require(is_simple && expr.args.is_empty(), "this kind of subquery")?;
+                // The machine runs it each time that it is reached, and not once for the statement.
+                require(
+                    is_simple && expr.args.is_empty() && !subplan.volatile,
+                    "this kind of subquery",
+                )?;
                 require(rights.reads, "a subquery in this place")?;
                 self.node(&subplan.node, rights.only_reads())?
             }

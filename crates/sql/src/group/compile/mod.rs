@@ -19,7 +19,7 @@ use ledgerline_planner::write_rules::TriggerRule;
 use ledgerline_value::{self as value, Result, SqlError, state};
 
 pub(super) use self::routines::{Body, Branch, Piece, Step};
-pub(super) use self::statements::Sql;
+pub(super) use self::statements::{Sql, needs_operators};
 use crate::Context;
 use crate::monitor::Label;
 use crate::routine::ProcedureCall;
@@ -72,6 +72,8 @@ pub(super) struct Callees {
     routines: Vec<(usize, Body)>,
     triggers: Vec<(Arc<TriggerRule>, Body)>,
     sequences: Vec<(Oid, Sequence)>,
+    /// What `current_user` gives, if they ask.
+    pub user: value::Value,
 }
 
 impl Callees {

@@ -233,8 +233,12 @@ impl Compiler {
             Op::Start(_, Source::Range { from, to, by, .. }) => {
                 [from, to].into_iter().chain(by).map(piece).collect::<Result<_>>().map(Step::Range)
             }
-            Op::Run { .. } => Err(obstacle("EXECUTE")),
-            Op::Start(..) => Err(obstacle("a cursor or a loop over a query")),
+            // All its rows are read at the start, so nothing in it may have an effect.
+            Op::Start(_, Source::Query(Query::Static(query))) => {
+                self.piece(query, &variables.frame, rights.only_reads()).map(Step::With)
+            }
+            Op::Run { .. } | Op::Start(_, Source::Query(_)) => Err(obstacle("EXECUTE")),
+            Op::Start(..) => Err(obstacle("a cursor")),
             _ => Err(obstacle("this kind of statement")),
         };
         let step = step.and_then(|step| self.note_assignments(op, step, variables));
@@ -273,6 +277,20 @@ impl Compiler {
                     plan.columns.as_deref().ok_or_else(|| obstacle("INTO without rows"))?;
                 frame.assign_row(&mut self.cx, &into.targets, columns, None, None).ok();
                 into.targets.iter().for_each(|target| variables.follows_rows[target.slot] = true);
+            }
+            (Op::Start(at, Source::Query(_)), _) => {
+                let columns = piece.sql.as_ref().and_then(|sql| sql.plan.columns.as_deref());
+                let columns = columns.ok_or_else(|| obstacle("a loop over no query"))?;
+                for step in &frame.routine.program.steps {
+                    if let Op::Next { iteration, targets, .. } = &step.op
+                        && iteration == at
+                    {
+                        frame.assign_row(&mut self.cx, targets, columns, None, None).ok();
+                        targets
+                            .iter()
+                            .for_each(|target| variables.follows_rows[target.slot] = true);
+                    }
+                }
             }
             (Op::Call { .. }, Form::Call(call)) => {
                 require(call.output_positions.is_empty(), "a nested CALL that has outputs")?

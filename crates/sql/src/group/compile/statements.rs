@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use ledgerline_planner::Body;
 use ledgerline_planner::Command;
-use ledgerline_planner::expr::Expr;
-use ledgerline_planner::logical::Assignments;
+use ledgerline_planner::expr::{Expr, Kind};
+use ledgerline_planner::logical::{Assignments, JoinKind, SetCall};
 use ledgerline_planner::plan::{
     KeyRange, KeyTerm, Op, PlanNode, Scan, Victims, WriteAction, WritePlan,
 };
@@ -18,6 +18,15 @@ use crate::statement::Plan;
 
 /// Bounds the time that compiling takes, and the locks that a group takes.
 const MAX_TABLES: usize = 256;
+/// These give their items one by one, so a set that is too long is cut short.
+const SETS: [&str; 5] = [
+    "unnest",
+    "generate_series",
+    "generate_subscripts",
+    "jsonb_array_elements",
+    "jsonb_array_elements_text",
+];
+const AGGREGATES: [&str; 8] = ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every"];
 
 /// A plan that has been checked.
 pub(in crate::group) struct Sql {
@@ -51,6 +60,9 @@ impl Compiler {
 
     /// A group computes all of a query's rows at once, so `rights` must allow no effects.
     pub(super) fn node(&mut self, node: &PlanNode, rights: Rights) -> Result<()> {
+        if needs_operators(node) {
+            return self.tableless(node);
+        }
         let mut all = |exprs: &[Expr]| exprs.iter().try_for_each(|expr| self.expr(expr, rights));
         match &node.op {
             Op::Values(rows) => rows.iter().try_for_each(|row| all(row))?,
@@ -61,13 +73,41 @@ impl Compiler {
                 bounds.count.iter().try_for_each(|count| self.plain_expr(count))?
             }
             Op::Lock { follows_calls: false, .. } => {}
-            Op::Join(_) => return Err(obstacle("a join")),
-            Op::Aggregate(_) => return Err(obstacle("an aggregate")),
-            Op::Sort { .. } => return Err(obstacle("a sort")),
-            Op::Expand { .. } => return Err(obstacle("a function that returns a set")),
+            Op::Join(join) => {
+                let lookup = join.lookup.as_ref().filter(|_| join.kind != JoinKind::Full);
+                let lookup = lookup.ok_or_else(|| obstacle("a join that is not by a key"))?;
+                self.node(&join.left, rights)?;
+                return self.node(&lookup.right, rights);
+            }
             _ => return Err(obstacle("this kind of query")),
         }
         node.inputs().into_iter().try_for_each(|input| self.node(input, rights))
+    }
+
+    /// Checks a part of a query that the ordinary operators run, as they can without waiting if it has no table.
+    fn tableless(&mut self, node: &PlanNode) -> Result<()> {
+        let mut all = |exprs: &[Expr]| exprs.iter().try_for_each(|expr| self.plain_expr(expr));
+        match &node.op {
+            Op::Values(rows) => rows.iter().try_for_each(|row| all(row))?,
+            Op::Project(_, exprs) => all(exprs)?,
+            Op::Filter(_, condition) => self.plain_expr(condition)?,
+            Op::Sort { bound: None, .. } => {}
+            Op::Expand { calls, .. } => {
+                for SetCall { call, .. } in calls {
+                    let is_known = matches!(call.kind, Kind::Call(it) if SETS.contains(&it.name));
+                    require(is_known, "this function in FROM, or one that returns a set")?;
+                    all(&call.args)?;
+                }
+            }
+            Op::Aggregate(aggregate) => {
+                let mut functions = aggregate.calls.iter().map(|call| &call.function);
+                let is_known =
+                    functions.all(|it| it.user().is_none() && AGGREGATES.contains(&it.name()));
+                require(is_known, "this aggregate")?
+            }
+            _ => return Err(obstacle("a sort or an aggregate of a table's rows")),
+        }
+        node.inputs().into_iter().try_for_each(|input| self.tableless(input))
     }
 
     fn scan(&mut self, scan: &Scan) -> Result<()> {
@@ -101,7 +141,10 @@ impl Compiler {
         let mut exprs: Vec<&Expr> = Vec::new();
         match action {
             WriteAction::Insert(insert) => {
-                require(insert.source.is_none(), "INSERT … SELECT")?;
+                insert
+                    .source
+                    .iter()
+                    .try_for_each(|source| self.node(source, rights.only_reads()))?;
                 exprs.extend(insert.rows.iter().flatten());
                 if let Some(update) = &insert.update {
                     self.target(&update.target, rights)?;
@@ -207,12 +250,24 @@ fn lone_values(node: &PlanNode) -> Option<Vec<&Expr>> {
     let (input, own): (_, Vec<_>) = match &node.op {
         Op::Values(rows) if rows.len() == 1 => return Some(rows[0].iter().collect()),
         Op::Project(input, exprs) => (input, exprs.iter().collect()),
-        Op::Expand { input, calls, ordinality: false } => {
+        Op::Expand { input, calls, .. } if !needs_operators(node) => {
             (input, calls.iter().map(|call| &call.call).collect())
         }
         _ => return None,
     };
     Some([lone_values(input)?, own].concat())
+}
+
+/// Whether the machine leaves this node, and all below it, to the ordinary operators.
+#[inline]
+pub(in crate::group) fn needs_operators(node: &PlanNode) -> bool {
+    match &node.op {
+        Op::Aggregate(_) | Op::Sort { .. } => true,
+        Op::Expand { calls, ordinality, .. } => {
+            *ordinality || calls.iter().any(|call| call.call.returns_set())
+        }
+        _ => false,
+    }
 }
 
 fn values_of(assignments: &Assignments) -> impl Iterator<Item = &Expr> {

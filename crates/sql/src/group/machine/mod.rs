@@ -236,7 +236,7 @@ impl<'c> Machine<'c> {
 
     #[inline]
     fn scope<'s>(&'s self, params: &'s [Value], row: &'s [Value]) -> Scope<'s> {
-        Scope { row, params, outer: self.state.outer(), ..Scope::empty(&self.cx.env) }
+        Scope { row, params, outer: &self.state.outer, ..Scope::empty(&self.cx.env) }
     }
 
     #[inline]
@@ -275,6 +275,9 @@ impl<'c> Machine<'c> {
                 Ok(if args.iter().any(Value::is_null) { Value::Null } else { args.swap_remove(0) })
             }
             Kind::Routine(_) => self.routine(site.callees.routine(expr), &mut args),
+            Kind::System(function) if function.name == "current_user" => {
+                Ok(site.callees.user.clone())
+            }
             Kind::System(_) => {
                 let oid = crate::system_object::function::oid(&args[0]);
                 self.draw(Some((oid, site.callees.sequence(oid)))).map(Value::Int)

@@ -1,12 +1,15 @@
 //! Queries that read rows by their keys. Each operator gives all its rows at once.
 
+use futures::FutureExt;
 use ledgerline_catalog::row_format::{Rows, split_leaf_key};
 use ledgerline_engine::Purpose;
-use ledgerline_planner::plan::{Op, PlanNode, RowLocks, Scan};
+use ledgerline_planner::logical::JoinKind;
+use ledgerline_planner::plan::{Join, Op, PlanNode, RowLocks, Scan};
 use ledgerline_value::Value;
 
-use super::{FAILS, Halt, Machine, Outcome, Site, at_once, bounded};
-use crate::exec::{KeyPrefixes, add_item, encode_exact_key};
+use super::{FAILS, Halt, Machine, Outcome, Site, TOO_LARGE, at_once, bounded};
+use crate::exec::{BATCH_ROWS, KeyPrefixes, Source, add_item, encode_exact_key};
+use crate::group::compile::needs_operators;
 use crate::session::TreeEvent;
 
 impl<'c> Machine<'c> {
@@ -19,6 +22,8 @@ impl<'c> Machine<'c> {
     ) -> Outcome<()> {
         let input = match &node.op {
             Op::Scan(scan) => return self.scan(scan, site, out),
+            _ if needs_operators(node) => return self.run_operators(node, site, out),
+            Op::Join(join) => return self.join(join, site, out),
             Op::Values(rows) => {
                 return rows.iter().try_for_each(|row| self.project(row, site, &[], out));
             }
@@ -57,6 +62,55 @@ impl<'c> Machine<'c> {
             }
         }
         self.put_rows(rows);
+        Ok(())
+    }
+
+    /// Has the ordinary operators run a node that reads no table. They wait only to yield, after much work.
+    fn run_operators(
+        &mut self,
+        node: &PlanNode,
+        site: Site<'c, '_>,
+        out: &mut Rows,
+    ) -> Outcome<()> {
+        let (mut source, mut batch) = (Source::open(node), self.take_rows());
+        self.cx.transaction.work = 0;
+        while source
+            .pull(&mut self.run(site.params), &mut batch, BATCH_ROWS)
+            .now_or_never()
+            .ok_or(TOO_LARGE)??
+        {
+            (0..batch.len()).try_for_each(|_| self.spend())?;
+            out.append(&mut batch);
+        }
+        self.put_rows(batch);
+        Ok(())
+    }
+
+    fn join(&mut self, join: &'c Join, site: Site<'c, '_>, out: &mut Rows) -> Outcome<()> {
+        let lookup = join.lookup.as_ref().ok_or(FAILS)?;
+        let (mut lefts, mut rights) = (self.take_rows(), self.take_rows());
+        self.query(&join.left, site, &mut lefts)?;
+        let nulls = vec![Value::Null; join.right_width];
+        for left in lefts.iter() {
+            for &(at, id) in &lookup.params {
+                self.run(site.params).set_outer(id, left[at].clone());
+            }
+            rights.clear();
+            self.query(&lookup.right, site, &mut rights)?;
+            match (join.kind, rights.is_empty()) {
+                (JoinKind::Semi, false) | (JoinKind::Anti, true) => out.push(left.iter().cloned()),
+                (JoinKind::Semi | JoinKind::Anti, _) => {}
+                (JoinKind::Left, true) => out.push(left.iter().chain(&nulls).cloned()),
+                _ => {
+                    for right in rights.iter() {
+                        self.spend()?;
+                        out.push(left.iter().chain(right).cloned());
+                    }
+                }
+            }
+        }
+        self.put_rows(lefts);
+        self.put_rows(rights);
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use crate::exec::modify::trigger_applies;
 use crate::group::compile::{Body, Branch, Piece, Step};
 use crate::routine::fragment::Form;
 use crate::routine::interpreter::Frame;
-use crate::routine::program::{Into, Op, Source};
+use crate::routine::program::{Into, Iteration, Op, Source};
 use crate::routine::{Items, ProcedureCall, convert, row_from_trigger, trigger_arguments};
 
 impl<'c> Machine<'c> {
@@ -60,7 +60,9 @@ impl<'c> Machine<'c> {
         let buffers = self.spare.frames.pop().unwrap_or_default();
         let mut frame = Frame::new(&body.routine, buffers, args, None, None);
         let mut rows = self.take_rows();
+        let outer = std::mem::take(&mut self.state.outer);
         let result = self.steps(body, &mut frame, &mut rows);
+        self.state.outer = outer;
         self.put_rows(rows);
         let is_tested = frame.untested.is_empty();
         self.spare.frames.push(frame.into_buffers());
@@ -73,6 +75,8 @@ impl<'c> Machine<'c> {
 
     fn steps(&mut self, body: &'c Body, frame: &mut Frame<'c>, rows: &mut Rows) -> Outcome<Value> {
         let mut next = 0;
+        // The rows of the loops over queries. To the frame, each is a loop over the numbers of those rows.
+        let mut looped: Vec<(Iteration, &[ResultColumn], Rows)> = Vec::new();
         loop {
             let at = next;
             next += 1;
@@ -101,16 +105,32 @@ impl<'c> Machine<'c> {
                 }
                 (Op::Next { iteration, targets, done }, Step::Bare) => {
                     let number = frame.iterations[*iteration].as_mut().ok_or(FAILS)?.next_number();
-                    let has_item = match number {
-                        Some((number, has_item)) => {
+                    let query = looped.iter_mut().find(|(at, ..)| at == iteration);
+                    let has_item = match (number, query) {
+                        (Some((number, has_row)), Some((_, columns, rows))) => {
+                            // A loop that ran leaves its last row in the variables.
+                            if has_row || number == 0 {
+                                let row = has_row.then(|| rows.row_mut(number as usize));
+                                frame.assign_row(self.cx, targets, columns, row, None)?;
+                            }
+                            has_row
+                        }
+                        (Some((number, has_item)), None) => {
                             frame.values[targets[0].slot] = Value::Int(number);
                             has_item
                         }
-                        None => at_once(frame.advance(self.cx, *iteration, targets, false))?,
+                        (None, _) => at_once(frame.advance(self.cx, *iteration, targets, false))?,
                     };
                     if !has_item {
                         next = *done;
                     }
+                }
+                (Op::Start(at, Source::Query(_)), Step::With(piece)) => {
+                    let count = self.run_piece(piece, body, frame, rows)? as i64;
+                    let columns = piece.sql.as_ref().and_then(|sql| sql.plan.columns.as_deref());
+                    looped.retain(|(known, ..)| known != at);
+                    looped.push((*at, columns.ok_or(FAILS)?, std::mem::take(rows)));
+                    frame.begin_items(*at, Items::of_range([0, count - 1, 1], false)?, None);
                 }
                 (op, step) => self.rarer_step((op, step), body, frame, rows)?,
             }

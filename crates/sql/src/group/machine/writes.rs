@@ -66,8 +66,17 @@ impl<'c> Machine<'c> {
         match &plan.action {
             WriteAction::Insert(insert) => {
                 let mut new = self.take_values(plan.target.layout.width);
-                for exprs in &insert.rows {
-                    self.insert(&mut writing, (insert, exprs), &mut new, out)?;
+                if let Some(source) = &insert.source {
+                    let mut inputs = self.take_rows();
+                    self.query(source, site, &mut inputs)?;
+                    for input in inputs.iter() {
+                        self.insert(&mut writing, (insert, &insert.rows[0], input), &mut new, out)?;
+                    }
+                    self.put_rows(inputs);
+                } else {
+                    for exprs in &insert.rows {
+                        self.insert(&mut writing, (insert, exprs, &[]), &mut new, out)?;
+                    }
                 }
                 self.put_values(new);
             }
@@ -83,7 +92,7 @@ impl<'c> Machine<'c> {
     fn insert(
         &mut self,
         writing: &mut Writing<'c, '_>,
-        (insert, exprs): (&'c Insert, &'c [Expr]),
+        (insert, exprs, input): (&'c Insert, &'c [Expr], &[Value]),
         new: &mut [Value],
         out: &mut Rows,
     ) -> Outcome<()> {
@@ -94,7 +103,7 @@ impl<'c> Machine<'c> {
             && named.generated.is_empty()
             && writing.plan.returning.is_none();
         for &id in if needs_only_key { &named.layout.key } else { &insert.order } {
-            new[id] = self.eval(&exprs[id], site, &[])?;
+            new[id] = self.eval(&exprs[id], site, input)?;
         }
         let target = route(named, &self.run(site.params), new)?;
         if !is_rehearsal && !self.fire_before(target, site, None, Some(new))? {
@@ -177,10 +186,15 @@ impl<'c> Machine<'c> {
         };
         let mut rows = self.take_rows();
         self.query(&found.source, site, &mut rows)?;
+        let mut met = SmallVec::<[GroupRow; 4]>::new();
         for victim in rows.iter() {
             let Value::Bytea(key) = &victim[0] else { return Err(FAILS) };
             let (target, key) = named.of_row(key);
-            if let Some(row) = self.find(target.layout.tree, key, Purpose::Read)? {
+            // A join may find a row twice, and only the first finding counts.
+            if let Some(row) = self.find(target.layout.tree, key, Purpose::Read)?
+                && !met.contains(&row)
+            {
+                met.push(row);
                 let edit = Edit { target, condition: None, assignments };
                 self.edit(writing, edit, (row, key), &victim[1 + found.tested.len()..], out)?;
             }

@@ -1,0 +1,254 @@
+//! Groups against the ordinary path, with the runner driven by hand.
+
+mod races;
+mod twins;
+
+use std::sync::Arc;
+
+use ledgerline_engine::Engine;
+use ledgerline_planner::ResultColumn;
+use ledgerline_value::{self as value, Result, Value, wire};
+
+use super::{Fate, GroupCall, GroupRunner, Sent};
+use crate::session::{Clearance, Formats, Notice, Output, Session, SharedState, Tag};
+
+async fn start(engine: Arc<Engine>) -> Arc<SharedState> {
+    ledgerline_catalog::bootstrap(&engine, "admin", "password").await.unwrap();
+    SharedState::new(engine, 100)
+}
+
+/// What a client is told, as text.
+#[derive(Default)]
+struct Transcript(Vec<String>);
+
+impl Transcript {
+    fn add_row(&mut self, env: &value::Context, row: &[Value]) {
+        let text =
+            |value: &Value| if value.is_null() { "null".into() } else { wire::to_text(env, value) };
+        self.0.push(Vec::from_iter(row.iter().map(text)).join("|"));
+    }
+}
+
+impl Output for Transcript {
+    fn row(
+        &mut self,
+        env: &value::Context,
+        _: &[ResultColumn],
+        _: &Formats,
+        row: &[Value],
+    ) -> Result<()> {
+        self.add_row(env, row);
+        Ok(())
+    }
+
+    fn complete(&mut self, tag: &Tag) {
+        self.0.push(tag.to_string());
+    }
+
+    fn notice(&mut self, notice: &Notice) {
+        self.0.push(notice.fields.message.clone());
+    }
+
+    fn is_full(&self) -> bool {
+        false
+    }
+
+    async fn release(&mut self, _: Clearance) -> Result<()> {
+        Ok(())
+    }
+
+    async fn copy_in(&mut self, _: &mut Vec<u8>) -> Result<bool> {
+        Ok(false)
+    }
+
+    fn copy_out(&mut self, _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    fn describe(&mut self, _: &[ResultColumn], _: &Formats) {}
+    fn notification(&mut self, _: i32, _: &str, _: &str) {}
+    fn start_copy(&mut self, _: bool, _: bool, _: usize) {}
+    fn start_copy_both(&mut self) {}
+    fn end_copy_out(&mut self) {}
+}
+
+/// A connection, whose prepared statements are named by their text.
+struct Client(Session);
+
+type Params = Vec<Option<String>>;
+
+fn bytes_of(params: &Params) -> Vec<Option<&[u8]>> {
+    params.iter().map(|param| param.as_deref().map(str::as_bytes)).collect()
+}
+
+impl Client {
+    async fn log_in(node: &Arc<SharedState>, user: &str) -> Client {
+        let mut session = Session::new(node, None);
+        session.verifier(user).await.unwrap();
+        let settings = [("ledgerline.group_calls".into(), "always".into())];
+        session.log_in(user, "ledgerline", &settings).await.unwrap();
+        Client(session)
+    }
+
+    /// Gives the rows of a query string, and its last tag.
+    async fn query(&mut self, text: &str) -> Vec<String> {
+        let mut out = Transcript::default();
+        self.0.query(text, &mut out).await.unwrap_or_else(|error| panic!("{text}: {error:?}"));
+        self.0.take_clearance().ticket.wait().await.unwrap();
+        out.0
+    }
+
+    async fn prepare(&mut self, text: &str) {
+        self.0.close_statement(text);
+        self.0.parse(text, text, &[]).await.unwrap_or_else(|error| panic!("{text}: {error:?}"));
+        self.0.sync().await.unwrap();
+    }
+
+    /// Runs a prepared statement in the ordinary way.
+    async fn call(&mut self, text: &str, params: &Params) -> Vec<String> {
+        let (session, mut out) = (&mut self.0, Transcript::default());
+        let outcome = async {
+            session
+                .bind("", text, &bytes_of(params), &Formats::default(), Formats::default())
+                .await?;
+            session.execute("", usize::MAX, &mut out).await?;
+            session.sync().await
+        };
+        if let Err(error) = outcome.await {
+            out.0.push(format!("ERROR {}", session.fail(error).error.message));
+        }
+        out.0
+    }
+
+    fn add(&mut self, runner: &mut GroupRunner, call: &GroupCall, params: &Params) -> usize {
+        let text = Formats::default();
+        runner.add(call, self.0.backend(), &bytes_of(params), [&text, &text], false)
+    }
+
+    /// Gives a call's answer, if it has one yet.
+    fn take(
+        &mut self,
+        runner: &GroupRunner,
+        call: &GroupCall,
+        number: usize,
+    ) -> Option<Vec<String>> {
+        let Fate::Answered(answer) = runner.fate(number) else { return None };
+        let mut out = Transcript::default();
+        answer.rows().for_each(|row| out.add_row(answer.env, row));
+        out.complete(&answer.tag);
+        self.0.note_grouped(call, Sent::Prepared);
+        Some(out.0)
+    }
+
+    /// Runs one call as a group of its own. `None` if it leaves.
+    async fn call_in_group(&mut self, call: &GroupCall, params: &Params) -> Option<Vec<String>> {
+        let mut runner = GroupRunner::new(&self.0.cx.session.node);
+        self.add(&mut runner, call, params);
+        runner.run().await;
+        while runner.has_parked() {
+            runner.resume().await;
+        }
+        self.take(&runner, call, 0)
+    }
+}
+
+fn params(values: &[&dyn ToString]) -> Params {
+    values.iter().map(|value| Some(value.to_string())).collect()
+}
+
+const COUNTER: &str = "CREATE TABLE counters (id int PRIMARY KEY, n int); INSERT INTO counters VALUES (1, 0);
+    CREATE FUNCTION bump(k int) RETURNS int LANGUAGE sql AS 'UPDATE counters SET n = n + 1 WHERE id = k RETURNING n';
+    CREATE ROLE teller LOGIN; GRANT ALL ON counters TO teller";
+const BUMP: &str = "SELECT bump($1)";
+
+#[tokio::test]
+async fn a_call_that_was_compiled_before_ddl_leaves() {
+    for change in [
+        "CREATE OR REPLACE FUNCTION bump(k int) RETURNS int LANGUAGE sql AS 'SELECT -1'",
+        "REVOKE UPDATE ON counters FROM teller",
+        "REVOKE EXECUTE ON FUNCTION bump FROM PUBLIC",
+        "CREATE INDEX ON counters (n)",
+        "ALTER TABLE counters ENABLE ROW LEVEL SECURITY",
+        "CREATE PUBLICATION everything FOR ALL TABLES",
+        "ALTER DATABASE ledgerline SET ledgerline.closed_by = 'a test'",
+    ] {
+        let node = start(ledgerline_engine::testing::writer()).await;
+        let mut admin = Client::log_in(&node, "admin").await;
+        admin.query(COUNTER).await;
+        let mut teller = Client::log_in(&node, "teller").await;
+        teller.prepare(BUMP).await;
+        let call = teller.0.group_call(BUMP).unwrap();
+        assert_eq!(teller.call_in_group(&call, &params(&[&1])).await.unwrap(), ["1", "SELECT 1"]);
+        admin.query(change).await;
+        assert_eq!(teller.call_in_group(&call, &params(&[&1])).await, None, "{change}");
+        assert_eq!(admin.query("SELECT n FROM counters").await[0], "1");
+    }
+}
+
+#[tokio::test]
+async fn a_call_leaves_rather_than_wait_for_a_lock() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let (mut holder, mut caller) =
+        (Client::log_in(&node, "admin").await, Client::log_in(&node, "admin").await);
+    holder.query(COUNTER).await;
+    caller.prepare(BUMP).await;
+    let call = caller.0.group_call(BUMP).unwrap();
+    for lock in
+        ["LOCK counters IN SHARE MODE", "SELECT FROM counters FOR SHARE", "DELETE FROM counters"]
+    {
+        holder.query(&format!("BEGIN; {lock}")).await;
+        assert_eq!(caller.call_in_group(&call, &params(&[&1])).await, None, "{lock}");
+        holder.query("ROLLBACK").await;
+    }
+    holder.query("BEGIN; SELECT FROM counters FOR KEY SHARE").await;
+    assert_eq!(caller.call_in_group(&call, &params(&[&1])).await.unwrap()[0], "1");
+}
+
+#[tokio::test]
+async fn a_session_whose_settings_a_group_would_ignore_gives_no_call() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut client = Client::log_in(&node, "admin").await;
+    client.query(COUNTER).await;
+    for setting in [
+        "ledgerline.group_calls = off",
+        "default_transaction_read_only = on",
+        "default_transaction_isolation = serializable",
+        "log_statement = 'all'",
+        "log_min_duration_statement = 0",
+        "plpgsql.extra_errors = 'all'",
+    ] {
+        client.prepare(BUMP).await;
+        assert!(client.0.group_call(BUMP).is_some());
+        client.query(&format!("SET {setting}")).await;
+        assert!(client.0.group_call(BUMP).is_none(), "{setting}");
+        client.query("RESET ALL").await;
+    }
+}
+
+#[tokio::test]
+async fn the_view_says_what_keeps_a_routine_out_of_groups() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut client = Client::log_in(&node, "admin").await;
+    client.query(COUNTER).await;
+    client
+        .query(
+            "CREATE FUNCTION reset(low int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+                UPDATE counters SET n = 0 WHERE id > low; END $$",
+        )
+        .await;
+    client.prepare("SELECT reset($1)").await;
+    assert!(client.0.group_call("SELECT reset($1)").is_none());
+    client.prepare(BUMP).await;
+    let call = client.0.group_call(BUMP).unwrap();
+    client.call_in_group(&call, &params(&[&1])).await.unwrap();
+    assert_eq!(client.call_in_group(&call, &params(&[&"one"])).await, None);
+    let view = "SELECT query, grouped_calls, left_calls, obstacle, last_left_because
+        FROM ledgerline_grouped_statements ORDER BY 1";
+    let expected = [
+        "SELECT bump($1)|1|1|null|a parameter was bad or long",
+        "SELECT reset($1)|0|0|a group cannot run a read that does not give a whole primary or unique key \
+         (reset, line 2)|null",
+        "SELECT 2",
+    ];
+    assert_eq!(client.query(view).await, expected);
+}

@@ -1,0 +1,87 @@
+//! Groups on several threads, beside ordinary calls, all on a few rows.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const SCHEMA: &str = "
+    CREATE TABLE accounts (id int PRIMARY KEY, balance bigint CHECK (balance >= 0));
+    INSERT INTO accounts SELECT i, 50 FROM generate_series(0, 5) i;
+    CREATE TABLE totals (day int PRIMARY KEY, total bigint);
+    CREATE TABLE postings (id bigserial PRIMARY KEY, account int REFERENCES accounts, amount int, balance bigint);
+    CREATE FUNCTION move(a int, b int, amount int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE accounts SET balance = balance - amount WHERE id = a AND balance >= amount;
+        IF NOT FOUND THEN RETURN 0; END IF;
+        UPDATE accounts SET balance = balance + amount WHERE id = b;
+        INSERT INTO totals VALUES (1, amount) ON CONFLICT (day) DO UPDATE SET total = totals.total + excluded.total;
+        RETURN amount;
+    END $$;
+    CREATE FUNCTION deposit(a int, b int, amount int) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE rest bigint; BEGIN
+        UPDATE accounts SET balance = balance + amount WHERE id = a RETURNING balance INTO rest;
+        INSERT INTO postings (account, amount, balance) VALUES (a, amount, rest);
+        RETURN amount;
+    END $$";
+
+/// Makes calls from four threads, of which one uses no groups. Returns the sum of their answers.
+async fn race(text: &'static str) -> (Client, i64) {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut admin = Client::log_in(&node, "admin").await;
+    admin.query(SCHEMA).await;
+    let run = |seed: u64, node: Arc<SharedState>| async move {
+        let (mut client, mut runner) =
+            (Client::log_in(&node, "admin").await, GroupRunner::new(&node));
+        client.prepare(text).await;
+        let (call, mut rng) = (client.0.group_call(text).unwrap(), SmallRng::seed_from_u64(seed));
+        let (mut sum, mut grouped) = (0, 0);
+        for _ in 0..300 {
+            let mut random = || {
+                params(&[
+                    &rng.random_range(0..6),
+                    &rng.random_range(0..6),
+                    &rng.random_range(1..20),
+                ])
+            };
+            let calls = [random(), random(), random(), random()];
+            runner.clear();
+            if seed > 0 {
+                calls.iter().for_each(|params| _ = client.add(&mut runner, &call, params));
+                runner.run().await;
+                while runner.has_parked() {
+                    runner.resume().await;
+                }
+            }
+            for (number, params) in calls.iter().enumerate() {
+                let answer = (seed > 0).then(|| client.take(&runner, &call, number)).flatten();
+                grouped += usize::from(answer.is_some());
+                let answer = match answer {
+                    Some(answer) => answer,
+                    None => client.call(text, params).await,
+                };
+                // Two ordinary calls may deadlock.
+                sum += answer[0].parse().unwrap_or(0);
+            }
+        }
+        assert!(seed == 0 || grouped > 0);
+        sum
+    };
+    let tasks = Vec::from_iter((0..4).map(|seed| tokio::spawn(run(seed, node.clone()))));
+    let sums = futures::future::try_join_all(tasks).await.unwrap();
+    (admin, sums.into_iter().sum())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn updates_that_are_made_again_lose_nothing() {
+    let (mut admin, moved) = race("SELECT move($1, $2, $3)").await;
+    let sums = admin.query("SELECT sum(balance), (SELECT total FROM totals) FROM accounts").await;
+    assert_eq!(sums[0], format!("300|{moved}"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_running_balance_follows_the_order_of_its_ids() {
+    let (mut admin, deposited) = race("SELECT deposit($1, $2, $3)").await;
+    let check = "SELECT sum(amount), count(*) FILTER (WHERE balance <> 50 + so_far)
+        FROM (SELECT *, sum(amount) OVER (PARTITION BY account ORDER BY id) so_far FROM postings) p";
+    assert_eq!(admin.query(check).await[0], format!("{deposited}|0"));
+}
