@@ -3,6 +3,7 @@
 mod cache_shortage;
 pub mod console;
 mod db;
+pub mod gateway;
 mod health;
 pub mod http;
 mod log_queue;
@@ -225,8 +226,8 @@ fn storage_config(
         limits.flush_bytes = limits.flush_bytes / (limits.journal_bytes >> 20) * megabytes;
         limits.journal_bytes = megabytes << 20;
     }
-    if let Some(megabytes) = cluster.storage_cache_mb {
-        limits.cache_bytes = (megabytes as usize) << 20;
+    if let Some(bytes) = cluster.storage_cache_bytes(node) {
+        limits.cache_bytes = bytes;
     }
     if cluster.direct_reads == Some(true) {
         limits.kernel_cache = ledgerline_host::KernelCache::Bypass;
@@ -271,7 +272,7 @@ impl Controls {
                         .map_or(0, |it| it.get() as usize),
                 }))
             }
-            (ControlRequest::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
+            (ControlRequest::HandOver { to }, Some(db)) => match db.hand_over(to).await {
                 Ok(successor) => ControlReply::HandedTo(successor),
                 Err(error) => ControlReply::Refused(error.to_string()),
             },
