@@ -187,6 +187,13 @@ impl Client {
         }
     }
 
+    /// On the writer, waits until the commits in flight are within their bound (R3). It may be dropped.
+    pub async fn wait_for_room(&self) {
+        if let Some(writer) = self.handle(&self.view()).filter(|writer| !writer.has_room()) {
+            _ = writer.room().await;
+        }
+    }
+
     pub fn set_lock_timeout(&self, limit: Option<Duration>) {
         self.0.owner.set_timeout(limit);
     }

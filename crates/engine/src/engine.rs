@@ -273,11 +273,7 @@ impl Engine {
         let view = self.views.current();
         let counters = &self.counters;
         let (commits_ordered, commits_in_flight) = match &view.state {
-            State::Writer(writer) => {
-                let durable = writer.progress.durable_commit();
-                let ordered = writer.last_commit();
-                (ordered.0, ordered.since(durable))
-            }
+            State::Writer(writer) => writer.count_transactions(),
             _ => (0, 0),
         };
         Stats {

@@ -294,7 +294,11 @@ impl Connection<'_> {
                     Next::Ordinary => {}
                     Next::Idle => is_idle = true,
                     Next::Wait => {
-                        self.prefetcher.before_grouped_wait(&self.session, &self.client);
+                        self.prefetcher.before_grouped_wait(
+                            &self.session,
+                            &self.client,
+                            &self.caller,
+                        );
                         return Poll::Pending;
                     }
                     Next::Fail(cause) => {
@@ -322,7 +326,11 @@ impl Connection<'_> {
                     self.send_notifications_while_idle(task);
                 }
                 match is_idle {
-                    true => self.prefetcher.before_grouped_wait(&self.session, &self.client),
+                    true => self.prefetcher.before_grouped_wait(
+                        &self.session,
+                        &self.client,
+                        &self.caller,
+                    ),
                     false => self.prefetcher.before_wait(&self.session, &self.client),
                 }
                 if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests) {

@@ -7,6 +7,7 @@ use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::session::Session;
 
 use crate::client::Client;
+use crate::lanes::Caller;
 
 /// Buffers seldom move, so their addresses are noted anew only once in this many waits.
 const WAITS_BETWEEN_SURVEYS: u32 = 16;
@@ -38,8 +39,13 @@ impl Prefetcher {
 
     /// The same for a connection whose calls go to groups, which touch little of its session.
     #[inline]
-    pub fn before_grouped_wait(&mut self, session: &Session, client: &Client) {
+    pub fn before_grouped_wait(&mut self, session: &Session, client: &Client, caller: &Caller) {
+        let is_surveyed = self.waits.is_multiple_of(WAITS_BETWEEN_SURVEYS);
         self.before_wait(session, client);
+        if is_surveyed {
+            caller.add_working_set(&mut self.wire);
+            session.add_grouped_working_set(&mut self.wire);
+        }
         self.expects_to_send = true;
     }
 

@@ -22,12 +22,6 @@ impl CommitNumber {
     pub fn plus(self, commits: usize) -> Self {
         Self(self.0 + commits as u64)
     }
-
-    /// How many commits came after `earlier`, up to this one.
-    #[inline]
-    pub fn since(self, earlier: Self) -> u64 {
-        self.0 - earlier.0
-    }
 }
 
 #[derive(Default)]

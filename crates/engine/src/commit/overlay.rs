@@ -25,7 +25,9 @@ use crate::{Key, Padded, Result, TreeId};
 const SMALL_COMMIT_WRITES: usize = 256;
 const SMALL_COMMIT_BYTES: usize = 64 << 10;
 const MIN_CHUNK_COMMITS: usize = 16;
-const MAX_CHUNK_COMMITS: usize = 1024;
+const MAX_CHUNK_COMMITS: usize = 4096;
+/// While a group's writes are linked, the buckets of so many more are prefetched.
+const PUSHED_AHEAD: usize = 16;
 const BUCKETS_PER_COMMIT: usize = 8;
 /// Bounds the search of one chunk for a change to a busy row's columns. The next write counts as one.
 const MAX_WRITES_PASSED_OVER: usize = 256;
@@ -294,7 +296,11 @@ impl Chunk {
         let index = self.len.load(Relaxed);
         let commit = self.commits[index].get_or_init(|| commit);
         if !self.buckets.is_empty() {
-            for (at, write) in commit.writes.all().iter().enumerate() {
+            let writes = commit.writes.all();
+            for (at, write) in writes.iter().enumerate() {
+                if let Some(ahead) = writes.get(at + PUSHED_AHEAD) {
+                    prefetch::for_writing(self.bucket(ahead.hash));
+                }
                 let bucket = self.bucket(write.hash);
                 let old = bucket.load(Relaxed);
                 write.next.store(old as u32, Relaxed);

@@ -419,7 +419,7 @@ impl Writer {
             Some(_) => STAND_IN_BYTES,
             None => bytes + commit.writes.spilled().map_or(0, Spill::history_bytes),
         };
-        let changes_catalog = commit.changes_catalog;
+        let (changes_catalog, transactions) = (commit.changes_catalog, commit.transactions());
 
         let mut order = self.order.lock_spinning();
         if order.refusing {
@@ -435,8 +435,8 @@ impl Writer {
         let fills = (order.pending.rows..order.pending.rows + writes).contains(&last_row);
         order.pending.rows += writes;
         order.pending.sorted_rows += if commit.writes.is_sorted { writes } else { 0 };
-        order.pending.transactions += commit.transactions();
-        order.transactions += commit.transactions() as u64;
+        order.pending.transactions += transactions;
+        order.transactions += transactions as u64;
         order.pending.bytes += history_bytes;
         order.pending.changes_catalog |= changes_catalog;
         order.pending.has_changes |= !commit.recordings().is_empty();
@@ -465,7 +465,7 @@ impl Writer {
         }
         order.writes += writes;
         order.last_commit = number;
-        order.small_commits += u64::from(!large && writes > 0);
+        order.small_commits += if !large && writes > 0 { transactions as u64 } else { 0 };
 
         // The applier is woken by a batch's first commit, and again by the one that fills it.
         let idle = std::mem::take(&mut order.idle);
@@ -513,6 +513,14 @@ impl Writer {
 
     pub fn wake_applier(&self) {
         self.work.notify_one();
+    }
+
+    /// How many transactions have been ordered, and how many of those are not durable. Each call of a
+    /// group counts.
+    pub fn count_transactions(&self) -> (u64, u64) {
+        let durable = self.progress.durable_transactions();
+        let ordered = self.order.lock().transactions;
+        (ordered, ordered - durable)
     }
 
     pub(super) fn time_to_linger(&self) -> Duration {

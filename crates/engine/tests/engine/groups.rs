@@ -152,6 +152,74 @@ async fn a_row_that_another_has_locked_is_refused_and_the_other_calls_go_on() {
 }
 
 #[tokio::test]
+async fn calls_that_share_a_locked_row_wait_for_it_a_few_times() {
+    let engine = MemoryVolume::new().writer();
+    let tree = tree_with(&engine, &["fee"]).await;
+    for (held_for, outcome) in [(2, Ok(())), (usize::MAX, Err(Unavailable::Refused))] {
+        let mut holder = Some(begin(&engine));
+        holder.as_mut().unwrap().put(tree, b"fee", b"100").await.unwrap();
+        let (mut transaction, mut group) = start(&engine);
+        let fee = read(&mut group, tree, "fee");
+        let run = |group: &mut Group| {
+            [1, 2].map(|amount| {
+                let outcome = add(group, fee, amount);
+                group.end_call(outcome.is_ok());
+                outcome
+            })
+        };
+        for waits in 1.. {
+            assert_eq!(run(&mut group), [Ok(()); 2]);
+            if group.check(&mut transaction).await == Ok(Checked::Current) {
+                break;
+            }
+            group.forget_calls();
+            if run(&mut group) != [Err(Unavailable::Cold); 2] {
+                break;
+            }
+            if let Some(holder) = holder.take_if(|_| waits == held_for) {
+                commit(holder).await;
+            }
+            group.read_needed(&mut transaction).await.unwrap();
+        }
+        assert_eq!(run(&mut group), [outcome; 2]);
+        finish(transaction, group).await;
+        assert_eq!(value(&engine, tree, "fee").await, Some(106));
+    }
+}
+
+#[tokio::test]
+async fn new_keys_that_are_locked_before_the_turn_are_checked_too() {
+    let engine = MemoryVolume::new().writer();
+    let tree = tree_with(&engine, &["fee"]).await;
+    let (mut ahead_transaction, mut ahead) = start(&engine);
+    ahead.take_turn(&mut ahead_transaction).await.unwrap();
+    let (mut transaction, mut group) = start(&engine);
+    let new = group.row(tree, b"new", Purpose::Insert);
+    let fee = read(&mut group, tree, "fee");
+    assert_eq!(group.exists(new), Ok(false));
+    group.put(new, b"1").unwrap();
+    add(&mut group, fee, 1).unwrap();
+    group.end_call(true);
+    put(&engine, tree, "new", "2").await;
+    let end_turn = async {
+        assert_eq!(
+            engine
+                .connect(0)
+                .begin(Isolation::ReadCommitted)
+                .lock_key(tree, b"new", Wait::No)
+                .await,
+            Err(Error::LockNotAvailable)
+        );
+        put(&engine, tree, "fee", "50").await;
+        drop(ahead);
+    };
+    assert_eq!(tokio::join!(biased; group.check(&mut transaction), end_turn).0, Ok(Checked::Stale));
+    group.forget_calls();
+    assert_eq!(group.get(new).unwrap().unwrap().1, b"2");
+    assert_eq!(group.get(fee).unwrap().unwrap().1, b"50");
+}
+
+#[tokio::test]
 async fn a_long_value_is_neither_read_nor_written() {
     let engine = MemoryVolume::new().writer();
     let (tree, long) = (tree_with(&engine, &["short"]).await, "1".repeat(20_000));

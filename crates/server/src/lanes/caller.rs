@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Buf;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::group::{GroupCalls, Sent};
 use ledgerline_sql::session::{Formats, Session};
 use ledgerline_value::SqlError;
@@ -98,6 +99,18 @@ impl Caller {
     #[inline]
     pub fn has_calls_out(&self) -> bool {
         self.sent_at.is_some()
+    }
+
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add(self);
+        if let Some(shared) = &self.batch {
+            set.add_arc(shared);
+            let batch = shared.lock();
+            set.add_buffer(&batch.input, batch.input.capacity());
+            set.add_buffer(&batch.calls, 1);
+            set.add_buffer(&batch.statements, 1);
+            set.add_buffer(&batch.replies.0, batch.replies.0.capacity());
+        }
     }
 
     /// Collects what a group has decided, and passes on the calls that come next if they `may_run` here.

@@ -37,6 +37,9 @@ const MAX_PARKED_GROUPS: usize = 64;
 const MAX_IDLE_RUNNERS: usize = 4;
 /// Calls leave their group if a replica has not heard from the writer within this time (R10).
 const MAX_FRESHNESS_WAIT: Duration = Duration::from_millis(50);
+/// While too much is in flight a group cannot commit (R3). Its calls then leave, and wait or are refused one
+/// by one. A short stall of storage should not cost all that.
+const MAX_ROOM_WAIT: Duration = Duration::from_millis(50);
 /// If storage takes longer, each connection is woken to wait, and to time out, in its own outbox.
 const MAX_QUIET_WAIT: Duration = Duration::from_millis(20);
 
@@ -117,6 +120,10 @@ impl GroupLane {
         loop {
             self.gather().await;
             let mut group = Group { runner: runners.take(), batches: self.take_batches() };
+            let modifies = group.batches[0].lock().modifies;
+            if modifies {
+                _ = timeout(MAX_ROOM_WAIT, client.wait_for_room()).await;
+            }
             if client.engine().is_writer() || await_freshness(&client).await {
                 group.add_calls(&runners).await;
             }

@@ -1,6 +1,7 @@
 //! What a session keeps up while a group runs its calls in its stead.
 
 use ledgerline_engine::Ticket;
+use ledgerline_log::prefetch::WorkingSet;
 use tokio::time::Instant;
 
 use super::{Block, Clearance, Interrupt, Session};
@@ -18,6 +19,18 @@ impl Session {
             && state.notices.is_empty()
             && self.reported.is_current(&self.cx)
             && !state.backend.client.holds_advisory_lock()
+    }
+
+    /// Lists the little of the session that a grouped call touches, so that the connection can prefetch it.
+    pub fn add_grouped_working_set(&self, set: &mut WorkingSet) {
+        let state = &self.cx.session;
+        set.add(&state.backend);
+        set.add(&state.handed_over);
+        set.add(&state.earlier_replies);
+        set.add(&state.settings.statement_timeout);
+        set.add(&self.cx.env.statement_time);
+        set.add(&self.text);
+        set.add(&self.wait_ended_by);
     }
 
     /// Call as calls go to a group. It discards a cancel that came while the session was idle, and gives

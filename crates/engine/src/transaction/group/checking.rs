@@ -5,24 +5,22 @@
 //! here to their commit, since nearly every two want the same busy rows.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use smallvec::SmallVec;
-use tokio::sync::Notify;
 
 use super::reading::AHEAD;
-use super::{Group, Reliance, Span, Stage};
+use super::turn::Holdings;
+use super::{Group, Reliance, Row, Span, Stage};
 use crate::commit::{Chunk, CommitNumber, RowKey, Written};
 use crate::lock::HeldRow;
 use crate::transaction::Transaction;
 use crate::tree::External;
-use crate::{Client, Error, Result, RowLock, Snapshot, Wait};
+use crate::{Error, Purpose, Result, RowLock, Snapshot, Wait};
 
 /// After so many checks that failed, a row that has changed again is refused. So a group always ends.
 const MAX_FAILED_CHECKS: u32 = 3;
-/// Some microseconds. A turn that has longer to go is slept through.
-const SPINS_FOR_TURN: usize = 256;
+/// Calls that share a locked row wait for it so many times, and then leave.
+const MAX_LOCK_WAITS: u32 = 4;
 
 /// What [`Group::check`] found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,47 +34,12 @@ pub enum Checked {
     Stale,
 }
 
-/// Lets one group at a time lock and commit. It only spares groups from refusing each other's rows, and
-/// nothing else rests on it. It is not fair, so a waiter whose thread is busy holds nobody up.
-#[derive(Default)]
-pub(crate) struct Turns {
-    is_taken: AtomicBool,
-    freed: Notify,
-}
-
-/// A group's turn, with the row locks that it has taken in it. Dropping it frees both.
-pub(super) struct Turn {
-    client: Client,
-    locks: Vec<HeldRow>,
-}
-
-impl Turn {
-    fn try_take(client: &Client) -> Option<Self> {
-        let is_taken = &client.engine().locks.group_turns.is_taken;
-        let is_free = !is_taken.load(Relaxed) && !is_taken.swap(true, Acquire);
-        is_free.then(|| Self { client: client.clone(), locks: Vec::new() })
-    }
-
-    async fn take(client: &Client) -> Self {
-        for _ in 0..SPINS_FOR_TURN {
-            if let Some(turn) = Self::try_take(client) {
-                return turn;
-            }
-            std::hint::spin_loop();
-        }
-        let freed = &client.engine().locks.group_turns.freed;
-        crate::wait_until(freed, || Self::try_take(client)).await
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-        self.locks.iter().for_each(|&row| locks.unlock_row(owner, row));
-        locks.group_turns.is_taken.store(false, Release);
-        locks.group_turns.freed.notify_waiters();
-        owner.written.clear();
-    }
+/// The rows to lock.
+#[derive(Clone, Copy, PartialEq)]
+enum Rows {
+    /// Those that calls insert, as far as they are free.
+    New,
+    All,
 }
 
 /// The commits after a snapshot.
@@ -120,22 +83,26 @@ impl Group {
     pub async fn take_turn(&mut self, txn: &mut Transaction) -> Result<()> {
         if !self.is_read_only {
             self.forget_calls();
-            self.prepare_turn(txn).await?;
+            self.prepare_to_lock(txn)?.take_turn().await;
             self.catch_up(txn)?;
         }
         Ok(())
     }
 
     /// Locks the rows that the calls need locked, and checks all that they have used. It waits only for
-    /// other groups' turns: a row that another transaction holds is refused. Until the group commits or
+    /// other groups' turns: a row that another transaction holds becomes unavailable. Until the group commits or
     /// ends, the caller must wait for nothing but this and [`Group::read_needed`].
     pub async fn check(&mut self, txn: &mut Transaction) -> Result<Checked> {
         assert!(self.undo.is_empty(), "a call is still running");
         let mut checked = self.checked.unwrap_or(Checked::Current);
         if !self.is_read_only {
             self.hold_leaves();
-            self.prepare_turn(txn).await?;
-            checked = checked.max(self.lock_rows(txn)?).max(self.catch_up(txn)?);
+            if !self.prepare_to_lock(txn)?.try_turn() {
+                // Other groups seldom want the same new keys, so the wait is spent on those.
+                checked = checked.max(self.lock_rows(txn, Rows::New)?).max(self.catch_up(txn)?);
+                self.prepare_to_lock(txn)?.take_turn().await;
+            }
+            checked = checked.max(self.lock_rows(txn, Rows::All)?).max(self.catch_up(txn)?);
         }
         self.failed_checks += u32::from(checked == Checked::Stale);
         self.checked = Some(checked);
@@ -183,31 +150,29 @@ impl Group {
         true
     }
 
-    /// Does all that can be done before the turn, and then takes it.
-    async fn prepare_turn(&mut self, txn: &Transaction) -> Result<()> {
+    /// Finishes the work that needs no lock.
+    fn prepare_to_lock(&mut self, txn: &Transaction) -> Result<&mut Holdings> {
         self.read_cached()?;
         self.merge_runs();
-        if self.turn.is_none() {
-            self.turn = Some(Turn::take(&txn.client).await);
-        }
-        Ok(())
+        Ok(self.holdings.get_or_insert_with(|| Holdings::new(&txn.client)))
     }
 
-    fn lock_rows(&mut self, txn: &Transaction) -> Result<Checked> {
+    fn lock_rows(&mut self, txn: &Transaction, which: Rows) -> Result<Checked> {
         let (locks, owner) = (&txn.client.engine().locks, txn.client.owner());
         let (term, has_seniors) = (txn.writer()?.term, !locks.reserved_ranges.is_empty());
-        // Whoever finds one of these locks must wait for it, and not take it for a mere lock.
-        owner.written.add_all();
-        let held = &mut self.turn.as_mut().expect("it is the group's turn").locks;
-        held.reserve(self.rows.len());
+        let holdings = self.holdings.as_mut().expect("it is prepared to lock");
+        let is_wanted = |row: &Row| {
+            let is_new = || row.purpose == Purpose::Insert && !row.committed.is_some();
+            row.held < row.used.lock && (which == Rows::All || is_new())
+        };
         let mut checked = Checked::Current;
         for at in 0..self.rows.len() {
-            if let Some(later) = self.rows.get(at + AHEAD).filter(|row| row.used.lock.is_some()) {
+            if let Some(later) = self.rows.get(at + AHEAD).filter(|row| is_wanted(row)) {
                 locks.prefetch_row(later.hash ^ term);
             }
             let row = &mut self.rows[at];
             let key = row.key(&self.keys);
-            if row.used.is_written {
+            if row.used.is_written && which == Rows::All {
                 // A retried transaction may have reserved a range, in which ordinary commits wait for it.
                 let has_key = |tree, range: &crate::tree::KeyRange| {
                     tree == key.tree && range.contains(key.key)
@@ -222,17 +187,24 @@ impl Group {
                     checked = Checked::Stale;
                 }
             }
-            let Some(lock) = row.used.lock.filter(|&lock| row.held < Some(lock)) else { continue };
+            let Some(lock) = row.used.lock.filter(|_| is_wanted(row)) else { continue };
             let wanted = HeldRow { key: row.hash ^ term, lock };
-            match locks.try_lock_row(owner, wanted, Wait::Block) {
+            // Its holder is spun for only in the group's turn, when it cannot be a group that waits.
+            let wait = if which == Rows::All { Wait::Block } else { Wait::No };
+            match locks.try_lock_row(owner, wanted, wait) {
                 Some(true)
                     if locks.confirm_row(owner, (term, row.tree), key.key, wanted, Wait::No)? =>
                 {
-                    held.push(wanted);
+                    holdings.add(wanted);
                     row.held = Some(lock);
                 }
                 // Another of its rows has the same hash.
                 Some(false) => row.held = Some(lock),
+                Some(true) | None if which == Rows::New => {}
+                // If all the calls of a busy row left, their own queue would keep every later group out.
+                Some(true) | None if row.used.is_shared && self.lock_waits < MAX_LOCK_WAITS => {
+                    (row.is_locked_out, checked) = (true, Checked::Stale);
+                }
                 Some(true) | None => (row.stage, checked) = (Stage::Refused, Checked::Stale),
             }
         }
@@ -247,13 +219,14 @@ impl Group {
         let mut checked = Checked::Current;
         let Self { rows, keys, values, .. } = self;
         for at in 0..if later.is_empty() { 0 } else { rows.len() } {
-            if let Some(ahead) = rows.get(at + AHEAD) {
+            if let Some(ahead) = rows.get(at + AHEAD).filter(|row| !row.is_settled) {
                 later.chunks.iter().for_each(|chunk| chunk.prefetch(ahead.hash));
             }
             let row = &mut rows[at];
-            if matches!(row.stage, Stage::Named | Stage::Refused) {
+            if row.is_settled || matches!(row.stage, Stage::Named | Stage::Refused) {
                 continue;
             }
+            row.is_settled = row.held >= Some(RowLock::Share);
             let key = row.key(keys);
             let Some(written) = later.write_of(key)? else { continue };
             let old = row.committed;
@@ -285,14 +258,14 @@ impl Group {
 
     /// Frees the group's row locks and its turn.
     pub(super) fn unlock(&mut self) {
-        if self.turn.take().is_some() {
-            self.rows.iter_mut().for_each(|row| row.held = None);
+        if self.holdings.take().is_some() {
+            self.rows.iter_mut().for_each(|row| (row.held, row.is_settled) = (None, false));
             self.checked = Some(Checked::Stale);
         }
     }
 }
 
-impl super::Row {
+impl Row {
     /// Whether another commit could make the calls wrong about the row, for all the group's lock.
     #[inline]
     pub(super) fn is_unguarded(&self) -> bool {

@@ -16,6 +16,7 @@
 mod checking;
 mod committing;
 mod reading;
+mod turn;
 
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ use crate::tree::{External, Hint};
 use crate::{Columns, MAX_KEY_BYTES, Purpose, Result, RowLock, Snapshot, TreeId};
 
 pub use checking::Checked;
-pub(crate) use checking::Turns;
+pub(crate) use turn::Turns;
 
 /// These bound a group's rows, and its keys, values and changes. A call that passes either is refused.
 /// With at most two writes for each row, the overlay can link them all.
@@ -45,7 +46,8 @@ pub struct GroupRow(u32);
 pub enum Unavailable {
     /// The row has been named since the last [`Group::read_cached`].
     Unread,
-    /// Its page is not cached. The next [`Group::read_needed`] will fetch it.
+    /// Its page is not cached, or it is a busy row that another transaction has locked. The next
+    /// [`Group::read_needed`] will wait for it.
     Cold,
     /// Another transaction has locked it or keeps changing it, or it is too long, or the group is
     /// full. The call must run as a transaction of its own.
@@ -115,6 +117,10 @@ struct Row {
     source: Source,
     /// The lock that the group has on it.
     held: Option<RowLock>,
+    /// Whether it has been brought up to date under a lock that keeps writers out.
+    is_settled: bool,
+    /// Whether another transaction has its lock, and the calls that want that are to try again soon.
+    is_locked_out: bool,
     used: Use,
 }
 
@@ -126,6 +132,9 @@ struct Use {
     read: Columns,
     changed: Columns,
     lock: Option<RowLock>,
+    /// The last call that wanted a lock on it, and whether an earlier one did too.
+    locked_by: u32,
+    is_shared: bool,
     rests_on: Reliance,
     is_written: bool,
     /// Whether it was written other than by an amendment.
@@ -148,12 +157,20 @@ impl Use {
         read: Columns::NONE,
         changed: Columns::NONE,
         lock: None,
+        locked_by: 0,
+        is_shared: false,
         rests_on: Reliance::Nothing,
         is_written: false,
         is_replaced: false,
         is_deleted_once: false,
         is_unchecked: false,
     };
+
+    #[inline]
+    fn want_lock(&mut self, lock: RowLock, call: u32) {
+        self.is_shared |= self.lock.is_some() && self.locked_by != call;
+        (self.lock, self.locked_by) = (self.lock.max(Some(lock)), call);
+    }
 }
 
 impl Row {
@@ -223,8 +240,10 @@ pub struct Group {
     values: Vec<u8>,
     rows: Vec<Row>,
     by_hash: HashTable<u32>,
-    /// The rows that were named before the last read, in order of tree and key.
+    /// The rows that were named before the last read. The first `merged` are in order of tree and key,
+    /// and so are those that each later read added.
     sorted: Vec<reading::Sorted>,
+    merged: usize,
     /// The rows at [`Stage::Named`].
     named: Vec<u32>,
     descents: crate::tree::GroupDescents,
@@ -242,7 +261,11 @@ pub struct Group {
     checked: Option<Checked>,
     /// How often the calls have been found stale since the last commit.
     failed_checks: u32,
-    turn: Option<checking::Turn>,
+    /// How often calls have waited for locks.
+    lock_waits: u32,
+    /// Counts the calls that have ended.
+    call: u32,
+    holdings: Option<turn::Holdings>,
 }
 
 impl Group {
@@ -268,9 +291,10 @@ impl Group {
         self.rows.clear();
         self.by_hash.clear();
         self.sorted.clear();
+        self.merged = 0;
         self.named.clear();
         self.descriptions.clear();
-        self.failed_checks = 0;
+        (self.failed_checks, self.lock_waits, self.call) = (0, 0, 0);
         self.forget_calls();
     }
 
@@ -312,6 +336,8 @@ impl Group {
             committed: Span::NONE,
             source: Source::Own,
             held: None,
+            is_settled: false,
+            is_locked_out: false,
             used: Use::NONE,
         });
         by_hash.insert_unique(hash, at, |&other| rows[other as usize].hash);
@@ -374,10 +400,12 @@ impl Group {
     pub fn lock(&mut self, row: GroupRow, lock: RowLock) -> Access<()> {
         if self.is_read_only || self.rows[row.0 as usize].stage == Stage::Refused {
             return Err(Unavailable::Refused);
+        } else if self.rows[row.0 as usize].is_locked_out {
+            return Err(Unavailable::Cold);
         }
         let lock = if lock == RowLock::Increment { RowLock::NoKeyUpdate } else { lock };
-        let used = self.change_use(row);
-        used.lock = used.lock.max(Some(lock));
+        let call = self.call;
+        self.change_use(row).want_lock(lock, call);
         Ok(())
     }
 
@@ -476,6 +504,7 @@ impl Group {
         }
         self.call_start = (self.amendments.len(), self.captured.len());
         self.call_writes = false;
+        self.call += 1;
     }
 
     /// Undoes all the calls since the last commit, so that they can run again. The rows stay read.
@@ -542,13 +571,19 @@ impl Group {
         {
             return Err(Unavailable::Refused);
         }
+        if found.is_locked_out {
+            return Err(Unavailable::Cold);
+        }
         found.check_room(key, value)?;
+        let call = self.call;
         let value = Span::store(&mut self.values, value);
         self.call_writes = true;
         let used = self.change_use(row);
         (used.value, used.is_written) = (value, true);
         used.changed = used.changed.union(assigned);
-        used.lock = used.lock.max(lock);
+        if let Some(lock) = lock {
+            used.want_lock(lock, call);
+        }
         Ok(used)
     }
 

@@ -1,5 +1,7 @@
 //! Finding a group's rows: in the overlay and the cache all together, and in storage side by side.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use ledgerline_log::page::compare_keys;
 
@@ -11,6 +13,8 @@ use crate::tree::{Arrival, External, Found, Hint, Need, lookup_short};
 use crate::view::View;
 use crate::{Purpose, Result, TreeId};
 
+/// Each later wait is twice as long.
+const FIRST_LOCK_WAIT: Duration = Duration::from_millis(1);
 /// How many rows ahead memory is prefetched.
 pub(super) const AHEAD: usize = 12;
 
@@ -72,13 +76,16 @@ impl Group {
         if self.named.is_empty() {
             return Ok(());
         }
-        let Self { snapshot, rows, keys, values, named, descents, sorted, .. } = self;
+        let Self { snapshot, rows, keys, values, named, descents, sorted, merged, .. } = self;
         let snapshot = snapshot.as_ref().expect("the group has begun");
         let (view, overlay) = (&**snapshot.view, snapshot.overlay());
         // Rows that are named for the first time join the order. The others are few.
         let known = sorted.len();
         sorted.extend((known..rows.len()).map(|at| Sorted::of(at, rows[at].key(keys))));
-        sort(&mut sorted[known..], rows, keys);
+        sorted[known..].sort_unstable_by(|left, right| left.compare(right, rows, keys));
+        if known == 0 {
+            *merged = sorted.len();
+        }
         named.retain(|&at| (at as usize) < known);
         named.extend(sorted[known..].iter().map(|sorted| sorted.row));
 
@@ -106,16 +113,20 @@ impl Group {
         Ok(())
     }
 
-    /// Whether some call has found a row cold, and it has not been fetched since.
-    pub fn has_needed_rows(&self) -> bool {
-        self.rows.iter().any(|row| row.is_needed && row.stage != Stage::Refused)
-    }
-
-    /// Fetches the rows that calls have found cold, all in one round trip. It first frees the group's
+    /// Fetches the rows that calls have found cold, all in one round trip, and gives the holders of busy
+    /// rows a moment to finish. It first frees the group's
     /// locks and forgets its calls, so commit those that can go on. The future may be dropped.
     pub async fn read_needed(&mut self, txn: &mut Transaction) -> Result<()> {
         self.unlock();
         self.forget_calls();
+        // A group takes no place in a lock's queue, where it would keep the next groups out.
+        if self.rows.iter().any(|row| row.is_locked_out) {
+            let (host, pause) =
+                (&txn.client.engine().host, FIRST_LOCK_WAIT * (1 << self.lock_waits));
+            host.runtime.sleep_until(host.now() + pause).await;
+            self.rows.iter_mut().for_each(|row| row.is_locked_out = false);
+            self.lock_waits += 1;
+        }
         if !self.is_read_only {
             self.catch_up(txn)?;
         }
@@ -143,8 +154,10 @@ impl Group {
 
     /// Puts all of `sorted` in order. Each read has left a sorted run in it.
     pub(super) fn merge_runs(&mut self) {
-        let Self { sorted, rows, keys, .. } = self;
-        sorted.sort_by(|left, right| left.compare(right, rows, keys));
+        let Self { sorted, rows, keys, merged, .. } = self;
+        if std::mem::replace(merged, sorted.len()) != sorted.len() {
+            sorted.sort_by(|left, right| left.compare(right, rows, keys));
+        }
     }
 }
 
@@ -182,8 +195,4 @@ impl Sorted {
         let key = |sorted: &Self| rows[sorted.row as usize].key(keys).key;
         self.start.cmp(&other.start).then_with(|| compare_keys(key(self), key(other)))
     }
-}
-
-fn sort(sorted: &mut [Sorted], rows: &[Row], keys: &[u8]) {
-    sorted.sort_unstable_by(|left, right| left.compare(right, rows, keys));
 }
