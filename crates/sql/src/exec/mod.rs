@@ -57,7 +57,7 @@ use ledgerline_value::{Result, Value};
 pub use lock::Locker;
 use rustc_hash::FxHashMap;
 pub(crate) use scan::key_prefixes::KeyPrefixes;
-pub use scan::{encode_exact_key, read_one};
+pub use scan::read_one;
 pub use spill::records;
 pub use write::{Scratch, finish_write, run_write};
 

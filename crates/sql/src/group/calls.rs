@@ -9,10 +9,9 @@ use rustc_hash::FxHashMap;
 
 use super::compile::Compiled;
 use super::machine::{Halt, MAX_BYTES, Machine, Mode, TOO_LARGE};
+use crate::group::Reason;
 use crate::monitor::GroupTally;
 use crate::session::Backend;
-
-pub(super) const FOLLOWS: &str = "an earlier call of its connection left";
 
 #[derive(Default)]
 pub(super) struct Calls {
@@ -51,7 +50,7 @@ pub(super) enum State {
     /// It has run in this wave, which has not committed yet.
     Ran,
     Committed,
-    Left(&'static str),
+    Left(Reason),
 }
 
 pub(super) struct Caller {
@@ -102,7 +101,7 @@ impl Calls {
     ) {
         for caller in &mut self.callers {
             let is_interrupted = caller.backend.check_interrupt().is_err();
-            caller.halt = is_interrupted.then_some(Halt::Leave("it was canceled"));
+            caller.halt = is_interrupted.then_some(Halt::Leave(Reason::Canceled));
         }
         let mut rows = Rows::default();
         for (number, transaction) in self.transactions.iter_mut().enumerate() {
@@ -114,7 +113,7 @@ impl Calls {
                     continue;
                 }
                 (_, Some(Halt::Leave(_))) => {
-                    transaction.state = State::Left(FOLLOWS);
+                    transaction.state = State::Left(Reason::Follows);
                     continue;
                 }
                 (_, Some(Halt::Cold)) if mode == Mode::Real => Mode::Scouting,

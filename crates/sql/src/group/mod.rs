@@ -7,6 +7,7 @@
 mod calls;
 mod compile;
 mod machine;
+mod reason;
 mod registry;
 mod runner;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use ledgerline_value::{self as value, Value};
 
 pub(crate) use self::compile::{Compiled, obstacle};
 pub(crate) use self::machine::MAX_WORK;
+pub(crate) use self::reason::Reason;
 pub(crate) use self::registry::{Grouping, Registry, compiled_for};
 pub use self::runner::GroupRunner;
 use crate::session::{Statement, Tag};

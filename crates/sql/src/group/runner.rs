@@ -15,11 +15,12 @@ use ledgerline_engine::{Checked, Group, Isolation, LockName, Ticket, Wait};
 use ledgerline_value::datetime;
 use ledgerline_value::panics::{Panic, contain};
 
-use super::calls::{Call, Calls, FOLLOWS, State, Transaction};
+use super::calls::{Call, Calls, State, Transaction};
 use super::compile::{Compiled, Entry};
 use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
 use super::registry::contained;
 use super::{Answer, Fate, GroupCall};
+use crate::group::Reason;
 use crate::monitor::{GroupTally, StatementTally};
 use crate::session::requests::decode_parameter;
 use crate::session::{Backend, Formats, Session, SharedState, Tag};
@@ -79,7 +80,7 @@ impl GroupRunner {
     /// Starts the next group.
     pub fn clear(&mut self) {
         if self.waves > 0 && self.has_parked() {
-            self.finish("its group was given up");
+            self.finish(Reason::GivenUp);
         }
         self.waves = 0;
         self.calls.clear();
@@ -163,7 +164,7 @@ impl GroupRunner {
             && contained(|| params.iter().zip(&statement.param_types).enumerate().all(decode))
                 .unwrap_or(false);
         if !is_valid {
-            transaction.state = State::Left("a parameter was bad or long");
+            transaction.state = State::Left(Reason::Parameter);
         }
         calls.params.extend_from_slice(&statement.literals);
         calls.all.push(Call {
@@ -197,7 +198,7 @@ impl GroupRunner {
     pub async fn resume(&mut self) -> Ticket {
         let wave = async {
             let fetched = tokio::time::timeout(MAX_FETCH, self.fetch()).await;
-            fetched.map_err(|_| Halt::Leave("storage was slow"))??;
+            fetched.map_err(|_| Halt::Leave(Reason::SlowStorage))??;
             self.wave().await
         };
         let outcome = contain(pin!(wave)).await;
@@ -234,21 +235,20 @@ impl GroupRunner {
 
     /// Takes the table locks and then the snapshot, and has the calls leave that are not compiled for its catalog.
     async fn admit(&mut self) -> Result<(), Halt> {
-        const OUTDATED: &str = "the catalog had changed";
         if self.required.iter().any(|ticket| matches!(ticket.check(), Some(Err(_)))) {
-            return Err(Halt::Leave("the writer had changed"));
+            return Err(Halt::Leave(Reason::NewTerm));
         }
         let cx = &mut self.session.cx;
         let is_writer = cx.txn.check_writable().is_ok();
         let mut refusals = vec![None; self.statements.len()];
         for (compiled, refusal) in self.statements.iter().zip(&mut refusals) {
             if compiled.needs.modifies && !is_writer {
-                *refusal = Some("the node was not the writer");
+                *refusal = Some(Reason::NotWriter);
             }
             for &(oid, mode) in &compiled.needs.locks {
                 let name = LockName::Object(oid.into());
                 if refusal.is_none() && cx.txn.lock(name, mode, Wait::No).await.is_err() {
-                    *refusal = Some("a table was locked");
+                    *refusal = Some(Reason::TableLock);
                 }
             }
         }
@@ -256,10 +256,10 @@ impl GroupRunner {
         self.group.begin(&mut cx.txn, is_read_only)?;
         // This catalog is no older than the group's snapshot, and those of the statements are no newer.
         let refreshed = cx.catalogs.refresh(&mut cx.txn, &mut cx.catalog).now_or_never();
-        refreshed.ok_or(Halt::Leave(OUTDATED))??;
+        refreshed.ok_or(Halt::Leave(Reason::Catalog))??;
         for (compiled, refusal) in self.statements.iter().zip(&mut refusals) {
             if cx.catalog.plan_generation(&compiled.path) != compiled.generation {
-                *refusal = Some(OUTDATED);
+                *refusal = Some(Reason::Catalog);
             }
         }
         for call in &self.calls.all {
@@ -311,14 +311,14 @@ impl GroupRunner {
             committed?;
             *cautious_waves = CAUTIOUS_WAVES;
         }
-        Err(Halt::Leave("its rows kept changing"))
+        Err(Halt::Leave(Reason::Contention))
     }
 
     fn end_wave(&mut self, outcome: Result<Result<(), Halt>, Box<Panic>>) -> Ticket {
         self.waves += 1;
         match outcome {
             Ok(Ok(())) if self.waves < MAX_WAVES && self.has_parked() => {}
-            Ok(Ok(()) | Err(Halt::Cold)) => self.finish("its rows took too many fetches"),
+            Ok(Ok(()) | Err(Halt::Cold)) => self.finish(Reason::Fetches),
             Ok(Err(Halt::Leave(why))) => self.finish(why),
             Err(panic) => {
                 tracing::error!(
@@ -326,7 +326,7 @@ impl GroupRunner {
                     location = panic.location,
                     "a group panicked"
                 );
-                self.finish("it met an internal error");
+                self.finish(Reason::Bug);
                 let fresh = GroupRunner::new(&self.node);
                 (self.session, self.group, self.spare) = (fresh.session, fresh.group, fresh.spare);
             }
@@ -335,7 +335,7 @@ impl GroupRunner {
     }
 
     /// Ends the group. The calls that have not committed leave, for the reason `why`.
-    fn finish(&mut self, why: &'static str) {
+    fn finish(&mut self, why: Reason) {
         let cx = &mut self.session.cx;
         self.group.end(&cx.txn);
         cx.txn.rollback_in_place();
@@ -349,8 +349,9 @@ impl GroupRunner {
         for call in &self.calls.all {
             match self.calls.transactions[call.transaction].state {
                 State::Left(why) => {
-                    tallies[call.statement].add_left(Some(why).filter(|why| *why != FOLLOWS));
-                    troubles[call.statement] += u32::from(why != FOLLOWS);
+                    tallies[call.statement]
+                        .add_left(Some(why).filter(|why| *why != Reason::Follows));
+                    troubles[call.statement] += u32::from(why != Reason::Follows);
                 }
                 _ => tallies[call.statement].add_grouped(call.count, call.began),
             }

@@ -12,6 +12,7 @@ use super::tally::TreeCounts;
 use super::totals::{Runs, StatementKey};
 use super::{Label, TreeEvent};
 use crate::Context;
+use crate::group::Reason;
 use crate::session::State;
 use crate::system_object::relation::Row;
 use crate::system_object::{SystemRelation, row};
@@ -28,7 +29,7 @@ pub(super) struct GroupCounts {
     left: u64,
     /// What its last compilation found that a group cannot run, and when.
     obstacle: (i64, Option<Arc<str>>),
-    last_reason: Option<&'static str>,
+    last_reason: Option<Reason>,
 }
 
 impl GroupCounts {
@@ -71,7 +72,7 @@ impl<'a> StatementTally<'a> {
         self.began = began;
     }
 
-    pub fn add_left(&mut self, reason: Option<&'static str>) {
+    pub fn add_left(&mut self, reason: Option<Reason>) {
         self.counts.left += 1;
         self.counts.last_reason = reason.or(self.counts.last_reason);
     }
@@ -154,7 +155,17 @@ fn rows(cx: &Context) -> Vec<Row> {
         let GroupCounts { grouped, left, obstacle: (_, obstacle), last_reason, .. } = counts.groups;
         let [calls, grouped, left] = [counts.runs.calls, grouped, left].map(|count| count as i64);
         let (text, obstacle) = (&*counts.text, obstacle.as_deref());
-        row![role, database.0, query_id, text, calls, grouped, left, obstacle, last_reason]
+        row![
+            role,
+            database.0,
+            query_id,
+            text,
+            calls,
+            grouped,
+            left,
+            obstacle,
+            last_reason.map(Reason::as_str)
+        ]
     });
     rows.collect()
 }

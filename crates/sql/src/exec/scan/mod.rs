@@ -36,7 +36,7 @@ const MAX_DIVIDED_RANGES: usize = 64;
 
 /// Encodes the range's equalities as one key in `out`. None of them may be over an array.
 /// Returns false if no row can match, because a value is null.
-pub async fn encode_exact_key(
+pub(super) async fn encode_exact_key(
     range: &KeyRange,
     run: &mut Run<'_>,
     out: &mut Vec<u8>,

@@ -125,9 +125,11 @@ impl Compiler {
     fn key(&mut self, range: &KeyRange) -> Result<()> {
         let lists = range.equal.iter().filter(|term| matches!(term, KeyTerm::Any(_)));
         require(lists.count() <= 1, "a key with several lists")?;
-        range.equal.iter().try_for_each(|term| match term {
-            KeyTerm::Value(expr) | KeyTerm::Any(expr) => self.plain_expr(expr),
-            KeyTerm::Null => Ok(()),
+        range.equal.iter().try_for_each(|term| {
+            let (KeyTerm::Value(expr) | KeyTerm::Any(expr)) = term else {
+                return Err(obstacle("a key that is not given by = or IN"));
+            };
+            self.plain_expr(expr)
         })
     }
 

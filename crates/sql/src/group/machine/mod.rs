@@ -16,13 +16,13 @@ use ledgerline_planner::Body;
 use ledgerline_planner::expr::{Expr, Kind, Scope};
 use ledgerline_planner::logical::SubqueryTest;
 use ledgerline_value::{SqlError, Value};
-use smallvec::SmallVec;
 
 pub(super) use self::draws::{ColdCounter, Draw, Entropy};
 use self::writes::Amendment;
 use super::compile::{Callees, Compiled, Entry, Sql};
 use crate::Context;
 use crate::exec::{Run, RunState};
+use crate::group::Reason;
 use crate::routine::Buffers;
 use crate::session::TreeEvent;
 
@@ -36,20 +36,20 @@ pub(super) const MAX_BYTES: usize = 32 << 10;
 pub(super) enum Halt {
     /// It can run once the rows or the counter that it lacks have been fetched.
     Cold,
-    Leave(&'static str),
+    Leave(Reason),
 }
 
 type Outcome<T> = Result<T, Halt>;
 
 impl From<SqlError> for Halt {
     fn from(_: SqlError) -> Halt {
-        Halt::Leave("it failed")
+        Halt::Leave(Reason::Error)
     }
 }
 
 impl From<ledgerline_engine::Error> for Halt {
     fn from(_: ledgerline_engine::Error) -> Halt {
-        Halt::Leave("the node could not commit a group")
+        Halt::Leave(Reason::Engine)
     }
 }
 
@@ -57,13 +57,13 @@ impl From<Unavailable> for Halt {
     fn from(why: Unavailable) -> Halt {
         match why {
             Unavailable::Unread | Unavailable::Cold => Halt::Cold,
-            Unavailable::Refused => Halt::Leave("a row was locked, busy or too long"),
+            Unavailable::Refused => Halt::Leave(Reason::Row),
         }
     }
 }
 
-const FAILS: Halt = Halt::Leave("it failed");
-pub(super) const TOO_LARGE: Halt = Halt::Leave("it had too many rows, or too long a value");
+const FAILS: Halt = Halt::Leave(Reason::Error);
+pub(super) const TOO_LARGE: Halt = Halt::Leave(Reason::Size);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Mode {
@@ -72,6 +72,13 @@ pub(super) enum Mode {
     Real,
     /// The call will be undone, and goes on only to find the cold rows that it is sure to need.
     Scouting,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Found {
+    Present(GroupRow),
+    Absent(GroupRow),
+    Unknown,
 }
 
 /// Where an expression or a statement is run.
@@ -247,6 +254,25 @@ impl<'c> Machine<'c> {
         }
     }
 
+    /// Does the same, but a result that goes straight to its place is not first copied into an [`Outcome`].
+    #[inline(always)]
+    fn eval_into(
+        &mut self,
+        expr: &'c Expr,
+        site: Site<'c, '_>,
+        row: &[Value],
+        place: &mut Value,
+    ) -> Outcome<()> {
+        match &expr.kind {
+            Kind::Param(slot) if let Value::Int(number) = site.params[*slot] => {
+                *place = Value::Int(number)
+            }
+            _ if expr.waits => *place = self.eval_with_rows(expr, site, row)?,
+            _ => *place = expr.eval(&self.scope(site.params, row))?,
+        }
+        Ok(())
+    }
+
     #[inline]
     fn passes(&mut self, condition: &'c Expr, site: Site<'c, '_>, row: &[Value]) -> Outcome<bool> {
         match condition.waits {
@@ -262,19 +288,27 @@ impl<'c> Machine<'c> {
         site: Site<'c, '_>,
         row: &[Value],
     ) -> Outcome<Value> {
-        let mut args = SmallVec::<[Value; 8]>::new();
-        for arg in &expr.args {
-            let value = self.eval(arg, site, row)?;
-            if expr.is_decided_by(&value) {
-                return Ok(value);
+        let mut args = self.take_values(expr.args.len());
+        for (arg, value) in expr.args.iter().zip(&mut args) {
+            self.eval_into(arg, site, row, value)?;
+            if expr.is_decided_by(value) {
+                return Ok(std::mem::take(value));
             }
-            args.push(value);
         }
+        let result = self.apply(expr, site, &mut args);
+        self.put_values(args);
+        result
+    }
+
+    #[inline]
+    fn apply(&mut self, expr: &'c Expr, site: Site<'c, '_>, args: &mut [Value]) -> Outcome<Value> {
         match &expr.kind {
-            Kind::And | Kind::Or | Kind::Coalesce => {
-                Ok(if args.iter().any(Value::is_null) { Value::Null } else { args.swap_remove(0) })
-            }
-            Kind::Routine(_) => self.routine(site.callees.routine(expr), &mut args),
+            Kind::And | Kind::Or | Kind::Coalesce => Ok(if args.iter().any(Value::is_null) {
+                Value::Null
+            } else {
+                std::mem::take(&mut args[0])
+            }),
+            Kind::Routine(_) => self.routine(site.callees.routine(expr), args),
             Kind::System(function) if function.name == "current_user" => {
                 Ok(site.callees.user.clone())
             }
@@ -294,7 +328,7 @@ impl<'c> Machine<'c> {
                 self.put_rows(rows);
                 Ok(value)
             }
-            _ => Ok(expr.apply(&args, &self.cx.env)?),
+            _ => Ok(expr.apply(args, &self.cx.env)?),
         }
     }
 
@@ -311,23 +345,28 @@ impl<'c> Machine<'c> {
         }
     }
 
-    /// Names a row, and returns it if it can be read. If not, the call goes on with a guess, and is undone.
+    /// Names a row, and reads it if it can. If not, the call goes on with a guess, and is undone.
     #[inline]
-    fn find(&mut self, tree: TreeId, key: &[u8], purpose: Purpose) -> Outcome<Option<GroupRow>> {
+    fn find(&mut self, tree: TreeId, key: &[u8], purpose: Purpose) -> Outcome<Found> {
         self.spend()?;
         let row = self.group.row(tree, key, purpose);
         if self.mode == Mode::Rehearsal {
             self.has_guessed = true;
-            return Ok(None);
+            return Ok(Found::Unknown);
         }
-        let mut found = self.group.exists(row);
-        if found == Err(Unavailable::Unread) {
+        let mut exists = self.group.exists(row);
+        if exists == Err(Unavailable::Unread) {
             self.group.read_cached()?;
-            found = self.group.exists(row);
+            exists = self.group.exists(row);
         }
-        self.has_guessed |= found.is_err();
-        self.tolerate_cold(found.map(drop))?;
-        Ok(found.is_ok().then_some(row))
+        match exists {
+            Ok(true) => Ok(Found::Present(row)),
+            Ok(false) => Ok(Found::Absent(row)),
+            Err(why) => {
+                self.has_guessed = true;
+                self.tolerate_cold(Err(why)).map(|()| Found::Unknown)
+            }
+        }
     }
 
     #[inline]

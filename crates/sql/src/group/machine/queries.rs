@@ -3,12 +3,14 @@
 use futures::FutureExt;
 use ledgerline_catalog::row_format::{Rows, split_leaf_key};
 use ledgerline_engine::Purpose;
+use ledgerline_planner::expr::{Expr, Scope};
 use ledgerline_planner::logical::JoinKind;
-use ledgerline_planner::plan::{Join, Op, PlanNode, RowLocks, Scan};
-use ledgerline_value::Value;
+use ledgerline_planner::plan::{Join, KeyRange, KeyTerm, Op, PlanNode, RowLocks, Scan};
+use ledgerline_value::{Value, key};
 
-use super::{FAILS, Halt, Machine, Outcome, Site, TOO_LARGE, at_once, bounded};
-use crate::exec::{BATCH_ROWS, KeyPrefixes, Source, add_item, encode_exact_key};
+use super::{FAILS, Found, Halt, Machine, Outcome, Site, TOO_LARGE, at_once, bounded};
+use crate::exec::{BATCH_ROWS, KeyPrefixes, Source, add_item};
+use crate::group::Reason;
 use crate::group::compile::needs_operators;
 use crate::session::TreeEvent;
 
@@ -117,7 +119,7 @@ impl<'c> Machine<'c> {
     #[inline]
     pub(super) fn project(
         &mut self,
-        exprs: &'c [ledgerline_planner::expr::Expr],
+        exprs: &'c [Expr],
         site: Site<'c, '_>,
         row: &[Value],
         out: &mut Rows,
@@ -136,7 +138,7 @@ impl<'c> Machine<'c> {
             let operands = operands.collect::<Outcome<Vec<_>>>()?;
             let leaves = partitions.pruning.leaves(&operands, &self.cx.env);
             if leaves.len() > 1 && !partitions.order.is_empty() {
-                return Err(Halt::Leave("it merged the rows of several partitions"));
+                return Err(Halt::Leave(Reason::Merge));
             }
             let mut scans = leaves.into_iter().filter_map(|leaf| partitions.scans[leaf].as_ref());
             return scans.try_for_each(|leaf| self.scan(leaf, site, out));
@@ -153,7 +155,7 @@ impl<'c> Machine<'c> {
             return Ok(());
         }
         let mut key = std::mem::take(&mut self.spare.key);
-        if at_once(encode_exact_key(&scan.range, &mut self.run(site.params), &mut key))? {
+        if encode_key(&scan.range, &self.scope(site.params, &[]), &mut key)? {
             self.read_key(scan, &key, site, out)?;
         }
         self.spare.key = key;
@@ -168,20 +170,24 @@ impl<'c> Machine<'c> {
         site: Site<'c, '_>,
         out: &mut Rows,
     ) -> Outcome<()> {
-        let Some(row) = self.find(scan.tree, key, Purpose::Read)? else { return Ok(()) };
         self.count(scan.tree, TreeEvent::IndexScan);
+        let Found::Present(row) = self.find(scan.tree, key, Purpose::Read)? else { return Ok(()) };
         let decoder = &scan.decoder;
-        let Some((_, value)) = self.group.get_columns(row, decoder.columns)? else { return Ok(()) };
+        let (_, value) = self.group.get_columns(row, decoder.columns)?.ok_or(FAILS)?;
         if !decoder.reads_index() {
             decoder.row(key, value, out)?;
         } else {
             let row_key = decoder.entry(key, value, out)?.to_vec();
             let mut value = &[][..];
             if decoder.needs_value() {
-                let Some(row) = self.find(decoder.table, &row_key, Purpose::Read)? else {
-                    // This drops the part of a row that the entry gave.
-                    out.truncate(out.len());
-                    return Ok(());
+                let row = match self.find(decoder.table, &row_key, Purpose::Read)? {
+                    Found::Present(row) => row,
+                    Found::Absent(_) => return Err(FAILS),
+                    Found::Unknown => {
+                        // This drops the part of a row that the entry gave.
+                        out.truncate(out.len());
+                        return Ok(());
+                    }
                 };
                 (_, value) = self.group.get_columns(row, decoder.columns)?.ok_or(FAILS)?;
             }
@@ -206,4 +212,18 @@ impl<'c> Machine<'c> {
         }
         Ok(())
     }
+}
+
+/// Encodes a range that is one whole key. Returns false if no row can have it, because a value is null.
+#[inline]
+pub(super) fn encode_key(range: &KeyRange, scope: &Scope<'_>, out: &mut Vec<u8>) -> Outcome<bool> {
+    out.clear();
+    for (term, order) in range.equal.iter().zip(&range.orders) {
+        let KeyTerm::Value(expr) = term else { return Err(FAILS) };
+        match expr.eval(scope)? {
+            Value::Null => return Ok(false),
+            value => key::encode(out, &value, *order),
+        }
+    }
+    Ok(true)
 }

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::{FAILS, Halt, Machine, Mode, Outcome, Site, at_once, bounded};
 use crate::exec::modify::trigger_applies;
+use crate::group::Reason;
 use crate::group::compile::{Body, Branch, Piece, Step};
 use crate::routine::fragment::Form;
 use crate::routine::interpreter::Frame;
@@ -70,7 +71,7 @@ impl<'c> Machine<'c> {
             self.cx.env.names = names;
         }
         // Nothing is kept of a call that leaves, so it does no harm to have gone on with such a value.
-        if is_tested { result } else { Err(Halt::Leave("it assigned to a domain")) }
+        if is_tested { result } else { Err(Halt::Leave(Reason::Domain)) }
     }
 
     fn steps(&mut self, body: &'c Body, frame: &mut Frame<'c>, rows: &mut Rows) -> Outcome<Value> {
@@ -184,7 +185,7 @@ impl<'c> Machine<'c> {
                 frame.begin_items(*at, Items::of_range(numbers, *reverse)?, None)
             }
             (Op::Finish(at), Step::Bare) => frame.finish_loop(*at),
-            _ => return Err(Halt::Leave("it came to a step that a group cannot run")),
+            _ => return Err(Halt::Leave(Reason::Step)),
         }
         Ok(())
     }
@@ -323,6 +324,6 @@ impl<'c> Machine<'c> {
 fn fitting<'p>(piece: &'p Piece, frame: &Frame<'_>) -> Outcome<&'p Form> {
     match piece.variant.fits_frame(&frame.values) {
         true => Ok(&piece.variant.form),
-        false => Err(Halt::Leave("a record had other fields than was expected")),
+        false => Err(Halt::Leave(Reason::Record)),
     }
 }

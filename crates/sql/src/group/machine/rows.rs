@@ -6,12 +6,13 @@ use ledgerline_planner::write_rules::{IndexRule, Target};
 use ledgerline_value::Value;
 
 use super::writes::Writing;
-use super::{FAILS, Halt, Machine, Mode, Outcome, Site, at_once};
+use super::{FAILS, Found, Halt, Machine, Mode, Outcome, Site, at_once};
 use crate::exec::modify::foreign_key::{locate_parent, reference};
 use crate::exec::modify::{Entry, change_of, columns_differ, index_entry, take_trigger_row};
+use crate::group::Reason;
 use crate::session::TreeEvent;
 
-const CHANGES_KEY: Halt = Halt::Leave("it changed a primary or unique key");
+const CHANGES_KEY: Halt = Halt::Leave(Reason::KeyChange);
 
 impl<'c> Machine<'c> {
     /// Runs the `BEFORE` triggers. Returns false if one skips the row.
@@ -36,13 +37,13 @@ impl<'c> Machine<'c> {
         Ok(true)
     }
 
-    /// Returns the key of the row that `ON CONFLICT` meets, if any. `row` has the new one's own key.
+    /// Returns the key of the row that `ON CONFLICT` meets, if any. `found` is what has the new one's own key.
     #[inline]
     pub(super) fn row_in_the_way(
         &mut self,
         target: &Target,
         arbiters: &[TreeId],
-        (row, key): (Option<GroupRow>, &[u8]),
+        (found, key): (Found, &[u8]),
         new: &[Value],
     ) -> Outcome<Option<Vec<u8>>> {
         let mut is_unknown = false;
@@ -51,20 +52,20 @@ impl<'c> Machine<'c> {
             let mut entry = std::mem::take(&mut self.spare.entries[0]);
             if self.entry(index, Some(new), key, &mut entry)? == Entry::Unique {
                 match self.find(index.tree, &entry, Purpose::Insert)? {
-                    Some(found) if self.group.exists(found)? => {
-                        return Ok(self.group.get(found)?.map(|(_, holder)| holder.to_vec()));
+                    Found::Present(entry) => {
+                        return Ok(self.group.get(entry)?.map(|(_, holder)| holder.to_vec()));
                     }
-                    found => is_unknown |= found.is_none(),
+                    entry => is_unknown |= entry == Found::Unknown,
                 }
             }
             self.spare.entries[0] = entry;
         }
-        match row {
-            Some(row) if self.group.exists(row)? => match arbiters.contains(&target.layout.tree) {
-                true if !is_unknown => Ok(Some(key.to_vec())),
-                _ => Err(FAILS),
-            },
-            _ => Ok(None),
+        match found {
+            Found::Present(_) if arbiters.contains(&target.layout.tree) && !is_unknown => {
+                Ok(Some(key.to_vec()))
+            }
+            Found::Present(_) => Err(FAILS),
+            Found::Absent(_) | Found::Unknown => Ok(None),
         }
     }
 
@@ -200,10 +201,10 @@ impl<'c> Machine<'c> {
             }
             Entry::Unique => {
                 let purpose = if holder.is_some() { Purpose::Insert } else { Purpose::Read };
-                let Some(row) = self.find(tree, key, purpose)? else { return Ok(()) };
-                match (holder, self.group.exists(row)?) {
-                    (Some(holder), false) => self.group.put(row, holder),
-                    (None, true) => self.group.delete(row),
+                match (holder, self.find(tree, key, purpose)?) {
+                    (_, Found::Unknown) => return Ok(()),
+                    (Some(holder), Found::Absent(row)) => self.group.put(row, holder),
+                    (None, Found::Present(row)) => self.group.delete(row),
                     _ => return Err(FAILS),
                 }
             }
@@ -217,11 +218,10 @@ impl<'c> Machine<'c> {
         let Some(values) = reference(self.cx, &child.relation, key, row)? else { return Ok(()) };
         let parent = self.cx.catalog.relation(key.parent).ok_or(FAILS)?;
         let ([rows, tree], bytes) = locate_parent(&self.cx.catalog, parent, key, &values)?;
-        let Some(found) = self.find(tree, &bytes, Purpose::Read)? else { return Ok(()) };
-        if !self.group.exists(found)? {
-            // The parent may be a row that this call could not store.
+        let Found::Present(found) = self.find(tree, &bytes, Purpose::Read)? else {
+            // The parent may be cold, or a row that this call could not store.
             return if self.mode == Mode::Real { Err(FAILS) } else { Ok(()) };
-        }
+        };
         if tree != rows {
             let holder = self.group.get(found)?.ok_or(FAILS)?.1.to_vec();
             let row = self.group.row(rows, &holder, Purpose::Read);

@@ -14,9 +14,10 @@ use ledgerline_planner::write_rules::{Target, TriggerRule};
 use ledgerline_value::Value;
 use smallvec::SmallVec;
 
-use super::{FAILS, Halt, Machine, Mode, Outcome, Site, at_once, take_settings};
+use super::queries::encode_key;
+use super::{FAILS, Found, Halt, Machine, Mode, Outcome, Site, take_settings};
+use crate::exec::Run;
 use crate::exec::modify::{computed_columns, encode_hidden_key, prepare_row_at_once, route};
-use crate::exec::{Run, encode_exact_key};
 use crate::group::compile::{Compiled, Sql};
 use crate::session::TreeEvent;
 
@@ -103,7 +104,7 @@ impl<'c> Machine<'c> {
             && named.generated.is_empty()
             && writing.plan.returning.is_none();
         for &id in if needs_only_key { &named.layout.key } else { &insert.order } {
-            new[id] = self.eval(&exprs[id], site, input)?;
+            self.eval_into(&exprs[id], site, input, &mut new[id])?;
         }
         let target = route(named, &self.run(site.params), new)?;
         if !is_rehearsal && !self.fire_before(target, site, None, Some(new))? {
@@ -121,10 +122,12 @@ impl<'c> Machine<'c> {
             true => encode_hidden_key(self.draw(None)?.into(), &mut key),
             false => target.layout.encode_key(new, &mut key),
         }
-        let row = self.find(target.layout.tree, &key, Purpose::Insert)?;
-        let obstacle = self.row_in_the_way(target, insert.arbiters_in(target), (row, &key), new)?;
+        let found = self.find(target.layout.tree, &key, Purpose::Insert)?;
+        let obstacle =
+            self.row_in_the_way(target, insert.arbiters_in(target), (found, &key), new)?;
         if obstacle.is_none() {
             // An upsert may well meet its row, and then wants none of the other keys.
+            let row = if let Found::Absent(row) = found { Some(row) } else { None };
             if row.is_some() || insert.update.is_none() {
                 self.store_new(writing, target, (row, &key), new)?;
             }
@@ -147,7 +150,7 @@ impl<'c> Machine<'c> {
         out: &mut Rows,
     ) -> Outcome<()> {
         let target = update.target.beside(inserted);
-        let Some(row) = self.find(target.layout.tree, key, Purpose::Read)? else { return Ok(()) };
+        let Some(row) = self.find_again(target, key)? else { return Ok(()) };
         if writing.upserted.contains(&row) {
             return Err(FAILS);
         }
@@ -170,11 +173,9 @@ impl<'c> Machine<'c> {
             Victims::One(range) => {
                 let Some(target) = self.leaf_with_key(named, range, site)? else { return Ok(()) };
                 let (tree, mut key) = (target.layout.tree, std::mem::take(&mut self.spare.key));
-                if at_once(encode_exact_key(range, &mut self.run(site.params), &mut key))?
-                    && let Some(row) = self.find(tree, &key, Purpose::Read)?
-                {
+                if encode_key(range, &self.scope(site.params, &[]), &mut key)? {
                     self.count(tree, TreeEvent::IndexScan);
-                    if self.group.exists(row)? {
+                    if let Found::Present(row) = self.find(tree, &key, Purpose::Read)? {
                         self.count(tree, TreeEvent::IndexRow);
                         let edit = Edit { target, condition: change.recheck.as_ref(), assignments };
                         self.edit(writing, edit, (row, &key), &[], out)?;
@@ -191,7 +192,7 @@ impl<'c> Machine<'c> {
             let Value::Bytea(key) = &victim[0] else { return Err(FAILS) };
             let (target, key) = named.of_row(key);
             // A join may find a row twice, and only the first finding counts.
-            if let Some(row) = self.find(target.layout.tree, key, Purpose::Read)?
+            if let Some(row) = self.find_again(target, key)?
                 && !met.contains(&row)
             {
                 met.push(row);
@@ -201,6 +202,15 @@ impl<'c> Machine<'c> {
         }
         self.put_rows(rows);
         Ok(())
+    }
+
+    /// Finds a row that an index or a query has given. `None` if it is cold.
+    fn find_again(&mut self, target: &Target, key: &[u8]) -> Outcome<Option<GroupRow>> {
+        match self.find(target.layout.tree, key, Purpose::Read)? {
+            Found::Present(row) => Ok(Some(row)),
+            Found::Absent(_) => Err(FAILS),
+            Found::Unknown => Ok(None),
+        }
     }
 
     /// Returns the rules of the table, or of its leaf that would hold the row with this primary key.
@@ -247,7 +257,7 @@ impl<'c> Machine<'c> {
             let mut new = self.take_values(0);
             new.extend_from_slice(&old[..width]);
             for (id, expr) in assignments {
-                new[*id] = self.eval(expr, site, &old)?;
+                self.eval_into(expr, site, &old, &mut new[*id])?;
             }
             if self.fire_before(target, site, Some(&old[..width]), Some(&mut new))? {
                 prepare_row_at_once(target, &self.run(site.params), &mut new)?;

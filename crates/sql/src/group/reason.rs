@@ -1,0 +1,55 @@
+//! Why a call leaves its group.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reason {
+    Error,
+    Row,
+    Size,
+    Step,
+    KeyChange,
+    Domain,
+    Record,
+    Merge,
+    Parameter,
+    Canceled,
+    Follows,
+    Catalog,
+    TableLock,
+    NotWriter,
+    NewTerm,
+    SlowStorage,
+    Fetches,
+    Contention,
+    Engine,
+    GivenUp,
+    Bug,
+}
+
+impl Reason {
+    /// The words of `ledgerline_grouped_statements`.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Reason::Error => "it failed",
+            Reason::Row => "a row was locked, busy or too long",
+            Reason::Size => "it had too many rows, or too long a value",
+            Reason::Step => "it came to a step that a group cannot run",
+            Reason::KeyChange => "it changed a primary or unique key",
+            Reason::Domain => "it assigned to a domain",
+            Reason::Record => "a record had other fields than was expected",
+            Reason::Merge => "it merged the rows of several partitions",
+            Reason::Parameter => "a parameter was bad or long",
+            Reason::Canceled => "it was canceled",
+            Reason::Follows => "an earlier call of its connection left",
+            Reason::Catalog => "the catalog had changed",
+            Reason::TableLock => "a table was locked",
+            Reason::NotWriter => "the node was not the writer",
+            Reason::NewTerm => "the writer had changed",
+            Reason::SlowStorage => "storage was slow",
+            Reason::Fetches => "its rows took too many fetches",
+            Reason::Contention => "its rows kept changing",
+            Reason::Engine => "the node could not commit a group",
+            Reason::GivenUp => "its group was given up",
+            Reason::Bug => "it met an internal error",
+        }
+    }
+}
