@@ -5,7 +5,7 @@ use std::task::Waker;
 
 use ledgerline_engine::Ticket;
 use ledgerline_sql::group::{Answer, Fate, GroupCall, GroupRunner};
-use ledgerline_sql::session::{Backend, Block, Formats};
+use ledgerline_sql::session::{Backend, Block, Formats, Tag};
 use ledgerline_value::{Result, SqlError};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -13,6 +13,9 @@ use smallvec::SmallVec;
 use super::requests::Messages;
 use crate::replies::{BIND_COMPLETE, PARSE_COMPLETE, Replies};
 use crate::requests::Fields;
+
+/// An empty batch keeps this much room for requests, and for replies.
+const MAX_IDLE_BYTES: usize = 8 << 10;
 
 /// A connection has one batch, and fills it anew once it has collected the replies. So its calls run in
 /// their order, whichever lane each batch goes to.
@@ -91,6 +94,8 @@ impl Batch {
     pub fn clear(&mut self) {
         self.input.clear();
         self.calls.clear();
+        self.input.shrink_to(MAX_IDLE_BYTES);
+        self.replies.0.shrink_to(MAX_IDLE_BYTES);
         (self.added, self.answered, self.commits) = (0, 0, 0);
         (self.stage, self.modifies, self.is_in_a_hurry) = (Stage::Empty, false, false);
     }
@@ -175,10 +180,14 @@ impl Batch {
 #[inline]
 fn write_reply(call: &Call, answer: &Answer<'_>, replies: &mut Replies) -> Result<()> {
     let described = answer.columns.zip(Some(&call.result_formats));
+    let mut limit = usize::MAX;
     match &call.messages {
         Messages::Query(_) if described.is_none() => {}
         Messages::Query(_) => replies.columns(described),
-        Messages::Extended { parse, is_described, .. } => {
+        Messages::Extended { parse, is_described, max_rows, .. } => {
+            if *max_rows > 0 {
+                limit = *max_rows as usize;
+            }
             if parse.is_some() {
                 replies.bare(PARSE_COMPLETE);
             }
@@ -189,10 +198,11 @@ fn write_reply(call: &Call, answer: &Answer<'_>, replies: &mut Replies) -> Resul
         }
     }
     if let Some(columns) = answer.columns {
-        for row in answer.rows() {
+        for row in answer.rows().take(limit) {
             replies.row(answer.env, columns, &call.result_formats, row)?;
+            limit -= 1;
         }
     }
-    replies.complete(&answer.tag);
+    replies.complete(if limit == 0 { &Tag::Suspended } else { &answer.tag });
     Ok(())
 }

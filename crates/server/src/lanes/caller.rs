@@ -159,6 +159,7 @@ impl Caller {
     ) -> Next {
         let batch = &mut *shared.lock();
         if batch.stage == Stage::Decided {
+            assignment.counters.statements.fetch_add(batch.answered as u64, Relaxed);
             if let Some(error) = self.collect(batch, session, client) {
                 return Next::Fail(error);
             }
@@ -208,7 +209,6 @@ impl Caller {
                 self.sent_at = Some(now);
             }
             let is_pipelined = client.note_calls_out(batch.modifies) || !is_new;
-            assignment.counters.statements.fetch_add(added as u64, Relaxed);
             assignment.note_requests(added as u32, added as u32 - u32::from(!is_pipelined));
             assignment.lane.submit(is_new.then(|| shared.clone()), added, now);
         }
@@ -347,7 +347,13 @@ impl Caller {
                     }
                 }
             };
-            modifies |= batch.statements[statement].modifies();
+            let call = &batch.statements[statement];
+            if matches!(messages, Messages::Extended { max_rows: 1.., .. })
+                && !call.may_be_cut_short()
+            {
+                return None;
+            }
+            modifies |= call.modifies();
             let request_start = batch.input.len();
             let is_last = at + 1 == request.calls.len();
             batch.calls.push(Call {

@@ -3,7 +3,7 @@
 //! Such a request is a simple query, or one or more of these and then a Sync:
 //!
 //! ```text
-//! [Parse ""]  Bind ""  [Describe portal ""]  Execute "" with no limit
+//! [Parse ""]  Bind ""  [Describe portal ""]  Execute ""
 //! ```
 
 use std::ops::Range;
@@ -16,11 +16,12 @@ use crate::requests::kind;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 pub const MAX_CALLS_PER_REQUEST: usize = 32;
 
-/// One call's messages. Each range is that of a message's body, in the bytes that were searched.
+/// One call's messages. Each range is that of a message's body, in the bytes that were searched. A
+/// `max_rows` of zero is no limit.
 #[derive(Clone)]
 pub enum Messages {
     Query(Range<usize>),
-    Extended { parse: Option<Range<usize>>, bind: Range<usize>, is_described: bool },
+    Extended { parse: Option<Range<usize>>, bind: Range<usize>, is_described: bool, max_rows: u32 },
 }
 
 pub struct Request {
@@ -90,8 +91,10 @@ pub fn find(input: &[u8]) -> Result<Request, NoRequest> {
         let parse = reader.take_with(kind::PARSE, is_unnamed)?;
         let bind = reader.take_with(kind::BIND, is_unnamed)?.ok_or(NoRequest::Other)?;
         let is_described = reader.take_with(kind::DESCRIBE, |body| body == b"P\0")?.is_some();
-        reader.take_with(kind::EXECUTE, |body| body == [0; 5])?.ok_or(NoRequest::Other)?;
-        calls.push(Messages::Extended { parse, bind, is_described });
+        let execute = reader.take(kind::EXECUTE)?.ok_or(NoRequest::Other)?;
+        let &[0, a @ ..0x80, b, c, d] = &input[execute] else { return Err(NoRequest::Other) };
+        let max_rows = u32::from_be_bytes([a, b, c, d]);
+        calls.push(Messages::Extended { parse, bind, is_described, max_rows });
         if reader.take_with(kind::SYNC, <[u8]>::is_empty)?.is_some() {
             return Ok(Request { calls, length: reader.at });
         }
@@ -121,10 +124,10 @@ mod tests {
 
     #[test]
     fn any_other_message_makes_a_request_ordinary() {
-        let (limited, flush) = (b"E\0\0\0\x09\0\0\0\0\x01", b"H\0\0\0\x04");
+        let (named, flush) = (b"E\0\0\0\x0ap\0\0\0\0\0", b"H\0\0\0\x04");
         let others: [&[&[u8]]; 6] = [
             &[SYNC],
-            &[BIND, limited, SYNC],
+            &[BIND, named, SYNC],
             &[BIND, EXECUTE, flush, SYNC],
             &[BIND, b"D\0\0\0\x07Ss\0", EXECUTE, SYNC],
             &[b"B\0\0\0\x03"],

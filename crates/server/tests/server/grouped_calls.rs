@@ -79,6 +79,8 @@ async fn every_drivers_request_gets_the_same_bytes_from_a_group() {
     let binary =
         b"\0credit\0\0\x01\0\x01\0\x02\0\0\0\x04\0\0\0\x01\0\0\0\x04\0\0\0\x05\0\x01\0\x01";
     let update = "UPDATE accounts SET balance = balance + $2 WHERE id = $1";
+    let inserts = "INSERT INTO accounts AS a VALUES (-2, 0), (-3, 0)
+        ON CONFLICT (id) DO UPDATE SET balance = a.balance + 1 RETURNING balance";
     let requests = [
         (vec![credit(1, 1)], 1),
         (vec![bind("", "credit", &["1", "2"]), describe.clone(), execute("", 0), sync()], 1),
@@ -96,7 +98,13 @@ async fn every_drivers_request_gets_the_same_bytes_from_a_group() {
         (vec![call("credit", &[1, 1]), call("credit", &[2, -1000]), sync()], 0),
         (vec![bind("", "credit", &["1", "x"]), execute("", 0), sync()], 0),
         (vec![bind("", "credit", &["1"]), execute("", 0), sync()], 0),
-        (vec![bind("", "balance", &["1"]), execute("", 1), sync()], 0),
+        (vec![bind("", "balance", &["1"]), execute("", 1), sync()], 1),
+        (vec![bind("", "balance", &["-1"]), execute("", 1), sync()], 1),
+        (vec![bind("", "credit", &["1", "1"]), execute("", 1), sync()], 1),
+        (vec![bind("", "credit", &["1", "1"]), execute("", 2), sync()], 1),
+        (vec![parse("", update), bind("", "", &["1", "1"]), execute("", 1), sync()], 1),
+        (vec![parse("", inserts), bind("", "", &[]), execute("", 1), sync()], 1),
+        (vec![balance(-3)], 1),
         (vec![balance(1)], 1),
         (vec![balance(-1)], 1),
     ];

@@ -16,7 +16,8 @@ mod tests;
 use std::sync::Arc;
 
 use ledgerline_catalog::{DatabaseId, Oid};
-use ledgerline_planner::ResultColumn;
+use ledgerline_planner::plan::Op;
+use ledgerline_planner::{Body, ResultColumn};
 use ledgerline_value::{self as value, Value};
 
 pub(crate) use self::compile::{Compiled, obstacle};
@@ -51,8 +52,15 @@ impl GroupCall {
         self.compiled.needs.modifies
     }
 
-    pub fn is_same_as(&self, other: &GroupCall) -> bool {
-        Arc::ptr_eq(&self.statement, &other.statement)
+    /// Whether it has the same effects however few of its rows the client fetches.
+    pub fn may_be_cut_short(&self) -> bool {
+        let compile::Entry::Plan(sql) = &self.compiled.entry else { return true };
+        match sql.plan.body() {
+            Body::Query(node) if self.modifies() => {
+                matches!(&node.op, Op::Values(rows) if rows.len() == 1)
+            }
+            Body::Query(_) | Body::Write(_) => true,
+        }
     }
 }
 
