@@ -21,6 +21,7 @@ mod turn;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
+use ledgerline_memory::Charge;
 
 use super::Transaction;
 use super::rows::{Demand, Source};
@@ -36,6 +37,8 @@ pub(crate) use turn::Turns;
 /// With at most two writes for each row, the overlay can link them all.
 const MAX_ROWS: usize = 16 << 10;
 const MAX_BYTES: usize = 4 << 20;
+/// Larger buffers are not kept for the next group.
+const MAX_IDLE_BYTES: usize = 1 << 20;
 
 /// Names one row of a group, from [`Group::row`] until the next [`Group::begin`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -266,6 +269,8 @@ pub struct Group {
     /// Counts the calls that have ended.
     call: u32,
     holdings: Option<turn::Holdings>,
+    /// It is charged only once it has to wait, since a thread runs one group at a time.
+    memory: Option<Charge>,
 }
 
 impl Group {
@@ -285,7 +290,10 @@ impl Group {
     /// transaction ends.
     pub fn end(&mut self, _txn: &Transaction) {
         self.unlock();
-        self.snapshot = None;
+        if self.bytes() > MAX_IDLE_BYTES {
+            *self = Self::default();
+        }
+        (self.snapshot, self.memory) = (None, None);
         self.keys.clear();
         self.values.clear();
         self.rows.clear();
@@ -517,6 +525,11 @@ impl Group {
         self.captured.clear();
         (self.call_start, self.writing_calls, self.call_writes) = ((0, 0), 0, false);
         self.checked = None;
+    }
+
+    /// About how much memory it takes.
+    fn bytes(&self) -> usize {
+        self.keys.capacity() + self.values.capacity() + self.rows.capacity() * 2 * size_of::<Row>()
     }
 
     #[inline]

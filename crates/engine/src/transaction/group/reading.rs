@@ -11,7 +11,7 @@ use crate::transaction::Transaction;
 use crate::transaction::cold_keys::ColdKeys;
 use crate::tree::{Arrival, External, Found, Hint, Need, lookup_short};
 use crate::view::View;
-use crate::{Purpose, Result, TreeId};
+use crate::{Error, Purpose, Result, TreeId};
 
 /// Each later wait is twice as long.
 const FIRST_LOCK_WAIT: Duration = Duration::from_millis(1);
@@ -119,6 +119,9 @@ impl Group {
     pub async fn read_needed(&mut self, txn: &mut Transaction) -> Result<()> {
         self.unlock();
         self.forget_calls();
+        let bytes = self.bytes();
+        let memory = self.memory.get_or_insert_with(|| txn.client.account().charge());
+        memory.cover(bytes).map_err(Error::OutOfMemory)?;
         // A group takes no place in a lock's queue, where it would keep the next groups out.
         if self.rows.iter().any(|row| row.is_locked_out) {
             let (host, pause) =
