@@ -80,6 +80,13 @@ check-upgrade: ## Move a loaded cluster, a node at a time, to a build whose mess
 check-install: build ## Install the package, the tarball and by cargo, in a private root, and run the main job. Needs root
 	checks/install/run
 
+test-grouped: export LEDGERLINE_GROUP_CALLS = always
+test-grouped: ## The SQL suites, generated schedules and the simulator, with every call in a group that can be
+	@scripts/setup.sh test
+	cargo test --locked --profile quick -p ledgerline-server --test server
+	cargo test --locked --profile quick -p ledgerline --test cluster -- differential:: schema_changes::
+	cargo run --locked --profile quick -p ledgerline-sim -- run --seeds 300
+
 test-spilled: export LEDGERLINE_SPILL_BYTES = 0
 test-spilled: ## The SQL suites, generated schedules and the simulator, with every transaction on disk
 	@scripts/setup.sh test

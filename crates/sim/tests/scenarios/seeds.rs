@@ -3,7 +3,9 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::Builder;
 
-use ledgerline_sim::plan::{CHANGE_LOG_SEEDS, COLUMN_SEEDS, EDITION, FIRST_ARCHIVE_SEED, Plan};
+use ledgerline_sim::plan::{
+    CHANGE_LOG_SEEDS, COLUMN_SEEDS, EDITION, FIRST_ARCHIVE_SEED, GROUP_SEEDS, Plan,
+};
 use ledgerline_sim::rebuilding::run_and_rebuild;
 use ledgerline_sim::{run_plan, run_seed};
 use parking_lot::Mutex;
@@ -55,6 +57,11 @@ fn the_first_thirty_seeds_with_a_change_log_pass() {
 #[test]
 fn the_first_twenty_seeds_with_columns_pass() {
     run_side_by_side(COLUMN_SEEDS.take(20).map(Plan::draw));
+}
+
+#[test]
+fn the_first_thirty_seeds_with_groups_pass() {
+    run_side_by_side(GROUP_SEEDS.take(30).map(Plan::draw));
 }
 
 /// `REBUILD_SEEDS` asks for more.
