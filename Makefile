@@ -19,7 +19,7 @@ endif
 # `check` also skips the very long statements, which take a hundred seconds by themselves.
 LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
 
-.PHONY: run demo stop build build-pgo package check t test test-spilled known-bugs check-promises check-record check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
+.PHONY: run demo stop build build-pgo package check t test test-grouped test-spilled known-bugs check-promises check-record check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
