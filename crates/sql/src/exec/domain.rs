@@ -32,6 +32,15 @@ impl Context {
         }
     }
 
+    /// Whether [`Context::test_domains`] would succeed without calling a user's function.
+    pub(crate) fn passes_domains_at_once(&mut self, value: &Value, from: Type, to: Type) -> bool {
+        self.domain_tests((from, to)).is_ok_and(|tests| {
+            tests.is_none_or(|it| {
+                matches!(it.eval_now(self, std::slice::from_ref(value)), Some(Ok(_)))
+            })
+        })
+    }
+
     fn domain_tests(&mut self, types: (Type, Type)) -> Result<Option<Arc<Scalar>>> {
         let scope = Some(self.scope());
         let kept = &mut self.exec.domain_tests;

@@ -112,8 +112,9 @@ impl Calls {
                     *halt = Some(Halt::Leave(why));
                     continue;
                 }
-                (_, Some(Halt::Leave(_))) => {
-                    transaction.state = State::Left(Reason::Follows);
+                (_, Some(Halt::Leave(why))) => {
+                    let is_own = why == Reason::Canceled;
+                    transaction.state = State::Left(if is_own { why } else { Reason::Follows });
                     continue;
                 }
                 (_, Some(Halt::Cold)) if mode == Mode::Real => Mode::Scouting,

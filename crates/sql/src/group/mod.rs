@@ -6,6 +6,7 @@
 
 mod calls;
 mod compile;
+mod limits;
 mod machine;
 mod reason;
 mod registry;
@@ -20,6 +21,7 @@ use ledgerline_planner::ResultColumn;
 use ledgerline_value::{self as value, Value};
 
 pub(crate) use self::compile::{Compiled, obstacle};
+pub(crate) use self::limits::PassTimers;
 pub(crate) use self::machine::MAX_WORK;
 pub(crate) use self::reason::Reason;
 pub(crate) use self::registry::{Grouping, Registry, compiled_for};

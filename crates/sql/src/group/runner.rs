@@ -17,6 +17,7 @@ use ledgerline_value::panics::{Panic, contain};
 
 use super::calls::{Call, Calls, State, Transaction};
 use super::compile::{Compiled, Entry};
+use super::limits::PassTimer;
 use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
 use super::registry::contained;
 use super::{Answer, Fate, GroupCall};
@@ -58,12 +59,15 @@ pub struct GroupRunner {
 impl GroupRunner {
     pub fn new(node: &Arc<SharedState>) -> GroupRunner {
         let mut session = Session::in_background(node, DatabaseId::FIRST);
+        let mut spare = Spare::default();
+        spare.timer = node.group_timers.add();
         session.cx.env.entropy = Entropy::next;
+        session.cx.env.names = Some(spare.names.clone());
         GroupRunner {
             node: node.clone(),
             session,
             group: Group::default(),
-            spare: Spare::default(),
+            spare,
             statements: Vec::new(),
             calls: Calls::default(),
             required: Vec::new(),
@@ -163,7 +167,7 @@ impl GroupRunner {
             && params.iter().flatten().map(|bytes| bytes.len()).sum::<usize>() <= MAX_BYTES
             && contained(|| params.iter().zip(&statement.param_types).enumerate().all(decode))
                 .unwrap_or(false);
-        if !is_valid {
+        if self.spare.names.take_was_asked() || !is_valid {
             transaction.state = State::Left(Reason::Parameter);
         }
         calls.params.extend_from_slice(&statement.literals);
@@ -283,10 +287,11 @@ impl GroupRunner {
     async fn wave(&mut self) -> Result<(), Halt> {
         let Self { session, group, spare, statements, calls, entropy, cautious_waves, .. } = self;
         let draws = statements.iter().any(|compiled| compiled.needs.draws);
+        let timer = spare.timer.clone();
         let machine = &mut Machine::new(&mut session.cx, group, spare, !draws);
         if self.waves == 0 {
             entropy.resume();
-            calls.run(machine, statements, Mode::Rehearsal);
+            timer.time(|| calls.run(machine, statements, Mode::Rehearsal));
             machine.group.read_cached()?;
         }
         // A wave that runs again draws again, and the values of its first run would often be lost.
@@ -297,8 +302,8 @@ impl GroupRunner {
         let results = calls.results.len();
         for _ in 0..MAX_RUNS_OF_WAVE {
             entropy.resume();
-            calls.run(machine, statements, Mode::Real);
-            let committed = commit(machine).await;
+            timer.time(|| calls.run(machine, statements, Mode::Real));
+            let committed = commit(machine, &timer).await;
             if let Ok(Some(ticket)) = committed {
                 self.ticket = ticket;
                 calls.keep_wave(machine, &mut self.tally);
@@ -366,10 +371,10 @@ impl GroupRunner {
 }
 
 /// Commits what the calls have done. Gives `None` if they must run again.
-async fn commit(machine: &mut Machine<'_>) -> Result<Option<Ticket>, Halt> {
+async fn commit(machine: &mut Machine<'_>, timer: &PassTimer) -> Result<Option<Ticket>, Halt> {
     let is_current = match machine.group.check(&mut machine.cx.txn).await? {
         Checked::Current => true,
-        Checked::Repairable => machine.repair(),
+        Checked::Repairable => timer.time(|| machine.repair()),
         Checked::Stale => false,
     };
     Ok(if is_current { machine.group.commit(&mut machine.cx.txn)? } else { None })

@@ -88,6 +88,12 @@ impl Frame<'_> {
         value
     }
 
+    /// Whether all that has been noted passes, without a call of a user's function. Nothing is taken back.
+    #[inline]
+    pub fn passes_domains_at_once(&mut self, cx: &mut Context) -> bool {
+        self.untested.drain(..).all(|it| cx.passes_domains_at_once(&it.value, it.from, it.to))
+    }
+
     /// Tests what has been noted. The first value that fails is taken back, with all later ones.
     pub async fn test_domains(&mut self, cx: &mut Context) -> Result<()> {
         let mut noted = std::mem::take(&mut self.untested).into_iter();

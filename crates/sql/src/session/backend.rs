@@ -60,6 +60,7 @@ pub struct SharedState {
     pub(crate) notifications: notify::Queue,
     pub(crate) monitor: crate::monitor::Monitor,
     pub(crate) grouped_statements: crate::group::Registry,
+    pub(crate) group_timers: crate::group::PassTimers,
 }
 
 /// The side of a session that others can reach.
@@ -172,6 +173,7 @@ impl SharedState {
             slot_holders: Default::default(),
             monitor: Default::default(),
             grouped_statements: Default::default(),
+            group_timers: Default::default(),
             subscribers: Default::default(),
             open_ids: Default::default(),
         })
@@ -206,6 +208,7 @@ impl SharedState {
     /// never polls its own timer, so another thread must call this.
     pub fn time_out_overdue_statements(&self) {
         let now = Instant::now();
+        self.group_timers.end_overdue(now);
         for backend in self.backends() {
             backend.time_out_if_due(now);
             backend.raise_overdue();

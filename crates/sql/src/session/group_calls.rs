@@ -75,13 +75,14 @@ impl Session {
         }
     }
 
-    /// Whether a transaction of this session's would do nothing but run its statement.
+    /// Whether a transaction of this session's would do nothing but run its statement. A serializable one
+    /// would also check at its commit that the definitions which it has used are unchanged.
     fn can_use_groups(&self) -> bool {
         let (state, settings) = (&self.cx.session, &self.cx.session.settings);
         let is_lost = |ticket: &ledgerline_engine::Ticket| matches!(ticket.check(), Some(Err(_)));
         settings.group_calls != GroupCalls::Off
             && !self.in_transaction()
-            && settings.default_modes.isolation.in_engine() == Isolation::ReadCommitted
+            && settings.default_modes.isolation.in_engine() != Isolation::Serializable
             && settings.logging.statements <= Logged::Ddl
             && settings.logging.min_duration >= LEAST_SLOW
             && settings.logging.min_rows_changed > MAX_WORK as u64

@@ -104,6 +104,8 @@ impl Compiler {
             }
             _ => return Err(obstacle("this kind of expression")),
         }
+        // A call's arguments come before it, so they see none of its writes.
+        let rights = if matches!(expr.kind, Routine(_)) { rights.without_writes() } else { rights };
         expr.args.iter().try_for_each(|arg| self.expr(arg, rights))
     }
 
@@ -125,13 +127,15 @@ fn is_allowed(name: &str, args: &[Expr]) -> bool {
     }
 }
 
-/// Counts the calls and subqueries that may use tables.
+/// Counts the calls and subqueries that may use tables, apart from those in the arguments of another.
 fn count_table_users(expr: &Expr) -> usize {
     if !expr.waits || expr.depth() > MAX_DEPTH {
         return 0;
     }
-    let own = matches!(expr.kind, Kind::Routine(_) | Kind::Subplan(_));
-    usize::from(own) + expr.args.iter().map(count_table_users).sum::<usize>()
+    match expr.kind {
+        Kind::Routine(_) | Kind::Subplan(_) => 1,
+        _ => expr.args.iter().map(count_table_users).sum(),
+    }
 }
 
 /// Adds the parameters that an expression reads to `found`.

@@ -26,8 +26,9 @@ use crate::routine::ProcedureCall;
 use crate::session::{Scope, Statement};
 use crate::statement::plan_cache::statement::Kind;
 
-/// A statement whose calls have left this much more often than not rests, since trying only delays them.
-const MAX_TROUBLE: u32 = 64;
+/// A statement rests once most of its calls have left so many groups in a row, since trying only delays them.
+/// One bad moment must not do that: under a load that needs groups, even a short rest leaves a long queue.
+const MAX_BAD_GROUPS: u32 = 32;
 const REST_MICROS: i64 = 1_000_000;
 
 /// A client's statement, with all that its calls may run in a group.
@@ -46,7 +47,7 @@ pub(crate) struct Compiled {
     pub(super) label: Label,
     /// What the first step that makes a call leave has against it, apart from those that raise errors.
     pub(super) first_obstacle: Option<String>,
-    trouble: AtomicU32,
+    bad_groups: AtomicU32,
     rests_until: AtomicI64,
 }
 
@@ -174,7 +175,8 @@ impl Compiled {
             cx.require_open()?;
         }
         let mut env = cx.env.clone();
-        env.holdings = Arc::default();
+        // The names would keep a whole catalog alive for as long as the statement is cached.
+        (env.holdings, env.names) = (Arc::default(), None);
         Ok(Compiled {
             kind,
             entry,
@@ -187,20 +189,20 @@ impl Compiled {
             env,
             label: statement.label.clone(),
             first_obstacle,
-            trouble: AtomicU32::new(0),
+            bad_groups: AtomicU32::new(0),
             rests_until: AtomicI64::new(0),
         })
     }
 
     /// Takes how many of its calls stayed in a group, and how many left for reasons of their own.
     pub(super) fn note_outcomes(&self, stayed: u32, left: u32, now: i64) {
-        let before = self.trouble.load(Relaxed);
-        let trouble = (before + left).saturating_sub(stayed);
-        if trouble >= MAX_TROUBLE {
+        if left <= stayed {
+            if stayed > 0 && self.bad_groups.load(Relaxed) > 0 {
+                self.bad_groups.store(0, Relaxed);
+            }
+        } else if self.bad_groups.fetch_add(1, Relaxed) >= MAX_BAD_GROUPS {
+            self.bad_groups.store(0, Relaxed);
             self.rests_until.store(now + REST_MICROS, Relaxed);
-        }
-        if trouble != before {
-            self.trouble.store(if trouble < MAX_TROUBLE { trouble } else { 0 }, Relaxed);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_catalog::{Function, Relation};
 use ledgerline_planner::bind::involves_time;
-use ledgerline_value::{ObjectNames, Result, SqlError, Type, Volatility, state};
+use ledgerline_value::{Result, SqlError, Type, Volatility, state};
 
 use super::expressions::add_params;
 use super::{Callees, Compiler, Rights, Sql, address_of, obstacle, require};
@@ -30,8 +30,6 @@ pub(in crate::group) struct Body {
     /// One for each of the program's.
     pub steps: Vec<Step>,
     pub callees: Callees,
-    /// Set if it has another role or path than its caller.
-    pub names: Option<Arc<dyn ObjectNames>>,
 }
 
 /// What the machine needs beside a step of the program.
@@ -190,12 +188,10 @@ impl Compiler {
             return Err(first_obstacle.map_or_else(only_raises, with_place));
         }
         self.first_obstacle = self.first_obstacle.take().or(first_obstacle);
-        let is_plain = !function.security_definer && function.settings.is_empty();
         Ok(Body {
             is_strict: function.strict && table.is_none(),
             steps,
             callees: std::mem::take(&mut self.callees),
-            names: self.cx.env.names.clone().filter(|_| !is_plain),
             routine,
         })
     }

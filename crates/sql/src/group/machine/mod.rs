@@ -9,6 +9,8 @@ mod routines;
 mod rows;
 mod writes;
 
+use std::sync::Arc;
+
 use futures::FutureExt;
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::{Group, GroupRow, Purpose, TreeId, Unavailable};
@@ -20,6 +22,7 @@ use ledgerline_value::{SqlError, Value};
 pub(super) use self::draws::{ColdCounter, Draw, Entropy};
 use self::writes::Amendment;
 use super::compile::{Callees, Compiled, Entry, Sql};
+use super::limits::{NoNames, PassTimer};
 use crate::Context;
 use crate::exec::{Run, RunState};
 use crate::group::Reason;
@@ -88,9 +91,11 @@ struct Site<'c, 'p> {
     params: &'p [Value],
 }
 
-/// Buffers that outlast a group.
+/// What a runner keeps for its machines from group to group.
 #[derive(Default)]
 pub(super) struct Spare {
+    pub timer: Arc<PassTimer>,
+    pub names: Arc<NoNames>,
     frames: Vec<Buffers>,
     values: Vec<Vec<Value>>,
     rows: Vec<Rows>,
@@ -199,7 +204,14 @@ impl<'c> Machine<'c> {
     #[inline]
     pub fn end(&mut self, outcome: Outcome<()>) -> Outcome<bool> {
         use TreeEvent::{Delete, Insert, Update};
-        let outcome = if self.mode == Mode::Real { outcome } else { Err(Halt::Cold) };
+        let outcome = match (self.spare.names.take_was_asked(), self.mode) {
+            (_, Mode::Rehearsal | Mode::Scouting) => Err(Halt::Cold),
+            (true, Mode::Real) => Err(Halt::Leave(Reason::Names)),
+            _ if outcome.is_err() && self.spare.timer.has_run_out() => {
+                Err(Halt::Leave(Reason::Time))
+            }
+            _ => outcome,
+        };
         let (counts, draws) = self.start;
         self.group.end_call(outcome.is_ok());
         if outcome.is_err() {
@@ -335,7 +347,7 @@ impl<'c> Machine<'c> {
     #[inline]
     fn spend(&mut self) -> Outcome<()> {
         self.work += 1;
-        if self.work > MAX_WORK { Err(TOO_LARGE) } else { Ok(()) }
+        if self.work > MAX_WORK || self.spare.timer.has_run_out() { Err(TOO_LARGE) } else { Ok(()) }
     }
 
     #[inline]
@@ -406,7 +418,7 @@ impl<'c> Machine<'c> {
 /// Gives a runner's context the settings under which a statement was compiled.
 pub(super) fn take_settings(cx: &mut Context, compiled: &Compiled) {
     let (env, from) = (&mut cx.env, &compiled.env);
-    (env.time_zone, env.names) = (from.time_zone.clone(), from.names.clone());
+    env.time_zone = from.time_zone.clone();
     (env.iso_intervals, env.day_first) = (from.iso_intervals, from.day_first);
 }
 

@@ -57,7 +57,6 @@ impl<'c> Machine<'c> {
             return Ok(Value::Null);
         }
         self.spend()?;
-        let names = body.names.clone().map(|names| self.cx.env.names.replace(names));
         let buffers = self.spare.frames.pop().unwrap_or_default();
         let mut frame = Frame::new(&body.routine, buffers, args, None, None);
         let mut rows = self.take_rows();
@@ -65,11 +64,9 @@ impl<'c> Machine<'c> {
         let result = self.steps(body, &mut frame, &mut rows);
         self.state.outer = outer;
         self.put_rows(rows);
-        let is_tested = frame.untested.is_empty();
+        let is_tested =
+            result.is_err() || self.mode != Mode::Real || frame.passes_domains_at_once(self.cx);
         self.spare.frames.push(frame.into_buffers());
-        if let Some(names) = names {
-            self.cx.env.names = names;
-        }
         // Nothing is kept of a call that leaves, so it does no harm to have gone on with such a value.
         if is_tested { result } else { Err(Halt::Leave(Reason::Domain)) }
     }

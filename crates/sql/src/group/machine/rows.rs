@@ -53,6 +53,7 @@ impl<'c> Machine<'c> {
             if self.entry(index, Some(new), key, &mut entry)? == Entry::Unique {
                 match self.find(index.tree, &entry, Purpose::Insert)? {
                     Found::Present(entry) => {
+                        self.group.lock(entry, RowLock::NoKeyUpdate)?;
                         return Ok(self.group.get(entry)?.map(|(_, holder)| holder.to_vec()));
                     }
                     entry => is_unknown |= entry == Found::Unknown,

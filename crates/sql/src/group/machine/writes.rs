@@ -136,7 +136,11 @@ impl<'c> Machine<'c> {
         self.spare.key = key;
         match (obstacle, &insert.update) {
             (None, _) => self.wrote(writing, new, out),
-            (Some(_), None) => Ok(()),
+            // The ordinary path waits for whoever is changing that row, so the call leaves if anyone is.
+            (Some(key), None) => {
+                let row = self.group.row(target.layout.tree, &key, Purpose::Read);
+                Ok(self.group.lock(row, RowLock::NoKeyUpdate)?)
+            }
             (Some(key), Some(update)) => self.upsert(writing, (target, update), (&key, new), out),
         }
     }
@@ -315,7 +319,7 @@ impl<'c> Machine<'c> {
     /// Makes the amendments of the rows that others have changed again. False if one does not go as it did.
     pub fn repair(&mut self) -> bool {
         let (mut params, mut old, mut new) = (Vec::new(), Vec::new(), Vec::new());
-        let Machine { cx, group, state, effects, compiled: current, .. } = self;
+        let Machine { cx, group, state, effects, compiled: current, spare, .. } = self;
         group.repair(|note, (key, value), out| {
             let Amendment { compiled, times, edit, slots, kept } =
                 &effects.amendments[note as usize];
@@ -347,7 +351,7 @@ impl<'c> Machine<'c> {
                 prepare_row_at_once(edit.target, &Run::new(cx, &params, state), &mut new)?;
                 Ok(layout.encode_value(&new, out)?)
             };
-            redo().is_ok()
+            redo().is_ok() & !spare.names.take_was_asked()
         })
     }
 

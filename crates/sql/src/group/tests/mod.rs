@@ -200,6 +200,12 @@ async fn a_call_leaves_rather_than_wait_for_a_lock() {
         assert_eq!(caller.call_in_group(&call, &params(&[&1])).await, None, "{lock}");
         holder.query("ROLLBACK").await;
     }
+    let insert = "INSERT INTO counters VALUES (1, 5) ON CONFLICT DO NOTHING";
+    caller.prepare(insert).await;
+    let duplicate = caller.0.group_call(insert).unwrap();
+    holder.query("BEGIN; DELETE FROM counters").await;
+    assert_eq!(caller.call_in_group(&duplicate, &Vec::new()).await, None);
+    holder.query("ROLLBACK").await;
     holder.query("BEGIN; SELECT FROM counters FOR KEY SHARE").await;
     assert_eq!(caller.call_in_group(&call, &params(&[&1])).await.unwrap()[0], "1");
 }
@@ -251,4 +257,30 @@ async fn the_view_says_what_keeps_a_routine_out_of_groups() {
         "SELECT 2",
     ];
     assert_eq!(client.query(view).await, expected);
+}
+
+#[tokio::test]
+async fn a_call_that_computes_for_long_leaves() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut client = Client::log_in(&node, "admin").await;
+    let squares =
+        "IF round(n / 7, 15000) * round(n / 7, 15000) < 0 THEN RETURN 0; END IF;".repeat(100);
+    let body = format!("BEGIN FOR i IN 1..500 LOOP {squares} END LOOP; RETURN 1; END");
+    client
+        .query(&format!("CREATE FUNCTION slow(n numeric) RETURNS int LANGUAGE plpgsql AS '{body}'"))
+        .await;
+    client.prepare("SELECT slow($1)").await;
+    let call = client.0.group_call("SELECT slow($1)").unwrap();
+    let watched = Arc::downgrade(&node);
+    std::thread::spawn(move || {
+        while let Some(node) = watched.upgrade() {
+            node.time_out_overdue_statements();
+            drop(node);
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+    });
+    let long = format!("0.{}", "3".repeat(15000));
+    assert_eq!(client.call_in_group(&call, &params(&[&long])).await, None);
+    let why = client.query("SELECT last_left_because FROM ledgerline_grouped_statements").await;
+    assert_eq!(why[0], "its group took too long");
 }

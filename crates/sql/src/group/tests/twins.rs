@@ -1,5 +1,5 @@
 //! Two nodes get the same random calls. One runs them in groups, and the other one by one, in the order
-//! that the groups came to. Answers, tables, sequences and counts must be the same.
+//! that the groups came to. Answers, tables, sequences, counts and captured changes must be the same.
 
 use ledgerline_engine::testing::MemoryVolume;
 use ledgerline_value::Type;
@@ -45,10 +45,14 @@ async fn connect(node: &Arc<SharedState>) -> Vec<Client> {
 }
 
 /// With `is_cold`, the node takes over once the schema is made, and so has none of its pages.
-async fn start_with_schema(is_cold: bool) -> Arc<SharedState> {
+async fn start_with_schema([is_cold, is_captured]: [bool; 2]) -> Arc<SharedState> {
     let volume = MemoryVolume::new();
     let node = start(volume.writer()).await;
     Client::log_in(&node, "admin").await.query(SCHEMA).await;
+    let slot = "SELECT FROM pg_create_logical_replication_slot('changes', 'test_decoding')";
+    if is_captured {
+        Client::log_in(&node, "admin").await.query(slot).await;
+    }
     if !is_cold {
         return node;
     }
@@ -69,6 +73,9 @@ async fn state_of(clients: &mut [Client]) -> Vec<String> {
             1
         );
     }
+    let changes = "SELECT regexp_replace(data, '^(BEGIN|COMMIT).*', '\\1')
+        FROM pg_replication_slots, pg_logical_slot_peek_changes(slot_name, NULL, NULL)";
+    state.extend(clients[0].query(changes).await);
     for client in clients {
         client.prepare("SELECT lastval()").await;
         state.extend(client.call("SELECT lastval()", &Vec::new()).await);
@@ -79,9 +86,10 @@ async fn state_of(clients: &mut [Client]) -> Vec<String> {
 /// Returns how many calls of each statement were grouped.
 async fn compare(seed: u64) -> Vec<usize> {
     let (rng, texts) = (&mut SmallRng::seed_from_u64(seed), statements());
-    let node = start_with_schema(seed % 2 == 1).await;
+    let options = [seed % 2 == 1, seed % 4 >= 2];
+    let node = start_with_schema(options).await;
     let mut grouped = connect(&node).await;
-    let mut ordinary = connect(&start_with_schema(seed % 2 == 1).await).await;
+    let mut ordinary = connect(&start_with_schema(options).await).await;
     let (mut runner, mut counts) = (GroupRunner::new(&node), vec![0; texts.len()]);
     for _ in 0..ROUNDS {
         runner.clear();
@@ -146,7 +154,7 @@ async fn a_group_equals_its_calls_in_their_order() {
 
 #[tokio::test]
 async fn all_of_the_schema_can_be_grouped() {
-    let node = start_with_schema(false).await;
+    let node = start_with_schema([false, true]).await;
     let mut client = connect(&node).await.remove(0);
     for statement in statements() {
         client.0.group_call(statement);

@@ -160,3 +160,15 @@ CREATE TRIGGER audit AFTER UPDATE OR DELETE ON cards FOR EACH ROW WHEN (OLD.spen
 -- call: UPDATE transfers SET source = $2, amount = amount + 1 WHERE id = $1
 -- call: SELECT t.amount, a.balance FROM transfers t LEFT JOIN accounts a ON a.id = t.source WHERE t.id = $1
 -- call: UPDATE accounts a SET version = t.amount FROM transfers t WHERE t.id = $1 AND a.id = t.source RETURNING t.request
+-- call: SELECT (SELECT 'tags'::regclass::oid WHERE $1 < 3)::regclass::text
+-- call: SELECT post(NULL, $1, fee($2))
+
+-- call: SELECT halve($1::numeric / 2, $2)
+CREATE DOMAIN small AS numeric(4, 1) CHECK (VALUE < 6);
+CREATE FUNCTION halve(a small, b numeric) RETURNS small LANGUAGE plpgsql AS $$
+DECLARE
+    half small := b / 2;
+BEGIN
+    half := 1;
+    RETURN a + half;
+END $$;
