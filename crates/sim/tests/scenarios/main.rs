@@ -42,6 +42,7 @@ mod rivals;
 mod rollback;
 mod room;
 mod seeds;
+mod shipping;
 mod sickness;
 mod slow_links;
 mod slow_voters;
