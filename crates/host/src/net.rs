@@ -25,8 +25,8 @@ pub trait Route: Send + Sync {
     /// Queues a message without waiting. False if it was dropped: the link's bounded queue is
     /// full, or the peer is known to be unreachable.
     fn send(&self, message: Bytes) -> bool;
-    /// Sends as `send` does, but is for small messages that come in floods: it leaves the writing
-    /// to the link, which takes all that have gathered in one system call.
+    /// Sends as `send` does, but leaves the writing to the link. That spares the sender a large
+    /// message's encryption, and takes a flood of small ones in one system call.
     fn send_soon(&self, message: Bytes) -> bool {
         self.send(message)
     }
