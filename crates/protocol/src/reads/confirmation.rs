@@ -23,6 +23,8 @@ const BUSY_FOR: Duration = Duration::from_millis(4);
 /// So many busy replicas may send echoes of their own. More share the writer's, which takes a second round
 /// trip but far fewer messages.
 const MAX_ECHOING_REPLICAS: usize = 2;
+/// A round that waits to serve more reads begins no later than this after the last one did.
+const LONGEST_GATHERING: Duration = Duration::from_millis(1);
 
 /// Asks a storage node whether it still serves the claim in the request's view. One that does not stays silent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -140,6 +142,10 @@ pub struct Confirmations {
     questions: VecDeque<(Instant, Question)>,
     /// The replicas that have asked lately: when each last did, and whether it is busy.
     askers: BTreeMap<u64, (Instant, bool)>,
+    /// The writer's own latest read.
+    latest_read: Instant,
+    /// How many questions and reads have come since the last round began.
+    gathered: usize,
 }
 
 impl Confirmations {
@@ -154,6 +160,8 @@ impl Confirmations {
 
     /// A reply on the writer waits for a confirmation that is asked for after `read_at`.
     pub fn handle_read(&mut self, read_at: Instant) {
+        self.gathered += usize::from(read_at > self.latest_read);
+        self.latest_read = self.latest_read.max(read_at);
         self.demand.handle_read(read_at);
     }
 
@@ -167,14 +175,24 @@ impl Confirmations {
         }
         if self.questions.len() < MAX_QUESTIONS {
             self.questions.push_back((now, question));
+            self.gathered += 1;
             self.demand.handle_read(now);
         }
         None
     }
 
     /// Says whether to send the panel its echoes now.
+    ///
+    /// Many busy replicas would keep rounds going without a pause, each for a few questions, on the threads
+    /// of storage that also receive the log. So a round waits to serve a third as many as are busy.
     pub fn poll(&mut self, now: Instant) -> Turn {
-        self.demand.poll(now, now)
+        let is_enough = 3 * self.gathered >= self.busy_replicas(now);
+        let earliest = if is_enough { now } else { self.demand.asked() + LONGEST_GATHERING };
+        let turn = self.demand.poll(now, earliest);
+        if turn == Turn::Ask {
+            self.gathered = 0;
+        }
+        turn
     }
 
     /// No round is begun before this time, unless the one under way is answered.
@@ -200,6 +218,11 @@ impl Confirmations {
             answers.push(self.answer(question));
         }
         answers
+    }
+
+    fn busy_replicas(&self, now: Instant) -> usize {
+        let still_asking = self.askers.values().filter(|(asked, _)| now.since(*asked) < BUSY_FOR);
+        still_asking.filter(|(_, is_busy)| *is_busy).count()
     }
 
     fn replicas_may_echo(&self) -> bool {

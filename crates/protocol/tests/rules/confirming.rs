@@ -119,3 +119,31 @@ fn replicas_that_seldom_ask_do_not_cost_a_busy_one_its_own_echoes() {
     );
     assert!(is_answered_at_once(10_000, 3));
 }
+
+#[test]
+fn a_round_waits_briefly_to_serve_a_third_as_many_as_are_busy() {
+    let ask = |confirmations: &mut Confirmations, micros, reader| {
+        let question = Question { reader, sent: at(0), durable: Lsn(9), has_echoed: false };
+        confirmations.handle_question(at(micros), question);
+    };
+    let mut nine_busy = with_sets(&[[1, 2, 3, 4, 5, 6]], 1..=6);
+    (0..18).for_each(|reader| ask(&mut nine_busy, 1, reader % 9));
+    assert_eq!(nine_busy.poll(at(10)), Turn::Ask);
+    echo(&mut nine_busy, &[1, 2, 3, 4], at(10));
+
+    let mut none_busy = nine_busy.clone();
+    for micros in [5000, 5010] {
+        none_busy.handle_read(at(micros - 1));
+        assert_eq!(none_busy.poll(at(micros)), Turn::Ask);
+        echo(&mut none_busy, &[1, 2, 3, 4], at(micros));
+    }
+
+    ask(&mut nine_busy, 20, 1);
+    for _ in 0..2 {
+        nine_busy.handle_read(at(21));
+        assert_eq!(nine_busy.poll(at(22)), Turn::Wait(at(1010)));
+    }
+    assert_eq!(nine_busy.clone().poll(at(1010)), Turn::Ask);
+    nine_busy.handle_read(at(23));
+    assert_eq!(nine_busy.poll(at(24)), Turn::Ask);
+}
