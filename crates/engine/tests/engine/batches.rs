@@ -102,11 +102,18 @@ fn loads_that_commit_side_by_side_on_a_full_cache_all_commit() {
 /// proven to on the way, to those that need early batches though their rows are few bytes.
 #[test]
 fn rounds_of_small_commits_that_each_split_a_leaf_stay_within_a_batch() {
+    // Without workers the one share's bound decides alone. With them, most shares are planned before the last is gathered.
+    for cores in [1, 32] {
+        split_a_leaf_in_each_commit(cores);
+    }
+}
+
+fn split_a_leaf_in_each_commit(cores: usize) {
     const BATCH_BYTES: usize = 1 << 20;
     const ROWS: usize = 24_000;
     let sim = Sim::new(1);
     let machine = sim.machine("writer");
-    machine.set_cores(32);
+    machine.set_cores(cores);
     let volume = MemoryVolume::on(machine.start().host());
     volume.set_batch_bytes(BATCH_BYTES);
     // Long keys give each parent few leaves, so that a round has many shares.
