@@ -25,6 +25,8 @@ pub const CHANGE_LOG_SEEDS: std::ops::Range<u64> = 900_000_000..FIRST_ARCHIVE_SE
 pub const COLUMN_SEEDS: std::ops::Range<u64> = 370_000_000..380_000_000;
 /// In these seeds some transactions run in groups. `LEDGERLINE_GROUP_CALLS=always` does that to every seed.
 pub const GROUP_SEEDS: std::ops::Range<u64> = 380_000_000..390_000_000;
+/// In these seeds an old ledger takes random keys, from clients that have their later requests' keys probed.
+pub const COLD_SEEDS: std::ops::Range<u64> = 390_000_000..400_000_000;
 /// R11 allows two clocks' rates to differ by a fifth.
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for
@@ -149,6 +151,7 @@ impl Plan {
                 .ok(),
             load: Load::Scripted,
             has_groups: GROUP_SEEDS.contains(&seed)
+                || COLD_SEEDS.contains(&seed) && seed % 4 == 0
                 || std::env::var("LEDGERLINE_GROUP_CALLS").is_ok_and(|mode| mode == "always"),
             think_time: Duration::from_millis(200),
             scheduling: Scheduling::default(),
@@ -276,7 +279,8 @@ fn draw_limits(rng: &mut Rng) -> Limits {
 }
 
 fn draw_engine(seed: u64, rng: &mut Rng) -> ledgerline_engine::Config {
-    let cache_bytes = *rng.pick(&[16, 64, 4096]) * PAGE_SIZE;
+    let most_pages = if COLD_SEEDS.contains(&seed) { 32 } else { 4096 };
+    let cache_bytes = *rng.pick(&[16, 64, most_pages]) * PAGE_SIZE;
     // This has a generator of its own, so that a kept seed keeps the rest of its plan.
     let always_probes = Rng::new(seed).chance(0.5);
     // Some seeds force nothing, and so run the engine as a real node does.

@@ -218,3 +218,74 @@ async fn a_key_that_is_looked_for_and_then_inserted_costs_one_probe_and_no_leaf(
     assert!(after.probes - before.probes <= 1000, "{before:?} {after:?}");
     index.check().await;
 }
+
+#[tokio::test]
+async fn a_retry_of_an_old_key_gets_its_row_from_the_probe() {
+    let mut index = Index::load(8, Config { always_probes: true, ..CONFIG }).await;
+    let old_keys = index.keys.iter().copied().choose_multiple(&mut index.rng, 200);
+    let before = index.writer.stats().cache_misses;
+    for key in old_keys {
+        let old = begin(&index.writer).insert(index.tree, &key, &[]).await.unwrap();
+        assert_eq!(old.as_deref(), Some(&VALUE[..]));
+    }
+    assert!(index.writer.stats().cache_misses < before + 20);
+}
+
+#[tokio::test]
+async fn a_row_that_a_probe_finds_is_gone_if_a_record_in_flight_has_deleted_it() {
+    let mut index = Index::load(9, Config { always_probes: true, ..CONFIG }).await;
+    let (tree, writer) = (index.tree, index.writer.clone());
+    index.volume.set_stalled(true);
+    let keys = index.keys.iter().copied().choose_multiple(&mut index.rng, 3);
+    for key in &keys {
+        let (before, mut transaction) = (writer.stats().blind_writes, begin(&writer));
+        transaction.write_unlocked(tree, key, None).await.unwrap();
+        transaction.commit().await.unwrap();
+        eventually(|| writer.stats().blind_writes > before).await;
+    }
+    // The first of the three has left the overlay by now.
+    assert_eq!(begin(&writer).insert(tree, &keys[0], &VALUE).await, Ok(None));
+}
+
+impl Index {
+    /// Gives a client that has had `key` probed for its next transaction.
+    fn foresee_later(&self, key: RandomKey) -> Transaction {
+        let (mut client, mut keys) = (begin(&self.writer), KeyPrefetch::default());
+        keys.add_new(self.tree, &key);
+        let before = self.writer.stats().probes;
+        client.foresee_later(&mut keys);
+        assert_eq!(self.writer.stats().probes, before + 1);
+        client.rollback_in_place();
+        client
+    }
+}
+
+#[tokio::test]
+async fn a_probe_for_a_later_transaction_serves_it_unless_the_key_has_been_written_since() {
+    let mut index = Index::load(10, Config { always_probes: true, ..CONFIG }).await;
+    for is_overtaken in [false, true] {
+        let key = index.rng.random();
+        let mut client = index.foresee_later(key);
+        if is_overtaken {
+            index.insert(key, false).await;
+        }
+        index.insert_new(3).await;
+        let before = index.writer.stats().probes;
+        client.restart(Isolation::ReadCommitted);
+        assert_eq!(client.insert(index.tree, &key, &VALUE).await.unwrap().is_some(), is_overtaken);
+        assert_eq!(index.writer.stats().probes, before);
+    }
+}
+
+#[tokio::test]
+async fn a_probe_of_an_earlier_term_proves_nothing() {
+    let config = || Config { always_probes: true, ..CONFIG };
+    let mut index = Index::load(11, config()).await;
+    let (key, first_writer) = (index.rng.random(), index.writer.clone());
+    let mut client = index.foresee_later(key);
+    index.fail_over(config());
+    index.insert(key, false).await;
+    index.volume.promote(&first_writer);
+    client.restart(Isolation::ReadCommitted);
+    assert!(client.insert(index.tree, &key, &VALUE).await.unwrap().is_some());
+}

@@ -12,7 +12,7 @@ use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint};
 use ledgerline_protocol::message::{ReadPage, Refusal};
 use ledgerline_protocol::reads::feed::Map;
 use ledgerline_protocol::reads::{
-    Actions, Fetched, Finished, MAX_OUTSTANDING, Prober, Reads, Wanted,
+    Actions, Fetched, Finished, MAX_OUTSTANDING, MAX_OUTSTANDING_PROBES, Prober, Reads, Wanted,
 };
 use ledgerline_protocol::{History, NodeId};
 
@@ -39,7 +39,7 @@ impl Prober for Client {
         self.0.load(Relaxed)
     }
 
-    fn receive(self: Box<Self>, _: Result<bool, ReadError>) {}
+    fn receive(self: Box<Self>, _: Result<Option<Page>, ReadError>) {}
 }
 
 #[derive(Default)]
@@ -65,10 +65,14 @@ struct Fleet {
 
 impl Fleet {
     fn new(service_time: Duration) -> Self {
+        Self::seen_from("zone-0", service_time)
+    }
+
+    fn seen_from(zone: &str, service_time: Duration) -> Self {
         let layout = layout(6, GROUPS);
         let node = |&id| (id, Node { service_time, ..Node::default() });
         let nodes = layout.nodes.keys().map(node).collect();
-        let mut reads = Reads::new("zone-0".to_owned(), 0);
+        let mut reads = Reads::new(zone.to_owned(), 0);
         let map = Map { epoch: Epoch::default(), history: History::default(), layout };
         reads.handle_map(Arc::new(map));
         let (sent, finished) = Default::default();
@@ -128,8 +132,7 @@ impl Fleet {
                 && let Some((read, key)) = node.queue.pop_front()
             {
                 node.busy_since = self.now;
-                let fetched =
-                    key.map_or(Fetched::Page(Page::zeroed()), |_| Fetched::MayHold(false));
+                let fetched = key.map_or(Fetched::Page(Page::zeroed()), |_| Fetched::Absent);
                 let answer = node.refusal.map_or(Ok(fetched), Err);
                 self.finished.extend(self.reads.handle_answer(self.now, id, read.id, answer));
             }
@@ -256,34 +259,55 @@ fn a_read_is_too_old_only_once_every_copy_has_been_asked() {
     assert_eq!(errors, [Some(&ReadError::TooOld), None]);
 }
 
-#[test]
-fn probes_wait_for_the_two_near_copies_until_those_are_silent() {
-    let mut fleet = Fleet::new(Duration::MAX);
-    (0..1000).for_each(|_| fleet.begin_probe());
+/// Gives the node that each group's probe goes to.
+fn probe_each_group(fleet: &mut Fleet) -> Vec<NodeId> {
+    fleet.sent.clear();
+    (0..GROUPS).for_each(|_| fleet.begin_probe());
     fleet.poll();
-    assert_eq!(fleet.sent.len(), 2 * MAX_OUTSTANDING);
-    fleet.run(0, Duration::from_millis(20));
-    assert!(fleet.nodes.values().all(|node| !node.queue.is_empty()));
+    Vec::from_iter(fleet.sent.iter().map(|&(_, node, _)| node))
+}
+
+#[test]
+fn a_groups_probes_go_to_the_same_copy_from_every_zone() {
+    let homes = ["zone-0", "zone-1", "zone-2"]
+        .map(|zone| probe_each_group(&mut Fleet::seen_from(zone, STEP)));
+    assert!(homes.iter().all(|it| *it == homes[0]));
+    assert!(BTreeSet::from_iter(&homes[0]).len() > NEAR.len());
+}
+
+#[test]
+fn probes_wait_for_a_full_home_until_it_is_silent_and_hold_up_no_others() {
+    let homes = probe_each_group(&mut Fleet::new(STEP));
+    let mut fleet = Fleet::new(STEP);
+    fleet.nodes.get_mut(&homes[0]).unwrap().service_time = Duration::MAX;
+    for _ in 0..MAX_OUTSTANDING_PROBES + 10 {
+        fleet.pages = 0;
+        fleet.begin_probe();
+    }
+    fleet.poll();
+    assert_eq!(fleet.sent.len(), MAX_OUTSTANDING_PROBES);
+    assert!(fleet.sent.iter().all(|&(_, node, _)| node == homes[0]));
+
+    fleet.pages = 0;
+    let others = Vec::from_iter(homes.iter().copied().filter(|&home| home != homes[0]));
+    assert_eq!(probe_each_group(&mut fleet), others);
+    fleet.run(0, 500 * MILLISECOND);
+    assert_eq!(fleet.reads.pending(), 0);
+    assert!(fleet.finished.iter().all(|probe| probe.outcome.is_ok()));
 }
 
 #[test]
 fn probes_return_at_once_to_a_copy_that_was_silent_for_a_moment() {
+    let homes = probe_each_group(&mut Fleet::new(STEP));
     let mut fleet = Fleet::new(STEP);
-    let probe_each_group = |fleet: &mut Fleet| {
-        fleet.sent.clear();
-        (0..GROUPS).for_each(|_| fleet.begin_probe());
-        fleet.poll();
-        Vec::from_iter(fleet.sent.iter().map(|&(_, node, _)| node))
-    };
-    fleet.nodes.get_mut(&NEAR[0]).unwrap().service_time = Duration::MAX;
-    let first_choices = probe_each_group(&mut fleet);
-    assert!(first_choices.contains(&NEAR[0]));
+    fleet.nodes.get_mut(&homes[0]).unwrap().service_time = Duration::MAX;
+    assert_eq!(probe_each_group(&mut fleet), homes);
     fleet.run(0, 8 * MILLISECOND);
-    assert_eq!(fleet.finished.len(), GROUPS as usize, "the other near copy has answered");
+    assert_eq!(fleet.finished.len(), GROUPS as usize, "another copy has answered");
 
-    fleet.nodes.get_mut(&NEAR[0]).unwrap().service_time = STEP;
+    fleet.nodes.get_mut(&homes[0]).unwrap().service_time = STEP;
     fleet.run(0, 2 * MILLISECOND);
-    assert_eq!(probe_each_group(&mut fleet), first_choices);
+    assert_eq!(probe_each_group(&mut fleet), homes);
 }
 
 #[test]
@@ -295,5 +319,4 @@ fn probes_do_not_wait_behind_page_reads() {
     (0..10).for_each(|_| fleet.begin_probe());
     fleet.poll();
     assert_eq!(fleet.sent.len(), 10);
-    assert!(fleet.sent.iter().all(|(_, node, _)| NEAR.contains(node)));
 }

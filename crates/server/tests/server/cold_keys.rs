@@ -114,3 +114,39 @@ async fn a_unique_index_that_is_built_after_the_load_proves_rising_keys_new() {
     let stats = node.engine.stats();
     assert!(stats.cache_misses + stats.probes < 100, "{stats:?}");
 }
+
+#[tokio::test]
+async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_order() {
+    let [cached, cold] = cached_and_cold().await;
+    let (mut expected, mut raw) = (cached.raw().await, cold.raw().await);
+    let statements = [
+        ("SELECT name FROM owners WHERE id = $1", 449),
+        ("SELECT max(code) FROM (SELECT code FROM items WHERE shelf = $1 LIMIT 30) it", 47),
+        ("INSERT INTO owners VALUES ($1, 'new')", 601),
+        ("UPDATE owners SET name = name || '!' WHERE id = $1 RETURNING name", 467),
+    ];
+    for (turn, (statement, step)) in statements.into_iter().enumerate() {
+        let name = format!("s{turn}");
+        for raw in [&mut raw, &mut expected] {
+            raw.query("SET ledgerline.group_calls = off").await;
+            raw.exchange(&[raw::parse(&name, statement)]).await;
+        }
+        warm_up(&mut raw, "SELECT 1", turn).await;
+        // Each key comes twice, so that what was sent for early is out of date by its turn. One is no number.
+        let keys = (1..40)
+            .chain(1..40)
+            .map(|nth| if nth == 30 { "x".into() } else { (nth * step).to_string() });
+        let request = |key: String| {
+            [raw::bind("", &name, &[&key]), raw::execute("", 0), raw::sync()].concat()
+        };
+        let requests = Vec::from_iter(keys.map(request));
+        cold.volume.hold_reads(true);
+        raw.send(&requests.concat()).await;
+        until(async || cold.volume.reads_held() >= MANY).await;
+        cold.volume.hold_reads(false);
+        expected.send(&requests.concat()).await;
+        for _ in &requests {
+            assert_eq!(raw.replies().await, expected.replies().await, "{statement}");
+        }
+    }
+}

@@ -28,6 +28,8 @@ pub struct Entries {
     padding: usize,
     /// How far behind the clock a serial number may be.
     lateness: u64,
+    /// Whether some clients have keys probed before their transaction begins.
+    foresees: bool,
     record: Mutex<Record>,
 }
 
@@ -70,7 +72,17 @@ fn name_of(key: &[u8]) -> Name {
 impl Entries {
     pub fn draw(rng: &mut Rng) -> Self {
         let record = Mutex::new(Record { clock: HISTORY, ..Record::default() });
-        Self { padding: *rng.pick(&[150, 400, 900]), lateness: *rng.pick(&[1, 100, 3000]), record }
+        Self {
+            padding: *rng.pick(&[150, 400, 900]),
+            lateness: *rng.pick(&[1, 100, 3000]),
+            foresees: false,
+            record,
+        }
+    }
+
+    /// Makes the serial numbers random, as far as a run's few thousand can tell.
+    pub fn with_random_keys(self) -> Self {
+        Self { lateness: 1 << 30, foresees: true, ..self }
     }
 
     /// Values differ in length, so that one that is amended may grow.
@@ -181,6 +193,50 @@ impl Entries {
                 inserted.push(name);
             }
         }
+        self.finish_posting(session, transaction, inserted).await
+    }
+
+    /// Has keys probed while an earlier request runs, as a pipelined connection does. Rivals post some of
+    /// them meanwhile, and the writer may change.
+    async fn post_foreseen(&self, session: &mut Session) -> Result<()> {
+        let mut transaction = session.begin();
+        let trees = self.open(session, &mut transaction).await?;
+        if transaction.has_writes() {
+            return session.commit(transaction).await.into_result();
+        }
+        let rng = &mut session.rng;
+        let draw = |_| if rng.chance(0.3) { self.old_name(rng) } else { self.new_name(rng) };
+        let (mut names, mut keys) = (Vec::from_iter((0..6).map(draw)), KeyPrefetch::default());
+        names.sort_unstable();
+        names.dedup();
+        for &name in &names {
+            keys.add_new(trees[0], &key(name));
+        }
+        transaction.foresee_later(&mut keys);
+        // The trees' ids must not outlive a creation that is cut off.
+        transaction.rollback_in_place().wait().await?;
+        self.record.lock().contested.extend(names.iter().step_by(2));
+        session.world.sim.sleep(session.rng.any_scale(Duration::from_secs(3))).await;
+
+        transaction.restart(transaction.isolation());
+        let mut inserted = Vec::new();
+        for name in names {
+            if !self.record.lock().entries.entry(name).or_default().voiding
+                && self.insert(&mut transaction, trees, name, &mut session.rng).await?
+            {
+                inserted.push(name);
+            }
+        }
+        session.world.events.count("checked: keys that were probed before their transaction");
+        self.finish_posting(session, transaction, inserted).await
+    }
+
+    async fn finish_posting(
+        &self,
+        session: &mut Session,
+        transaction: Transaction,
+        inserted: Vec<Name>,
+    ) -> Result<()> {
         session.commit(transaction).await.into_result()?;
         for name in inserted {
             let mut record = self.record.lock();
@@ -298,6 +354,8 @@ impl Workload for Entries {
         // Only the writer has filters, so it is the one to be asked twice.
         if session.rng.chance(0.05) {
             Box::pin(self.look_up_twice(session))
+        } else if self.foresees && session.rng.chance(0.3) {
+            Box::pin(self.post_foreseen(session))
         } else if session.rng.chance(0.8) {
             Box::pin(self.post(session))
         } else {

@@ -32,7 +32,7 @@ pub use self::pages::PageClient;
 pub use self::session::COMMITS;
 use self::session::Session;
 use crate::cluster::World;
-use crate::plan::{CHANGE_LOG_SEEDS, COLUMN_SEEDS, GROUP_SEEDS};
+use crate::plan::{CHANGE_LOG_SEEDS, COLD_SEEDS, COLUMN_SEEDS, GROUP_SEEDS};
 
 /// The longest pause between requests in a burst.
 const BURST_THINK_TIME: Duration = Duration::from_millis(8);
@@ -73,6 +73,9 @@ impl Workloads {
         ];
         let mut chosen: Vec<_> =
             all.into_iter().filter(|(odds, _)| rng.chance(*odds)).map(|(_, it)| it).collect();
+        if COLD_SEEDS.contains(&seed) {
+            chosen = vec![Box::new(entries::Entries::draw(rng).with_random_keys())];
+        }
         if GROUP_SEEDS.contains(&seed) {
             chosen.push(Box::new(transfers::Transfers::draw(rng).named(["wallets", "fares"])));
         }

@@ -415,7 +415,7 @@ impl Leader {
         Ok(())
     }
 
-    /// Probes for a key, and fails the test if the page has it and is said not to.
+    /// Probes for a key, and fails the test unless the answer is right.
     pub async fn probe(
         &mut self,
         node: usize,
@@ -426,15 +426,29 @@ impl Leader {
         let group = group_of(page);
         let read = ReadPage { id: self.serial, group, page, upto: self.model.tail(group, at) };
         let pick = |answer: &ReplyBody| match answer {
-            ReplyBody::Probed { id, may_hold } if *id == read.id => Some(*may_hold),
+            ReplyBody::Probed { id, may_hold } if *id == read.id => {
+                Some(may_hold.map(|it| (it, None)))
+            }
+            ReplyBody::Absent(ids) if ids.contains(&read.id) => Some(Ok((false, None))),
+            ReplyBody::Page { id, page } if *id == read.id => {
+                Some(page.clone().map(|it| (true, Some(it))))
+            }
             ReplyBody::Behind => Some(Err(Refusal::TryAnother)),
             _ => None,
         };
-        let may_hold =
-            self.call(node, self.request(node, RequestBody::Probe(read, key)), pick).await?;
-        let is_true = may_hold || self.model.page(page, at).key_hashes().all(|held| held != key);
-        assert!(is_true, "{page:?} at {at} has a key that it was said to lack");
-        Ok(may_hold)
+        // Some are sent as the releases before wire 12 send them.
+        let body = match self.serial % 4 {
+            0 => RequestBody::Probe(read, key),
+            _ => RequestBody::Probes(vec![(read, key)]),
+        };
+        let (holds, bytes) = self.call(node, self.request(node, body), pick).await?;
+        let expected = self.model.page(page, at);
+        assert_eq!(holds, expected.key_hashes().any(|held| held == key), "{page:?} at {at}");
+        assert!(
+            bytes.is_none_or(|it| Page::unpack(&it).unwrap() == expected),
+            "{page:?} at {at} is wrong"
+        );
+        Ok(holds)
     }
 
     pub async fn check_pages(&mut self, node: usize, at: Lsn) {

@@ -18,18 +18,22 @@ async fn start_with_keys(fleet: &mut Fleet) {
     fleet.churn(1500, &[0]).await;
 }
 
-/// Probes each page for its latest keys, and for one that it lacks. Says how many of those were denied.
+/// Probes each page for a key that it lacks, and then for its latest keys. Says how many of the former
+/// took a read of the page.
 async fn probe_all(fleet: &mut Fleet, at: Lsn) -> u64 {
-    let mut denied = 0;
+    let before = fleet.metric(0, PROBES_BY_PAGE);
     for page in (0..PAGES).map(PageId) {
         let new_key = KeyHash(fleet.sim.rng().next_u64());
-        denied += u64::from(!fleet.probe(0, (page, new_key), at).await.unwrap());
+        assert_eq!(fleet.probe(0, (page, new_key), at).await, Ok(false));
+    }
+    let reads = fleet.metric(0, PROBES_BY_PAGE) - before;
+    for page in (0..PAGES).map(PageId) {
         let keys: Vec<_> = fleet.model.page(page, at).key_hashes().take(3).collect();
         for key in keys {
             assert_eq!(fleet.probe(0, (page, key), at).await, Ok(true));
         }
     }
-    denied
+    reads
 }
 
 #[test]
@@ -37,13 +41,13 @@ fn a_page_is_read_for_its_first_probe_only_and_its_filter_follows_it_through_flu
     simulate(1, 1, async |fleet| {
         fleet.limits.unfiltered_probes = u64::MAX;
         start_with_keys(fleet).await;
-        for _ in 0..5 {
+        for turn in 0..5 {
             let head = fleet.durable;
-            assert!(probe_all(fleet, head).await > PAGES * 8 / 10);
+            let reads = probe_all(fleet, head).await;
+            assert!(if turn == 0 { reads == PAGES } else { reads < PAGES * 2 / 10 }, "{reads}");
             fleet.churn(60, &[0]).await;
             fleet.until_flushed(0).await;
         }
-        assert_eq!(fleet.metric(0, PROBES_BY_PAGE), PAGES);
     });
 }
 
@@ -65,7 +69,7 @@ fn filters_stay_true_for_probes_before_and_after_the_point_that_they_were_made_a
 }
 
 #[test]
-fn probes_that_keep_finding_no_filter_have_those_of_later_leaves_made_in_bulk() {
+fn probes_that_keep_finding_no_filter_have_those_of_the_other_leaves_made_in_bulk() {
     for seed in 0..4 {
         simulate(seed, 1, async |fleet| {
             start_with_keys(fleet).await;
@@ -77,8 +81,7 @@ fn probes_that_keep_finding_no_filter_have_those_of_later_leaves_made_in_bulk() 
                 fleet.probe(0, (page, KeyHash(0)), head).await.unwrap();
                 fleet.sim.sleep(Duration::from_millis(150)).await;
             }
-            assert!(probe_all(fleet, head).await > PAGES * 8 / 10);
-            assert!(fleet.metric(0, PROBES_BY_PAGE) < PAGES / 2);
+            assert!(probe_all(fleet, head).await < PAGES * 2 / 10);
         });
     }
 }
@@ -135,7 +138,7 @@ fn a_damaged_layer_denies_no_key_and_filters_are_true_after_its_repair() {
             fleet.until_pages_are_served(0).await;
             fleet.churn(60, &[0, 1]).await;
             let head = fleet.durable;
-            assert!(probe_all(fleet, head).await > PAGES * 8 / 10);
+            probe_all(fleet, head).await;
         });
     }
 }
