@@ -15,10 +15,10 @@ use tokio::sync::{Notify, mpsc};
 
 use super::applier::Applier;
 use super::growth::PromisedPages;
+use super::lingering::Lingering;
 use super::progress::Progress;
 use super::room::{Crowd, Promised};
 use super::spares::Spares;
-use super::splits::{RowsByTree, SMALL_ROUND_ROWS};
 use super::{Chunk, Commit, CommitNumber, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
 use crate::counters::Counters;
@@ -40,8 +40,6 @@ const BYTES_PER_WEIGHT: usize = 512;
 const MAX_COMMIT_WEIGHT: u64 = MAX_WEIGHT_IN_FLIGHT / 3;
 /// About what the commit in a spill's stand-in takes.
 const STAND_IN_BYTES: usize = 1024;
-/// By this size a batch's fixed cost is a small part of its rows', and lingering only adds to their wait.
-const FULL_BATCH_ROWS: usize = 700;
 /// How long a commit waits at the bound before it is refused.
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
 /// How long one step of a bulk load waits for storage. It is longer than a commit's wait, as a load
@@ -105,6 +103,8 @@ struct Order {
     /// The sum of the weights of all the term's commits. What it exceeds the durable weight by is
     /// in flight (R3).
     weight: u64,
+    /// How many transactions the term's commits stand for. A group of calls is one commit.
+    transactions: u64,
     /// Rises by one with each commit that writes to the catalog. Such a commit starts a chunk, so
     /// that it appears in the same view as its version.
     catalog_version: u64,
@@ -114,6 +114,8 @@ struct Order {
     idle: bool,
     /// Describes exactly the commits that were ordered since the applier last closed a batch.
     pending: Pending,
+    /// When those commits make a batch.
+    lingering: Lingering,
     /// Set for good once the term is draining or deposed. `last_commit` then stays as it is.
     refusing: bool,
     /// The trees whose commits are held back (`gate.rs`). `None` while the gate is open.
@@ -181,9 +183,10 @@ pub(crate) enum Task {
 #[derive(Default)]
 pub(super) struct Pending {
     pub tasks: Vec<Task>,
+    pub transactions: usize,
     pub rows: usize,
-    /// It is whole only while there are at most [`SMALL_ROUND_ROWS`].
-    pub rows_by_tree: RowsByTree,
+    /// Those of the rows whose commits are in order of tree and key.
+    pub sorted_rows: usize,
     /// What the applier's history will keep of them.
     pub bytes: usize,
     pub changes_catalog: bool,
@@ -198,6 +201,7 @@ pub(super) struct Closed {
     pub chunks: Vec<Arc<Chunk>>,
     pub last_commit: CommitNumber,
     pub weight: u64,
+    pub transactions: u64,
     pub pending: Pending,
 }
 
@@ -232,10 +236,12 @@ impl Writer {
             last_commit: CommitNumber::ZERO,
             small_commits: 0,
             weight: 0,
+            transactions: 0,
             catalog_version: cut.catalog_version,
             catalog_commit: CommitNumber::ZERO,
             idle: true,
             pending: Pending::default(),
+            lingering: Lingering::new(Duration::ZERO),
             refusing: false,
             gated: None,
         };
@@ -413,7 +419,7 @@ impl Writer {
             Some(_) => STAND_IN_BYTES,
             None => bytes + commit.writes.spilled().map_or(0, Spill::history_bytes),
         };
-        let changes_catalog = commit.changes_catalog;
+        let (changes_catalog, transactions) = (commit.changes_catalog, commit.transactions());
 
         let mut order = self.order.lock_spinning();
         if order.refusing {
@@ -425,12 +431,12 @@ impl Writer {
         first(&mut order.pending)?;
 
         // The commit can no longer fail. It is counted towards the next batch.
-        let fills =
-            (order.pending.rows..order.pending.rows + writes).contains(&(FULL_BATCH_ROWS - 1));
+        let last_row = order.lingering.full_rows - 1;
+        let fills = (order.pending.rows..order.pending.rows + writes).contains(&last_row);
         order.pending.rows += writes;
-        if order.pending.rows <= SMALL_ROUND_ROWS {
-            commit.writes.all().iter().for_each(|write| order.pending.rows_by_tree.add(write.tree));
-        }
+        order.pending.sorted_rows += if commit.writes.is_sorted { writes } else { 0 };
+        order.pending.transactions += transactions;
+        order.transactions += transactions as u64;
         order.pending.bytes += history_bytes;
         order.pending.changes_catalog |= changes_catalog;
         order.pending.has_changes |= !commit.recordings().is_empty();
@@ -459,7 +465,7 @@ impl Writer {
         }
         order.writes += writes;
         order.last_commit = number;
-        order.small_commits += u64::from(!large && writes > 0);
+        order.small_commits += if !large && writes > 0 { transactions as u64 } else { 0 };
 
         // The applier is woken by a batch's first commit, and again by the one that fills it.
         let idle = std::mem::take(&mut order.idle);
@@ -509,8 +515,22 @@ impl Writer {
         self.work.notify_one();
     }
 
+    /// How many transactions have been ordered, and how many of those are not durable. Each call of a
+    /// group counts.
+    pub fn count_transactions(&self) -> (u64, u64) {
+        let durable = self.progress.durable_transactions();
+        let ordered = self.order.lock().transactions;
+        (ordered, ordered - durable)
+    }
+
+    pub(super) fn time_to_linger(&self) -> Duration {
+        let (durable, order) = (self.progress.durable_transactions(), self.order.lock());
+        order.lingering.time(order.transactions - durable)
+    }
+
     pub(super) fn has_full_batch(&self) -> bool {
-        self.order.lock().pending.rows >= FULL_BATCH_ROWS
+        let order = self.order.lock();
+        order.pending.rows >= order.lingering.full_rows
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -523,8 +543,10 @@ impl Writer {
         let chunks = order.chunks.clone();
         self.start_chunk(&mut order, next);
         order.idle = true;
+        order.lingering = Lingering::new(self.progress.storage_wait());
         let pending = std::mem::take(&mut order.pending);
-        Closed { chunks, last_commit: order.last_commit, weight: order.weight, pending }
+        let Order { last_commit, weight, transactions, .. } = *order;
+        Closed { chunks, last_commit, weight, transactions, pending }
     }
 
     /// Publishes `base`, in whose pages the applier has put the commits of `closed`.

@@ -1,12 +1,17 @@
 //! Queries that read rows by their keys. Each operator gives all its rows at once.
 
+use futures::FutureExt;
 use ledgerline_catalog::row_format::{Rows, split_leaf_key};
 use ledgerline_engine::Purpose;
-use ledgerline_planner::plan::{Op, PlanNode, RowLocks, Scan};
-use ledgerline_value::Value;
+use ledgerline_planner::expr::{Expr, Scope};
+use ledgerline_planner::logical::JoinKind;
+use ledgerline_planner::plan::{Join, KeyRange, KeyTerm, Op, PlanNode, RowLocks, Scan};
+use ledgerline_value::{Value, key};
 
-use super::{FAILS, Halt, Machine, Outcome, Site, at_once, bounded};
-use crate::exec::{KeyPrefixes, add_item, encode_exact_key};
+use super::{FAILS, Found, Halt, Machine, Outcome, Site, TOO_LARGE, at_once, bounded};
+use crate::exec::{BATCH_ROWS, KeyPrefixes, Source, add_item};
+use crate::group::Reason;
+use crate::group::compile::needs_operators;
 use crate::session::TreeEvent;
 
 impl<'c> Machine<'c> {
@@ -19,6 +24,8 @@ impl<'c> Machine<'c> {
     ) -> Outcome<()> {
         let input = match &node.op {
             Op::Scan(scan) => return self.scan(scan, site, out),
+            _ if needs_operators(node) => return self.run_operators(node, site, out),
+            Op::Join(join) => return self.join(join, site, out),
             Op::Values(rows) => {
                 return rows.iter().try_for_each(|row| self.project(row, site, &[], out));
             }
@@ -60,10 +67,59 @@ impl<'c> Machine<'c> {
         Ok(())
     }
 
+    /// Has the ordinary operators run a node that reads no table. They wait only to yield, after much work.
+    fn run_operators(
+        &mut self,
+        node: &PlanNode,
+        site: Site<'c, '_>,
+        out: &mut Rows,
+    ) -> Outcome<()> {
+        let (mut source, mut batch) = (Source::open(node), self.take_rows());
+        self.cx.transaction.work = 0;
+        while source
+            .pull(&mut self.run(site.params), &mut batch, BATCH_ROWS)
+            .now_or_never()
+            .ok_or(TOO_LARGE)??
+        {
+            (0..batch.len()).try_for_each(|_| self.spend())?;
+            out.append(&mut batch);
+        }
+        self.put_rows(batch);
+        Ok(())
+    }
+
+    fn join(&mut self, join: &'c Join, site: Site<'c, '_>, out: &mut Rows) -> Outcome<()> {
+        let lookup = join.lookup.as_ref().ok_or(FAILS)?;
+        let (mut lefts, mut rights) = (self.take_rows(), self.take_rows());
+        self.query(&join.left, site, &mut lefts)?;
+        let nulls = vec![Value::Null; join.right_width];
+        for left in lefts.iter() {
+            for &(at, id) in &lookup.params {
+                self.run(site.params).set_outer(id, left[at].clone());
+            }
+            rights.clear();
+            self.query(&lookup.right, site, &mut rights)?;
+            match (join.kind, rights.is_empty()) {
+                (JoinKind::Semi, false) | (JoinKind::Anti, true) => out.push(left.iter().cloned()),
+                (JoinKind::Semi | JoinKind::Anti, _) => {}
+                (JoinKind::Left, true) => out.push(left.iter().chain(&nulls).cloned()),
+                _ => {
+                    for right in rights.iter() {
+                        self.spend()?;
+                        out.push(left.iter().chain(right).cloned());
+                    }
+                }
+            }
+        }
+        self.put_rows(lefts);
+        self.put_rows(rights);
+        Ok(())
+    }
+
     #[inline]
     pub(super) fn project(
         &mut self,
-        exprs: &'c [ledgerline_planner::expr::Expr],
+        exprs: &'c [Expr],
         site: Site<'c, '_>,
         row: &[Value],
         out: &mut Rows,
@@ -82,7 +138,7 @@ impl<'c> Machine<'c> {
             let operands = operands.collect::<Outcome<Vec<_>>>()?;
             let leaves = partitions.pruning.leaves(&operands, &self.cx.env);
             if leaves.len() > 1 && !partitions.order.is_empty() {
-                return Err(Halt::Leave("it merged the rows of several partitions"));
+                return Err(Halt::Leave(Reason::Merge));
             }
             let mut scans = leaves.into_iter().filter_map(|leaf| partitions.scans[leaf].as_ref());
             return scans.try_for_each(|leaf| self.scan(leaf, site, out));
@@ -99,7 +155,7 @@ impl<'c> Machine<'c> {
             return Ok(());
         }
         let mut key = std::mem::take(&mut self.spare.key);
-        if at_once(encode_exact_key(&scan.range, &mut self.run(site.params), &mut key))? {
+        if encode_key(&scan.range, &self.scope(site.params, &[]), &mut key)? {
             self.read_key(scan, &key, site, out)?;
         }
         self.spare.key = key;
@@ -114,20 +170,24 @@ impl<'c> Machine<'c> {
         site: Site<'c, '_>,
         out: &mut Rows,
     ) -> Outcome<()> {
-        let Some(row) = self.find(scan.tree, key, Purpose::Read)? else { return Ok(()) };
         self.count(scan.tree, TreeEvent::IndexScan);
+        let Found::Present(row) = self.find(scan.tree, key, Purpose::Read)? else { return Ok(()) };
         let decoder = &scan.decoder;
-        let Some((_, value)) = self.group.get_columns(row, decoder.columns)? else { return Ok(()) };
+        let (_, value) = self.group.get_columns(row, decoder.columns)?.ok_or(FAILS)?;
         if !decoder.reads_index() {
             decoder.row(key, value, out)?;
         } else {
             let row_key = decoder.entry(key, value, out)?.to_vec();
             let mut value = &[][..];
             if decoder.needs_value() {
-                let Some(row) = self.find(decoder.table, &row_key, Purpose::Read)? else {
-                    // This drops the part of a row that the entry gave.
-                    out.truncate(out.len());
-                    return Ok(());
+                let row = match self.find(decoder.table, &row_key, Purpose::Read)? {
+                    Found::Present(row) => row,
+                    Found::Absent(_) => return Err(FAILS),
+                    Found::Unknown => {
+                        // This drops the part of a row that the entry gave.
+                        out.truncate(out.len());
+                        return Ok(());
+                    }
                 };
                 (_, value) = self.group.get_columns(row, decoder.columns)?.ok_or(FAILS)?;
             }
@@ -152,4 +212,18 @@ impl<'c> Machine<'c> {
         }
         Ok(())
     }
+}
+
+/// Encodes a range that is one whole key. Returns false if no row can have it, because a value is null.
+#[inline]
+pub(super) fn encode_key(range: &KeyRange, scope: &Scope<'_>, out: &mut Vec<u8>) -> Outcome<bool> {
+    out.clear();
+    for (term, order) in range.equal.iter().zip(&range.orders) {
+        let KeyTerm::Value(expr) = term else { return Err(FAILS) };
+        match expr.eval(scope)? {
+            Value::Null => return Ok(false),
+            value => key::encode(out, &value, *order),
+        }
+    }
+    Ok(true)
 }
