@@ -186,7 +186,7 @@ impl Tuning {
 /// How storage nodes read.
 #[derive(Clone, Default, clap::Args)]
 pub struct StorageTuning {
-    /// A storage node's cache of recent records and of indexes [default: 256]
+    /// A storage node's cache of recent records, key filters and indexes [default: a share of its machine, or 256 on loopback]
     #[arg(long)]
     storage_cache_mb: Option<u32>,
     /// Have storage nodes read their files around the kernel's cache [default: false]
