@@ -35,6 +35,9 @@ const SPLITS_AHEAD_BYTES: usize = 1 << 20;
 /// A message has this much for records. The rest is for the headers of the batch and of its slices.
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
 
+pub(super) fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
+static T: [std::sync::atomic::AtomicU64; 11] = [const { std::sync::atomic::AtomicU64::new(0) }; 11];
+fn t(i: usize, d: std::time::Duration) { T[i].fetch_add(d.as_nanos() as u64, std::sync::atomic::Ordering::Relaxed); }
 pub(super) struct Applier {
     writer: Arc<Writer>,
     cache: Arc<Cache>,
@@ -166,16 +169,28 @@ impl Applier {
         let mut closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
         self.last_commits = closed.pending.transactions;
         self.writer.counters.commits.inc_by(self.last_commits as u64);
+        let mut since = self.writer.host.now();
+        let host = self.writer.host.clone();
+        let mut lap = |c: usize| { let now = host.now(); t(c, now.since(std::mem::replace(&mut since, now))); };
+        T[9].fetch_add(self.last_commits as u64, std::sync::atomic::Ordering::Relaxed);
+        T[10].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        if T[9].load(std::sync::atomic::Ordering::Relaxed) > 1500000 {
+            let v = T.each_ref().map(|it| it.swap(0, std::sync::atomic::Ordering::Relaxed));
+            let n = ["plan","ship","finish","maxplan","sumplan","append","divide","threads","upper"];
+            eprintln!("   ns: {:?} per round {}", Vec::from_iter((0..9).map(|i| format!("{} {}", n[i], v[i]/v[9].max(1)))).join(", "), v[9]/v[10]);
+        }
 
         self.loads = super::loads::of_round(&closed);
         self.cache.turn_round();
         let own = self.rows_of_change_log(&mut closed).await?;
         let (shares, chores) = self.plan(&mut closed, own).await?;
+        lap(0);
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
         let Closed { last_commit, weight, transactions, .. } = closed;
         self.ship(&shares, &chores, |lsn| Shipped { lsn, last_commit, weight, transactions })
             .await?;
+        lap(1);
         self.cache.turn_round();
         self.note_changes(&shares, &chores);
 
@@ -189,6 +204,7 @@ impl Applier {
         if !self.writer.has_full_batch() {
             self.history.recycle(&self.writer.spares);
         }
+        lap(2);
         Ok(())
     }
 
@@ -217,6 +233,8 @@ impl Applier {
     ) -> Result<(PlannedShares, Plan)> {
         // What tasks and large commits log has no bound before it is planned.
         let is_bounded = closed.pending.tasks.is_empty() && !closed.has_large_commit();
+        let t0 = self.writer.host.now();
+        
         let mut chores = Plan::default();
         // Tasks come first, since they may add rows of the applier's own to the round.
         for task in std::mem::take(&mut closed.pending.tasks) {
@@ -231,9 +249,9 @@ impl Applier {
         let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
         let Pending { rows, sorted_rows, .. } = closed.pending;
         // A large commit may fall to one share, and its need of room assumes that one is whole.
-        let most_shares = if closed.has_large_commit() { Shares::WHOLE } else { limits.most() };
+        let most_shares = if closed.has_large_commit() { Shares::WHOLE } else { limits.most().min(knob("SHARES", 99)) };
         let row_bytes = closed.pending.bytes + own.memory();
-        let room = if is_bounded { limits.0.saturating_sub(row_bytes) } else { 0 };
+        let room = if is_bounded { limits.0.saturating_sub(row_bytes) * knob("ROOM", 1) } else { 0 };
         let division = Division { rows, sorted_rows, threads: self.threads.len(), most_shares };
         let ranges = self.grain.divide(&mut merger, (&self.samples, &self.costs), division).await?;
         let splits_ahead_bytes = SPLITS_AHEAD_BYTES * ranges.shares().div_ceil(Shares::USUAL);
@@ -251,10 +269,13 @@ impl Applier {
             ranges,
             grain: self.grain,
         });
+        let t1 = self.writer.host.now(); t(6, t1.since(t0));
         let recycle = || self.history.recycle(&self.writer.spares);
         let shares = self.threads.plan(round, (self.next_lsn, room), recycle).await?;
         let plans = || shares.plans.iter();
+        let t2 = self.writer.host.now(); t(7, t2.since(t1)); t(3, plans().map(|it| it.took).max().unwrap()); t(4, plans().map(|it| it.took).sum());
         self.costs.learn(&Vec::from_iter(plans().map(|it| (it.samples.len(), it.took))));
+        if self.next_lsn.0 % 2000 == 0 { eprintln!("SH {rows} {:?}", Vec::from_iter(plans().map(|it| (it.samples.len()*16, it.plan.len(), it.took.as_micros())))); }
         self.samples.clear();
         self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());
         let lifts: Vec<_> = plans().map(|planned| &planned.lifts).collect();
@@ -289,6 +310,7 @@ impl Applier {
             space.erase(std::mem::take(&mut self.to_erase), &mut chores.unheld).await?;
         }
         space.finish(&emptied, &mut chores.changes).await?;
+        t(8, self.writer.host.now().since(t2));
         Ok((shares, chores))
     }
 
@@ -398,7 +420,9 @@ impl Applier {
             all().for_each(|plan| plan.apply_to_old_pages(&self.cache, lsn));
             return Ok(());
         }
+        let t0 = self.writer.host.now();
         self.append(records)?;
+        t(5, self.writer.host.now().since(t0));
         shares.finish_applying(lsn).await;
         // This may lead readers to the workers' new pages, so it comes last.
         chores.apply(&self.cache, lsn);
