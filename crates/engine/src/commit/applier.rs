@@ -233,7 +233,9 @@ impl Applier {
         // A large commit may fall to one share, and its need of room assumes that one is whole.
         let most_shares = if closed.has_large_commit() { Shares::WHOLE } else { limits.most() };
         let row_bytes = closed.pending.bytes + own.memory();
-        let room = if is_bounded { limits.0.saturating_sub(row_bytes) } else { 0 };
+        // Bulky rounds keep their early batches, which are cheaper to queue and to resend.
+        let is_light = row_bytes <= 2 * limits.early_batch();
+        let room = if is_bounded && is_light { limits.0.saturating_sub(row_bytes) } else { 0 };
         let division = Division { rows, sorted_rows, threads: self.threads.len(), most_shares };
         let ranges = self.grain.divide(&mut merger, (&self.samples, &self.costs), division).await?;
         let splits_ahead_bytes = SPLITS_AHEAD_BYTES * ranges.shares().div_ceil(Shares::USUAL);
