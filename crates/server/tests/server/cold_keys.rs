@@ -129,7 +129,7 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
         let name = format!("s{turn}");
         for raw in [&mut raw, &mut expected] {
             raw.query("SET ledgerline.group_calls = off").await;
-            raw.exchange(&[raw::parse(&name, statement)]).await;
+            raw.exchange(&[raw::parse(&name, statement), raw::sync()]).await;
         }
         warm_up(&mut raw, "SELECT 1", turn).await;
         // Each key comes twice, so that what was sent for early is out of date by its turn. One is no number.
