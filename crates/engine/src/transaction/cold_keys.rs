@@ -30,7 +30,7 @@ use crate::{Blob, Key, KeyPrefetch, Purpose, Result, TreeId};
 const PATIENCE: u8 = 32;
 /// These bound the probes that a transaction keeps for later, and the key of each.
 const MAX_KEPT_PROBES: usize = 128;
-const MAX_LATER_PROBES: usize = 256;
+const MAX_LATER_PROBES: usize = 512;
 const MAX_KEPT_KEY_BYTES: usize = 256;
 
 #[derive(Default)]
@@ -141,8 +141,7 @@ impl KeyProbe {
         let was_written =
             || self.later_commits.write_after(row, CommitNumber::ZERO).map(|it| it.is_some());
         let holds = self.as_of <= base.lsn() && was_written() == Some(false);
-        let hint = if self.value.is_some() { Hint::default() } else { self.hint };
-        Ok(holds.then(|| Found { value: self.value.clone(), hint, lsn: self.lsn }))
+        Ok(holds.then(|| Found { value: self.value.clone(), hint: self.hint, lsn: self.lsn }))
     }
 }
 

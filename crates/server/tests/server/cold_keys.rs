@@ -124,7 +124,12 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
         ("SELECT max(code) FROM (SELECT code FROM items WHERE shelf = $1 LIMIT 30) it", 47),
         ("INSERT INTO owners VALUES ($1, 'new')", 601),
         ("UPDATE owners SET name = name || '!' WHERE id = $1 RETURNING name", 467),
+        ("SELECT rename($1)", 499),
     ];
+    let rename = "CREATE FUNCTION rename(owner int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE old text; BEGIN
+        SELECT name INTO old FROM owners WHERE id = owner; UPDATE owners SET name = md5(old) WHERE id = owner; RETURN old; END $$;
+        SELECT rename(g) FROM generate_series(1, 3) g";
+    assert_eq!(raw.query(rename).await, expected.query(rename).await);
     for (turn, (statement, step)) in statements.into_iter().enumerate() {
         let name = format!("s{turn}");
         for raw in [&mut raw, &mut expected] {

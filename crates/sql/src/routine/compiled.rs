@@ -133,6 +133,12 @@ impl Routine {
         Ok(routine)
     }
 
+    /// Gives what [`Routine::cached`] would for a call, unless that would have to compile it.
+    pub fn already_cached(cx: &Context, function: &Function) -> Option<Arc<Routine>> {
+        let types = function.instance.as_ref().map(|instance| instance.key.clone());
+        CACHE.with_borrow(|cache| cache.get(&(function.oid, None, types, cx.scope())).cloned())
+    }
+
     /// Compiles a function's body. For a trigger function, `row` is the type of `new` and `old`.
     pub fn compile(cx: &Context, function: &Function, row: Option<Type>) -> Result<Routine> {
         let is_sql = function.language == Language::Sql;

@@ -60,6 +60,20 @@ pub fn call<'a>(
     invoke(cx, Invocation { function, args, table: None, set: None, callers: None })
 }
 
+/// Gives the keys that a call with these arguments will probably touch, if the function has run lately.
+pub(crate) fn usual_keys(
+    cx: &Context,
+    function: &Function,
+    args: impl Iterator<Item = Value>,
+) -> Option<crate::statement::KeysToPrefetch> {
+    let routine = Routine::already_cached(cx, function)?;
+    let mut frame = vec![Value::Null; routine.program.namespace.variables.len()];
+    for (&slot, argument) in routine.inputs.iter().zip(args) {
+        frame[slot] = argument;
+    }
+    routine.history.usual_keys(cx, &routine.program, &frame)
+}
+
 /// Calls a set-returning function, and appends its rows to `out`. If `out` holds a paused call,
 /// this resumes that instead, and needs no `args`.
 pub fn call_set<'a>(

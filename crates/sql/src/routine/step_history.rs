@@ -38,6 +38,17 @@ impl StepHistory {
     /// Has the engine prefetch the keys of the statements that at least two of the last three calls
     /// ran, as far as the variables in `frame` determine those keys.
     pub fn announce(&self, cx: &mut Context, program: &Program, frame: &[Value]) {
+        if let Some(keys) = self.usual_keys(cx, program, frame) {
+            keys.announce(cx);
+        }
+    }
+
+    pub fn usual_keys(
+        &self,
+        cx: &Context,
+        program: &Program,
+        frame: &[Value],
+    ) -> Option<KeysToPrefetch> {
         let [a, b, c] = self.0.each_ref().map(|calls| calls.load(Relaxed));
         let mut usual = a & b | a & c | b & c;
         let mut keys: Option<KeysToPrefetch> = None;
@@ -51,8 +62,6 @@ impl StepHistory {
                 keys.get_or_insert_default().add(cx, plan, frame);
             }
         }
-        if let Some(keys) = keys {
-            keys.announce(cx);
-        }
+        keys
     }
 }

@@ -81,8 +81,16 @@ impl KeysToPrefetch {
         }
     }
 
-    /// Sends for what the plan will need in a later transaction: its keys, and the first leaf of its ranges.
+    /// Sends for what the plan will need in a later transaction: its keys, those of the function that
+    /// it calls, and the first leaf of its ranges.
     pub fn foresee_later(mut self, cx: &mut Context, plan: &Plan, params: &[Value]) {
+        if let Some(Expr { kind: Kind::Routine(function), args, .. }) = plan.lone_call() {
+            let scope = Scope { params, ..Scope::empty(&cx.env) };
+            let value = |arg: &Expr| {
+                is_cheap(arg).then(|| arg.eval(&scope).ok()).flatten().unwrap_or(Value::Null)
+            };
+            self = crate::routine::usual_keys(cx, function, args.iter().map(value)).unwrap_or(self);
+        }
         self.add(cx, plan, params);
         cx.txn.foresee_later(&mut self.keys);
         for start in &plan.range_starts {
@@ -103,7 +111,18 @@ impl KeysToPrefetch {
 
 impl Plan {
     pub fn has_keys_to_foresee(&self) -> bool {
-        self.has_keys_to_prefetch() || !self.range_starts.is_empty()
+        self.has_keys_to_prefetch() || !self.range_starts.is_empty() || self.lone_call().is_some()
+    }
+
+    /// The call in `SELECT function(…)`.
+    fn lone_call(&self) -> Option<&Expr> {
+        let Body::Query(node) = &self.body else { return None };
+        let outputs = match &node.op {
+            Op::Project(input, outputs) if matches!(input.op, Op::Values(_)) => outputs,
+            Op::Values(rows) => rows.first()?,
+            _ => return None,
+        };
+        outputs.first().filter(|output| matches!(output.kind, Kind::Routine(_)))
     }
 }
 
