@@ -84,7 +84,10 @@ async fn negotiate(stream: TcpStream, requires_tls: bool, shared: &Shared) -> Op
             }
             _ if requires_tls && !client.is_secure => break Farewell::TlsRequired,
             _ => {
-                return Some(Client { startup: [&length.to_be_bytes(), &*body].concat(), ..client });
+                return Some(Client {
+                    startup: [&length.to_be_bytes(), &*body].concat(),
+                    ..client
+                });
             }
         }
     };

@@ -33,6 +33,9 @@ impl Stats {
 
 /// Registers the metrics that are read from the threads.
 pub fn watch(metrics: &Metrics, workers: Arc<[Arc<Worker>]>) {
+    let threads =
+        metrics.gauge("gateway_threads", "Threads, each of which has a link to every node");
+    threads.set(workers.len() as i64);
     let all = workers.clone();
     metrics.sampled_counter(
         "gateway_forwards",

@@ -29,4 +29,4 @@ pub use runtime::block_on;
 pub use rustix::process::Signal;
 pub use s3::S3;
 pub use site::Site;
-pub use status::{Node, Status};
+pub use status::{Gateway, Node, Status};

@@ -12,9 +12,18 @@ pub struct Status {
     pub epoch: u64,
     pub writable: bool,
     pub dsn: String,
+    #[serde(default)]
+    pub gateway: Option<Gateway>,
     pub nodes: Vec<Node>,
     pub groups: Groups,
     pub problems: Vec<serde_json::Value>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Gateway {
+    pub dsn: String,
+    pub replicas_dsn: String,
+    pub http: String,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -41,6 +41,12 @@ async fn ask(tls: Option<Tls>, address: &str, request: &Request) -> Option<Reply
     until("the node answers or hangs up", outcome).await
 }
 
+/// Says whether a node takes a request from whoever has this certificate.
+pub async fn is_answered(tls: Tls, address: &str) -> bool {
+    let describe = Request { to: NodeId(0), view: View::default(), body: RequestBody::Describe };
+    ask(Some(tls), address, &describe).await.is_some()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_peer_without_the_certificate_cannot_talk_to_a_node_or_raise_an_epoch() {
     let cluster = Cluster::up("--replicas 1").await;

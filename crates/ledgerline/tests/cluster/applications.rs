@@ -18,7 +18,16 @@ async fn djangos_test_runner_makes_copies_and_drops_its_databases() {
 
 #[tokio::test]
 async fn pools_with_cached_statements_see_no_error_during_a_migration() {
-    let cluster = Cluster::up(SMALL).await;
+    pools_see_no_error_during_a_migration(SMALL).await;
+}
+
+#[tokio::test]
+async fn pools_behind_a_gateway_see_no_error_during_a_migration() {
+    pools_see_no_error_during_a_migration(&format!("{SMALL} --gateway")).await;
+}
+
+async fn pools_see_no_error_during_a_migration(flags: &str) {
+    let cluster = Cluster::up(flags).await;
     let asyncpg = succeed(&mut python("applications/migration.py", &cluster.dsn)).await;
     let mut hikari = java("/usr/share/java/HikariCP.jar:/usr/share/java/slf4j-api.jar");
     let hikari = succeed(hikari.arg(file("applications/Migration.java")).arg(&cluster.dsn)).await;

@@ -9,7 +9,16 @@ use tokio::process::{Child, ChildStdout, Command};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pgbench_initialises_and_runs_its_scripts_in_every_protocol_mode() {
-    let cluster = Cluster::up("--replicas 0").await;
+    pgbench_runs_its_scripts("--replicas 0").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pgbench_runs_its_scripts_through_a_gateway() {
+    pgbench_runs_its_scripts("--replicas 0 --gateway").await;
+}
+
+async fn pgbench_runs_its_scripts(flags: &str) {
+    let cluster = Cluster::up(flags).await;
     let pgbench = async |flags: &str| {
         succeed(Command::new("pgbench").args(flags.split(' ')).arg(&cluster.dsn)).await
     };
@@ -118,7 +127,16 @@ impl Example {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn four_drivers_make_each_transfer_once_through_a_crash_and_a_switchover() {
-    let cluster = Cluster::up("--replicas 2").await;
+    four_drivers_make_each_transfer_once("--replicas 2").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_drivers_make_each_transfer_once_through_a_gateway() {
+    four_drivers_make_each_transfer_once("--replicas 2 --gateway").await;
+}
+
+async fn four_drivers_make_each_transfer_once(flags: &str) {
+    let cluster = Cluster::up(flags).await;
     succeed(cluster.psql().arg("-f").arg(examples().join("schema.sql"))).await;
     let mut drivers = [
         ("psycopg", "../../target/python/bin/python transfer.py"),

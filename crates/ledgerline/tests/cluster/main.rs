@@ -18,6 +18,7 @@ mod exported_snapshots;
 mod failed_logins;
 mod failover;
 mod formats;
+mod gateway;
 mod giving_up;
 mod haproxy;
 mod health;

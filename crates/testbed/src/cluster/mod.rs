@@ -45,7 +45,7 @@ pub enum Store {
 }
 
 impl Cluster {
-    /// `flags` are those of `up`.
+    /// `flags` are those of `up`. With `--gateway`, [`Self::dsn`] leads through that.
     pub async fn up(flags: &str) -> Self {
         Self::up_at(Site::reserve().await, flags).await
     }
@@ -73,7 +73,8 @@ impl Cluster {
     pub(crate) async fn up_in(dir: PathBuf, site: Site, flags: &str) -> Self {
         let mut cluster = Self::adopt(dir, site);
         cluster.run(&format!("up --detach --port {} {flags}", cluster.site.first_port)).await;
-        cluster.dsn = cluster.status().await.dsn;
+        let status = cluster.status().await;
+        cluster.dsn = status.gateway.map_or(status.dsn, |gateway| gateway.dsn);
         cluster
     }
 

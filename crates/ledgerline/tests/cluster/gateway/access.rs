@@ -1,0 +1,166 @@
+//! What a gateway's certificate and its tickets allow, and what they do not.
+
+use std::future::poll_fn;
+use std::path::Path;
+use std::sync::Arc;
+
+use ledgerline_host::real::Tls;
+use ledgerline_link::{
+    Channel, Conversation, LINK_REQUEST, Link, Opening, Outcome, Position, Purpose, Side,
+};
+use ledgerline_testbed::{Cluster, complaint, connect, ledgerline, metric, query, succeed, until};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_postgres::{Config, NoTls};
+
+use super::{SMALL, gateway_metric};
+
+/// Trusts the authority in `secrets`, and presents the certificate and key at `own`.
+fn identity(secrets: &Path, own: &Path) -> Tls {
+    let read = |path| std::fs::read::<std::path::PathBuf>(path).unwrap();
+    let [certificate, key] = ["pem", "key"].map(|kind| read(own.with_extension(kind)));
+    Tls::from_pem(&read(secrets.join("ca.pem")), &certificate, &key).unwrap()
+}
+
+/// Opens a link as a gateway would. Gives `None` if the node refuses it.
+async fn link(port: u16, tls: &Tls) -> Option<Arc<Link>> {
+    let mut socket = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+    socket.write_all(&[8, LINK_REQUEST].map(i32::to_be_bytes).concat()).await.unwrap();
+    assert_eq!(socket.read_u8().await.unwrap(), b'S');
+    let (stream, link) = (tls.meet_node(socket).await.ok()?.0, Link::new(Side::Gateway));
+    let driven = link.clone();
+    tokio::spawn(async move { driven.drive(stream, drop).await });
+    Some(link)
+}
+
+/// Sends all that `conversation` has, and gives it the next bytes from the node.
+async fn exchange(channel: &Channel, conversation: &mut Conversation) -> Option<Outcome> {
+    while let bytes @ [_, ..] = conversation.sendable() {
+        conversation.mark_sent(poll_fn(|task| channel.poll_send(task, bytes)).await.unwrap());
+    }
+    let mut received = Vec::new();
+    assert!(poll_fn(|task| channel.poll_receive(task, &mut received)).await.unwrap() > 0);
+    conversation.handle_replies(&received).unwrap()
+}
+
+/// Logs in through `link`, and returns the bytes with which the session would be resumed.
+async fn state_after_login(link: &Arc<Link>, opening: &Opening, config: Config) -> Vec<u8> {
+    let (near, mut far) = tokio::io::duplex(1 << 16);
+    let _client = tokio::spawn(async move { config.connect_raw(near, NoTls).await });
+    let (channel, mut conversation) = (link.open(opening), Conversation::default());
+    while conversation.position() != Position::Free {
+        far.write_all(&conversation.replies.split()).await.unwrap();
+        tokio::select! {
+            _ = far.read_buf(&mut conversation.requests), if conversation.key.is_none() => {}
+            () = async {}, if conversation.key.is_some() => {}
+        }
+        exchange(&channel, &mut conversation).await;
+    }
+    conversation.resume();
+    conversation.sendable().to_vec()
+}
+
+/// Says whether the node takes the session up.
+async fn resumes(link: &Arc<Link>, opening: &Opening, state: &[u8]) -> bool {
+    let channel = link.open(&Opening { resumes: true, ..opening.clone() });
+    assert_eq!(poll_fn(|task| channel.poll_send(task, state)).await.unwrap(), state.len());
+    let mut received = Vec::new();
+    poll_fn(|task| channel.poll_receive(task, &mut received)).await.unwrap();
+    received[0] != b'E'
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_is_neither_a_node_nor_a_role_that_has_not_logged_in_through_it() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    query(
+        &cluster.writer().await,
+        "CREATE ROLE teller LOGIN PASSWORD 'secret'; CREATE ROLE keeper SUPERUSER LOGIN",
+    )
+    .await
+    .unwrap();
+    let (ours, theirs) = (cluster.dir.join("secrets"), cluster.site.path("their-secrets"));
+    succeed(ledgerline("certs --hosts db.example --out").arg(&theirs)).await;
+    for (secrets, name) in [(&ours, "one"), (&ours, "two"), (&theirs, "one")] {
+        succeed(ledgerline(&format!("certs --gateway {name} --out")).arg(secrets)).await;
+    }
+    for host in ["db.example", "DB.example", "node.ledgerline", "*.example"] {
+        let said = complaint(
+            ledgerline(&format!("certs --gateway one --hosts {host} --out")).arg(&theirs),
+        )
+        .await;
+        assert!(said.contains("could pose as a node"), "{said}");
+    }
+
+    // Its certificate opens no node port, and no other certificate opens a link.
+    let gateway =
+        |secrets: &Path, name| identity(&ours, &secrets.join(format!("gateways/{name}/gateway")));
+    for node in &cluster.status().await.nodes {
+        assert!(!crate::access::is_answered(gateway(&ours, "one"), &node.address).await);
+    }
+    let storage = cluster.status().await.node("store-a1").address.clone();
+    assert!(crate::access::is_answered(identity(&ours, &ours.join("node")), &storage).await);
+    let mut config: Config = cluster.dsn.parse().unwrap();
+    let port = config.get_ports()[0];
+    assert!(link(port, &gateway(&theirs, "one")).await.is_none());
+    assert!(link(port, &identity(&ours, &ours.join("node"))).await.is_none());
+
+    let (one, two) = (
+        link(port, &gateway(&ours, "one")).await.unwrap(),
+        link(port, &gateway(&ours, "two")).await.unwrap(),
+    );
+    let client = "192.0.2.7:51234".parse().unwrap();
+    let opening =
+        Opening { session: 7, client, is_secure: false, purpose: Purpose::Writes, resumes: false };
+    config.user("teller").password("secret");
+    let state = state_after_login(&one, &opening, config).await;
+    assert!(resumes(&one, &opening, &state).await);
+    assert!(!resumes(&two, &opening, &state).await);
+    assert!(!resumes(&one, &Opening { session: 8, ..opening.clone() }, &state).await);
+    assert!(
+        !resumes(
+            &one,
+            &Opening { client: "192.0.2.8:51234".parse().unwrap(), ..opening.clone() },
+            &state
+        )
+        .await
+    );
+    let name = state.windows(6).position(|bytes| bytes == b"teller").unwrap();
+    assert!(
+        !resumes(&one, &opening, &[&state[..name], b"keeper", &state[name + 6..]].concat()).await
+    );
+    for at in 4..state.len() {
+        let mut altered = state.clone();
+        altered[at] ^= 1;
+        assert!(!resumes(&one, &opening, &altered).await, "byte {at}");
+    }
+    let line = "peer=192.0.2.7 port=51234";
+    until("the refusals are logged", async || cluster.log("db-1").contains(line).then_some(()))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_keeps_sessions_and_a_revocation_ends_them() {
+    let cluster = Cluster::up(&format!("{SMALL} --replicas 1")).await;
+    let secrets = cluster.dir.join("secrets");
+    let old = cluster.writer().await;
+    let own_port = "SELECT client_port FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+    let port = query(&old, own_port).await.unwrap();
+
+    succeed(ledgerline("certs --gateway gateway --out").arg(&secrets)).await;
+    let threads = gateway_metric(&cluster, "threads").await;
+    let has_links = async |each: f64| {
+        let status = cluster.status().await;
+        (metric(status.node("db-1"), "links").await == each * threads).then_some(())
+    };
+    until("the new certificate has links too", async || has_links(2.0).await).await;
+    let new = connect(&cluster.dsn).await.unwrap();
+    cluster.run("switchover").await;
+    assert_eq!(query(&old, own_port).await.unwrap(), port);
+    assert_ne!(query(&new, own_port).await.unwrap(), port);
+
+    let replaced = secrets.join("gateways/gateway/replaced.pem");
+    succeed(ledgerline("certs --out").arg(&secrets).arg("--revoke").arg(replaced)).await;
+    until("the old certificate's links have ended", async || has_links(1.0).await).await;
+    until("its session has ended", async || query(&old, "SELECT 1").await.err()).await;
+    assert_eq!(query(&new, "SELECT 1").await.unwrap(), "1");
+}
