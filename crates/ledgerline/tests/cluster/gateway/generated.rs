@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use ledgerline_testbed::{Cluster, PATIENCE, Signal, query, until};
+use ledgerline_testbed::{Cluster, PATIENCE, Signal, query};
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
@@ -105,8 +105,7 @@ struct Session {
 
 impl Session {
     async fn open(config: &Config) -> Option<Self> {
-        let opened = Instant::now();
-        let connection = Connection::open(config).await.ok()?;
+        let (opened, connection) = (Instant::now(), connect(config).await);
         Some(Self {
             insert: connection.client.prepare("INSERT INTO marks VALUES ($1, $2)").await.ok()?,
             connection,
@@ -205,7 +204,7 @@ impl Session {
     ) -> Result<(), Error> {
         let (client, insert) = (&self.connection.client, &self.insert);
         let outcomes =
-            join_all(ids.iter().map(async |id| client.execute(insert, &[id, &note]).await)).await;
+            join_all(ids.iter().map(|&id| async move { client.execute(insert, &[&id, &note]).await })).await;
         let mut last_error = None;
         for (id, outcome) in ids.into_iter().zip(outcomes) {
             match outcome {
@@ -319,11 +318,22 @@ impl Session {
     }
 }
 
+async fn connect(config: &Config) -> Connection {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match Connection::open(config).await {
+            Ok(connection) => return connection,
+            Err(error) => assert!(Instant::now() < deadline, "{error:?}"),
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
 async fn write(config: Config, mut random: StdRng, record: Arc<Record>) {
     // Some sessions are idle through whole faults, and others hardly ever.
     let longest_pause = *[2, 30, 600].choose(&mut random).unwrap();
     while !record.is_over.load(SeqCst) {
-        let mut session = until("a session opens", async || Session::open(&config).await).await;
+        let Some(mut session) = Session::open(&config).await else { continue };
         while !record.is_over.load(SeqCst) {
             let began = Instant::now();
             let step = timeout(PATIENCE, session.step(&mut random, &record)).await;
@@ -339,7 +349,7 @@ async fn write(config: Config, mut random: StdRng, record: Arc<Record>) {
 async fn tick(config: Config, record: Arc<Record>) {
     while !record.is_over.load(SeqCst) {
         let ticker =
-            until("the ticker connects", async || Connection::open(&config).await.ok()).await;
+            connect(&config).await;
         let sql = "UPDATE clock SET ticks = ticks + 1 RETURNING ticks";
         while let (Ok(ticks), false) =
             (query(&ticker.client, sql).await, record.is_over.load(SeqCst))
@@ -354,7 +364,7 @@ async fn read(config: Config, record: Arc<Record>) -> usize {
     let (mut seen, mut moves) = (0, 0);
     while !record.is_over.load(SeqCst) {
         let reader =
-            until("a reader connects", async || Connection::open(&config).await.ok()).await;
+            connect(&config).await;
         let mut node = None;
         while !record.is_over.load(SeqCst) && !reader.client.is_closed() {
             let least = record.acknowledged_ticks.load(SeqCst).max(seen);
