@@ -118,13 +118,18 @@ impl Carried {
         session: &mut Session,
         client: &mut Client,
     ) -> Option<Poll<Result<Option<Frame>>>> {
-        let links = &self.shared.links;
-        let is_misplaced = self.purpose == Purpose::Writes && !self.shared.node.engine.is_writer();
-        let is_usual = !(is_misplaced || links.is_sending_away() || links.is_yielding());
-        if is_usual || session.in_transaction() {
+        if self.is_usual() || session.in_transaction() {
             return None;
         }
         self.hold_or_release(task, session, client)
+    }
+
+    /// Whether nothing keeps the session's next transaction from running here.
+    #[inline]
+    pub fn is_usual(&self) -> bool {
+        let links = &self.shared.links;
+        let is_misplaced = self.purpose == Purpose::Writes && !self.shared.node.engine.is_writer();
+        !(is_misplaced || links.is_sending_away() || links.is_yielding())
     }
 
     #[cold]

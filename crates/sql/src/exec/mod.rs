@@ -45,6 +45,7 @@ pub(crate) use self::spill::row_file::{Packer, RowFile, Unpacker};
 pub use self::spill::sorter::Sorter;
 pub use self::spill::spool::{Spool, SpoolReader};
 pub use self::write::write_parts::run_write_part;
+pub(crate) use expand::add_item;
 use futures::future::BoxFuture;
 pub use gather::Role;
 use gather::{Feed, Gather, Rest};
@@ -55,7 +56,8 @@ use ledgerline_planner::plan::{Actual, Op, PlanNode};
 use ledgerline_value::{Result, Value};
 pub use lock::Locker;
 use rustc_hash::FxHashMap;
-pub use scan::read_one;
+pub(crate) use scan::key_prefixes::KeyPrefixes;
+pub use scan::{encode_exact_key, read_one};
 pub use spill::records;
 pub use write::{Scratch, finish_write, run_write};
 
@@ -116,6 +118,13 @@ pub struct RunState {
     /// Keeps the session's own DDL off the statement's tables.
     pub in_use: Option<crate::exec::modify::InUse>,
     pub role: Role,
+}
+
+impl RunState {
+    #[inline]
+    pub(crate) fn outer(&self) -> &[Value] {
+        &self.outer
+    }
 }
 
 impl<'r> Run<'r> {
