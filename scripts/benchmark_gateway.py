@@ -59,7 +59,7 @@ class Rig:
     def databases(self) -> list[dict[str, Any]]:
         """The writer comes first."""
         nodes = json.loads(self.run("status", "--json", "--wait", 60))["nodes"]
-        return sorted((node for node in nodes if node.get("sql")), key=lambda node: node["role"] != "writer")
+        return sorted((node for node in nodes if node.get("dsn")), key=lambda node: node["role"] != "writer")
 
     def proxy_command(self, way: str, port: int, nodes: list[str]) -> list[object]:
         file, (host, sql_port) = self.directory / f"{way}-{port}", nodes[0].split(":")
@@ -87,7 +87,7 @@ class Rig:
 
     def measure(self, way: str) -> dict[str, object]:
         args, nodes = self.args, self.databases()
-        addresses, begins = [node["sql"] for node in nodes], int(time.time()) + args.login_seconds
+        addresses, begins = [re.findall("@(.*)/", node["dsn"])[0] for node in nodes], int(time.time()) + args.login_seconds
         ports = [FIRST_PORT + 3 * app for app in range(args.apps)]
         with ExitStack() as stack:
             proxies = [stack.enter_context(self.started(*self.proxy_command(way, port, addresses))) for port in ports if way != "direct"]

@@ -20,5 +20,7 @@ A session that fell back to the writer is still parted from its later connection
 Keeping a client that had fallen back on the writer, for as long as it had a connection there, mended the cancels. But the outside check's `one-address` then found the address for reads leading to the writer while both replicas served.
 That sends a pool's reports to the writer for good, which is worse, so it was undone.
 
+[The gateway](../gateway.md) does not have this fault, since it sends a cancel over the link of the session that it names.
+
 ## Test
 `readers_stay_together_when_a_replica_returns_and_leave_a_proxy_that_is_replaced`, in `crates/ledgerline/tests/cluster/haproxy.rs`.
