@@ -57,7 +57,7 @@ use ledgerline_value::{Result, Value};
 pub use lock::Locker;
 use rustc_hash::FxHashMap;
 pub(crate) use scan::key_prefixes::KeyPrefixes;
-pub use scan::{encode_exact_key, read_one};
+pub use scan::read_one;
 pub use spill::records;
 pub use write::{Scratch, finish_write, run_write};
 
@@ -86,7 +86,7 @@ pub struct RunState {
     pub snapshot: Option<Snapshot>,
     /// The outer queries' columns that correlated subqueries read, indexed by
     /// [`ledgerline_planner::expr::ColId`].
-    outer: Vec<Value>,
+    pub(crate) outer: Vec<Value>,
     /// The answers of subqueries that read no outer column.
     answers: Vec<(usize, evaluate::Answer)>,
     /// The last round of each recursion, by its id.
@@ -118,13 +118,6 @@ pub struct RunState {
     /// Keeps the session's own DDL off the statement's tables.
     pub in_use: Option<crate::exec::modify::InUse>,
     pub role: Role,
-}
-
-impl RunState {
-    #[inline]
-    pub(crate) fn outer(&self) -> &[Value] {
-        &self.outer
-    }
 }
 
 impl<'r> Run<'r> {

@@ -10,10 +10,11 @@ use smallvec::SmallVec;
 
 use super::{FAILS, Halt, Machine, Mode, Outcome, Site, at_once, bounded};
 use crate::exec::modify::trigger_applies;
+use crate::group::Reason;
 use crate::group::compile::{Body, Branch, Piece, Step};
 use crate::routine::fragment::Form;
 use crate::routine::interpreter::Frame;
-use crate::routine::program::{Into, Op, Source};
+use crate::routine::program::{Into, Iteration, Op, Source};
 use crate::routine::{Items, ProcedureCall, convert, row_from_trigger, trigger_arguments};
 
 impl<'c> Machine<'c> {
@@ -60,7 +61,9 @@ impl<'c> Machine<'c> {
         let buffers = self.spare.frames.pop().unwrap_or_default();
         let mut frame = Frame::new(&body.routine, buffers, args, None, None);
         let mut rows = self.take_rows();
+        let outer = std::mem::take(&mut self.state.outer);
         let result = self.steps(body, &mut frame, &mut rows);
+        self.state.outer = outer;
         self.put_rows(rows);
         let is_tested = frame.untested.is_empty();
         self.spare.frames.push(frame.into_buffers());
@@ -68,11 +71,13 @@ impl<'c> Machine<'c> {
             self.cx.env.names = names;
         }
         // Nothing is kept of a call that leaves, so it does no harm to have gone on with such a value.
-        if is_tested { result } else { Err(Halt::Leave("it assigned to a domain")) }
+        if is_tested { result } else { Err(Halt::Leave(Reason::Domain)) }
     }
 
     fn steps(&mut self, body: &'c Body, frame: &mut Frame<'c>, rows: &mut Rows) -> Outcome<Value> {
         let mut next = 0;
+        // The rows of the loops over queries. To the frame, each is a loop over the numbers of those rows.
+        let mut looped: Vec<(Iteration, &[ResultColumn], Rows)> = Vec::new();
         loop {
             let at = next;
             next += 1;
@@ -101,16 +106,32 @@ impl<'c> Machine<'c> {
                 }
                 (Op::Next { iteration, targets, done }, Step::Bare) => {
                     let number = frame.iterations[*iteration].as_mut().ok_or(FAILS)?.next_number();
-                    let has_item = match number {
-                        Some((number, has_item)) => {
+                    let query = looped.iter_mut().find(|(at, ..)| at == iteration);
+                    let has_item = match (number, query) {
+                        (Some((number, has_row)), Some((_, columns, rows))) => {
+                            // A loop that ran leaves its last row in the variables.
+                            if has_row || number == 0 {
+                                let row = has_row.then(|| rows.row_mut(number as usize));
+                                frame.assign_row(self.cx, targets, columns, row, None)?;
+                            }
+                            has_row
+                        }
+                        (Some((number, has_item)), None) => {
                             frame.values[targets[0].slot] = Value::Int(number);
                             has_item
                         }
-                        None => at_once(frame.advance(self.cx, *iteration, targets, false))?,
+                        (None, _) => at_once(frame.advance(self.cx, *iteration, targets, false))?,
                     };
                     if !has_item {
                         next = *done;
                     }
+                }
+                (Op::Start(at, Source::Query(_)), Step::With(piece)) => {
+                    let count = self.run_piece(piece, body, frame, rows)? as i64;
+                    let columns = piece.sql.as_ref().and_then(|sql| sql.plan.columns.as_deref());
+                    looped.retain(|(known, ..)| known != at);
+                    looped.push((*at, columns.ok_or(FAILS)?, std::mem::take(rows)));
+                    frame.begin_items(*at, Items::of_range([0, count - 1, 1], false)?, None);
                 }
                 (op, step) => self.rarer_step((op, step), body, frame, rows)?,
             }
@@ -164,7 +185,7 @@ impl<'c> Machine<'c> {
                 frame.begin_items(*at, Items::of_range(numbers, *reverse)?, None)
             }
             (Op::Finish(at), Step::Bare) => frame.finish_loop(*at),
-            _ => return Err(Halt::Leave("it came to a step that a group cannot run")),
+            _ => return Err(Halt::Leave(Reason::Step)),
         }
         Ok(())
     }
@@ -303,6 +324,6 @@ impl<'c> Machine<'c> {
 fn fitting<'p>(piece: &'p Piece, frame: &Frame<'_>) -> Outcome<&'p Form> {
     match piece.variant.fits_frame(&frame.values) {
         true => Ok(&piece.variant.form),
-        false => Err(Halt::Leave("a record had other fields than was expected")),
+        false => Err(Halt::Leave(Reason::Record)),
     }
 }
