@@ -6,7 +6,7 @@ and the packets are counted on the cable between the two. It needs root, and tou
 
     scripts/benchmark_gateway.py --ways direct,gateway,haproxy,pgbouncer
     scripts/benchmark_gateway.py --ways direct,gateway --fault switchover
-    scripts/benchmark_gateway.py --ways gateway --clients 50000 --apps 3 --fault kill
+    scripts/benchmark_gateway.py --ways gateway --clients 50000 --apps 5 --login-seconds 60 --bench="--threads 12" --fault kill
 """
 
 import argparse
@@ -51,7 +51,7 @@ class Rig:
         self.run("up", "--detach")
         output(args.binary, "certs", "--out", self.cluster / "secrets", "--gateway", "app")
         self.password = (self.cluster / "secrets/password").read_text().strip()
-        self.runs = 0
+        self.log, self.runs = directory / "applications.log", 0
 
     def run(self, *words: object) -> str:
         return output(self.args.binary, *words, "--dir", self.cluster)
@@ -79,7 +79,8 @@ class Rig:
 
     @contextmanager
     def started(self, *command: object) -> Iterator[subprocess.Popen[str]]:
-        with subprocess.Popen([*self.beside, *map(str, command)], text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+        words = [*self.beside, *map(str, command)]
+        with self.log.open("a") as log, subprocess.Popen(words, text=True, stdout=subprocess.PIPE, stderr=log) as process:
             try:
                 yield process
             finally:
@@ -100,7 +101,7 @@ class Rig:
                 tls = "require" if way in ("direct", "haproxy") else "disable"
                 loads.append(stack.enter_context(self.started(
                     args.binary, "bench", "--dsn", f"postgresql://ledgerline:{self.password}@{hosts}/ledgerline?sslmode={tls}",
-                    "--rate", args.rate // args.apps, "--clients", args.clients // args.apps, "--threads", 2, "--run", self.runs,
+                    "--rate", args.rate // args.apps, "--clients", args.clients // args.apps, "--run", self.runs,
                     "--warmup", WARMUP, "--seconds", args.seconds, "--start-at", begins, "--check", "payments", "--quiet", "--json", "-",
                     *args.bench.split())))
 
@@ -119,7 +120,12 @@ class Rig:
             elif args.fault == "kill":
                 os.kill(nodes[0]["pid"], signal.SIGKILL)
             after = sample(WARMUP + args.seconds)
-            results = [json.loads(load.communicate()[0]) for load in loads]
+            printed = [load.communicate()[0] for load in loads]
+        if not all(printed):
+            sys.exit(self.log.read_text()[-2000:])
+        results = [json.loads(text) for text in printed]
+        if any(result["started_unix"] > begins + 0.1 for result in results):
+            sys.exit("the clients had not logged in when the run was to begin; raise --login-seconds")
         if args.fault == "kill":
             self.run("start", nodes[0]["name"])
 
@@ -142,11 +148,11 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=ROOT / "target/release/ledgerline")
     parser.add_argument("--ways", default="direct,gateway", help="any of direct, gateway, haproxy and pgbouncer, in order")
     parser.add_argument("--fault", choices=["switchover", "kill"], help="what happens to the writer half-way")
-    for name, default in {"rate": 60_000, "clients": 4000, "apps": 2, "riders": 1_000_000, "seconds": 20, "login-seconds": 8}.items():
+    for name, default in {"rate": 60_000, "clients": 4000, "apps": 2, "riders": 1_000_000, "seconds": 20, "login-seconds": 15}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--up", default="--storage-nodes 6 --replicas 1", help="flags for `ledgerline up`")
     parser.add_argument("--gateway", default="--threads 4", help="flags for each gateway")
-    parser.add_argument("--bench", default="--delay-us 2000", help="flags for each `ledgerline bench`")
+    parser.add_argument("--bench", default="--delay-us 2000 --threads 4", help="flags for each `ledgerline bench`")
     parser.add_argument("--directory", help="where the cluster's data goes")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()

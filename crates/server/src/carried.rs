@@ -144,6 +144,8 @@ impl Carried {
         if is_ended && !is_sent_away {
             return None;
         } else if !is_sent_away && links.wait_for_handover(task.waker()) {
+            // The wait is no sign of overload.
+            client.backlog.emptied();
             self.rest(session, client);
             return Some(Poll::Pending);
         }

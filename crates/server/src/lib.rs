@@ -198,6 +198,11 @@ impl Server {
         self.shared.node.is_stranded.store(is_stranded, Ordering::Relaxed);
     }
 
+    /// Says whether this node is a sick replica, from which gateways then take their sessions.
+    pub fn set_sick(&self, is_sick: bool) {
+        self.shared.links.is_sick.store(is_sick, Ordering::Relaxed);
+    }
+
     /// While there is a `reason`, logins fail at once, in the way that sends libpq to its next host.
     pub fn refuse_logins(&self, reason: Option<&'static str>) {
         self.shared.gate.set(reason);

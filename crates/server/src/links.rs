@@ -48,6 +48,8 @@ pub struct Links {
     standing: watch::Sender<Standing>,
     /// The node is closing, or cannot reach storage.
     is_sending_away: AtomicBool,
+    /// As a replica, it would be slower than the others.
+    pub is_sick: AtomicBool,
     /// How many [`Yield`]s there are.
     yields: AtomicUsize,
     /// The sessions that wait for a handover to end.
@@ -125,6 +127,7 @@ impl Shared {
                 Some(epoch) => Standing::Writer { epoch: epoch.0.into() },
                 None => Standing::Unavailable,
             },
+            Role::Replica if links.is_sick.load(Ordering::Relaxed) => Standing::Unavailable,
             Role::Replica if engine.check_readable().is_ok() => Standing::Replica,
             Role::Replica | Role::Starting => Standing::Unavailable,
         };

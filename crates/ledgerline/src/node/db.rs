@@ -140,6 +140,8 @@ impl Db {
                 last_served = Instant::now();
             }
             self.server.set_stranded(last_served.elapsed() >= STRANDED_AFTER);
+            self.server
+                .set_sick(!self.engine.is_writer() && self.volume.status().sickness.is_some());
             let stats = self.engine.stats();
             let (ordered, in_flight) = (stats.commits_ordered, stats.commits_in_flight);
             self.commit_ages.lock().sample(Instant::now(), ordered, in_flight);

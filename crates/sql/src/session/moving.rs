@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::requests::Prepared;
 use super::ticket::{self, SessionTicket, TicketKey, encode};
 use super::{Session, State, Statement};
+use crate::Context;
 use crate::settings::SettingsStamp;
 use crate::statement::plan_cache::statement::inner;
 
@@ -105,6 +106,19 @@ impl Session {
             revealed_catalog: _,
             proven: _,
         } = self;
+        let Context {
+            // These may tie it.
+            session,
+            env,
+            exec,
+            // These end with the transaction, or follow from the settings and the database.
+            txn: _,
+            calls: _,
+            transaction: _,
+            catalog: _,
+            catalogs: _,
+            path: _,
+        } = cx;
         let State {
             // These may tie it.
             backend,
@@ -139,7 +153,7 @@ impl Session {
             // Only the node's own sessions have these.
             is_subscriber: _,
             excused_checks: _,
-        } = &cx.session;
+        } = session;
         let client = &backend.client;
         let ties = [
             (
@@ -150,8 +164,8 @@ impl Session {
             (portals.has_named(), "it has an open cursor"),
             (listener.is_some(), "it listens for notifications"),
             (replication.is_in_use(), "it uses replication"),
-            (cx.env.is_seeded(), "it has called setseed()"),
-            (cx.exec.verifying.is_some(), "it is verifying a table"),
+            (env.is_seeded(), "it has called setseed()"),
+            (exec.verifying.is_some(), "it is verifying a table"),
             (told.key.is_none(), "the volume had no key for tickets when it logged in"),
         ];
         ties.into_iter().find_map(|(holds, reason)| holds.then_some(reason))

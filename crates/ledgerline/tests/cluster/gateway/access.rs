@@ -50,9 +50,9 @@ async fn state_after_login(link: &Arc<Link>, opening: &Opening, config: Config) 
     let (channel, mut conversation) = (link.open(opening), Conversation::default());
     while conversation.position() != Position::Free {
         far.write_all(&conversation.replies.split()).await.unwrap();
-        tokio::select! {
-            _ = far.read_buf(&mut conversation.requests), if conversation.key.is_none() => {}
-            () = async {}, if conversation.key.is_some() => {}
+        if conversation.key.is_none() {
+            conversation.requests.reserve(1 << 12);
+            far.read_buf(&mut conversation.requests).await.unwrap();
         }
         exchange(&channel, &mut conversation).await;
     }

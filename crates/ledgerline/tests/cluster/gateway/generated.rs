@@ -203,15 +203,21 @@ impl Session {
         record: &Record,
     ) -> Result<(), Error> {
         let (client, insert) = (&self.connection.client, &self.insert);
-        let outcomes =
-            join_all(ids.iter().map(|&id| async move { client.execute(insert, &[&id, &note]).await })).await;
-        let mut last_error = None;
+        let outcomes = join_all(
+            ids.iter().map(|&id| async move { client.execute(insert, &[&id, &note]).await }),
+        )
+        .await;
+        let (mut last_error, is_burst) = (None, ids.len() > 1);
         for (id, outcome) in ids.into_iter().zip(outcomes) {
             match outcome {
                 Ok(_) => record.writes.lock().push((vec![id], Told::Committed)),
                 Err(error) if error.as_db_error().is_some_and(|it| it.severity() == "ERROR") => {
                     record.writes.lock().push((vec![id], Told::Failed));
-                    last_error = Some(error);
+                    // A node that is behind refuses pipelined requests, with or without a gateway. The
+                    // table must then lack them, and the session must go on as it was.
+                    if !(is_burst && error.code() == Some(&SqlState::INSUFFICIENT_RESOURCES)) {
+                        last_error = Some(error);
+                    }
                 }
                 Err(error) => {
                     // The first of these has the connection's last message, which speaks for them all.
@@ -329,7 +335,9 @@ async fn connect(config: &Config) -> Connection {
     }
 }
 
-async fn write(config: Config, mut random: StdRng, record: Arc<Record>) {
+async fn write(mut config: Config, mut random: StdRng, record: Arc<Record>) {
+    let groups = ["off", "always"].choose(&mut random).unwrap();
+    config.options(format!("-c app.k0=login -c ledgerline.group_calls={groups}"));
     // Some sessions are idle through whole faults, and others hardly ever.
     let longest_pause = *[2, 30, 600].choose(&mut random).unwrap();
     while !record.is_over.load(SeqCst) {
@@ -348,8 +356,7 @@ async fn write(config: Config, mut random: StdRng, record: Arc<Record>) {
 
 async fn tick(config: Config, record: Arc<Record>) {
     while !record.is_over.load(SeqCst) {
-        let ticker =
-            connect(&config).await;
+        let ticker = connect(&config).await;
         let sql = "UPDATE clock SET ticks = ticks + 1 RETURNING ticks";
         while let (Ok(ticks), false) =
             (query(&ticker.client, sql).await, record.is_over.load(SeqCst))
@@ -363,8 +370,7 @@ async fn tick(config: Config, record: Arc<Record>) {
 async fn read(config: Config, record: Arc<Record>) -> usize {
     let (mut seen, mut moves) = (0, 0);
     while !record.is_over.load(SeqCst) {
-        let reader =
-            connect(&config).await;
+        let reader = connect(&config).await;
         let mut node = None;
         while !record.is_over.load(SeqCst) && !reader.client.is_closed() {
             let least = record.acknowledged_ticks.load(SeqCst).max(seen);
@@ -426,8 +432,7 @@ async fn sessions_keep_their_state_and_each_write_happens_as_its_client_was_told
     let mut random = StdRng::seed_from_u64(setting("GATEWAY_SEED", 1));
     let cluster = Cluster::up(SMALL).await;
     query(&cluster.writer().await, SCHEMA).await.unwrap();
-    let mut config: Config = cluster.dsn.parse().unwrap();
-    config.options("-c app.k0=login");
+    let config: Config = cluster.dsn.parse().unwrap();
     let replicas: Config = cluster.status().await.gateway.unwrap().replicas_dsn.parse().unwrap();
 
     let record = Arc::<Record>::default();

@@ -164,7 +164,7 @@ async fn on_one_link_stuck_sessions_hold_up_no_other_and_vanished_machines_lose_
 
     // The link passes through this test, so that the gateway's machine can seem to vanish.
     let (relay, port) =
-        (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.site.spare_port(1));
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.site.spare_port(3));
     let flags = format!(
         "gateway --threads 1 --listen 127.0.0.1:{port} --nodes {} --secrets",
         relay.local_addr().unwrap()
@@ -173,7 +173,7 @@ async fn on_one_link_stuck_sessions_hold_up_no_other_and_vanished_machines_lose_
         ledgerline(&flags).arg(secrets.join("gateways/app")).kill_on_drop(true).spawn().unwrap();
     let node = cluster.dsn.parse::<Config>().unwrap().get_ports()[0];
     let (mut to_node, link) = split(TcpStream::connect(("127.0.0.1", node)).await.unwrap());
-    let mut to_gateway = relay.accept().await.unwrap().0;
+    let mut to_gateway = timeout(SOON, relay.accept()).await.unwrap().unwrap().0;
     tokio::spawn(async move { tokio::io::copy_bidirectional(&mut to_gateway, &mut to_node).await });
 
     // One client does not read a huge result, and another sends megabytes behind a wait for a lock.
