@@ -6,7 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 from events import Event, load
-from rules import incidents, notifications, reads, streams, writes, xids
+from rules import bursts, incidents, notifications, reads, streams, writes, xids
 from rules.findings import RULES, Findings
 from rules.history import History
 
@@ -26,6 +26,9 @@ def check(record: list[Event]) -> Findings:
     writes.quorum(found)
     for rule in writes.versions_seen, writes.sequence, reads.prefixes, xids.statuses, xids.snapshots, notifications.delivered, streams.streamed:
         rule(found, history)
+    bursts.own_order(found, history)
+    bursts.looks(found, history)
+    bursts.were_grouped(found)
     counts = found.counts
     found.need(counts["transfer:ok"] + counts["owner:ok"] >= 200 and counts["read"] >= 100, "vacuous", "too little was done")
     return found

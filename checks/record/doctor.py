@@ -77,6 +77,17 @@ def lose_transfer(record: Record) -> None:
     audit["rows"] = [row for row in audit["rows"] if row[0] != lost]
 
 
+def overtake(record: Record) -> None:
+    first = ok(record, lambda e: e["style"] == "burst")
+    second = ok(record, lambda e: e["conn"] == first["conn"] and e["src"] == first["src"] and e is not first)
+    i, j = record.index(first), record.index(second)
+    record[i], record[j] = second, first
+
+
+def look(record: Record) -> Event:
+    return pick(record, "look", lambda e: e["outcome"] == "ok" and e["got"][0])
+
+
 def drop_reads(record: Record) -> None:
     record[:] = [e for e in record if e["type"] != "read"]
 
@@ -97,6 +108,9 @@ DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
     ("stale", "a read is dated a second later", lambda r: postpone(read(r), 1, "start", "end")),
     ("future", "a read shows later commits", lambda r: show(read(r), read(r, 0.6))),
     ("backwards", "a connection sees an earlier state", lambda r: show(last_on_a_connection(r), read(r, 0))),
+    ("overtaken", "two calls of a connection change places", overtake),
+    ("shown-then-lost", "a look-up shows a commit that is not in history", lambda r: add(look(r)["got"], 1)),
+    ("stale", "a look-up shows an account's first version", lambda r: look(r).update(got=[0, 0])),
     ("orders-disagree", "two reads each lack a commit that the other has", fork),
     ("not-prefix", "the same", fork),
     ("torn", "a read shows half a transfer", lambda r: read(r)["accounts"].__setitem__(0, read(r, 0.45)["accounts"][0])),

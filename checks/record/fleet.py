@@ -96,6 +96,14 @@ class Fleet(Networked):
         except ValueError:
             return {"writable": False, "health": "no answer", "nodes": [], "problems": []}
 
+    def record_grouped_calls(self) -> None:
+        for node in self.status()["nodes"]:
+            if (name := node["name"]) in self.dbs and node["up"] and name in self.children:
+                self.nodes[name]["http"] = node["http"]
+                for line in self.get(name, "metrics")[1].splitlines():
+                    if line.startswith("ledgerline_grouped_calls_total "):
+                        self.log.put("grouped", node=name, process=self.children[name].pid, calls=int(line.split()[1]))
+
     def writer(self) -> str | None:
         return next((n["name"] for n in self.status()["nodes"] if n["role"] == "writer" and n["up"]), None)
 

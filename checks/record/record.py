@@ -2,6 +2,7 @@
 
 import argparse
 import multiprocessing
+import os
 import random
 import sys
 import time
@@ -17,7 +18,7 @@ import strikes
 from events import Log
 from fleet import Fleet, until
 from network import enter_own_namespaces
-from workload import canceller, crowd, databases, ddl, definitions, family, listener, marker, owner, reader, stream, transfers, turns
+from workload import bursts, canceller, crowd, databases, ddl, definitions, family, listener, marker, owner, reader, stream, transfers, turns
 from workload.client import Client, Run
 from workload.schema import fetch
 
@@ -33,6 +34,8 @@ def options() -> argparse.Namespace:
     parser.add_argument("--hold", type=float, default=0.6, help="the share of survivable faults that last until a commit succeeds")
     parser.add_argument("--without", default="", help="any of stream,mirror,archive,ddl,cancel")
     parser.add_argument("--transfers", type=int, default=4)
+    parser.add_argument("--bursts", type=int, default=3, help="clients that pipeline calls which can be grouped")
+    parser.add_argument("--group-calls", choices=["off", "under_load", "always"], help="for every session, in place of the default")
     parser.add_argument("--owners", type=int, default=4)
     parser.add_argument("--crowd", type=int, default=3)
     parser.add_argument("--families", type=int, default=3)
@@ -66,6 +69,8 @@ def cluster_settings(args: argparse.Namespace) -> dict[str, Any]:
 def team(args: argparse.Namespace, run: Run, dbs: list[str]) -> list[Client]:
     clients: list[Client] = [
         *(transfers.Transfers(f"transfer{i}", run) for i in range(args.transfers)),
+        *(bursts.Bursts(f"burst{i}", run) for i in range(args.bursts)),
+        *(bursts.Lookups(f"look-{node}", run, node) for node in dbs if args.bursts),
         *(owner.Owner(f"owner{o}", run, o) for o in range(args.owners)),
         *(turns.Turns(f"turn{i}", run) for i in range(3)),
         *(reader.Reader(f"read-{node}", run, node) for node in [*dbs, "mirror"] if node not in args.without),
@@ -90,6 +95,7 @@ def strike_and_heal(args: argparse.Namespace, f: Fleet, r: random.Random) -> Non
     end = time.monotonic() + args.seconds
     while time.monotonic() < end:
         time.sleep(r.uniform(1.5, 4))
+        f.record_grouped_calls()
         if args.faults:
             strikes.Strike(r.choice(args.faults), f, r).run(args.hold)
             f.heal()
@@ -118,7 +124,9 @@ def main() -> None:
     enter_own_namespaces()
     args.out.mkdir(parents=True)
     r, log, settings = random.Random(args.seed), Log(args.out, "run"), cluster_settings(args)
-    log.put("settings", settings=settings, argv=sys.argv[1:], seed=args.seed, without=args.without)
+    log.put("settings", settings=settings, argv=sys.argv[1:], seed=args.seed, without=args.without, group_calls=args.group_calls)
+    if args.group_calls:
+        os.environ["LEDGERLINE_GROUP_CALLS"] = args.group_calls
     shape = dict(replicas=2, storage_nodes=args.stores, disk_mb=args.disk_mb, last_resort=3 if args.last_resort else 0)
     f = Fleet(args.binary, args.out, settings | shape, args.etcd, log)
     workers: dict[str, BaseProcess] = {}

@@ -17,6 +17,7 @@ RULES = {
     "not-prefix": "a read that has a commit has all that were confirmed before that was sent",
     "orders-disagree": "of two reads, one has everything that the other has",
     "backwards": "a connection's reads never go back",
+    "overtaken": "a connection's pipelined calls commit in its order",
     "lost-update": "contended rows hold the sum of all that was added to them",
     "torn": "a read has each transfer wholly or not at all",
     "pot": "a commutative column has each increment, and keeps its bounds",

@@ -9,5 +9,5 @@ class Canceller(Client):
     def step(self) -> None:
         self.query(
             f"SELECT pg_{self.r.choice(['cancel'] * 4 + ['terminate'])}_backend(pid) FROM (SELECT pid FROM pg_stat_activity WHERE state = 'active' AND "
-            f"(application_name LIKE 'transfer%' OR application_name LIKE 'owner%' AND query = 'COMMIT') ORDER BY random() LIMIT 1) s"
+            f"(application_name ~ '^(transfer|burst)' OR application_name LIKE 'owner%' AND query = 'COMMIT') ORDER BY random() LIMIT 1) s"
         )

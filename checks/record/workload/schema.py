@@ -38,6 +38,13 @@ DECLARE s accounts%ROWTYPE; d accounts%ROWTYPE; q bigint; BEGIN
   INSERT INTO ledger VALUES (t, a, b, x, s.version, d.version, f) RETURNING ticket INTO q;
   IF tell THEN PERFORM pg_notify('paid', t::text); END IF;
   RETURN ARRAY[s.version, s.balance, d.version, d.balance, q]; END $$;
+CREATE FUNCTION pay_simply(t bigint, a int, b int, x int, f int) RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE sv int; sb bigint; dv int; db bigint; q bigint; BEGIN
+  UPDATE accounts SET balance = balance - x, version = version + 1, last = t WHERE id = a RETURNING version, balance INTO sv, sb;
+  UPDATE accounts SET balance = balance + x, version = version + 1, last = t WHERE id = b RETURNING version, balance INTO dv, db;
+  UPDATE pots SET level = level + f, n = n + 1 WHERE id = a % 2;
+  INSERT INTO ledger VALUES (t, a, b, x, sv, dv, f) RETURNING ticket INTO q;
+  RETURN ARRAY[sv, sb, dv, db, q]; END $$;
 CREATE PROCEDURE pay_call(t bigint, a int, b int, x int, f int, tell bool) LANGUAGE plpgsql AS $$ BEGIN
   PERFORM pay(-t, a, b, x, f, true); ROLLBACK; PERFORM pay(t, a, b, x, f, tell); END $$;
 CREATE TABLE turns (id bigint PRIMARY KEY, grp int NOT NULL, tags int[] NOT NULL, n int NOT NULL);
