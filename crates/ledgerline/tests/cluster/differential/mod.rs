@@ -6,6 +6,7 @@ mod coverage;
 mod crossed;
 mod expression;
 mod generated;
+mod grouped;
 mod isolation;
 mod literal;
 mod locales;
