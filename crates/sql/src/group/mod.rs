@@ -1,0 +1,96 @@
+//! Running many connections' calls as one transaction. This crate's README argues that it is right.
+//!
+//! A call is one statement that is a transaction of its own, such as `SELECT pay_ride($1, $2, …)`.
+//! `compile/` decides what of it a group can run. `machine/` runs that against the engine's
+//! [`Group`](ledgerline_engine::Group), and `runner.rs` takes a group from its calls to its commit.
+
+mod calls;
+mod compile;
+mod machine;
+mod registry;
+mod runner;
+
+use std::sync::Arc;
+
+use ledgerline_catalog::{DatabaseId, Oid};
+use ledgerline_planner::ResultColumn;
+use ledgerline_value::{self as value, Value};
+
+pub(crate) use self::compile::{Compiled, obstacle};
+pub(crate) use self::machine::MAX_WORK;
+pub(crate) use self::registry::{Grouping, Registry, compiled_for};
+pub use self::runner::GroupRunner;
+use crate::session::{Statement, Tag};
+pub use crate::settings::GroupCalls;
+
+/// A client's statement that can run in a group. It is tied to the catalog, the role and the settings
+/// of the session that gave it, and its calls leave their groups once that catalog is out of date.
+#[derive(Clone)]
+pub struct GroupCall {
+    pub(crate) statement: Arc<Statement>,
+    pub(crate) compiled: Arc<Compiled>,
+}
+
+impl GroupCall {
+    /// The result's columns, if it has rows.
+    pub fn columns(&self) -> Option<&[ResultColumn]> {
+        self.compiled.kind.columns()
+    }
+
+    /// A group has the calls of one database.
+    pub fn database(&self) -> DatabaseId {
+        self.compiled.database
+    }
+
+    /// Whether it may write or lock, and so needs the writer.
+    pub fn modifies(&self) -> bool {
+        self.compiled.needs.modifies
+    }
+
+    pub fn is_same_as(&self, other: &GroupCall) -> bool {
+        Arc::ptr_eq(&self.statement, &other.statement)
+    }
+}
+
+/// How a client sent a call, which decides what becomes of its unnamed prepared statement.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sent {
+    /// By a Bind of a statement that was prepared earlier.
+    Prepared,
+    /// By a Parse of the unnamed statement, and a Bind of that.
+    Parsed,
+    /// As a query string.
+    Query,
+}
+
+/// What has become of a call. Its connection's later calls in the group have fared no better.
+pub enum Fate<'a> {
+    Answered(Answer<'a>),
+    /// It waits for [`GroupRunner::resume`].
+    Parked,
+    /// Nothing of it remains, and it must be run in the ordinary way.
+    Left,
+}
+
+/// What a call gave in its group. It may be sent once the ticket of the wave that ran it is ready (R2).
+pub struct Answer<'a> {
+    /// For writing the values as text.
+    pub env: &'a value::Context,
+    pub columns: Option<&'a [ResultColumn]>,
+    values: &'a [Value],
+    rows: usize,
+    pub tag: Tag,
+    /// Whether its transaction has changed any row.
+    pub has_written: bool,
+}
+
+impl<'a> Answer<'a> {
+    #[inline]
+    pub fn rows(&self) -> impl Iterator<Item = &'a [Value]> + use<'a> {
+        let (values, width) = (self.values, self.columns.map_or(0, <[_]>::len));
+        (0..self.rows).map(move |row| &values[row * width..][..width])
+    }
+}
+
+/// The last value of each sequence, by its oid and lap, with the one that was drawn last at the end.
+pub(crate) type Draws = Vec<((Oid, u32), i64)>;
