@@ -76,7 +76,8 @@ async fn send_grouped(node: &Node, raw: &mut Raw, requests: &[Vec<u8>], calls: u
 #[tokio::test]
 async fn every_drivers_request_gets_the_same_bytes_from_a_group() {
     let describe = message(b'D', b"P\0");
-    let binary = b"\0credit\0\0\x01\0\x01\0\x02\0\0\0\x04\0\0\0\x01\0\0\0\x04\0\0\0\x05\0\x01\0\x01";
+    let binary =
+        b"\0credit\0\0\x01\0\x01\0\x02\0\0\0\x04\0\0\0\x01\0\0\0\x04\0\0\0\x05\0\x01\0\x01";
     let update = "UPDATE accounts SET balance = balance + $2 WHERE id = $1";
     let requests = [
         (vec![credit(1, 1)], 1),

@@ -68,7 +68,7 @@ async fn connect(servers: &Servers, way: Way, database: &str) -> Connection {
         Way::Ungrouped => (servers.ours(), "SET ledgerline.group_calls = off"),
         Way::Postgres => (servers.theirs(), ""),
     };
-    let switch = if std::env::var_os("NO_GROUPS_YET").is_some() { "" } else { switch };
+
     until("a writer accepts connections", async || {
         let mut connection = Connection::to_writer(&dsn, database).await?;
         connection
@@ -91,9 +91,6 @@ async fn define(owner: &mut Connection, definitions: impl Iterator<Item = &Strin
 
 /// How many calls a node has answered from groups, by its own count.
 async fn grouped_calls(node: &Node) -> usize {
-    if std::env::var_os("NO_GROUPS_YET").is_some() {
-        return 0;
-    }
     metric(node, "grouped_calls_total").await as usize
 }
 

@@ -49,7 +49,8 @@ impl<'a> Writer<'a> {
         let variable = PAYLOAD.iter().find(|(_, it)| *it == kind).filter(|_| self.is_routine);
         match (kind, self.dice.below(12), variable) {
             (_, 0..=2, Some((name, _))) => format!("v_{name}"),
-            (_, 3, _) => kind.tame(self.dice).literal(),
+            // PostgreSQL reads a routine's literal once, in the time zone of that moment.
+            (_, 3, _) if kind != Kind::Moment => kind.tame(self.dice).literal(),
             (Kind::Amount, 4, _) => format!("{} % 10", self.parameter(kind)),
             (Kind::Amount, 5, _) if self.dice.is_odd() => format!("fee({})", self.parameter(kind)),
             (Kind::Code, 4, _) => format!("nullif({}, 3)", self.parameter(kind)),
