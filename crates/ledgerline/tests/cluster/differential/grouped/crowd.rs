@@ -6,10 +6,12 @@
 //! failure to notice other conflicts. So in the other histories only some routines use a purse, and there are several.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use ledgerline_testbed::until;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::routines::{Prepared, Routine, SETTINGS};
@@ -24,6 +26,7 @@ const HISTORIES: u64 = 12;
 const SESSIONS: usize = 12;
 /// A history goes on until this many calls have been sent, and its failover is over.
 const CALLS: usize = 1200;
+const LONGEST_BEAT: Duration = Duration::from_millis(100);
 const MIN_GROUPED_PERCENT: usize = 10;
 pub const DATABASE: &str = "crowd";
 const LEDGER: &str = "
@@ -45,6 +48,13 @@ async fn grouped_calls_of_many_connections_have_a_serial_order() {
         let record = history.record(&servers).await;
         if history.failover.is_none() {
             sent += record.entries.len();
+            println!(
+                "SHARE {seed} {} {} of {} {:?}",
+                history.is_serial,
+                grouped_calls(&writer).await - before,
+                record.entries.len(),
+                record.entries[0].sent.elapsed()
+            );
             grouped += grouped_calls(&writer).await - before;
         }
         if std::env::var_os("STATS").is_some() {
@@ -63,6 +73,7 @@ async fn grouped_calls_of_many_connections_have_a_serial_order() {
             failed.push(seed);
         }
     }
+    super::print_obstacles(&servers).await;
     println!("{grouped} calls were grouped, of {sent} requests in histories without a failover");
     assert!(failed.is_empty(), "these histories differ, as printed above: {failed:?}");
     assert!(histories(HISTORIES).count() == 1 || grouped * 100 >= sent * MIN_GROUPED_PERCENT);
@@ -144,9 +155,14 @@ struct Run<'a> {
     servers: &'a Servers,
     history: &'a History,
     record: RefCell<Record>,
+    beat: Notify,
+    /// How many sessions are waiting for replies.
+    busy: Cell<usize>,
     next_tag: Cell<usize>,
     is_over: Cell<bool>,
     pids_to_cancel: RefCell<Vec<i32>>,
+    /// The routines whose last call failed.
+    failing: RefCell<BTreeSet<usize>>,
 }
 
 impl History {
@@ -219,15 +235,18 @@ impl History {
             servers,
             history: self,
             record: RefCell::default(),
+            beat: Notify::new(),
+            busy: Cell::new(0),
             next_tag: Cell::new(0),
             is_over: Cell::new(false),
             pids_to_cancel: RefCell::default(),
+            failing: RefCell::default(),
         };
-        tokio::join!(
-            join_all((0..SESSIONS).map(|number| run.session(number))),
-            run.administer(),
-            run.fail_over()
-        );
+        let sessions = join_all((0..SESSIONS).map(|number| run.session(number)));
+        tokio::select! {
+            _ = async { tokio::join!(sessions, run.administer(), run.fail_over()) } => {}
+            () = run.keep_time() => {}
+        }
         run.record.into_inner()
     }
 }
@@ -292,14 +311,17 @@ impl Run<'_> {
             Style::OneRow,
             Style::Unnamed,
         ]);
-        let depth = dice.pick(&[1, 4, 16]);
+        let depth = dice.pick(&[1, 2, 3, 10]);
         let mut connection = self.log_in(session).await;
         while !self.is_over.get() {
             let (mut entries, pause) = match session.habit {
-                Habit::Migrates => (vec![self.migration(number, dice)], 150),
-                Habit::Blocks => (vec![self.block(number, style, dice)], 60),
+                Habit::Migrates => (vec![self.migration(number, dice)], 30),
+                Habit::Blocks => (vec![self.block(number, style, dice)], 10),
+                Habit::Interrupted | Habit::Isolated => {
+                    ((0..=dice.below(3)).map(|_| self.calls(number, style, dice)).collect(), 6)
+                }
                 _ => {
-                    ((0..=dice.below(depth)).map(|_| self.calls(number, style, dice)).collect(), 12)
+                    ((0..=dice.below(depth)).map(|_| self.calls(number, style, dice)).collect(), 1)
                 }
             };
             let mut requests: Vec<Request> =
@@ -307,19 +329,47 @@ impl Run<'_> {
             if matches!(session.habit, Habit::Migrates | Habit::Blocks) {
                 requests.push(vec![Call::simple("ROLLBACK")]);
             }
+            self.busy.update(|count| count + 1);
             let replies = connection.pipeline(&requests).await;
+            self.busy.update(|count| count - 1);
             let has_lost_writer = replies
                 .iter()
                 .any(|it| it.ended.is_none() || it.state().as_deref() == Some("25006"));
             for (entry, reply) in entries.iter_mut().zip(replies) {
                 entry.reply = reply;
+                if let [(_, Some(routine))] = entry.tags[..]
+                    && entry.has_own_answer()
+                {
+                    let mut failing = self.failing.borrow_mut();
+                    if entry.reply.is_success() {
+                        failing.remove(&routine);
+                    } else {
+                        failing.insert(routine);
+                    }
+                }
             }
             self.record.borrow_mut().entries.extend(entries);
             if has_lost_writer {
                 self.pids_to_cancel.borrow_mut().retain(|&pid| pid != connection.pid);
                 connection = self.log_in(session).await;
             }
-            sleep(Duration::from_millis(dice.below(pause) as u64)).await;
+            for _ in 0..dice.below(pause) {
+                self.beat.notified().await;
+            }
+            self.beat.notified().await;
+        }
+    }
+
+    /// Has the sessions send together, once the last calls are over. Calls that have left a group queue for their
+    /// rows' locks, and no group gets a row for as long as that queue lasts.
+    async fn keep_time(&self) {
+        loop {
+            let began = Instant::now();
+            sleep(Duration::from_millis(1)).await;
+            while self.busy.get() > 0 && began.elapsed() < LONGEST_BEAT {
+                sleep(Duration::from_millis(1)).await;
+            }
+            self.beat.notify_waiters();
         }
     }
 
@@ -333,11 +383,16 @@ impl Run<'_> {
             entry.request.push(dice.pick(&history.writes).call(0, style, dice));
         } else {
             // The first routine of a transaction must run, since it takes the turn.
-            let count = if dice.chance(0.05) { 3 } else { 1 };
+            let count = if dice.chance(0.03) { 3 } else { 1 };
             while entry.request.len() < count
                 && (entry.request.is_empty() || !entry.tags.is_empty())
             {
-                let (routine, tag) = (dice.below(history.routines.len()), self.new_tag());
+                // A routine that has just failed is called less often, or most calls would fail.
+                let mut draws =
+                    std::iter::repeat_with(|| dice.below(history.routines.len())).take(3);
+                let sound = draws.find(|routine| !self.failing.borrow().contains(routine));
+                let (routine, tag) =
+                    (sound.unwrap_or_else(|| dice.below(history.routines.len())), self.new_tag());
                 let prepared = &history.routines[routine].prepared;
                 let call = if count == 1 {
                     prepared.call(tag, style, dice)
@@ -400,7 +455,7 @@ impl Run<'_> {
             sleep(Duration::from_millis(dice.below(20) as u64)).await;
             let routine = dice.below(versions.len());
             let Routine { name, definition, .. } = &self.history.routines[routine];
-            let changes = match dice.below(12) {
+            let changes = match dice.below(40) {
                 0 => {
                     versions[routine] += 1;
                     vec![(

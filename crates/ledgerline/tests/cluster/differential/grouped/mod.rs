@@ -94,6 +94,14 @@ async fn grouped_calls(node: &Node) -> usize {
     metric(node, "grouped_calls_total").await as usize
 }
 
+/// Prints why calls were not grouped, for whoever finds that too few were.
+async fn print_obstacles(servers: &Servers) {
+    let sql = "SELECT sum(calls), sum(grouped_calls), sum(left_calls), coalesce(regexp_replace(obstacle, '\\d', '', 'g'), last_left_because)
+        FROM ledgerline_grouped_statements GROUP BY 4 ORDER BY 1 DESC LIMIT 20";
+    let rows = connect(servers, Way::Ungrouped, "ledgerline").await.must(sql).await;
+    println!("calls, grouped, left, why\n{}", rows.join("\n"));
+}
+
 /// What `ledgerline_verify` finds wrong with a history's tables, indexes and constraints.
 async fn damage(connection: &mut Connection) -> Vec<String> {
     let sql = "SELECT found::text FROM pg_class c, ledgerline_verify(c.oid::regclass) found

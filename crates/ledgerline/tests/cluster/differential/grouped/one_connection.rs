@@ -45,6 +45,7 @@ async fn one_connection_cannot_tell_that_its_calls_are_grouped() {
     let failed = join_all((0..WORKERS).map(work)).await.concat();
     let sent = histories(HISTORIES).count() * STEPS;
     let grouped = grouped_calls(servers.cluster.status().await.writer()).await;
+    super::print_obstacles(&servers).await;
     println!("{grouped} calls were grouped, of {sent} requests");
     assert!(failed.is_empty(), "these histories differ, as printed above: {failed:?}");
     assert!(histories(HISTORIES).count() == 1 || grouped * 100 >= sent * MIN_GROUPED_PERCENT);

@@ -26,7 +26,9 @@ pub const FIRST_SETTINGS: &str = "RESET ROLE; SET search_path = s; SET app.label
 const VARIABLES: &str =
     "v_amount bigint := 1; v_code int := 2; v_note text; v_price numeric(9, 3) := 0.5;
   v_moment timestamptz; v_drawn bigint; v_count int; v_turn int; v_row record; v_path text := '';";
-const SUMMARY: &str = "concat_ws('|', v_path, FOUND, v_amount, v_code, md5(v_note), v_price, v_moment, v_drawn, v_count)";
+const SUMMARY: &str =
+    "ARRAY[v_path, FOUND::text, v_amount::text, v_code::text, md5(v_note), v_price::text,
+    v_moment::text, v_drawn::text, v_count::text]::text";
 
 /// What a client prepares: a call of a routine, or a lone statement.
 #[derive(Clone)]
@@ -139,12 +141,10 @@ fn define(name: &str, parameters: &[Kind], shape: Shape, body: &str, dice: &mut 
         }
         Shape::Procedure => format!("PROCEDURE s.{name}({list}, INOUT summary text)"),
     };
-    if dice.chance(0.15) {
-        head += dice.pick(&[
-            " SECURITY DEFINER",
-            " SECURITY DEFINER SET search_path = s",
-            " SET timezone = 'America/Lima'",
-        ]);
+    if dice.is_odd() {
+        head += " SET timezone = 'America/Lima'";
+    } else if dice.chance(0.1) {
+        head += dice.pick(&[" SECURITY DEFINER", " SECURITY DEFINER SET search_path = s"]);
     }
     if shape != Shape::Procedure && dice.chance(0.1) {
         head += " STRICT";
@@ -211,14 +211,14 @@ impl Body<'_> {
 
     fn branch(&mut self, depth: usize) -> String {
         let mark = format!("v_path := v_path || '{}'", self.writer.dice.below(10));
-        match self.writer.dice.below(10) {
+        match self.writer.dice.below(16) {
             0 => {
                 "RAISE EXCEPTION 'refused at %', v_amount USING ERRCODE = 'LL001', DETAIL = v_path"
                     .into()
             }
             1 => "RAISE EXCEPTION 'no'".into(),
             2 => format!("{mark}; {}", self.end()),
-            3 if self.writer.dice.chance(0.5) => {
+            3 if !self.writer.dice.is_plain() => {
                 "RAISE NOTICE 'at % as %', v_amount, current_user".into()
             }
             _ => format!("{mark}; {}", self.step(depth + 1)),

@@ -123,7 +123,11 @@ impl Schema {
                 "note text",
                 "note text DEFAULT 'none'",
                 "note varchar(12)",
-                "note text NOT NULL DEFAULT current_user",
+                if dice.is_odd() {
+                    "note text DEFAULT current_user"
+                } else {
+                    "note text NOT NULL DEFAULT ''"
+                },
             ],
             &[
                 "price numeric(8, 2)",

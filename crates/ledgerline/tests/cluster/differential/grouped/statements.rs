@@ -54,7 +54,7 @@ impl<'a> Writer<'a> {
             (Kind::Amount, 4, _) => format!("{} % 10", self.parameter(kind)),
             (Kind::Amount, 5, _) if self.dice.is_odd() => format!("fee({})", self.parameter(kind)),
             (Kind::Code, 4, _) => format!("nullif({}, 3)", self.parameter(kind)),
-            (Kind::Note, 4, _) => {
+            (Kind::Note, 4, _) if self.dice.is_odd() => {
                 self.dice.pick(&["current_user::text", "current_setting('app.label')"]).into()
             }
             (Kind::Note, 5, _) => format!("left({}::text, 10)", self.parameter(Kind::Moment)),
@@ -102,7 +102,7 @@ impl<'a> Writer<'a> {
         if !self.is_routine {
             return columns.join(", ");
         }
-        let strict = if self.dice.chance(0.08) { "STRICT " } else { "" };
+        let strict = if self.dice.chance(0.04) { "STRICT " } else { "" };
         format!("{} INTO {strict}{}", columns.join(", "), variables.join(", "))
     }
 
@@ -145,7 +145,7 @@ impl<'a> Writer<'a> {
         if let Some((_, references)) = table.parent.as_ref().filter(|_| self.dice.chance(0.8)) {
             columns.extend(references.iter().cloned());
         }
-        let count = if self.dice.chance(0.12) { 2 } else { 1 };
+        let count = if self.dice.chance(0.08) { 2 } else { 1 };
         let mut row =
             || columns.iter().map(|(_, kind)| self.value(*kind)).collect::<Vec<_>>().join(", ");
         let rows: Vec<String> = (0..count).map(|_| format!("({})", row())).collect();
@@ -157,7 +157,7 @@ impl<'a> Writer<'a> {
         let conflict = match (self.dice.below(10), target) {
             (0 | 1, _) => " ON CONFLICT DO NOTHING".to_owned(),
             (2, Some(target)) => format!(" ON CONFLICT ({target}) DO NOTHING"),
-            (3..=7, Some(target)) => {
+            (3..=8, Some(target)) => {
                 let set = self.dice.pick(&[
                     "amount = t.amount + excluded.amount",
                     "amount = excluded.amount, note = excluded.note",
@@ -191,7 +191,7 @@ impl<'a> Writer<'a> {
         }
         if sets.is_empty() || self.dice.chance(0.3) {
             sets.push(match (self.dice.below(9), &table.parent) {
-                (0, _) => {
+                (0, _) if !self.dice.is_plain() => {
                     let (name, kind) = self.dice.pick(&table.key);
                     format!("{name} = {}", self.value(kind))
                 }
@@ -215,6 +215,15 @@ impl<'a> Writer<'a> {
 
     fn delete(&mut self) -> String {
         let table = self.keyed_table();
+        let refers = |child: &Table| {
+            child
+                .parent
+                .as_ref()
+                .is_some_and(|(parent, _)| self.schema.tables[*parent].name == table.name)
+        };
+        if self.dice.is_plain() && self.schema.tables.iter().any(refers) {
+            return self.update();
+        }
         format!("DELETE FROM {} WHERE {}{}", table.name, self.one_row(table), self.returning(table))
     }
 }

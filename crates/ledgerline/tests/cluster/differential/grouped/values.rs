@@ -23,6 +23,11 @@ impl Dice {
         self.chance(self.oddness)
     }
 
+    /// Half of the histories are plain: they change no keys, delete no parents and raise no notices.
+    pub fn is_plain(&self) -> bool {
+        self.oddness < 0.05
+    }
+
     pub fn below(&mut self, bound: usize) -> usize {
         self.rng.random_range(0..bound)
     }
