@@ -23,9 +23,11 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Sleep, sleep_until, timeout};
 
 use crate::balancer::LoopAssignment;
+use crate::carried::{self, Carried};
 use crate::client::Client;
+use crate::foresight::Foresight;
 use crate::lanes::{Caller, Next};
-use crate::login::Handshake;
+use crate::login::{Admitted, Handshake};
 use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::loops::{ConnectionTask, RequestCount};
@@ -34,7 +36,7 @@ use crate::prefetch::Prefetcher;
 use crate::replies::{BIND_COMPLETE, CLOSE_COMPLETE, PARSE_COMPLETE};
 use crate::requests::{Fields, Frame, Target, kind};
 use crate::socket::Socket;
-use crate::{Shared, login, overload};
+use crate::{Shared, links, login, overload};
 
 /// A pipelining client lets its loop's other connections run after this many transactions.
 const REQUESTS_PER_TURN: u32 = 16;
@@ -50,6 +52,8 @@ struct Connection<'a> {
     request_count: &'a RequestCount,
     prefetcher: Prefetcher,
     caller: Caller,
+    foresight: Foresight,
+    carried: Option<&'a mut Carried>,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
     /// A message of the request at hand was refused, and not for a mistake of the client's.
@@ -73,7 +77,25 @@ pub async fn serve(
     let Some(admitted) = slot.during(admitted).await else {
         return attempt.record("too many clients are logging in");
     };
-    let Some((handshake, session)) = admitted else { return };
+    match admitted {
+        Some(Admitted::Client(client)) => {
+            start(client.0, client.1, Some(socket), shared, assignment)
+        }
+        Some(Admitted::Gateway(it)) => {
+            links::start(it, peer, socket, shared.clone(), assignment.clone())
+        }
+        None => {}
+    }
+}
+
+/// Gives a client that has logged in a task on the assigned loop.
+pub fn start(
+    handshake: Handshake,
+    session: Session,
+    socket: Option<OwnedSemaphorePermit>,
+    shared: &Arc<Shared>,
+    assignment: &Arc<LoopAssignment>,
+) {
     let (backend, request_count) = (session.backend().clone(), Arc::new(RequestCount::default()));
     let connection = converse(
         handshake,
@@ -102,10 +124,11 @@ async fn converse(
     shared: Arc<Shared>,
     assignment: Arc<LoopAssignment>,
     request_count: Arc<RequestCount>,
-    _socket: OwnedSemaphorePermit,
+    _socket: Option<OwnedSemaphorePermit>,
 ) {
+    let mut carried = handshake.carried;
     let backend = session.backend().clone();
-    let _registration = shared.sockets.register(backend.pid, handshake.socket);
+    let _registration = shared.sockets.register(backend.pid, handshake.peers);
     // Only this task ever locks it. It is shared by the requests and the loop that polls them.
     let socket = Mutex::new(Socket::new(
         handshake.stream,
@@ -127,6 +150,8 @@ async fn converse(
             request_count: &request_count,
             prefetcher: Prefetcher::default(),
             caller: Caller::default(),
+            foresight: Foresight::default(),
+            carried: carried.as_deref_mut(),
             is_skipping: false,
             is_refused: false,
         };
@@ -158,7 +183,11 @@ async fn converse(
         })
         .await;
     }
-    Box::pin(close(socket.into_inner())).await;
+    let mut socket = socket.into_inner();
+    if carried.is_some_and(|carried| carried.is_released) {
+        _ = Box::pin(timeout(DRAIN_LIMIT, carried::return_unread(&mut socket))).await;
+    }
+    Box::pin(close(socket)).await;
 }
 
 /// Has the task woken when an interrupt that a commit has put off is due, and then raises it.
@@ -254,8 +283,9 @@ impl Connection<'_> {
             self.prefetcher.after_wait();
             let mut is_idle = false;
             if is_between_requests && !in_transaction {
-                let next =
-                    self.caller.poll(task, (&mut self.session, &mut self.client), self.assignment);
+                let may_run = self.carried.as_ref().is_none_or(|carried| carried.is_usual());
+                let ends = (&mut self.session, &mut self.client);
+                let next = self.caller.poll(task, ends, self.assignment, may_run);
                 if std::mem::take(&mut self.caller.has_answers) {
                     self.request_count.increment();
                     idle = None;
@@ -272,6 +302,11 @@ impl Connection<'_> {
                     }
                 }
             }
+            if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests)
+                && let Some(held) = carried.poll_hold(task, &mut self.session, &mut self.client)
+            {
+                return held;
+            }
             let backend = self.session.backend();
             if backend.is_terminated() {
                 backend.check_interrupt()?;
@@ -282,12 +317,16 @@ impl Connection<'_> {
             }
             let polled = if is_idle { Poll::Pending } else { self.client.poll_frame(task) };
             if polled.is_pending() {
+                self.session.forget_foreseen();
                 if self.session.takes_notifications() {
                     self.send_notifications_while_idle(task);
                 }
                 match is_idle {
                     true => self.prefetcher.before_grouped_wait(&self.session, &self.client),
                     false => self.prefetcher.before_wait(&self.session, &self.client),
+                }
+                if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests) {
+                    carried.rest(&mut self.session, &mut self.client);
                 }
             }
             // A client that waits for a reply is not idle.
@@ -348,6 +387,7 @@ impl Connection<'_> {
                 client.replies.bare(PARSE_COMPLETE);
             }
             kind::BIND => {
+                self.foresight.before_bind(session, client);
                 let bind = client.decoded(fields.bind())?;
                 session
                     .bind(

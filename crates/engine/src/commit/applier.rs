@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
@@ -13,12 +12,12 @@ use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, prefetch};
 use tokio::sync::Mutex;
 
 use super::costs::Costs;
+use super::fit::RECORD_HEADER_BYTES;
 use super::history::History;
 use super::progress::Shipped;
-use super::sharing::{Grain, Sample};
-use super::splits::SMALL_ROUND_ROWS;
-use super::threads::{Share, Threads};
-use super::worker::{Planned, Round};
+use super::sharing::{Division, Grain, Sample};
+use super::threads::{PlannedShares, Threads};
+use super::worker::Round;
 use super::writer::{Closed, Pending};
 use super::{Chunk, Need, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
@@ -29,21 +28,12 @@ use crate::tree::{
 };
 use crate::{Config, Error, Result, TreeId};
 
-/// A batch costs nearly every storage node a wake-up and an fsync. So the more commits are waiting
-/// for storage the longer one stays open, while a few clients are not held up at all.
-const LINGER_PER_COMMIT: Duration = Duration::from_micros(10);
-const MAX_LINGERING_COMMITS: u64 = 200;
 /// How many batches of new pages that go ahead of a round's last may be in flight (R3).
 const EARLY_BATCHES_IN_FLIGHT: usize = 8;
-/// A round of no more bytes than this goes without early batches, if one batch is sure to hold its
-/// splits. So its LSN is known before it is planned.
-const SMALL_ROUND_BYTES: usize = 1 << 20;
-/// What a round's few splits ahead may log, with the splits above them.
+/// What the few splits ahead of [`Shares::USUAL`] shares may log, with the splits above them.
 const SPLITS_AHEAD_BYTES: usize = 1 << 20;
 /// A message has this much for records. The rest is for the headers of the batch and of its slices.
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
-/// A record's page and length, at most.
-const RECORD_HEADER_BYTES: usize = 8;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
@@ -65,8 +55,6 @@ pub(super) struct Applier {
     samples: Vec<Sample>,
     costs: Costs,
     history: History,
-    /// Whether the applier had no share of the last round.
-    was_spared: bool,
     /// One for each transaction that is staging leaves.
     watches: Vec<Weak<Watch>>,
     /// How many free pages the round may erase.
@@ -85,21 +73,6 @@ pub(super) struct Applier {
 impl Closed {
     fn has_large_commit(&self) -> bool {
         self.chunks.iter().any(|chunk| chunk.is_large())
-    }
-
-    fn is_small(&self, cache: &Cache, limits: Shares) -> bool {
-        let Pending { tasks, rows, rows_by_tree, bytes, .. } = &self.pending;
-        let root_level = |tree: TreeId| {
-            let mut level = None;
-            cache.peek_if_ready(tree.root(), |root| level = Some(root.level()));
-            level
-        };
-        tasks.is_empty()
-            && *rows <= SMALL_ROUND_ROWS
-            && *bytes <= SMALL_ROUND_BYTES
-            && !self.has_large_commit()
-            && rows_by_tree
-                .splits_at_most(limits.splits(SMALL_ROUND_BYTES + SPLITS_AHEAD_BYTES), root_level)
     }
 }
 
@@ -131,7 +104,6 @@ impl Applier {
             samples: Vec::new(),
             costs: Costs::default(),
             history: History::default(),
-            was_spared: false,
             watches: Vec::new(),
             to_erase: 0,
             marks_ahead: None,
@@ -169,9 +141,7 @@ impl Applier {
     /// urgent commit closes as soon as no more than one batch is in flight.
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
-        let waiting = self.writer.last_commit().since(progress.durable_commit());
-        let earliest =
-            self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
+        let earliest = self.last_close + self.writer.time_to_linger();
         while earliest > host.now()
             && !self.writer.has_full_batch()
             && !progress.has_urgent_commit()
@@ -194,21 +164,20 @@ impl Applier {
     /// for readers.
     async fn round(&mut self) -> Result<()> {
         let mut closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
-        self.last_commits = closed.chunks.iter().map(|chunk| chunk.len()).sum();
+        self.last_commits = closed.pending.transactions;
         self.writer.counters.commits.inc_by(self.last_commits as u64);
 
         self.loads = super::loads::of_round(&closed);
         self.cache.turn_round();
         let own = self.rows_of_change_log(&mut closed).await?;
-        let is_small = closed.is_small(&self.cache, self.writer.shares());
-        let mut shares = self.plan(&mut closed, own, is_small).await?;
+        let (shares, chores) = self.plan(&mut closed, own).await?;
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
-        let last_commit = closed.last_commit;
-        let weight = closed.weight;
-        self.ship(&mut shares, |lsn| Shipped { lsn, last_commit, weight }).await?;
+        let Closed { last_commit, weight, transactions, .. } = closed;
+        self.ship(&shares, &chores, |lsn| Shipped { lsn, last_commit, weight, transactions })
+            .await?;
         self.cache.turn_round();
-        self.note_changes(&shares);
+        self.note_changes(&shares, &chores);
 
         self.base = self.base.advance(self.point.clone());
         self.writer.finish_batch(&closed, self.base.clone());
@@ -216,8 +185,8 @@ impl Applier {
             drop(commit.large.as_ref().and_then(|large| large.unstaged_memory.lock().take()));
         }
         self.history.add(closed.chunks, closed.pending.bytes);
-        // If the next round is due, and like this one, the applier has time for this while that is planned.
-        if !(self.was_spared && self.writer.has_full_batch()) {
+        // If the next round is due, this can wait until the workers are busy with that.
+        if !self.writer.has_full_batch() {
             self.history.recycle(&self.writer.spares);
         }
         Ok(())
@@ -236,18 +205,18 @@ impl Applier {
         let spacing = if self.writer.host.wire.is_cluster_upgraded() { COMMIT_SPACING } else { 0 };
         let rows = self.change_log.rows_for(commits, &self.cache, when, spacing).await?;
         pending.rows += rows.all().len();
-        rows.all().iter().for_each(|write| pending.rows_by_tree.add(write.tree));
         Ok(rows)
     }
 
-    /// Returns the workers' shares, and last that for the applier's tasks and for the pages above the
-    /// workers' ranges. In a small round the workers' threads are applying theirs already.
+    /// Returns the shares, and the plan for the applier's tasks and for the pages above the shares'
+    /// ranges. The workers' threads may be applying the shares already.
     async fn plan(
         &mut self,
         closed: &mut Closed,
         mut own: Writes,
-        is_small: bool,
-    ) -> Result<Vec<Share>> {
+    ) -> Result<(PlannedShares, Plan)> {
+        // What tasks and large commits log has no bound before it is planned.
+        let is_bounded = closed.pending.tasks.is_empty() && !closed.has_large_commit();
         let mut chores = Plan::default();
         // Tasks come first, since they may add rows of the applier's own to the round.
         for task in std::mem::take(&mut closed.pending.tasks) {
@@ -260,13 +229,14 @@ impl Applier {
         // The workers each merge one range of keys, and the levels above them are merged last.
         let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
         let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
-        let rows = closed.pending.rows;
-        // A large commit may fall to one worker, and its need of room assumes that one has a whole share.
-        let most_threads = if closed.has_large_commit() { Shares::WHOLE - 1 } else { usize::MAX };
-        let threads = self.threads.len().min(most_threads);
-        let ranges =
-            self.grain.divide(&mut merger, (&self.samples, &self.costs), rows, threads).await?;
-        self.was_spared = ranges.spares_applier();
+        let Pending { rows, sorted_rows, .. } = closed.pending;
+        // A large commit may fall to one share, and its need of room assumes that one is whole.
+        let most_shares = if closed.has_large_commit() { Shares::WHOLE } else { limits.most() };
+        let row_bytes = closed.pending.bytes + own.memory();
+        let room = if is_bounded { limits.0.saturating_sub(row_bytes) } else { 0 };
+        let division = Division { rows, sorted_rows, threads: self.threads.len(), most_shares };
+        let ranges = self.grain.divide(&mut merger, (&self.samples, &self.costs), division).await?;
+        let splits_ahead_bytes = SPLITS_AHEAD_BYTES * ranges.shares().div_ceil(Shares::USUAL);
         let round = Arc::new(Round {
             runtime: self.writer.host.runtime.clone(),
             cache: self.cache.clone(),
@@ -274,16 +244,16 @@ impl Applier {
             notes: self.notes.clone(),
             last_batch,
             shares: limits,
-            may_split_ahead: self.writer.has_room_for(Need::Growth(SPLITS_AHEAD_BYTES as u64)),
+            may_split_ahead: self.writer.has_room_for(Need::Growth(splits_ahead_bytes as u64)),
             chunks: closed.chunks.clone(),
             own,
+            rows,
             ranges,
             grain: self.grain,
         });
         let recycle = || self.history.recycle(&self.writer.spares);
-        let mut shares =
-            self.threads.plan(round, is_small.then_some(self.next_lsn), recycle).await?;
-        let plans = || shares.iter().map(|share| &*share.planned);
+        let shares = self.threads.plan(round, (self.next_lsn, room), recycle).await?;
+        let plans = || shares.plans.iter();
         self.costs.learn(&Vec::from_iter(plans().map(|it| (it.samples.len(), it.took))));
         self.samples.clear();
         self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());
@@ -308,8 +278,8 @@ impl Applier {
         // Nothing is allocated from here on.
         let all = || plans().map(|planned| &planned.plan).chain([&chores]);
         let new_bytes: usize = all().map(|plan| plan.fresh.bytes() + plan.prebuilt.bytes()).sum();
-        self.marks_ahead =
-            (!is_small && new_bytes > limits.early_batch()).then(|| space.mark_taken());
+        self.marks_ahead = (!shares.are_being_applied() && new_bytes > limits.early_batch())
+            .then(|| space.mark_taken());
         let mut emptied = Vec::new();
         if space.is_freeing() {
             let records = all().flat_map(Plan::records_of_old_pages);
@@ -319,15 +289,15 @@ impl Applier {
             space.erase(std::mem::take(&mut self.to_erase), &mut chores.unheld).await?;
         }
         space.finish(&emptied, &mut chores.changes).await?;
-        shares.push(Share::of_applier(Planned { plan: chores, ..Planned::default() }));
-        Ok(shares)
+        Ok((shares, chores))
     }
 
     /// Tells the transactions that are staging leaves which pages the last batch changed or unlinked.
-    fn note_changes(&mut self, shares: &[Share]) {
+    fn note_changes(&mut self, shares: &PlannedShares, chores: &Plan) {
         let (batch, replaced) = (self.point.lsn(), self.replaced.take());
         let pages = || {
-            let records = shares.iter().flat_map(|share| share.planned.plan.records());
+            let records =
+                shares.plans.iter().map(|it| &it.plan).chain([chores]).flat_map(Plan::records);
             let unlinked = replaced.iter().flat_map(|it| &it.leaves).map(|leaf| leaf.first);
             records.map(|record| record.page).chain(unlinked)
         };
@@ -395,12 +365,17 @@ impl Applier {
     }
 
     /// Logs the plans and applies them.
-    async fn ship(&mut self, shares: &mut [Share], shipped: impl Fn(Lsn) -> Shipped) -> Result<()> {
-        let plans: Vec<_> = shares.iter().map(|share| share.planned.clone()).collect();
-        let all = || plans.iter().map(|planned| &planned.plan);
+    async fn ship(
+        &mut self,
+        shares: &PlannedShares,
+        chores: &Plan,
+        shipped: impl Fn(Lsn) -> Shipped,
+    ) -> Result<()> {
+        let all = || shares.plans.iter().map(|planned| &planned.plan).chain([chores]);
         let has_early_batches = self.marks_ahead.is_some();
-        if let Some(marks) = self.marks_ahead.take() {
-            self.ship_early_batches(&marks, Cache::apply).await?;
+        match self.marks_ahead.take() {
+            Some(marks) => self.ship_early_batches(&marks, Cache::apply).await?,
+            None => shares.start_applying(self.next_lsn),
         }
         let mut records = Vec::with_capacity(2 + all().map(Plan::len).sum::<usize>());
         let mut stamps = Records::default();
@@ -416,24 +391,17 @@ impl Applier {
         }
         let (lsn, stamps) = (self.next_lsn, Vec::from_iter(stamps.iter()));
         records.splice(0..0, stamps.iter().copied());
-        self.writer.progress.ship(shipped(lsn));
+        self.writer.progress.ship(shipped(lsn), self.writer.host.now());
         if has_early_batches {
             self.append(records)?;
             self.cache.apply_unheld(lsn, &stamps);
             all().for_each(|plan| plan.apply_to_old_pages(&self.cache, lsn));
             return Ok(());
         }
-        let (upper, shares) = shares.split_last_mut().expect("the applier has a share");
-        shares.iter_mut().for_each(|share| share.start_applying(lsn));
         self.append(records)?;
-        for share in shares.iter().filter(|share| share.is_own()) {
-            share.planned.plan.apply(&self.cache, lsn);
-        }
-        for share in shares {
-            share.applied().await?;
-        }
+        shares.finish_applying(lsn).await;
         // This may lead readers to the workers' new pages, so it comes last.
-        upper.planned.plan.apply(&self.cache, lsn);
+        chores.apply(&self.cache, lsn);
         Ok(())
     }
 
@@ -500,7 +468,15 @@ fn check_batch(records: &[Record<'_>]) -> Result<()> {
     if bytes > MAX_CARRIED_BYTES {
         return Err(Error::TooLarge { what: "a batch", limit: MAX_CARRIED_BYTES });
     }
-    let mut pages: Vec<_> = records.iter().map(|record| record.page).collect();
+    // Only pages that agree with another in their low bits can be repeated, so few need to be sorted.
+    let mut counts = vec![0_u8; (8 * records.len()).next_power_of_two()];
+    let mask = counts.len() - 1;
+    let pages = || records.iter().map(|record| record.page);
+    for page in pages() {
+        let count = &mut counts[page.0 as usize & mask];
+        *count = count.saturating_add(1);
+    }
+    let mut pages: Vec<_> = pages().filter(|page| counts[page.0 as usize & mask] > 1).collect();
     pages.sort_unstable();
     if !pages.is_sorted_by(|left, right| left < right) {
         return Err(Malformed("batch, which has two records for one page").into());

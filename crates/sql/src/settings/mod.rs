@@ -4,6 +4,7 @@ mod extra_checks;
 mod group_calls;
 mod logging;
 mod modes;
+mod moving;
 mod parallel;
 pub(crate) mod set;
 pub mod table;
@@ -23,6 +24,7 @@ pub use self::extra_checks::{ExtraCheck, ExtraChecks};
 pub use self::group_calls::GroupCalls;
 pub use self::logging::{Logged, Logging};
 pub use self::modes::Modes;
+pub(crate) use self::moving::{MovedSettings, SettingsStamp};
 use crate::session::Severity;
 
 /// Bounds the memory that a client can take with settings of its own invention.
