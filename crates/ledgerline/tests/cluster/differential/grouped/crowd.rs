@@ -22,7 +22,7 @@ use super::{
     Servers, Way, connect, create_database, grouped_calls, histories, judge, replay, stream,
 };
 
-const HISTORIES: u64 = 12;
+const HISTORIES: u64 = 9;
 const SESSIONS: usize = 12;
 /// A history goes on until this many calls have been sent, and its failover is over.
 const CALLS: usize = 1200;
@@ -37,7 +37,7 @@ const LEDGER: &str = "
 
 #[tokio::test(flavor = "multi_thread")]
 async fn grouped_calls_of_many_connections_have_a_serial_order() {
-    let servers = super::start("--storage-nodes 6 --groups 8 --replicas 1").await;
+    let servers = super::start("--replicas 1").await;
     create_database(&servers, Way::Ungrouped, DATABASE).await;
     create_database(&servers, Way::Postgres, DATABASE).await;
     let (mut sent, mut grouped, mut failed) = (0, 0, Vec::new());
@@ -74,6 +74,11 @@ async fn grouped_calls_of_many_connections_have_a_serial_order() {
         }
     }
     super::print_obstacles(&servers).await;
+    println!(
+        "PARKED {}",
+        ledgerline_testbed::metric(servers.cluster.status().await.writer(), "parked_groups_total")
+            .await
+    );
     println!("{grouped} calls were grouped, of {sent} requests in histories without a failover");
     assert!(failed.is_empty(), "these histories differ, as printed above: {failed:?}");
     assert!(histories(HISTORIES).count() == 1 || grouped * 100 >= sent * MIN_GROUPED_PERCENT);
@@ -467,6 +472,10 @@ impl Run<'_> {
                     (format!("REVOKE EXECUTE ON ROUTINE s.{name} FROM PUBLIC"), false),
                     (format!("GRANT EXECUTE ON ROUTINE s.{name} TO PUBLIC"), true),
                 ],
+                2..=4 => {
+                    super::chill(self.servers).await;
+                    Vec::new()
+                }
                 _ => {
                     let pids = self.pids_to_cancel.borrow().clone();
                     // After a failover the numbers may be those of other sessions.

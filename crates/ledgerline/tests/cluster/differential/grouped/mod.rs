@@ -13,6 +13,7 @@ mod replay;
 mod replies;
 mod routines;
 mod schema;
+mod several;
 mod statements;
 mod stream;
 mod values;
@@ -46,7 +47,7 @@ fn histories(usual: u64) -> Range<u64> {
 
 /// Both servers, with the roles that histories use.
 async fn start(flags: &str) -> Servers {
-    let cluster = Cluster::up(flags).await;
+    let cluster = Cluster::up(&format!("--storage-nodes 6 --groups 8 --cache-mb 1 {flags}")).await;
     // With a plan for each call's own arguments, PostgreSQL computes values that no row needs.
     let postgres =
         Postgres::start_with(&cluster.site, &["plan_cache_mode=force_generic_plan"]).await;
@@ -54,7 +55,17 @@ async fn start(flags: &str) -> Servers {
     for way in [Way::Ungrouped, Way::Postgres] {
         connect(&servers, way, "ledgerline").await.must("CREATE ROLE ann; CREATE ROLE bob").await;
     }
+    let ballast = ("CREATE TABLE public.ballast (id int PRIMARY KEY, pad text);
+        INSERT INTO public.ballast SELECT g, repeat('x', 1500) FROM generate_series(1, 2000) g");
+    connect(&servers, Way::Ungrouped, "ledgerline").await.must(&ballast).await;
     servers
+}
+
+/// Fills the writer's small cache with other pages, so that the next groups must park calls and fetch their rows.
+async fn chill(servers: &Servers) {
+    let sql = "SELECT count((SELECT pad FROM public.ballast WHERE id = g)) FROM generate_series(1, 2000, 4) g";
+    // A failover may interrupt it.
+    connect(servers, Way::Ungrouped, "ledgerline").await.ask(sql).await;
 }
 
 async fn create_database(servers: &Servers, way: Way, name: &str) {

@@ -14,7 +14,7 @@ use super::{
     Servers, Way, connect, contents, create_database, damage, grouped_calls, histories, stream,
 };
 
-const HISTORIES: u64 = 48;
+const HISTORIES: u64 = 40;
 const STEPS: usize = 300;
 const WORKERS: usize = 4;
 /// Calls that fail or are unusual leave their group, but a test in which most did would show little.
@@ -24,11 +24,7 @@ const MAX_SHRINKING_RUNS: usize = 80;
 #[tokio::test(flavor = "multi_thread")]
 async fn one_connection_cannot_tell_that_its_calls_are_grouped() {
     // A node refuses pipelined requests only once half as many connections as it has threads are behind.
-    let servers = super::start(&format!(
-        "--storage-nodes 6 --groups 8 --replicas 0 --threads {}",
-        2 * WORKERS + 2
-    ))
-    .await;
+    let servers = super::start(&format!("--replicas 0 --threads {}", 2 * WORKERS + 2)).await;
     let work = async |worker: usize| {
         let bench = Bench::new(&servers, worker).await;
         let mut reports = Vec::new();
@@ -46,6 +42,11 @@ async fn one_connection_cannot_tell_that_its_calls_are_grouped() {
     let sent = histories(HISTORIES).count() * STEPS;
     let grouped = grouped_calls(servers.cluster.status().await.writer()).await;
     super::print_obstacles(&servers).await;
+    println!(
+        "PARKED {}",
+        ledgerline_testbed::metric(servers.cluster.status().await.writer(), "parked_groups_total")
+            .await
+    );
     println!("{grouped} calls were grouped, of {sent} requests");
     assert!(failed.is_empty(), "these histories differ, as printed above: {failed:?}");
     assert!(histories(HISTORIES).count() == 1 || grouped * 100 >= sent * MIN_GROUPED_PERCENT);
@@ -203,6 +204,9 @@ impl Bench<'_> {
             stream::create_slot(&mut owner, &database).await;
         }
 
+        if way == Way::Grouped {
+            super::chill(self.servers).await;
+        }
         let mut client = connect(self.servers, way, &database).await;
         let (mut replies, mut waiting) = (Vec::new(), Vec::new());
         for step in steps {

@@ -59,7 +59,9 @@ pub struct Routine {
 
 impl Prepared {
     pub fn lone_read(schema: &Schema, dice: &mut Dice) -> Prepared {
-        Prepared::lone(schema, dice, |writer| writer.select())
+        Prepared::lone(schema, dice, |writer| {
+            if writer.dice.chance(0.7) { writer.select() } else { writer.several_reads() }
+        })
     }
 
     pub fn lone_write(schema: &Schema, dice: &mut Dice) -> Prepared {
@@ -187,7 +189,8 @@ impl Body<'_> {
         if self.writer.dice.chance(self.writer.dice.oddness / 2.0) {
             return self.odd_step();
         }
-        match self.writer.dice.below(20) {
+        match self.writer.dice.below(23) {
+            20..=22 => self.writer.compound_step(),
             0..=2 => self.writer.select(),
             3 => self.assignment(),
             4 => self.look_and_decide(depth),
@@ -269,7 +272,10 @@ impl Body<'_> {
     /// Finds its second row's key in its first row.
     fn follow_reference(&mut self) -> String {
         let table = self.writer.keyed_table();
-        let Some((parent, references)) = &table.parent else { return self.writer.write() };
+        let Some((parent, references)) = table.parent.as_ref().filter(|_| table.refers_to_key())
+        else {
+            return self.writer.write();
+        };
         let matches: Vec<String> =
             (0..references.len()).map(|at| format!("k{at} = v_row.p{at}")).collect();
         format!(
@@ -290,7 +296,10 @@ impl Body<'_> {
                 self.writer.write()
             ),
             1 => format!("SELECT count(*) INTO v_count FROM {name} WHERE amount > 5"),
-            2 => format!("FOR turn IN 1..2 LOOP {}; END LOOP", self.writer.write()),
+            2 => format!(
+                "WHILE v_count IS NULL LOOP {}; v_count := 0; END LOOP",
+                self.writer.write()
+            ),
             3 => "ASSERT v_amount IS DISTINCT FROM 4, 'four'".into(),
             4 => format!(
                 "UPDATE {name} SET moment = NULL WHERE amount % 5 = 0 AND false = (code IS NULL) AND moment IS NULL"

@@ -2,6 +2,7 @@
 
 use rand::seq::SliceRandom;
 
+use super::several;
 use super::values::{Dice, KEYS, Kind};
 
 /// Each table's sequence starts a million further on. No other number in a history comes near, so a reply's drawn values can be told.
@@ -14,6 +15,11 @@ const COMMON: &str = "
     CREATE FUNCTION fee(bigint) RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT $1 / 10';
     CREATE FUNCTION remember() RETURNS trigger LANGUAGE plpgsql AS
         'BEGIN INSERT INTO s.fired VALUES (TG_NAME, TG_OP, coalesce(NEW.amount, OLD.amount)); RETURN NULL; END';
+    CREATE TABLE totals (id int PRIMARY KEY, total bigint NOT NULL); INSERT INTO totals VALUES (0, 0);
+    CREATE FUNCTION add_up() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN UPDATE s.totals SET total = total + coalesce(NEW.amount % 10, 0) WHERE id = 0; RETURN NULL; END';
+    CREATE FUNCTION consult() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN SELECT total % 100 INTO NEW.price FROM s.totals WHERE id = 0; RETURN NEW; END';
     CREATE FUNCTION adjust() RETURNS trigger LANGUAGE plpgsql AS
         'BEGIN IF NEW.amount = 7 THEN RETURN NULL; END IF; NEW.price := NEW.amount % 9; RETURN NEW; END'";
 pub const CLEAR: &str = "DROP PUBLICATION IF EXISTS p; DROP SCHEMA IF EXISTS s, other CASCADE";
@@ -42,6 +48,13 @@ pub struct Schema {
 
 pub fn names(columns: &[Column]) -> String {
     columns.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ")
+}
+
+impl Table {
+    /// Whether its reference is to its parent's primary key, and not to the unique code.
+    pub fn refers_to_key(&self) -> bool {
+        self.parent.as_ref().is_some_and(|(_, columns)| columns[0].1 != Kind::Code)
+    }
 }
 
 impl Schema {
@@ -85,6 +98,12 @@ impl Schema {
         let parent = (number > 0 && dice.chance(0.6)).then(|| dice.below(number));
         let parent = parent.filter(|&parent| !self.tables[parent].key.is_empty()).map(|parent| {
             (parent, named("p", self.tables[parent].key.iter().map(|(_, kind)| *kind).collect()))
+        });
+        let parent = parent.map(|(parent, columns)| {
+            match self.tables[parent].has_unique_code && dice.chance(0.4) {
+                true => (parent, named("p", vec![Kind::Code])),
+                false => (parent, columns),
+            }
         });
         let is_partitioned = !key.is_empty() && dice.chance(0.2);
         let table = Table {
@@ -141,6 +160,10 @@ impl Schema {
         if dice.chance(0.2) {
             columns.push("third bigint GENERATED ALWAYS AS (amount / 3) STORED".into());
         }
+        if dice.chance(0.4) {
+            // Such rows fill several pages, which split, and leave the cache.
+            columns.push("pad text DEFAULT rpad('', 1000, 'p') || rpad('', 500, 'q')".into());
+        }
         if table.draws {
             let start = FIRST_DRAWN + self.tables.len() as i64 * 1_000_000;
             if dice.chance(0.5) {
@@ -187,8 +210,9 @@ impl Schema {
             let mut action =
                 || dice.pick(&["NO ACTION", "NO ACTION", "RESTRICT", "CASCADE", "SET NULL"]);
             let (columns, update, delete) = (names(columns), action(), action());
+            let referred = if table.refers_to_key() { "" } else { " (code)" };
             sql += &format!(
-                "; ALTER TABLE {name} ADD FOREIGN KEY ({columns}) REFERENCES t{parent} ON UPDATE {update} ON DELETE {delete}"
+                "; ALTER TABLE {name} ADD FOREIGN KEY ({columns}) REFERENCES t{parent}{referred} ON UPDATE {update} ON DELETE {delete}"
             );
             if dice.is_odd() {
                 sql += " DEFERRABLE INITIALLY DEFERRED";
@@ -220,8 +244,14 @@ impl Schema {
         for _ in 0..dice.below(3) {
             self.definitions.push(index(table, dice));
         }
-        if dice.is_odd() {
+        if dice.chance(0.2) {
             self.definitions.push(trigger(name, dice));
+        }
+        if !table.key.is_empty() {
+            self.definitions.push(several::helpers(table, dice));
+            self.definitions.push(format!(
+                "CREATE VIEW view_{name} AS SELECT * FROM {name} WHERE code IS DISTINCT FROM 4"
+            ));
         }
         if table.takes_policies && dice.is_odd() {
             self.definitions.push(policy(name, dice));
@@ -288,7 +318,7 @@ impl Schema {
                 format!("ALTER TABLE {name} ADD IF NOT EXISTS later int DEFAULT {}", dice.below(9))
             }
             9 => format!("ALTER TABLE {name} DROP IF EXISTS later"),
-            10 if dice.is_odd() => trigger(&name, dice),
+            10 if dice.chance(0.5) => trigger(&name, dice),
             10 => format!(
                 "DROP TRIGGER IF EXISTS watch ON {name}; ALTER TABLE {name} DISABLE ROW LEVEL SECURITY"
             ),
@@ -303,7 +333,7 @@ impl Schema {
 
     /// A query for each table's rows, as text.
     pub fn contents(&self) -> Vec<String> {
-        let names = self.tables.iter().map(|table| table.name.as_str()).chain(["fired"]);
+        let names = self.tables.iter().map(|table| table.name.as_str()).chain(["fired", "totals"]);
         let mut names: Vec<String> = names.map(|name| format!("s.{name}")).collect();
         let copies =
             self.definitions.iter().filter_map(|sql| sql.strip_prefix("CREATE TABLE other."));
@@ -343,6 +373,8 @@ fn trigger(table: &str, dice: &mut Dice) -> String {
         ("BEFORE INSERT OR UPDATE", "adjust"),
         ("AFTER INSERT OR UPDATE OR DELETE", "remember"),
         ("AFTER UPDATE OF amount", "remember"),
+        ("AFTER INSERT OR UPDATE", "add_up"),
+        ("BEFORE UPDATE", "consult"),
     ]);
     format!(
         "CREATE OR REPLACE TRIGGER watch {when} ON {table} FOR EACH ROW EXECUTE FUNCTION s.{function}()"

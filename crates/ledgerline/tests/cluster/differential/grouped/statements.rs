@@ -52,9 +52,9 @@ impl<'a> Writer<'a> {
             // PostgreSQL reads a routine's literal once, in the time zone of that moment.
             (_, 3, _) if kind != Kind::Moment => kind.tame(self.dice).literal(),
             (Kind::Amount, 4, _) => format!("{} % 10", self.parameter(kind)),
-            (Kind::Amount, 5, _) if self.dice.is_odd() => format!("fee({})", self.parameter(kind)),
+            (Kind::Amount, 5, _) => format!("fee({})", self.parameter(kind)),
             (Kind::Code, 4, _) => format!("nullif({}, 3)", self.parameter(kind)),
-            (Kind::Note, 4, _) if self.dice.is_odd() => {
+            (Kind::Note, 4, _) if !self.dice.is_plain() => {
                 self.dice.pick(&["current_user::text", "current_setting('app.label')"]).into()
             }
             (Kind::Note, 5, _) => format!("left({}::text, 10)", self.parameter(Kind::Moment)),
@@ -68,6 +68,11 @@ impl<'a> Writer<'a> {
 
     /// A condition that at most one row meets.
     pub fn one_row(&mut self, table: &Table) -> String {
+        self.one_row_as(table, "")
+    }
+
+    /// `alias` ends with its dot.
+    pub fn one_row_as(&mut self, table: &Table, alias: &str) -> String {
         let mut parts: Vec<String> = if table.has_unique_code && self.dice.chance(0.15) {
             vec![format!("code = {}", self.value(Kind::Code))]
         } else {
@@ -78,7 +83,7 @@ impl<'a> Writer<'a> {
             1 => parts.push(format!("note IS DISTINCT FROM {}", self.value(Kind::Note))),
             _ => {}
         }
-        parts.join(" AND ")
+        parts.iter().map(|part| format!("{alias}{part}")).collect::<Vec<_>>().join(" AND ")
     }
 
     /// Some columns of the row, and then `INTO` their variables if this is a routine.
@@ -127,9 +132,10 @@ impl<'a> Writer<'a> {
     }
 
     pub fn write(&mut self) -> String {
-        match self.dice.below(10) {
+        match self.dice.below(12) {
             0..=3 => self.insert(),
             4..=8 => self.update(),
+            9 | 10 => self.several_writes(),
             _ => self.delete(),
         }
     }
@@ -146,8 +152,9 @@ impl<'a> Writer<'a> {
             columns.extend(references.iter().cloned());
         }
         let count = if self.dice.chance(0.08) { 2 } else { 1 };
-        let mut row =
-            || columns.iter().map(|(_, kind)| self.value(*kind)).collect::<Vec<_>>().join(", ");
+        let mut row = || {
+            columns.iter().map(|(_, kind)| self.stored_value(*kind)).collect::<Vec<_>>().join(", ")
+        };
         let rows: Vec<String> = (0..count).map(|_| format!("({})", row())).collect();
         let target = if table.key.is_empty() || (table.has_unique_code && self.dice.chance(0.25)) {
             table.has_unique_code.then(|| "code".to_owned())
@@ -186,7 +193,7 @@ impl<'a> Writer<'a> {
             sets.push(match self.dice.below(6) {
                 0 => format!("amount = {}", self.value(Kind::Amount)),
                 1 | 2 => format!("amount = amount - {}", self.value(Kind::Amount)),
-                _ => format!("amount = amount + {}", self.value(Kind::Amount)),
+                _ => format!("amount = amount + {}", self.stored_value(Kind::Amount)),
             });
         }
         if sets.is_empty() || self.dice.chance(0.3) {
@@ -209,7 +216,8 @@ impl<'a> Writer<'a> {
                 }
             });
         }
-        let (name, sets) = (&table.name, sets.join(", "));
+        let through = if self.dice.chance(0.05) && !table.draws { "view_" } else { "" };
+        let (name, sets) = (format!("{through}{}", table.name), sets.join(", "));
         format!("UPDATE {name} SET {sets} WHERE {}{}", self.one_row(table), self.returning(table))
     }
 
