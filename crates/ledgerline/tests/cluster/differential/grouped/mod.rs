@@ -5,6 +5,7 @@
 //! serial order that explains what they saw.
 //!
 //! `DIFFERENTIAL_SEED=n` draws other histories, `GROUPED_HISTORIES=n` runs more of them, and `GROUPED_HISTORY=n` runs one.
+//! If that one fails on one connection, it is shrunk to a few statements.
 
 mod crowd;
 mod judge;

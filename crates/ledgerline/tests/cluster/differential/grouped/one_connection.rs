@@ -27,16 +27,18 @@ async fn one_connection_cannot_tell_that_its_calls_are_grouped() {
     let servers = super::start(&format!("--replicas 0 --threads {}", 2 * WORKERS + 2)).await;
     let work = async |worker: usize| {
         let bench = Bench::new(&servers, worker).await;
-        let mut reports = Vec::new();
+        let mut failed = Vec::new();
         for seed in histories(HISTORIES).skip(worker).step_by(WORKERS) {
             let history = History::new(seed);
             if let Err(difference) = bench.compare(&history, &history.steps).await {
-                let report = bench.report(&history, difference, reports.len() < 2).await;
-                println!("History {seed} differs: {report}");
-                reports.push(seed);
+                println!("History {seed} differs {}", shortened(&difference));
+                if histories(HISTORIES).count() == 1 {
+                    println!("Shrunk, it differs {}", bench.shrink(&history, difference).await);
+                }
+                failed.push(seed);
             }
         }
-        reports
+        failed
     };
     let failed = join_all((0..WORKERS).map(work)).await.concat();
     let sent = histories(HISTORIES).count() * STEPS;
@@ -48,7 +50,7 @@ async fn one_connection_cannot_tell_that_its_calls_are_grouped() {
             .await
     );
     println!("{grouped} calls were grouped, of {sent} requests");
-    assert!(failed.is_empty(), "these histories differ, as printed above: {failed:?}");
+    assert!(failed.is_empty(), "these differ, and GROUPED_HISTORY=n shrinks one: {failed:?}");
     assert!(histories(HISTORIES).count() == 1 || grouped * 100 >= sent * MIN_GROUPED_PERCENT);
 }
 
@@ -113,6 +115,7 @@ impl History {
                         }));
                         Step::Send(vec![Call::simple("RESET default_transaction_read_only")])
                     }
+                    9 | 10 => Step::Send(vec![Call::simple("SELECT lastval()")]),
                     5 | 6 => Step::Send(
                         (0..3).map(|_| dice.pick(&prepared).call(tag, usual, dice)).collect(),
                     ),
@@ -291,15 +294,7 @@ impl Bench<'_> {
     }
 
     /// Leaves out ever shorter runs of steps, for as long as a difference remains.
-    async fn report(
-        &self,
-        history: &History,
-        mut difference: String,
-        should_shrink: bool,
-    ) -> String {
-        if !should_shrink {
-            return shortened(&difference);
-        }
+    async fn shrink(&self, history: &History, mut difference: String) -> String {
         let (mut steps, mut length, mut runs) = (history.steps.clone(), STEPS / 2, 0);
         while length > 0 && runs < MAX_SHRINKING_RUNS {
             let mut end = steps.len();
