@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Buf;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::group::{GroupCalls, Sent};
 use ledgerline_sql::session::{Formats, Session};
 use ledgerline_value::SqlError;
@@ -100,6 +101,18 @@ impl Caller {
         self.sent_at.is_some()
     }
 
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add(self);
+        if let Some(shared) = &self.batch {
+            set.add_arc(shared);
+            let batch = shared.lock();
+            set.add_buffer(&batch.input, batch.input.capacity());
+            set.add_buffer(&batch.calls, 1);
+            set.add_buffer(&batch.statements, 1);
+            set.add_buffer(&batch.replies.0, batch.replies.0.capacity());
+        }
+    }
+
     /// Collects what a group has decided, and passes on the calls that come next if they `may_run` here.
     #[inline]
     pub fn poll(
@@ -146,6 +159,7 @@ impl Caller {
     ) -> Next {
         let batch = &mut *shared.lock();
         if batch.stage == Stage::Decided {
+            assignment.counters.statements.fetch_add(batch.answered as u64, Relaxed);
             if let Some(error) = self.collect(batch, session, client) {
                 return Next::Fail(error);
             }
@@ -195,7 +209,6 @@ impl Caller {
                 self.sent_at = Some(now);
             }
             let is_pipelined = client.note_calls_out(batch.modifies) || !is_new;
-            assignment.counters.statements.fetch_add(added as u64, Relaxed);
             assignment.note_requests(added as u32, added as u32 - u32::from(!is_pipelined));
             assignment.lane.submit(is_new.then(|| shared.clone()), added, now);
         }
@@ -334,7 +347,13 @@ impl Caller {
                     }
                 }
             };
-            modifies |= batch.statements[statement].modifies();
+            let call = &batch.statements[statement];
+            if matches!(messages, Messages::Extended { max_rows: 1.., .. })
+                && !call.may_be_cut_short()
+            {
+                return None;
+            }
+            modifies |= call.modifies();
             let request_start = batch.input.len();
             let is_last = at + 1 == request.calls.len();
             batch.calls.push(Call {
