@@ -91,7 +91,8 @@ impl Balancer {
 
             let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
             nap = naps::adjust(nap, used);
-            let mut load = Load::default();
+            let is_saturated = ran + waited > CROWDED * self.loops.len() as f64;
+            let mut load = Load { is_saturated, ..Load::default() };
             self.loops.iter().for_each(|it| it.events.naps.review(nap, interval, &mut load));
             let gathering = load.gathering(interval, self.loops[0].lane.is_open());
             self.loops.iter().for_each(|it| it.lane.set_gathering(gathering));

@@ -8,6 +8,8 @@ const LONGEST_GATHERING: Duration = Duration::from_micros(500);
 const TURNAROUND_SHARE: u32 = 8;
 /// Lanes open once the node gets so many requests in the time of one gathering, and close below half.
 const WORTHWHILE_CALLS: f64 = 8.0;
+/// They also open on a node that is too small or too slow for that rate, if it is saturated by so many clients.
+const CROWD: u32 = 32;
 
 /// What the event loops have counted since the last review, outside transaction blocks.
 #[derive(Clone, Copy, Default)]
@@ -17,6 +19,8 @@ pub struct Load {
     pub requests: u32,
     /// The requests whose clients had not waited for the reply before.
     pub pipelined: u32,
+    /// Whether every loop is in use and busy, so that more requests would have come had there been time.
+    pub is_saturated: bool,
 }
 
 impl Load {
@@ -27,7 +31,8 @@ impl Load {
         let gathering = bearable.min(LONGEST_GATHERING);
         let calls = f64::from(self.requests) * gathering.div_duration_f64(interval);
         let needed = if is_open { WORTHWHILE_CALLS / 2.0 } else { WORTHWHILE_CALLS };
-        (calls >= needed).then_some(gathering)
+        let is_crowded = self.is_saturated && self.visitors >= CROWD;
+        (calls >= needed || is_crowded).then_some(gathering)
     }
 }
 
@@ -36,7 +41,17 @@ mod tests {
     use super::*;
 
     fn gathering(visitors: u32, requests: u32, pipelined: u32, is_open: bool) -> Option<Duration> {
-        Load { visitors, requests, pipelined }.gathering(Duration::from_millis(40), is_open)
+        Load { visitors, requests, pipelined, is_saturated: false }
+            .gathering(Duration::from_millis(40), is_open)
+    }
+
+    #[test]
+    fn lanes_open_on_a_slow_node_that_many_clients_saturate() {
+        let is_open = |visitors| {
+            let load = Load { visitors, requests: 200, pipelined: 0, is_saturated: true };
+            load.gathering(Duration::from_millis(40), false).is_some()
+        };
+        assert!(is_open(200) && !is_open(4));
     }
 
     #[test]

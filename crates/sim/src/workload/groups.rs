@@ -30,6 +30,7 @@ pub async fn run(
     let (world, mut group, mut made) = (session.world.clone(), Group::default(), Vec::new());
     let mut waiting: Vec<usize> = (0..calls.count()).collect();
     group.begin(transaction, is_read_only)?;
+    session.pause_briefly().await;
     if session.rng.chance(0.2) {
         group.take_turn(transaction).await?;
     }

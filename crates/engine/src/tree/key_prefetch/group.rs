@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::{Descent, Held, Purpose};
 use crate::cache::Base;
-use crate::tree::{Found, Hint, TreeId, lookup_short};
+use crate::tree::{Found, Hint, TreeId};
 
 /// So many pages are latched and searched at a time.
 const STRIDE: usize = 24;
@@ -86,12 +86,51 @@ impl GroupDescents {
             active.retain(|&at| self.descents[at as usize].0.next.is_some());
         }
         self.active = active;
-        for at in self.hindered.drain(..) {
-            let (Descent { tree, key, purpose, .. }, number) = &self.descents[at as usize];
-            match lookup_short(purpose.need(), base, *tree, &bytes[key.clone()]).now_or_never() {
-                Some(found) => report(*number, Arrival::of(&found.unwrap_or(None))),
-                None => report(*number, Arrival::Cold { is_repeat: false }),
+        self.run_hindered(base, bytes, &mut report);
+    }
+
+    /// Starts the hindered descents again, through the pages as they were at `base`. That may take a copy of
+    /// each, which all its keys share.
+    fn run_hindered(
+        &mut self,
+        base: &Base,
+        bytes: &[u8],
+        report: &mut impl FnMut(u32, Arrival<'_>),
+    ) {
+        let Self { descents, hindered, .. } = self;
+        hindered.sort_unstable();
+        for &at in &*hindered {
+            let descent = &mut descents[at as usize].0;
+            *descent = Descent::new(descent.tree, descent.key.clone(), descent.purpose);
+        }
+        while !hindered.is_empty() {
+            let mut rest = &hindered[..];
+            while let Some((id, run)) = take_run(descents, &mut rest) {
+                if base.top(id).is_none() && base.cache.lsn_of(id).is_none() {
+                    run.iter().for_each(|&at| {
+                        stop_short(&mut descents[at as usize], base, id, bytes, report)
+                    });
+                    continue;
+                }
+                let search = |page: &Page| {
+                    let first = &descents[run[0] as usize].0;
+                    first.tree.check(page, first.above)?;
+                    for &at in run {
+                        let descent = &mut descents[at as usize];
+                        let place = page
+                            .search(usize::from(page.level() > 0), &bytes[descent.0.key.clone()]);
+                        arrive(descent, base, (id, page, place), bytes, report);
+                    }
+                    Ok::<_, crate::Error>(())
+                };
+                let failure = match base.read(id, search).now_or_never() {
+                    Some(Ok(Ok(()))) => continue,
+                    Some(_) => || Arrival::Unusable,
+                    None => || Arrival::Cold { is_repeat: false },
+                };
+                run.iter().for_each(|&at| report(descents[at as usize].1, failure()));
             }
+            hindered.retain(|&at| descents[at as usize].0.next.is_some());
         }
     }
 
@@ -108,11 +147,8 @@ impl GroupDescents {
         let mut pages = SmallVec::<[(PageId, Held<'_>, &[u32]); STRIDE]>::new();
         let mut missing = SmallVec::<[(PageId, &[u32]); STRIDE]>::new();
         while pages.len() + missing.len() < STRIDE
-            && let Some(id) = rest.first().and_then(|&at| descents[at as usize].0.next)
+            && let Some((id, run)) = take_run(descents, rest)
         {
-            let count = rest.iter().take_while(|&&at| descents[at as usize].0.next == Some(id));
-            let run = rest.split_off(..count.count()).expect("it is a part of the slice");
-            run.iter().for_each(|&at| descents[at as usize].0.next = None);
             match base.top(id).map(Held::Top).or_else(|| base.cache.try_latch(id).map(Held::Cached))
             {
                 Some(Held::Cached(frame))
@@ -125,15 +161,6 @@ impl GroupDescents {
             }
         }
         pages.iter().for_each(|(_, held, _)| prefetch::for_reading(held.page().as_bytes()));
-        let mut arrive = |(descent, number): &mut (Descent, u32), id, page: &Page, place| {
-            descent.pass(base, (id, page), &bytes[descent.key.clone()], place);
-            if page.level() == 0 {
-                report(*number, descent.arrival_at(page, place));
-            } else if descent.next.is_none() {
-                // The leaf's summary remembers the key.
-                report(*number, Arrival::Cold { is_repeat: true });
-            }
-        };
         let mut searches = SmallVec::<[(u32, PageId, &Page, Search); 2 * STRIDE]>::new();
         for (id, held, run) in &pages {
             let (page, (first, _)) = (held.page(), &descents[run[0] as usize]);
@@ -158,7 +185,7 @@ impl GroupDescents {
                         None => page.search(first, key),
                     };
                     last = Some((key, place.unwrap_or_else(|after| after)));
-                    arrive(&mut descents[at as usize], *id, page, place);
+                    arrive(&mut descents[at as usize], base, (*id, page, place), bytes, report);
                 } else {
                     let search = Search::within(page, first, key, descent.bounds);
                     search.prefetch_slots(page);
@@ -174,7 +201,7 @@ impl GroupDescents {
                     search.prefetch_slots(page);
                     return true;
                 };
-                arrive(descent, *id, page, place);
+                arrive(descent, base, (*id, page, place), bytes, report);
                 false
             });
         }
@@ -186,19 +213,56 @@ impl GroupDescents {
                 hindered.extend(run);
                 continue;
             }
-            for &at in run {
-                let (descent, number) = &mut descents[at as usize];
-                descent.spare_leaf(base, id, &bytes[descent.key.clone()]);
-                let Descent { hint, lsn, .. } = *descent;
-                match hint.is_blind() {
-                    true => report(*number, Arrival::Found { value: None, hint, lsn }),
-                    false => report(
-                        *number,
-                        Arrival::Cold { is_repeat: descent.seems_to_repeat(base, id) },
-                    ),
-                }
-            }
+            run.iter()
+                .for_each(|&at| stop_short(&mut descents[at as usize], base, id, bytes, report));
         }
+    }
+}
+
+/// Takes the first descents of `rest` that go to one page.
+#[inline]
+fn take_run<'a>(
+    descents: &mut [(Descent, u32)],
+    rest: &mut &'a [u32],
+) -> Option<(PageId, &'a [u32])> {
+    let id = descents[*rest.first()? as usize].0.next?;
+    let count = rest.iter().take_while(|&&at| descents[at as usize].0.next == Some(id)).count();
+    let run = rest.split_off(..count)?;
+    run.iter().for_each(|&at| descents[at as usize].0.next = None);
+    Some((id, run))
+}
+
+/// Moves a descent past a page whose search has ended at `place`, and reports on it if it ends there.
+#[inline]
+fn arrive(
+    (descent, number): &mut (Descent, u32),
+    base: &Base,
+    (id, page, place): (PageId, &Page, Result<usize, usize>),
+    bytes: &[u8],
+    report: &mut impl FnMut(u32, Arrival<'_>),
+) {
+    descent.pass(base, (id, page), &bytes[descent.key.clone()], place);
+    if page.level() == 0 {
+        report(*number, descent.arrival_at(page, place));
+    } else if descent.next.is_none() {
+        // The leaf's summary remembers the key.
+        report(*number, Arrival::Cold { is_repeat: true });
+    }
+}
+
+/// Reports on a descent whose next page is not cached. The leaf's summary or filter may do in its stead.
+fn stop_short(
+    (descent, number): &mut (Descent, u32),
+    base: &Base,
+    id: PageId,
+    bytes: &[u8],
+    report: &mut impl FnMut(u32, Arrival<'_>),
+) {
+    descent.spare_leaf(base, id, &bytes[descent.key.clone()]);
+    let Descent { hint, lsn, .. } = *descent;
+    match hint.is_blind() {
+        true => report(*number, Arrival::Found { value: None, hint, lsn }),
+        false => report(*number, Arrival::Cold { is_repeat: descent.seems_to_repeat(base, id) }),
     }
 }
 
