@@ -164,16 +164,12 @@ impl Batch {
         is_decided
     }
 
-    /// Hands the batch back to its connection. Gives the connection's waker if that can wait until the
-    /// replies may leave.
-    pub fn decide(&mut self) -> Option<Waker> {
+    /// Hands the batch back to its connection, and adds its waker to those that are due at once, or to those
+    /// that can wait until the replies may leave.
+    pub fn decide(&mut self, urgent: &mut Vec<Waker>, sleepers: &mut Vec<Waker>) {
         self.stage = Stage::Decided;
-        let waker = self.waker.take()?;
-        if self.is_in_a_hurry || self.answered < self.calls.len() {
-            waker.wake();
-            return None;
-        }
-        Some(waker)
+        let is_urgent = self.is_in_a_hurry || self.answered < self.calls.len();
+        if is_urgent { urgent } else { sleepers }.extend(self.waker.take());
     }
 }
 

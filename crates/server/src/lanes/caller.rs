@@ -69,11 +69,13 @@ pub struct Caller {
     pub has_answers: bool,
 }
 
+type Name = SmallVec<[u8; 24]>;
+
 struct Known {
     is_writer: bool,
     mode: GroupCalls,
     /// Named statements, each with its place in the batch's list if it can be grouped.
-    names: SmallVec<[(SmallVec<[u8; 24]>, Option<usize>); 1]>,
+    names: SmallVec<[(Name, Option<usize>); 1]>,
     /// Whether the batch has a call that replaces or drops the unnamed statement.
     changes_unnamed: bool,
 }
@@ -97,7 +99,7 @@ impl Caller {
     }
 
     #[inline]
-    pub fn has_calls_out(&self) -> bool {
+    fn has_calls_out(&self) -> bool {
         self.sent_at.is_some()
     }
 

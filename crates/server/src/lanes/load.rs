@@ -4,6 +4,9 @@ use std::time::Duration;
 
 /// A lane starts a group at most this often, unless it has a full one.
 const LONGEST_GATHERING: Duration = Duration::from_micros(500);
+/// A gathering may have to be ended by a timer, which is up to a millisecond late. Clients that can bear less
+/// than this would notice.
+const SHORTEST_GATHERING: Duration = Duration::from_micros(250);
 /// A client that waits for each reply is slowed by at most this fraction.
 const TURNAROUND_SHARE: u32 = 8;
 /// Lanes open once the node gets so many requests in the time of one gathering, and close below half.
@@ -30,9 +33,13 @@ impl Load {
         let bearable = interval * self.visitors / awaited / TURNAROUND_SHARE;
         let gathering = bearable.min(LONGEST_GATHERING);
         let calls = f64::from(self.requests) * gathering.div_duration_f64(interval);
-        let needed = if is_open { WORTHWHILE_CALLS / 2.0 } else { WORTHWHILE_CALLS };
+        let share = if is_open { 2 } else { 1 };
+        let can_wait = gathering >= SHORTEST_GATHERING / share;
+        if can_wait && calls >= WORTHWHILE_CALLS / f64::from(share) {
+            return Some(gathering);
+        }
         let is_crowded = self.is_saturated && self.visitors >= CROWD;
-        (calls >= needed || is_crowded).then_some(gathering)
+        is_crowded.then_some(if can_wait { gathering } else { Duration::ZERO })
     }
 }
 
@@ -62,7 +69,8 @@ mod tests {
         assert_eq!(gathering(8, 4000, 0, true), None);
         assert_eq!(gathering(8, 4000, 3990, false), Some(LONGEST_GATHERING));
         assert_eq!(gathering(1000, 2400, 0, false), Some(LONGEST_GATHERING));
-        assert_eq!(gathering(100, 5000, 0, false), Some(Duration::from_micros(100)));
+        assert_eq!(gathering(100, 5000, 0, true), None);
+        assert_eq!(gathering(300, 5000, 0, false), Some(Duration::from_micros(300)));
         assert_eq!(gathering(400, 400, 0, false), None);
         assert_eq!(gathering(400, 400, 0, true), Some(LONGEST_GATHERING));
     }

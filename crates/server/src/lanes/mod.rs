@@ -231,7 +231,7 @@ impl Group {
         runners: &Runners,
         events: &Arc<EventLoop>,
     ) -> Option<Self> {
-        let (mut sleepers, mut answered, mut left) = (Vec::new(), 0, 0);
+        let (mut urgent, mut sleepers, mut answered, mut left) = (Vec::new(), Vec::new(), 0, 0);
         self.batches.retain(|shared| {
             let mut batch = shared.lock();
             if !batch.take_answers(&self.runner, &ticket) && may_park {
@@ -239,11 +239,12 @@ impl Group {
             }
             answered += batch.answered;
             left += batch.calls.len() - batch.answered;
-            sleepers.extend(batch.decide());
+            batch.decide(&mut urgent, &mut sleepers);
             false
         });
         runners.counters.answered.inc_by(answered as u64);
         runners.counters.left.inc_by(left as u64);
+        urgent.into_iter().for_each(Waker::wake);
         if !sleepers.is_empty() {
             events.spawn(wake_when_settled(ticket, sleepers));
         }

@@ -117,7 +117,6 @@ async fn every_drivers_request_gets_the_same_bytes_from_a_group() {
             let replies = raw.exchange_verbatim(messages).await;
             assert_eq!(replies, expected.exchange_verbatim(messages).await, "request {at}");
             if round == 3 {
-                until(async || grouped(&node) >= before + calls).await;
                 assert_eq!(grouped(&node), before + calls, "request {at}");
             }
         }
