@@ -13,6 +13,7 @@ mod registry;
 mod runner;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::sync::Arc;
 

@@ -20,6 +20,7 @@ use super::compile::{Compiled, Entry};
 use super::limits::PassTimer;
 use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
 use super::registry::contained;
+use super::turns::TurnHistory;
 use super::{Answer, Fate, GroupCall};
 use crate::group::Reason;
 use crate::monitor::{GroupTally, StatementTally};
@@ -31,8 +32,6 @@ const MAX_WAVES: usize = 8;
 const MAX_FETCH: Duration = Duration::from_millis(100);
 /// The engine refuses the rows that keep changing, so this is only a safeguard.
 const MAX_RUNS_OF_WAVE: usize = 6;
-/// After a wave has had to run again, so many take their turn before they run.
-const CAUTIOUS_WAVES: u32 = 64;
 
 /// Runs one group after another. Its futures must not be dropped before they are ready.
 pub struct GroupRunner {
@@ -53,7 +52,7 @@ pub struct GroupRunner {
     tally: GroupTally,
     /// When the group began, and what its thread had used by then.
     began: (Instant, Usage),
-    cautious_waves: u32,
+    turns: TurnHistory,
 }
 
 impl GroupRunner {
@@ -77,7 +76,7 @@ impl GroupRunner {
             cold_counter: None,
             tally: GroupTally::default(),
             began: (Instant::now(), Usage::now()),
-            cautious_waves: 0,
+            turns: TurnHistory::default(),
         }
     }
 
@@ -285,27 +284,32 @@ impl GroupRunner {
 
     /// Runs the calls that wait until all that they have read is current, and commits them.
     async fn wave(&mut self) -> Result<(), Halt> {
-        let Self { session, group, spare, statements, calls, entropy, cautious_waves, .. } = self;
-        let draws = statements.iter().any(|compiled| compiled.needs.draws);
+        let Self { session, group, spare, statements, calls, entropy, turns, .. } = self;
         let timer = spare.timer.clone();
-        let machine = &mut Machine::new(&mut session.cx, group, spare, !draws);
+        let machine = &mut Machine::new(&mut session.cx, group, spare);
         if self.waves == 0 {
             entropy.resume();
             timer.time(|| calls.run(machine, statements, Mode::Rehearsal));
             machine.group.read_cached()?;
         }
-        // A wave that runs again draws again, and the values of its first run would often be lost.
-        if draws || *cautious_waves > 0 {
-            *cautious_waves = cautious_waves.saturating_sub(1);
+        let asked = Instant::now();
+        let mut has_turn = machine.take_wanted_locks().await?;
+        if !has_turn && turns.expects_staleness() {
             machine.group.take_turn(&mut machine.cx.txn).await?;
+            has_turn = true;
         }
+        let began = Instant::now();
         let results = calls.results.len();
-        for _ in 0..MAX_RUNS_OF_WAVE {
+        for reruns in 0..MAX_RUNS_OF_WAVE {
             entropy.resume();
             timer.time(|| calls.run(machine, statements, Mode::Real));
             let committed = commit(machine, &timer).await;
             if let Ok(Some(ticket)) = committed {
                 self.ticket = ticket;
+                match has_turn {
+                    true => turns.note_run_in_turn(began - asked, began.elapsed(), calls.all.len()),
+                    false => turns.note_run_outside(reruns > 0),
+                }
                 calls.keep_wave(machine, &mut self.tally);
                 self.cold_counter = machine.cold_counter.take();
                 return Ok(());
@@ -314,7 +318,6 @@ impl GroupRunner {
             calls.results.truncate(results);
             calls.replace_state(State::Ran, State::Waiting);
             committed?;
-            *cautious_waves = CAUTIOUS_WAVES;
         }
         Err(Halt::Leave(Reason::Contention))
     }
@@ -345,6 +348,7 @@ impl GroupRunner {
         self.group.end(&cx.txn);
         cx.txn.rollback_in_place();
         self.cold_counter = None;
+        self.spare.wanted_locks.clear();
         self.calls.replace_state(State::Waiting, State::Left(why));
         self.calls.replace_state(State::Ran, State::Left(why));
 
@@ -356,14 +360,17 @@ impl GroupRunner {
                 State::Left(why) => {
                     tallies[call.statement]
                         .add_left(Some(why).filter(|why| *why != Reason::Follows));
-                    troubles[call.statement] += u32::from(why != Reason::Follows);
+                    troubles[call.statement] += u64::from(why != Reason::Follows);
                 }
                 _ => tallies[call.statement].add_grouped(call.count, call.began),
             }
         }
+        let is_congested = self.turns.take_congestion();
         let now = self.calls.all.last().map_or(0, |call| call.began);
         for ((compiled, tally), left) in self.statements.iter().zip(&tallies).zip(troubles) {
-            compiled.note_outcomes(tally.grouped() as u32, left, now);
+            if left + tally.grouped() > 0 {
+                compiled.note_group(left > tally.grouped() || is_congested, now);
+            }
         }
         let cost = (self.began.0.elapsed(), self.began.1.elapsed());
         self.tally.publish(&mut cx.session, &tallies, cost);

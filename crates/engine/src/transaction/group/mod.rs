@@ -417,6 +417,14 @@ impl Group {
         Ok(())
     }
 
+    /// Whether no other transaction can take this lock before the group commits: an earlier check has taken it,
+    /// or the row exists only in the group.
+    #[inline]
+    pub fn has_locked(&self, row: GroupRow, lock: RowLock) -> bool {
+        let row = &self.rows[row.0 as usize];
+        row.held >= Some(lock) || row.stage == Stage::Read && !row.committed.is_some()
+    }
+
     /// Inserts or replaces a row that has been read.
     #[inline]
     pub fn put(&mut self, row: GroupRow, value: &[u8]) -> Access<()> {

@@ -74,6 +74,7 @@ impl Compiler {
                 require(!expr.waits, "a subquery or a user's function in a CASE or a domain")?
             }
             Distinct(function) | Quantified { operator: function, .. } | Call(function) => {
+                self.needs.reads_clock |= function.name == "clock_timestamp";
                 if !is_allowed(function.name, &expr.args) {
                     return Err(obstacle(format_args!("the built-in {}", function.name)));
                 }
@@ -113,7 +114,7 @@ impl Compiler {
         require(rights.draws, "nextval in this place")?;
         self.callees.sequences.push((oid, crate::sequence::for_drawing(&self.cx, oid)?));
         self.needs.add_lock((oid, LockMode::RowExclusive));
-        (self.needs.draws, self.needs.modifies) = (true, true);
+        self.needs.modifies = true;
         Ok(())
     }
 }

@@ -26,10 +26,10 @@ use crate::routine::ProcedureCall;
 use crate::session::{Scope, Statement};
 use crate::statement::plan_cache::statement::Kind;
 
-/// A statement rests once most of its calls have left so many groups in a row, since trying only delays them.
+/// A statement rests once so many groups in a row have served it worse than the ordinary path would.
 /// One bad moment must not do that: under a load that needs groups, even a short rest leaves a long queue.
 const MAX_BAD_GROUPS: u32 = 32;
-const REST_MICROS: i64 = 1_000_000;
+const REST_MICROS: [i64; 2] = [1_000_000, 32_000_000];
 
 /// A client's statement, with all that its calls may run in a group.
 pub(crate) struct Compiled {
@@ -49,6 +49,7 @@ pub(crate) struct Compiled {
     pub(super) first_obstacle: Option<String>,
     bad_groups: AtomicU32,
     rests_until: AtomicI64,
+    rest_micros: AtomicI64,
 }
 
 pub(super) enum Entry {
@@ -62,8 +63,8 @@ pub(crate) struct Needs {
     pub(super) locks: Vec<(Oid, LockMode)>,
     /// Whether it may write, lock a row or draw from a sequence.
     pub(crate) modifies: bool,
-    /// Whether it may draw from a sequence.
-    pub(super) draws: bool,
+    /// Whether it may call `clock_timestamp()`.
+    pub(super) reads_clock: bool,
 }
 
 /// What the statements of one routine, or the client's own, call. Each is compiled for that caller's role.
@@ -191,26 +192,31 @@ impl Compiled {
             first_obstacle,
             bad_groups: AtomicU32::new(0),
             rests_until: AtomicI64::new(0),
+            rest_micros: AtomicI64::new(0),
         })
     }
 
-    /// Takes how many of its calls stayed in a group, and how many left for reasons of their own.
-    pub(super) fn note_outcomes(&self, stayed: u32, left: u32, now: i64) {
-        if left <= stayed {
-            if stayed > 0 && self.bad_groups.load(Relaxed) > 0 {
+    /// Takes whether a group has served its calls badly. A rest that did not help is followed by a longer one.
+    pub(super) fn note_group(&self, is_bad: bool, now: i64) {
+        if !is_bad {
+            if self.bad_groups.load(Relaxed) > 0 {
                 self.bad_groups.store(0, Relaxed);
             }
-        } else if self.bad_groups.fetch_add(1, Relaxed) >= MAX_BAD_GROUPS {
+        } else if self.bad_groups.fetch_add(1, Relaxed) == MAX_BAD_GROUPS {
+            let (last, ended) = (self.rest_micros.load(Relaxed), self.rests_until.load(Relaxed));
+            let [least, most] = REST_MICROS;
+            let rest = if now - ended < least { (2 * last).clamp(least, most) } else { least };
+            self.rest_micros.store(rest, Relaxed);
+            self.rests_until.store(now + rest, Relaxed);
             self.bad_groups.store(0, Relaxed);
-            self.rests_until.store(now + REST_MICROS, Relaxed);
         }
     }
 
-    /// Whether its calls have mostly left their groups of late.
+    /// Whether groups have served it badly of late.
     #[inline]
     pub(crate) fn is_resting(&self, now: fn() -> i64) -> bool {
         let until = self.rests_until.load(Relaxed);
-        until != 0 && (1..=REST_MICROS).contains(&(until - now()))
+        until != 0 && (1..=REST_MICROS[1]).contains(&(until - now()))
     }
 }
 

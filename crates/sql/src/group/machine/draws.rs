@@ -5,7 +5,7 @@ use std::cell::Cell;
 
 use futures::FutureExt;
 use ledgerline_catalog::{Oid, Sequence};
-use ledgerline_engine::{Counter, Transaction};
+use ledgerline_engine::{Counter, GroupRow, RowLock, Transaction};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -38,6 +38,9 @@ impl Draw<'_> {
 impl<'c> Machine<'c> {
     pub(super) fn draw(&mut self, sequence: Option<(Oid, &'c Sequence)>) -> Outcome<i64> {
         let draw = Draw { number: self.number, sequence, value: 0 };
+        if sequence.is_some() {
+            self.require_guards();
+        }
         if self.mode != Mode::Real {
             return self.foresee(draw).ok_or(Halt::Cold);
         }
@@ -50,6 +53,41 @@ impl<'c> Machine<'c> {
         self.foreseen.clear();
         self.effects.draws.push(Draw { value, ..draw });
         Ok(value)
+    }
+
+    /// Notes a row that the ordinary path would have locked by now.
+    #[inline]
+    pub(super) fn note_guard(&mut self, row: GroupRow, lock: RowLock) {
+        if lock != RowLock::KeyShare {
+            self.guards
+                .push((row, if lock == RowLock::Increment { RowLock::NoKeyUpdate } else { lock }));
+        }
+    }
+
+    /// A transaction that locks an account and then draws an id gets a later one than all who locked it before,
+    /// and ledgers rely on that order. A group locks only after it has run. So a call that draws, or reads the
+    /// clock, under a lock that the group lacks is undone, and the next wave takes that lock first.
+    pub(super) fn require_guards(&mut self) {
+        let is_held = |&(row, lock): &(GroupRow, RowLock)| self.group.has_locked(row, lock);
+        if self.mode == Mode::Real && !self.guards[self.required_guards..].iter().all(is_held) {
+            self.mode = Mode::Scouting;
+        }
+        self.required_guards = self.guards.len();
+    }
+
+    /// Takes the turn and the locks that calls have asked for, if there are any. Says whether there were.
+    pub async fn take_wanted_locks(&mut self) -> Outcome<bool> {
+        if self.spare.wanted_locks.is_empty() {
+            return Ok(false);
+        }
+        for (row, lock) in self.spare.wanted_locks.drain(..) {
+            // The call that needs a row which is not to be had will find that out.
+            self.group.lock(row, lock).ok();
+            self.group.end_call(true);
+        }
+        self.group.check(&mut self.cx.txn).await?;
+        self.group.forget_calls();
+        Ok(true)
     }
 
     /// Says what would be drawn if nobody else drew, so that the keys which are made of it can be read ahead.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_engine::{Group, GroupRow, Purpose, TreeId, Unavailable};
+use ledgerline_engine::{Group, GroupRow, Purpose, RowLock, TreeId, Unavailable};
 use ledgerline_planner::Body;
 use ledgerline_planner::expr::{Expr, Kind, Scope};
 use ledgerline_planner::logical::SubqueryTest;
@@ -96,6 +96,8 @@ struct Site<'c, 'p> {
 pub(super) struct Spare {
     pub timer: Arc<PassTimer>,
     pub names: Arc<NoNames>,
+    /// The locks that the next wave must have before it runs: see [`Machine::require_guards`].
+    pub wanted_locks: Vec<(GroupRow, RowLock)>,
     frames: Vec<Buffers>,
     values: Vec<Vec<Value>>,
     rows: Vec<Rows>,
@@ -124,9 +126,11 @@ pub(super) struct Machine<'c> {
     foreseen: Vec<(u64, i64)>,
     /// A counter that a call could not draw from without waiting.
     pub cold_counter: Option<ColdCounter>,
-    /// False if the group draws from sequences. Whoever updates a row and then draws must get a later
-    /// value than the row's last writer did, so such an update cannot be made again by itself.
-    may_amend: bool,
+    /// The rows that the running transaction has locked, and how many of them before it last drew a value.
+    guards: Vec<(GroupRow, RowLock)>,
+    required_guards: usize,
+    /// Set while a statement names the rows that it would lock, which a rehearsal does not get to.
+    rehearsed_lock: Option<RowLock>,
     /// The running transaction's number, and how many counts and draws there were before it.
     number: usize,
     start: (usize, usize),
@@ -145,12 +149,7 @@ fn at_once<T>(future: impl Future<Output = T>) -> T {
 }
 
 impl<'c> Machine<'c> {
-    pub fn new(
-        cx: &'c mut Context,
-        group: &'c mut Group,
-        spare: &'c mut Spare,
-        may_amend: bool,
-    ) -> Self {
+    pub fn new(cx: &'c mut Context, group: &'c mut Group, spare: &'c mut Spare) -> Self {
         Machine {
             cx,
             group,
@@ -159,7 +158,9 @@ impl<'c> Machine<'c> {
             effects: Effects::default(),
             foreseen: Vec::new(),
             cold_counter: None,
-            may_amend,
+            guards: Vec::new(),
+            required_guards: 0,
+            rehearsed_lock: None,
             number: 0,
             start: (0, 0),
             compiled: None,
@@ -175,6 +176,8 @@ impl<'c> Machine<'c> {
         (self.mode, self.has_guessed, self.number) = (mode, false, number);
         self.start = (self.effects.counts.len(), self.effects.draws.len());
         self.cx.env.transaction_time = time;
+        self.guards.clear();
+        self.required_guards = 0;
         Entropy::start_transaction(number);
     }
 
@@ -191,13 +194,17 @@ impl<'c> Machine<'c> {
         (self.cx.env.statement_time, self.work) = (time, 0);
         let site = Site { callees: &compiled.callees, params };
         out.clear();
-        match &compiled.entry {
+        let count = match &compiled.entry {
             Entry::Plan(sql) => self.statement(sql, site, out),
             Entry::Procedure(call) => self.procedure(call, site).map(|result| {
                 out.push(call.outputs_in(result));
                 0
             }),
+        };
+        if compiled.needs.reads_clock {
+            self.require_guards();
         }
+        count
     }
 
     /// Ends the transaction, which leaves no trace unless all its calls have really run. Says whether it wrote.
@@ -214,6 +221,9 @@ impl<'c> Machine<'c> {
         };
         let (counts, draws) = self.start;
         self.group.end_call(outcome.is_ok());
+        if outcome == Err(Halt::Cold) {
+            self.spare.wanted_locks.extend_from_slice(&self.guards[..self.required_guards]);
+        }
         if outcome.is_err() {
             self.effects.counts.truncate(counts);
             self.give_back_draws(draws);
@@ -364,6 +374,9 @@ impl<'c> Machine<'c> {
         let row = self.group.row(tree, key, purpose);
         if self.mode == Mode::Rehearsal {
             self.has_guessed = true;
+            if let Some(lock) = self.rehearsed_lock {
+                self.note_guard(row, lock);
+            }
             return Ok(Found::Unknown);
         }
         let mut exists = self.group.exists(row);
@@ -379,6 +392,14 @@ impl<'c> Machine<'c> {
                 self.tolerate_cold(Err(why)).map(|()| Found::Unknown)
             }
         }
+    }
+
+    /// Locks a row that has been found.
+    #[inline]
+    fn lock_row(&mut self, row: GroupRow, lock: RowLock) -> Outcome<()> {
+        self.note_guard(row, lock);
+        let locked = self.group.lock(row, lock);
+        self.tolerate_cold(locked)
     }
 
     #[inline]

@@ -30,7 +30,10 @@ impl<'c> Machine<'c> {
                 return rows.iter().try_for_each(|row| self.project(row, site, &[], out));
             }
             Op::Lock { input, targets, .. } => {
-                self.query(input, site, out)?;
+                self.rehearsed_lock = targets.first().map(|target| target.mode);
+                let found = self.query(input, site, out);
+                self.rehearsed_lock = None;
+                found?;
                 return out.iter().try_for_each(|row| self.lock(targets, row));
             }
             Op::Limit { input, bounds, .. } => {
@@ -208,7 +211,7 @@ impl<'c> Machine<'c> {
             let (leaf, key) =
                 if target.is_partitioned { split_leaf_key(key) } else { (0, &key[..]) };
             let row = self.group.row(target.tables[leaf].1.tree, key, Purpose::Read);
-            self.group.lock(row, target.mode)?;
+            self.lock_row(row, target.mode)?;
         }
         Ok(())
     }

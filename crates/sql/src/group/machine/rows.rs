@@ -103,7 +103,6 @@ impl<'c> Machine<'c> {
             return Err(CHANGES_KEY);
         }
         target.layout.encode_value(new, &mut self.spare.value)?;
-        self.group.lock(row, target.lock)?;
         let stored = self.group.update(row, &self.spare.value, computed);
         self.tolerate_cold(stored)?;
         self.propagate(writing, target, key, Some(old), Some(new))

@@ -139,7 +139,7 @@ impl<'c> Machine<'c> {
             // The ordinary path waits for whoever is changing that row, so the call leaves if anyone is.
             (Some(key), None) => {
                 let row = self.group.row(target.layout.tree, &key, Purpose::Read);
-                Ok(self.group.lock(row, RowLock::NoKeyUpdate)?)
+                self.lock_row(row, RowLock::NoKeyUpdate)
             }
             (Some(key), Some(update)) => self.upsert(writing, (target, update), (&key, new), out),
         }
@@ -159,7 +159,7 @@ impl<'c> Machine<'c> {
             return Err(FAILS);
         }
         writing.upserted.push(row);
-        self.group.lock(row, if target.assigns_key { RowLock::Update } else { target.lock })?;
+        self.lock_row(row, if target.assigns_key { RowLock::Update } else { target.lock })?;
         let (condition, assignments) = (update.condition.as_ref(), Some(&update.assignments));
         self.edit(writing, Edit { target, condition, assignments }, (row, key), proposed, out)
     }
@@ -179,7 +179,10 @@ impl<'c> Machine<'c> {
                 let (tree, mut key) = (target.layout.tree, std::mem::take(&mut self.spare.key));
                 if encode_key(range, &self.scope(site.params, &[]), &mut key)? {
                     self.count(tree, TreeEvent::IndexScan);
-                    if let Found::Present(row) = self.find(tree, &key, Purpose::Read)? {
+                    self.rehearsed_lock = Some(target.lock);
+                    let found = self.find(tree, &key, Purpose::Read);
+                    self.rehearsed_lock = None;
+                    if let Found::Present(row) = found? {
                         self.count(tree, TreeEvent::IndexRow);
                         let edit = Edit { target, condition: change.recheck.as_ref(), assignments };
                         self.edit(writing, edit, (row, &key), &[], out)?;
@@ -247,7 +250,7 @@ impl<'c> Machine<'c> {
         out: &mut Rows,
     ) -> Outcome<()> {
         let (target, site, width) = (edit.target, writing.site, edit.target.layout.width);
-        let slots = writing.sql.amendment_params.as_deref().filter(|_| self.may_amend);
+        let slots = writing.sql.amendment_params.as_deref();
         let mut old = self.take_values(width);
         let stored =
             if slots.is_some() { self.group.get_to_amend(row) } else { self.group.get(row) };
@@ -257,7 +260,12 @@ impl<'c> Machine<'c> {
             && !self.passes(condition, site, &old)?
         {
             self.group.get(row)?;
-        } else if let Some(assignments) = edit.assignments {
+            self.put_values(old);
+            return Ok(());
+        }
+        // The row is locked even if a trigger then skips it.
+        self.lock_row(row, target.lock)?;
+        if let Some(assignments) = edit.assignments {
             let mut new = self.take_values(0);
             new.extend_from_slice(&old[..width]);
             for (id, expr) in assignments {

@@ -22,6 +22,11 @@ const SCHEMA: &str = "
         UPDATE accounts SET balance = balance + amount WHERE id = a RETURNING balance INTO rest;
         INSERT INTO postings (account, amount, balance) VALUES (a, amount, rest);
         RETURN amount;
+    END $$;
+    CREATE FUNCTION pass(a int, b int, amount int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM FROM accounts WHERE id = 1 FOR UPDATE;
+        INSERT INTO postings (account, amount) VALUES (1, amount);
+        RETURN amount;
     END $$";
 
 /// Makes calls from four threads, of which one uses no groups. Returns the sum of their answers.
@@ -29,6 +34,7 @@ async fn race(text: &'static str) -> (Client, i64) {
     let node = start(ledgerline_engine::testing::writer()).await;
     let mut admin = Client::log_in(&node, "admin").await;
     admin.query(SCHEMA).await;
+    admin.query("SELECT FROM pg_create_logical_replication_slot('changes', 'test_decoding')").await;
     let run = |seed: u64, node: Arc<SharedState>| async move {
         let (mut client, mut runner) =
             (Client::log_in(&node, "admin").await, GroupRunner::new(&node));
@@ -84,4 +90,14 @@ async fn a_running_balance_follows_the_order_of_its_ids() {
     let check = "SELECT sum(amount), count(*) FILTER (WHERE balance <> 50 + so_far)
         FROM (SELECT *, sum(amount) OVER (PARTITION BY account ORDER BY id) so_far FROM postings) p";
     assert_eq!(admin.query(check).await[0], format!("{deposited}|0"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn ids_that_are_drawn_under_one_lock_commit_in_their_order() {
+    let (mut admin, _) = race("SELECT pass($1, $2, $3)").await;
+    let ids = r"SELECT substring(data, 'id\[bigint\]:(\d+)')
+        FROM pg_logical_slot_peek_changes('changes', NULL, NULL) WHERE data LIKE 'table%'";
+    let ids = Vec::from_iter(admin.query(ids).await.iter().filter_map(|id| id.parse::<i64>().ok()));
+    assert_eq!(ids.len(), 4 * 300 * 4);
+    assert!(ids.is_sorted());
 }
