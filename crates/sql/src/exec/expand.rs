@@ -180,7 +180,7 @@ async fn call_routine(
 }
 
 /// Gives a row from a user's function the fields that its type had when the call was bound.
-fn as_bound(item: Value, ty: &Type) -> Result<Value> {
+pub(crate) fn as_bound(item: Value, ty: &Type) -> Result<Value> {
     match (item, ty) {
         (Value::Record(record), Type::Composite(ty)) => {
             if record.values.len() != ty.fields.len() {

@@ -45,7 +45,7 @@ pub(crate) use self::spill::row_file::{Packer, RowFile, Unpacker};
 pub use self::spill::sorter::Sorter;
 pub use self::spill::spool::{Spool, SpoolReader};
 pub use self::write::write_parts::run_write_part;
-pub(crate) use expand::add_item;
+pub(crate) use expand::{add_item, as_bound};
 use futures::future::BoxFuture;
 pub use gather::Role;
 use gather::{Feed, Gather, Rest};

@@ -37,7 +37,7 @@ impl Reason {
             Reason::Time => "its group took too long",
             Reason::Names => "it looked up an object's name",
             Reason::Step => "it came to a step that a group cannot run",
-            Reason::KeyChange => "it changed a primary or unique key",
+            Reason::KeyChange => "it changed a primary key, or one that a foreign key refers to",
             Reason::Domain => "a domain's check failed, or called a user's function",
             Reason::Record => "a record had other fields than was expected",
             Reason::Merge => "it merged the rows of several partitions",

@@ -19,7 +19,7 @@ use ledgerline_planner::write_rules::TriggerRule;
 use ledgerline_value::{self as value, Result, SqlError, state};
 
 pub(super) use self::routines::{Body, Branch, Piece, Step};
-pub(super) use self::statements::{Sql, needs_operators};
+pub(super) use self::statements::{Sql, needs_operators, routine_set};
 use crate::Context;
 use crate::monitor::Label;
 use crate::routine::ProcedureCall;

@@ -105,7 +105,6 @@ impl Compiler {
         self.bodies += 1;
         require(self.callers.len() < MAX_NESTING, "routines that are nested so deeply")?;
         require(self.bodies <= MAX_BODIES, "so many routines")?;
-        require(!function.returns_set, "a function that returns a set")?;
         let is_trigger = function.returns == Type::Trigger;
         require(is_trigger == table.is_some() && function.aggregate.is_none(), "such a call")?;
         let sets_only_path = function.settings.iter().all(|(name, _)| name == "search_path");
@@ -208,6 +207,7 @@ impl Compiler {
             Op::Assign(_, None)
             | Op::Jump(_)
             | Op::Return(None)
+            | Op::ReturnNext(None)
             | Op::End
             | Op::EnterProtected { .. }
             | Op::LeaveProtected
@@ -218,6 +218,8 @@ impl Compiler {
             | Op::AssignSubject(_, fragment)
             | Op::Return(Some(fragment))
             | Op::ReturnFirst(fragment)
+            | Op::ReturnNext(Some(fragment))
+            | Op::ReturnQuery(Query::Static(fragment))
             | Op::Assert { condition: fragment, .. }
             | Op::Start(_, Source::Array(fragment))
             | Op::Call { statement: fragment, .. }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{Function, Language};
 use ledgerline_planner::Body;
 use ledgerline_planner::Command;
 use ledgerline_planner::expr::{Expr, Kind};
@@ -13,7 +14,7 @@ use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
 use ledgerline_value::{Result, Volatility};
 
 use super::expressions::add_params;
-use super::{Compiler, Rights, obstacle, require};
+use super::{Compiler, Rights, address_of, obstacle, require};
 use crate::statement::Plan;
 
 /// Bounds the time that compiling takes, and the locks that a group takes.
@@ -46,6 +47,7 @@ impl Compiler {
         match plan.body() {
             Body::Query(node) => match lone_values(node) {
                 Some(exprs) => self.values(&exprs, rights)?,
+                None if self.lone_set(node, rights)? => {}
                 None => self.node(node, rights.only_reads())?,
             },
             Body::Write(write) => {
@@ -56,6 +58,29 @@ impl Compiler {
         locks.iter().for_each(|lock| self.needs.add_lock(*lock));
         self.needs.modifies |= plan.modifies.is_some();
         Ok(Sql { plan: plan.clone(), amendment_params })
+    }
+
+    /// Checks a query that is just one call of a user's set-returning function. Returns false for any other.
+    fn lone_set(&mut self, node: &PlanNode, rights: Rights) -> Result<bool> {
+        let (below, outputs) = match &node.op {
+            Op::Project(input, outputs) => (&**input, &outputs[..]),
+            _ => (node, &[][..]),
+        };
+        let Op::Expand { input, calls, ordinality: false } = &below.op else { return Ok(false) };
+        let (Some((SetCall { call, .. }, function)), Some(inputs)) =
+            (routine_set(calls), lone_values(input))
+        else {
+            return Ok(false);
+        };
+        inputs.into_iter().chain(outputs).try_for_each(|expr| self.plain_expr(expr))?;
+        call.args.iter().try_for_each(|arg| self.expr(arg, rights.without_writes()))?;
+        let body = self.routine(
+            function,
+            None,
+            if call.is_fenced { rights } else { rights.without_writes() },
+        )?;
+        self.callees.routines.push((address_of(call), body));
+        Ok(true)
     }
 
     /// A group computes all of a query's rows at once, so `rights` must allow no effects.
@@ -252,7 +277,9 @@ fn lone_values(node: &PlanNode) -> Option<Vec<&Expr>> {
     let (input, own): (_, Vec<_>) = match &node.op {
         Op::Values(rows) if rows.len() == 1 => return Some(rows[0].iter().collect()),
         Op::Project(input, exprs) => (input, exprs.iter().collect()),
-        Op::Expand { input, calls, .. } if !needs_operators(node) => {
+        Op::Expand { input, calls, .. }
+            if !needs_operators(node) && routine_set(calls).is_none() =>
+        {
             (input, calls.iter().map(|call| &call.call).collect())
         }
         _ => return None,
@@ -266,10 +293,21 @@ pub(in crate::group) fn needs_operators(node: &PlanNode) -> bool {
     match &node.op {
         Op::Aggregate(_) | Op::Sort { .. } => true,
         Op::Expand { calls, ordinality, .. } => {
-            *ordinality || calls.iter().any(|call| call.call.returns_set())
+            *ordinality
+                || routine_set(calls).is_none() && calls.iter().any(|it| it.call.returns_set())
         }
         _ => false,
     }
+}
+
+/// Returns the call, if there is only one, and it is of a user's function that gives its whole set at once.
+#[inline]
+pub(in crate::group) fn routine_set(calls: &[SetCall]) -> Option<(&SetCall, &Arc<Function>)> {
+    let [set @ SetCall { call: Expr { kind: Kind::Routine(function), .. }, .. }] = calls else {
+        return None;
+    };
+    let is_lazy = set.on_demand && function.language == Language::Sql;
+    (function.returns_set && !is_lazy).then_some((set, function))
 }
 
 fn values_of(assignments: &Assignments) -> impl Iterator<Item = &Expr> {

@@ -6,12 +6,13 @@ use ledgerline_engine::Purpose;
 use ledgerline_planner::expr::{Expr, Scope};
 use ledgerline_planner::logical::JoinKind;
 use ledgerline_planner::plan::{Join, KeyRange, KeyTerm, Op, PlanNode, RowLocks, Scan};
-use ledgerline_value::{Value, key};
+use ledgerline_value::{Type, Value, key};
 
 use super::{FAILS, Found, Halt, Machine, Outcome, Site, TOO_LARGE, at_once, bounded};
-use crate::exec::{BATCH_ROWS, KeyPrefixes, Source, add_item};
+use crate::exec::{BATCH_ROWS, KeyPrefixes, Source, add_item, as_bound};
 use crate::group::Reason;
-use crate::group::compile::needs_operators;
+use crate::group::compile::{needs_operators, routine_set};
+use crate::routine::ReturnedSet;
 use crate::session::TreeEvent;
 
 impl<'c> Machine<'c> {
@@ -55,6 +56,19 @@ impl<'c> Machine<'c> {
             match &node.op {
                 Op::Project(_, exprs) => self.project(exprs, site, row, out)?,
                 Op::Filter(_, condition) if !self.passes(condition, site, row)? => {}
+                Op::Expand { calls, .. } if let Some((set, function)) = routine_set(calls) => {
+                    let args = set.call.args.iter().map(|arg| self.eval(arg, site, row));
+                    let mut args = args.collect::<Outcome<Vec<_>>>()?;
+                    let mut returned = ReturnedSet::new(false);
+                    self.invoke(site.callees.routine(&set.call), &mut args, Some(&mut returned))?;
+                    for item in std::mem::take(&mut returned.items) {
+                        let is_declared = matches!(function.returns, Type::Composite(_));
+                        let item = if is_declared { as_bound(item, &set.call.ty)? } else { item };
+                        row.iter().for_each(|value| out.push_value(value.clone()));
+                        add_item(set, item, out)?;
+                        out.end_row();
+                    }
+                }
                 Op::Expand { calls, .. } => {
                     row.iter().for_each(|value| out.push_value(value.clone()));
                     for call in calls {

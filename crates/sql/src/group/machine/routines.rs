@@ -15,7 +15,9 @@ use crate::group::compile::{Body, Branch, Piece, Step};
 use crate::routine::fragment::Form;
 use crate::routine::interpreter::Frame;
 use crate::routine::program::{Into, Iteration, Op, Source};
-use crate::routine::{Items, ProcedureCall, convert, row_from_trigger, trigger_arguments};
+use crate::routine::{
+    Items, ProcedureCall, ReturnedSet, convert, row_from_trigger, trigger_arguments,
+};
 
 impl<'c> Machine<'c> {
     pub(super) fn procedure(
@@ -52,13 +54,24 @@ impl<'c> Machine<'c> {
         Ok(row_from_trigger(&rule.relation, returned)?)
     }
 
+    #[inline]
     pub(super) fn routine(&mut self, body: &'c Body, args: &mut [Value]) -> Outcome<Value> {
+        self.invoke(body, args, None)
+    }
+
+    /// A function that returns a set adds its items to `set`.
+    pub(super) fn invoke(
+        &mut self,
+        body: &'c Body,
+        args: &mut [Value],
+        set: Option<&mut ReturnedSet>,
+    ) -> Outcome<Value> {
         if body.is_strict && args.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
         self.spend()?;
         let buffers = self.spare.frames.pop().unwrap_or_default();
-        let mut frame = Frame::new(&body.routine, buffers, args, None, None);
+        let mut frame = Frame::new(&body.routine, buffers, args, set, None);
         let mut rows = self.take_rows();
         let outer = std::mem::take(&mut self.state.outer);
         let result = self.steps(body, &mut frame, &mut rows);
@@ -71,7 +84,7 @@ impl<'c> Machine<'c> {
         if is_tested { result } else { Err(Halt::Leave(Reason::Domain)) }
     }
 
-    fn steps(&mut self, body: &'c Body, frame: &mut Frame<'c>, rows: &mut Rows) -> Outcome<Value> {
+    fn steps(&mut self, body: &'c Body, frame: &mut Frame<'_>, rows: &mut Rows) -> Outcome<Value> {
         let mut next = 0;
         // The rows of the loops over queries. To the frame, each is a loop over the numbers of those rows.
         let mut looped: Vec<(Iteration, &[ResultColumn], Rows)> = Vec::new();
@@ -142,7 +155,7 @@ impl<'c> Machine<'c> {
         &mut self,
         step: (&Op, &'c Step),
         body: &'c Body,
-        frame: &mut Frame<'c>,
+        frame: &mut Frame<'_>,
         rows: &mut Rows,
     ) -> Outcome<()> {
         match step {
@@ -181,6 +194,25 @@ impl<'c> Machine<'c> {
                 }
                 frame.begin_items(*at, Items::of_range(numbers, *reverse)?, None)
             }
+            (Op::ReturnNext(None), Step::Bare) => {
+                frame.return_next(bounded(frame.outputs(self.cx)?)?)?
+            }
+            (Op::ReturnNext(_), Step::With(piece)) => {
+                let (value, ty) = self.value(piece, body, frame, rows)?;
+                let item = frame.result(self.cx, value, ty)?;
+                frame.return_next(item)?
+            }
+            (Op::ReturnQuery(_), Step::With(piece)) => {
+                let columns =
+                    piece.sql.as_ref().and_then(|sql| sql.plan.columns.as_deref()).ok_or(FAILS)?;
+                frame.row_count = self.run_piece(piece, body, frame, rows)?;
+                frame.check_shape(self.cx, columns)?;
+                for row in 0..rows.len() {
+                    let item = frame.item(self.cx, columns, rows.take_row(row).collect())?;
+                    frame.return_next(item)?;
+                }
+                frame.set_found(!rows.is_empty());
+            }
             (Op::Finish(at), Step::Bare) => frame.finish_loop(*at),
             _ => return Err(Halt::Leave(Reason::Step)),
         }
@@ -193,7 +225,7 @@ impl<'c> Machine<'c> {
         &mut self,
         branch: &'c Branch,
         (body, next): (&'c Body, usize),
-        frame: &mut Frame<'c>,
+        frame: &mut Frame<'_>,
         rows: &mut Rows,
     ) -> Outcome<bool> {
         let is_blind = |machine: &Self| machine.has_guessed && branch.follows_rows;
@@ -221,7 +253,7 @@ impl<'c> Machine<'c> {
         &mut self,
         piece: &'c Piece,
         body: &'c Body,
-        frame: &Frame<'c>,
+        frame: &Frame<'_>,
         rows: &mut Rows,
     ) -> Outcome<u64> {
         fitting(piece, frame)?;
@@ -236,7 +268,7 @@ impl<'c> Machine<'c> {
         &mut self,
         (piece, mut count): (&Piece, u64),
         (into, discards): (Option<&Into>, bool),
-        frame: &mut Frame<'c>,
+        frame: &mut Frame<'_>,
         rows: &mut Rows,
     ) -> Outcome<()> {
         let plan = &piece.sql.as_ref().ok_or(FAILS)?.plan;
@@ -264,7 +296,7 @@ impl<'c> Machine<'c> {
         &mut self,
         piece: &'c Piece,
         body: &'c Body,
-        frame: &mut Frame<'c>,
+        frame: &mut Frame<'_>,
         rows: &mut Rows,
     ) -> Outcome<(Value, &'c Type)> {
         let form = fitting(piece, frame)?;
@@ -287,7 +319,7 @@ impl<'c> Machine<'c> {
         ty: &Type,
         piece: &'c Piece,
         body: &'c Body,
-        frame: &mut Frame<'c>,
+        frame: &mut Frame<'_>,
         rows: &mut Rows,
     ) -> Outcome<Value> {
         let (value, from) = self.value(piece, body, frame, rows)?;
@@ -299,7 +331,7 @@ impl<'c> Machine<'c> {
         &mut self,
         piece: &'c Piece,
         body: &'c Body,
-        frame: &mut Frame<'c>,
+        frame: &mut Frame<'_>,
         rows: &mut Rows,
     ) -> Outcome<Value> {
         let Some(sql) = &piece.sql else {

@@ -144,7 +144,8 @@ impl<'c> Machine<'c> {
             if was == is && (is == Entry::Absent || old_entry == new_entry) {
                 continue;
             } else if index.is_candidate_key && old.is_some() && new.is_some() {
-                return Err(CHANGES_KEY);
+                let row = self.group.row(target.layout.tree, key, Purpose::Read);
+                self.lock_row(row, RowLock::Update)?;
             }
             self.write_entry(index.tree, (was, old_entry), None)?;
             self.write_entry(index.tree, (is, new_entry), Some(key))?;

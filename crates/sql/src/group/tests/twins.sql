@@ -172,3 +172,23 @@ BEGIN
     half := 1;
     RETURN a + half;
 END $$;
+
+-- This often fails once it has drawn two ids, which must both be given back.
+-- call: INSERT INTO postings (account, balance) VALUES ($1, 1), ($1, 10 / ($2 % 2)) RETURNING id
+
+-- call: UPDATE tags SET name = $2 WHERE id = $1
+-- call: SELECT * FROM withdraw($1, $2)
+-- call: SELECT withdraw($1, $2)
+CREATE FUNCTION withdraw(p_account bigint, p_amount numeric) RETURNS TABLE (status text, rest numeric)
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY UPDATE accounts SET balance = balance - p_amount WHERE id = p_account AND balance > 280
+    RETURNING 'paid'::text, balance::numeric;
+    IF NOT FOUND THEN
+        status := 'declined';
+        RETURN NEXT;
+    END IF;
+END $$;
+
+-- call: SELECT id, name FROM tags_of($1)
+CREATE FUNCTION tags_of(ids int[]) RETURNS SETOF tags LANGUAGE sql STABLE STRICT AS 'SELECT * FROM tags WHERE id = ANY (ids)';
