@@ -29,6 +29,8 @@ use crate::routes::Routes;
 const MAX_GREETINGS: usize = 10_000;
 /// A node takes no more from all its gateways together.
 const MAX_SESSIONS: usize = 60_000;
+/// A thread takes so many idle sessions to a node at a time, so that those with work queue behind few.
+const MAX_IDLE_RETURNS: usize = 4;
 /// Open files that are not for clients: links, the metrics' port and the threads' own.
 const SPARE_DESCRIPTORS: usize = 1024;
 /// Out of file descriptors, say. Trying again at once would spin.
@@ -75,6 +77,7 @@ struct Worker {
     shared: Arc<Shared>,
     routes: Routes,
     gather: Arc<Gather>,
+    idle_returns: Semaphore,
 }
 
 /// Serves both ports until the process ends. Call it on a runtime, which is to accept the clients.
@@ -109,7 +112,12 @@ fn start_worker(shared: &Arc<Shared>) -> io::Result<(Arc<Worker>, Handle)> {
         .on_thread_park(move || parking.before_wait())
         .on_thread_unpark(move || waking.after_wait());
     let runtime = builder.enable_all().build()?;
-    let worker = Arc::new(Worker { shared: shared.clone(), routes: Routes::default(), gather });
+    let worker = Arc::new(Worker {
+        shared: shared.clone(),
+        routes: Routes::default(),
+        gather,
+        idle_returns: Semaphore::new(MAX_IDLE_RETURNS),
+    });
     for node in &shared.config.nodes {
         runtime.spawn(dial::keep_linked(worker.clone(), node.clone()));
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use ledgerline_link::{Channel, Conversation, Opening, Outcome, Position, Purpose, Signal};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Worker;
@@ -28,7 +29,7 @@ const MAX_IDLE_BYTES: usize = 2 << 10;
 const HOLD_LIMIT: Duration = Duration::from_secs(30);
 /// A node that could not take a session just now is asked again after this long.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
-/// A session that has lost its node gets another with its next request, or else at some time in this
+/// A session that has lost its node gets another with its next request, or else tries at some time in this
 /// range of seconds. Thousands of idle ones then do not crowd out those that have work.
 const IDLE_RETURN_SECONDS: std::ops::Range<f64> = 5.0..30.0;
 /// A cancel for a request that was held follows it after this long, since an idle session would ignore it.
@@ -53,6 +54,8 @@ struct Session<'a> {
     held_since: Option<Instant>,
     /// A session without a node looks for one when this ends.
     pause: Option<Pause>,
+    /// This is held while a node takes up a session that has no request.
+    idle_return: Option<SemaphorePermit<'a>>,
     last_review: u32,
 }
 
@@ -72,6 +75,13 @@ enum Cancel {
 struct Pause {
     timer: Pin<Box<Sleep>>,
     ends_with_request: bool,
+}
+
+impl Pause {
+    fn while_idle() -> Self {
+        let length = Duration::from_secs_f64(rand::random_range(IDLE_RETURN_SECONDS));
+        Self { timer: Box::pin(sleep(length)), ends_with_request: true }
+    }
 }
 
 enum End {
@@ -108,12 +118,13 @@ pub async fn serve(mut client: Client, peer: SocketAddr, purpose: Purpose, worke
         cancel: Cancel::None,
         held_since: None,
         pause: None,
+        idle_return: None,
         last_review: 0,
     };
     shared.stats.sessions.inc();
     let end = poll_fn(|task| session.advance(task).err().map_or(Poll::Pending, Poll::Ready)).await;
     shared.stats.sessions.dec();
-    session.node = None;
+    (session.node, session.idle_return) = (None, None);
     let mut last = std::mem::take(&mut session.conversation.replies);
     match end {
         End::ClientGone => return,
@@ -205,7 +216,10 @@ impl Session<'_> {
         }
         match outcome {
             Ok(None) => {}
-            Ok(Some(Outcome::Resumed)) => _ = self.worker.shared.stats.moves.inc(),
+            Ok(Some(Outcome::Resumed)) => {
+                self.idle_return = None;
+                self.worker.shared.stats.moves.inc();
+            }
             Ok(Some(Outcome::Refused(error))) if !farewell::is_passing(&error) => {
                 return Err(End::Failed(Farewell::Refused(error)));
             }
@@ -221,12 +235,12 @@ impl Session<'_> {
     /// Goes on without a node, if the client need not notice.
     #[cold]
     fn lose_node(&mut self) -> Result<(), End> {
-        self.node = None;
-        let (pause, ends_with_request) = match self.conversation.position() {
-            Position::Free => {
-                (Duration::from_secs_f64(rand::random_range(IDLE_RETURN_SECONDS)), true)
+        (self.node, self.idle_return) = (None, None);
+        let pause = match self.conversation.position() {
+            Position::Resuming if !self.conversation.requests.is_empty() => {
+                Pause { timer: Box::pin(sleep(RETRY_AFTER)), ends_with_request: false }
             }
-            Position::Resuming => (RETRY_AFTER, false),
+            Position::Free | Position::Resuming => Pause::while_idle(),
             Position::Busy if self.conversation.key.is_none() => {
                 return Err(End::Failed(Farewell::LoginInterrupted));
             }
@@ -238,7 +252,7 @@ impl Session<'_> {
                 return Err(End::Failed(Farewell::CannotMove(reason.into())));
             }
         };
-        self.pause = Some(Pause { timer: Box::pin(sleep(pause)), ends_with_request });
+        self.pause = Some(pause);
         Ok(())
     }
 
@@ -298,6 +312,13 @@ impl Session<'_> {
             routes.wait(task.waker());
             return Ok(false);
         };
+        if !has_request {
+            self.idle_return = self.worker.idle_returns.try_acquire().ok();
+            if self.idle_return.is_none() {
+                self.pause = Some(Pause::while_idle());
+                return Ok(true);
+            }
+        }
         match self.conversation.position() {
             Position::Tied(reason) => return Err(End::Failed(Farewell::CannotMove(reason.into()))),
             _ if self.opening.resumes => self.conversation.resume(),

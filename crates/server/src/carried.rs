@@ -15,17 +15,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
+use ledgerline_host::real::PendingSlot;
 use ledgerline_host::real::client_socket::Signs;
 use ledgerline_link::{
     Channel, ChannelId, MAX_STATE_BYTES, Note, Opening, Purpose, Signal, Tie, state_cost,
 };
-use ledgerline_sql::session::{Clearance, Session, Told, cannot_move};
+use ledgerline_sql::session::{Clearance, Interrupt, Session, Told, cannot_move};
 use ledgerline_value::Result;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::client::Client;
 use crate::links::Gateway;
 use crate::login::Handshake;
+use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::replies::Replies;
 use crate::requests::Frame;
@@ -63,49 +65,60 @@ pub fn start(channel: Channel, opening: Opening, gateway: Arc<Gateway>, shared: 
     // A client on the gateway's own machine is known by that machine's address.
     let is_beside = opening.client.ip().to_canonical().is_loopback();
     let machine = if is_beside { gateway.address.ip() } else { opening.client.ip() };
-    let mut attempt = Attempt::new(SocketAddr::new(machine, opening.client.port()));
-    let (slot, queue) = shared.logins.enter(machine);
-    queue.events().clone().spawn(async move {
-        let assignment = shared.loops.balancer.assign_for_login();
-        assignment.take_seat(gateway.seat);
-        let received = Arc::<AtomicU64>::default();
-        let behind = Peer::Behind(Arc::new(Behind(gateway.clone(), channel.id())));
-        let handshake = Handshake::carried(
-            Box::new(Counted(channel, received.clone())),
-            vec![Peer::Socket(gateway.socket.clone()), behind],
-            opening.is_secure.then(|| gateway.scram.clone()),
-        );
-        let Opening { session, client, purpose, resumes, .. } = opening;
-        let names = format!("{session} {client} {purpose:?} ");
-        let bearer = [names.as_bytes(), &gateway.certificate].concat();
-        let (arrival, resuming) = (slot.arrival(), resumes.then_some(&*bearer));
-        let steps = login::admit_carried(handshake, resuming, &mut attempt, &shared, &assignment);
-        let steps = Box::pin(queue.run(arrival, shared.config.login_timeout, steps));
-        let (mut handshake, mut session) = match slot.during(steps).await {
-            None => return attempt.record("too many clients are logging in"),
-            Some(None) => return attempt.record("the client took too long"),
-            Some(Some(None)) => return,
-            Some(Some(Some(admitted))) => admitted,
-        };
-        if resumes {
-            // The state is none of the client's bytes, and the gateway sends those only from now on.
-            received.store(0, Relaxed);
-            shared.links.resumed.fetch_add(1, Relaxed);
-        }
-        let costs = std::mem::take(&mut handshake.state_costs);
-        handshake.carried = Some(Box::new(Carried {
-            shared: shared.clone(),
-            purpose,
-            received,
-            told: session.begin_telling(&bearer),
-            rested_at: None,
-            total_cost: costs.values().sum(),
-            costs,
-            has_overflowed: false,
-            is_released: false,
-        }));
-        connection::start(handshake, session, None, &shared, &assignment);
+    let attempt = Attempt::new(SocketAddr::new(machine, opening.client.port()));
+    shared.loops.chores.clone().spawn(async move {
+        let (slot, queue) = shared.logins.enter_in_turn(machine).await;
+        let events = queue.events().clone();
+        events.spawn(log_in((channel, opening), attempt, (slot, queue), gateway, shared));
     });
+}
+
+async fn log_in(
+    (channel, opening): (Channel, Opening),
+    mut attempt: Attempt,
+    (slot, queue): (PendingSlot, Arc<LoginQueue>),
+    gateway: Arc<Gateway>,
+    shared: Arc<Shared>,
+) {
+    let assignment = shared.loops.balancer.assign_for_login();
+    assignment.take_seat(gateway.seat);
+    let received = Arc::<AtomicU64>::default();
+    let behind = Peer::Behind(Arc::new(Behind(gateway.clone(), channel.id())));
+    let handshake = Handshake::carried(
+        Box::new(Counted(channel, received.clone())),
+        vec![Peer::Socket(gateway.socket.clone()), behind],
+        opening.is_secure.then(|| gateway.scram.clone()),
+    );
+    let Opening { session, client, purpose, resumes, .. } = opening;
+    let names = format!("{session} {client} {purpose:?} ");
+    let bearer = [names.as_bytes(), &gateway.certificate].concat();
+    let (arrival, resuming) = (slot.arrival(), resumes.then_some(&*bearer));
+    let steps = login::admit_carried(handshake, resuming, &mut attempt, &shared, &assignment);
+    let steps = Box::pin(queue.run(arrival, shared.config.login_timeout, steps));
+    let (mut handshake, mut session) = match slot.during(steps).await {
+        None => return attempt.record("too many clients are logging in"),
+        Some(None) => return attempt.record("the client took too long"),
+        Some(Some(None)) => return,
+        Some(Some(Some(admitted))) => admitted,
+    };
+    if resumes {
+        // The state is none of the client's bytes, and the gateway sends those only from now on.
+        received.store(0, Relaxed);
+        shared.links.resumed.fetch_add(1, Relaxed);
+    }
+    let costs = std::mem::take(&mut handshake.state_costs);
+    handshake.carried = Some(Box::new(Carried {
+        shared: shared.clone(),
+        purpose,
+        received,
+        told: session.begin_telling(&bearer),
+        rested_at: None,
+        total_cost: costs.values().sum(),
+        costs,
+        has_overflowed: false,
+        is_released: false,
+    }));
+    connection::start(handshake, session, None, &shared, &assignment);
 }
 
 impl Carried {
@@ -163,6 +176,10 @@ impl Carried {
             Note::Returned(piece).put(&mut client.replies.0);
         }
         client.queue_replies(Clearance::default());
+        if is_sent_away {
+            // The node's own interrupt will not find the session any more, and held replies must not wait for good.
+            session.backend().interrupt(Interrupt::Terminate);
+        }
         self.is_released = true;
         Some(Poll::Ready(Ok(None)))
     }
@@ -213,7 +230,10 @@ pub async fn return_unread(socket: &mut Socket) {
     poll_fn(|task| {
         loop {
             socket.send(task);
-            if !socket.is_drained() {
+            // An outbox that has given up on a reply has dropped the note of release with it.
+            if socket.outbox.is_sealed() {
+                return Poll::Ready(());
+            } else if !socket.is_drained() {
                 return Poll::Pending;
             }
             if !matches!(ready!(socket.poll_read(task, &mut input, RETURN_BYTES)), Ok(1..)) {

@@ -28,16 +28,27 @@ const ROOM_POLL: Duration = Duration::from_millis(5);
 pub struct Logins {
     pending: PendingConnections,
     queues: Vec<Arc<LoginQueue>>,
+    /// Gateways' clients wait here for room, in order, as others do in the kernel's queue.
+    line: tokio::sync::Mutex<()>,
 }
 
 impl Logins {
     pub fn start(lane: &Lane) -> Self {
         let queues = lane.loops().iter().map(LoginQueue::start).collect();
-        Self { pending: PendingConnections::new(MAX_LOGINS), queues }
+        Self { pending: PendingConnections::new(MAX_LOGINS), queues, line: Default::default() }
+    }
+
+    /// Does what [`Self::enter`] does, but pushes out no login that the node is working through.
+    pub async fn enter_in_turn(&self, client: IpAddr) -> (PendingSlot, Arc<LoginQueue>) {
+        let _turn = self.line.lock().await;
+        while self.pending.is_full() && self.queues.iter().any(|queue| queue.is_behind()) {
+            tokio::time::sleep(ROOM_POLL).await;
+        }
+        self.enter(client)
     }
 
     /// Gives a client its slot, and the queue in which its login must run.
-    pub fn enter(&self, client: IpAddr) -> (PendingSlot, Arc<LoginQueue>) {
+    fn enter(&self, client: IpAddr) -> (PendingSlot, Arc<LoginQueue>) {
         let slot = self.pending.enter(client);
         let queue = self.queues[slot.arrival() as usize % self.queues.len()].clone();
         (slot, queue)
@@ -54,7 +65,7 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 }
 
 pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
-    let Logins { pending, queues } = &shared.logins;
+    let Logins { pending, queues, .. } = &shared.logins;
     let sockets = Arc::new(Semaphore::new(shared.config.max_sockets.min(Semaphore::MAX_PERMITS)));
     loop {
         // A newcomer to a full port pushes out an old login. While the node is behind, those are the

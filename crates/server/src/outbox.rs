@@ -162,6 +162,10 @@ impl Outbox {
         self.bytes.len() - self.sent >= MAX_HELD_BYTES
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed
+    }
+
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
     }

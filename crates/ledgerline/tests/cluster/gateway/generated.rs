@@ -157,7 +157,11 @@ impl Session {
             33..35 if self.tie.is_none() && !self.is_clerk && random.random_ratio(1, 8) => {
                 let (tie, check) = TIES[usize::from(name)];
                 self.tie = Some(check);
-                query(client, tie).await?;
+                // The session may have moved since its last check, and must stay on this node from now on.
+                self.node = query(client, &format!("{tie}; SELECT pg_postmaster_start_time()"))
+                    .await?
+                    .trim()
+                    .to_owned();
             }
             33..38 => {
                 self.may_be_long = true;
@@ -286,7 +290,7 @@ impl Session {
         }
         let node = query(client, "SELECT pg_postmaster_start_time()").await?;
         if ![&node, ""].contains(&&*std::mem::replace(&mut self.node, node.clone())) {
-            assert_eq!(self.tie.filter(|_| !self.is_clerk), None);
+            assert_eq!(self.tie, None);
             record.survivals.fetch_add(1, SeqCst);
         }
         Ok(())

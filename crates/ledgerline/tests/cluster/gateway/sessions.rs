@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ledgerline_testbed::{Cluster, connect, ledgerline, query, succeed, until};
+use ledgerline_audit::client::{self as audit, Target};
+use ledgerline_testbed::{Cluster, Signal, connect, ledgerline, metric, query, succeed, until};
 use socket2::{SockFilter, SockRef};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -125,6 +126,30 @@ async fn a_session_that_was_ended_on_purpose_does_not_come_back() {
     query(&admin, &format!("SELECT pg_terminate_backend({pid})")).await.unwrap();
     until("the connection is closed", async || session.is_closed().then_some(())).await;
     assert_eq!(gateway_metric(&cluster, "moves_total").await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_a_stopping_writer_gives_up_on_gets_08007_and_its_connection_ends() {
+    let cluster = Cluster::up(&format!("{SMALL} --replicas 0")).await;
+    let (target, admin) = (Target::parse(&cluster.dsn, None).unwrap(), cluster.writer().await);
+    let mut session = audit::Connection::open(&target, &target.addresses[0]).await.unwrap();
+    query(&admin, "CREATE TABLE t (n int); INSERT INTO t VALUES (0)").await.unwrap();
+    let status = cluster.status().await;
+    for node in status.with_role("storage") {
+        cluster.signal(&node.name, Signal::STOP);
+    }
+    session.queue_query("INSERT INTO t VALUES (1)").unwrap();
+    session.flush().await.unwrap();
+    until("the commit waits", async || {
+        (metric(status.writer(), "commits_in_flight").await > 0.0).then_some(())
+    })
+    .await;
+    cluster.signal("db-1", Signal::TERM);
+    while session.receive().await.is_ok() {}
+    let (kind, body) = session.take_message().unwrap().unwrap();
+    assert_eq!((kind, &*audit::ServerError::parse(&body).code), (b'E', "08007"));
+    // If the gateway had had to wait for the node's process to end, it would have added an error of its own.
+    assert_eq!(session.take_message().unwrap(), None);
 }
 
 /// Has the kernel drop every packet that comes for this socket, as if its machine were gone.
