@@ -23,7 +23,7 @@ and storage's own part was 1.0. The writer was sending 115 MB/s through a tunnel
 |---|---|---|
 | Lane by lane | Twelve of 18 frames must leave, and not about 16. A batch waits 3.47 ms in place of 3.70, and 3.40 is the least. | `tests/scenarios/shipping.rs`, where a message costs each end 60 µs |
 | Announcing before sending, and before a report | A batch that becomes durable in the turn in which another is shipped no longer waits for that, which took 0.8 ms | By reading. Not timed. |
-| Frames of 64 kB and more go to their links' tasks | It halved the leader's 1.8 µs for a payment, which would fill its thread at 550,000 a second. At 60,000 no frame is so large. | [An earlier race](applier-at-the-peak.md), in which the applier was the ceiling and it gained nothing |
+| Frames of 32 kB and more go to their links' tasks | It halved the leader's 1.8 µs for a payment, which would fill its thread at 550,000 a second. At 60,000 only relays' frames are so large. The size is a guess. | [An earlier race](applier-at-the-peak.md), in which the applier was the ceiling and it gained nothing |
 | Lingering for half of storage's wait, from 2 ms up to 4, with 700 to 1,400 rows | Up to half as many batches, for up to 1 ms more of batching. A lone commit still lingers 10 µs. | [Three](commit-stages.md) [earlier](closing-a-batch.md) races on separate machines had a p99 lower by 1 to 4 ms with batches of 3 to 4 ms, each within its noise. This rule was not raced. |
 | Echoes gather a third of the busy replicas | Beside 15 replicas, payments' p99 fell from 13.6 to 9.7 ms | The entry in 51a40c64. Not timed again. With no busy replica nothing waits. |
 
@@ -48,4 +48,6 @@ It needs the number of requests, which the volume is not told.
 ## What is left
 - **Fewer copies out of the writer.** It sends each byte nine times: to six nodes and three replicas. The last two lanes and the replicas are not waited for, and could be fed by storage nodes,
   which would leave four. That changes who may pass a slice on, and so needs the model check.
+- With 474 nodes behind relays, shipping took 6.8 ms for each batch of 900 payments. In `benches/shipping_cost.rs` the leader's own work on a third of such a batch for 300 nodes is at most 1.6 ms, with a flat
+  profile. So much of it is probably the writing of 18 frames of 60 kB, which the links' tasks now do. That was not timed, and the pace of relayed batches is unchanged.
 - The leader's thread also reviews repair and writes `status`, which took about a fifth of its time in one profile. A batch that arrives meanwhile waits.

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 /// A larger frame takes longer to encrypt and write than its link's task takes to wake. Left to those tasks, a
 /// batch's six copies are written side by side, and the leader is free to count acknowledgments.
-const LARGE_FRAME_BYTES: usize = 64 << 10;
+const LARGE_FRAME_BYTES: usize = 32 << 10;
 
 /// Links that can be measured for as long as their owner keeps them open.
 pub type WeakLinks = Vec<(NodeId, Weak<dyn Route>)>;
