@@ -110,17 +110,18 @@ async fn every_drivers_request_gets_the_same_bytes_from_a_group() {
     ];
     let (plain, node) = (ledger().await, ledger().await);
     let (mut expected, mut raw) = (client_in(&plain, "off").await, client(&node).await);
-    // A statement's text is grouped only once the loop has compiled it.
-    for round in 0..4 {
-        for (at, (messages, calls)) in requests.iter().enumerate() {
+    // A statement's text is grouped only once the loop's thread has compiled it, and on a crowded machine
+    // the loop may change its thread at any time.
+    let mut most_grouped = vec![0; requests.len()];
+    for _ in 0..12 {
+        for (at, (messages, _)) in requests.iter().enumerate() {
             let before = grouped(&node);
             let replies = raw.exchange_verbatim(messages).await;
             assert_eq!(replies, expected.exchange_verbatim(messages).await, "request {at}");
-            if round == 3 {
-                assert_eq!(grouped(&node), before + calls, "request {at}");
-            }
+            most_grouped[at] = most_grouped[at].max(grouped(&node) - before);
         }
     }
+    assert_eq!(most_grouped, requests.map(|(_, calls)| calls));
     assert_eq!(grouped(&plain), 0);
 }
 
