@@ -3,9 +3,11 @@
 //! One descent is a chain of waits: for memory at each step, and for storage if its leaf is not
 //! cached. Descents that move in step share those waits. What they learn is only a hint.
 
+mod group;
+
 use std::ops::Range;
 
-use ledgerline_log::page::Search;
+use ledgerline_log::page::{Bounds, Search};
 use ledgerline_log::{Lsn, Page, PageId};
 use smallvec::SmallVec;
 
@@ -14,6 +16,8 @@ use super::summary::Summary;
 use super::{HEADROOM, Hint, MAX_KEY_BYTES, TreeId, child};
 use crate::Blob;
 use crate::cache::{Base, Latched};
+
+pub(crate) use group::{Arrival, GroupDescents};
 
 /// Bounds the keys that are prefetched together. More descents than this would overrun the
 /// processor's queue of reads.
@@ -53,6 +57,8 @@ struct Descent {
     /// The next page to search, or `None` once the descent has ended, at a leaf or short of one.
     next: Option<PageId>,
     above: Option<u8>,
+    /// The keys around the next page, which guide its search.
+    bounds: Bounds,
     /// The newest of the pages on its way.
     lsn: Lsn,
     hint: Hint,
@@ -101,20 +107,7 @@ impl KeyPrefetch {
         }
         let start = self.bytes.len();
         self.bytes.extend_from_slice(key);
-        let key = start..self.bytes.len();
-        let next = Some(tree.root());
-        let hint = Hint::default();
-        self.descents.push(Descent {
-            tree,
-            key,
-            purpose,
-            next,
-            above: None,
-            lsn: Lsn::ZERO,
-            hint,
-            hint_if_absent: None,
-            absent: None,
-        });
+        self.descents.push(Descent::new(tree, start..self.bytes.len(), purpose));
     }
 
     pub fn len(&self) -> usize {
@@ -188,8 +181,8 @@ impl KeyPrefetch {
                 frame.touch();
                 base.offer_top(*id, page);
             }
-            *search =
-                Search::new(page, usize::from(page.level() > 0), &self.bytes[descent.key.clone()]);
+            let key = &self.bytes[descent.key.clone()];
+            *search = Search::within(page, usize::from(page.level() > 0), key, descent.bounds);
             search.prefetch(page);
             descent.tree.check(page, descent.above).is_ok()
         });
@@ -242,6 +235,22 @@ impl KeyPrefetch {
 }
 
 impl Descent {
+    #[inline]
+    fn new(tree: TreeId, key: Range<usize>, purpose: Purpose) -> Self {
+        Self {
+            tree,
+            key,
+            purpose,
+            next: Some(tree.root()),
+            above: None,
+            bounds: Bounds::default(),
+            lsn: Lsn::ZERO,
+            hint: Hint::default(),
+            hint_if_absent: None,
+            absent: None,
+        }
+    }
+
     /// What a successful probe of the absent page would find, if that is a leaf which is worth one.
     fn found_if_probed(&self, base: &Base, key: &[u8]) -> Option<Found> {
         let hint = self.hint_if_absent.filter(|hint| hint.allows(HEADROOM + key.len(), 0))?;
@@ -290,6 +299,7 @@ impl Descent {
         let Ok(next) = child(page, slot) else { return };
         base.cache.prefetch_bucket(next);
         self.next = Some(next);
+        self.bounds = page.bounds_of_child(slot, self.bounds);
         if page.level() > 1 {
             return;
         }

@@ -45,6 +45,7 @@ pub(crate) use self::spill::row_file::{Packer, RowFile, Unpacker};
 pub use self::spill::sorter::Sorter;
 pub use self::spill::spool::{Spool, SpoolReader};
 pub use self::write::write_parts::run_write_part;
+pub(crate) use expand::{add_item, as_bound};
 use futures::future::BoxFuture;
 pub use gather::Role;
 use gather::{Feed, Gather, Rest};
@@ -55,6 +56,7 @@ use ledgerline_planner::plan::{Actual, Op, PlanNode};
 use ledgerline_value::{Result, Value};
 pub use lock::Locker;
 use rustc_hash::FxHashMap;
+pub(crate) use scan::key_prefixes::KeyPrefixes;
 pub use scan::read_one;
 pub use spill::records;
 pub use write::{Scratch, finish_write, run_write};
@@ -84,7 +86,7 @@ pub struct RunState {
     pub snapshot: Option<Snapshot>,
     /// The outer queries' columns that correlated subqueries read, indexed by
     /// [`ledgerline_planner::expr::ColId`].
-    outer: Vec<Value>,
+    pub(crate) outer: Vec<Value>,
     /// The answers of subqueries that read no outer column.
     answers: Vec<(usize, evaluate::Answer)>,
     /// The last round of each recursion, by its id.
