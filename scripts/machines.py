@@ -31,6 +31,8 @@ def plan(args: argparse.Namespace) -> None:
     """Writes the cluster's file and its secrets."""
     args.out.mkdir(parents=True)
     subprocess.run([args.binary, "certs", "--out", args.out / "secrets", "--hosts", ",".join(args.etcd + args.db)], check=True)
+    for host in args.gateways:
+        subprocess.run([args.binary, "certs", "--out", args.out / "secrets", "--gateway", host], check=True)
     lines = ['secrets = "secrets"', f"etcd = {json.dumps([f'https://{host}:2379' for host in args.etcd])}", *args.set]
     if args.s3:
         lines.append(f'archive = "s3://backups/ledger?endpoint=http://{args.s3}:{S3_PORT}"')
@@ -43,7 +45,7 @@ def plan(args: argparse.Namespace) -> None:
             elif number >= LARGE_DATABASE_NODES:
                 lines.append("last_resort = true")
     (args.out / "cluster.toml").write_text("\n".join(lines) + "\n")
-    (args.out / "hosts.json").write_text(json.dumps({"etcd": args.etcd, "s3": args.s3}))
+    (args.out / "hosts.json").write_text(json.dumps({"etcd": args.etcd, "s3": args.s3, "gateways": args.gateways}))
 
 
 def etcd_command(host: str, members: list[str]) -> list[str]:
@@ -76,6 +78,9 @@ def start(args: argparse.Namespace) -> None:
         return
     if role == "storage":
         spawn(["floor", "store", "-listen", ":7600", "-file", "floor-journal"], args.data / "floor.log")
+    if args.host in hosts["gateways"]:
+        databases = ",".join(f"{node['name']}:5432" for node in nodes if node["role"] == "db")
+        spawn(["ledgerline", "gateway", "--secrets", f"secrets/gateways/{args.host}", "--nodes", databases], args.results / "gateway.log")
     if args.host in hosts["etcd"]:
         role = "etcd"
         spawn(etcd_command(args.host, hosts["etcd"]), args.data / "etcd.log")
@@ -108,6 +113,7 @@ def main() -> None:
     for role in ("etcd", "db", "storage"):
         planning.add_argument(f"--{role}", type=host_list, required=True)
     planning.add_argument("--s3", help="the host of the archive's bucket")
+    planning.add_argument("--gateways", type=host_list, default=[], help="the clients' hosts that run a gateway, on ports 6432 and 6433")
     planning.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a line for the cluster's file")
     starting = commands.add_parser("start", help=start.__doc__)
     starting.set_defaults(run=start)
