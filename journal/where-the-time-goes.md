@@ -62,3 +62,6 @@ So the order of work is: fewer packets (the gateway), less of the writer's CPU (
 ## Not shown
 - The floor gave nothing useful on the large fleet. Sending directly to 456 stores every 10 ms, it fell behind at 40,000 a second, since it has no relays. To 18 of those one-core stores it had a p50 of 34 to 45 ms, from a machine that was resending 9% of its packets.
 - No fault was injected, and no run was repeated.
+
+## After the gateway, grouped calls and shared probes
+**Question.** On the small fleet, do plain clients keep up through gateways, how far is a commit now from the floor, and do keys in any order keep up on a cold ledger? One machine has no limit on packets, so it cannot say.
