@@ -66,7 +66,7 @@ The simulator runs payments, look-ups and captured changes in groups, beside ord
 | A stale read is not noticed | `RepliesStayTrue`, `WholeTransactions` | 13 |
 | A reply before durability | `Freshness` | 11 |
 | A repaired row keeps its old sum in the change log | `ChangesReplay` | 142 |
-| A read-only group takes a page that is newer than its snapshot | PLANT92 |
+| A read-only group takes a page that is newer than its snapshot | `WholeTransactions` | 28. It passed 600 until the workload paused after taking its snapshot |
 
 ## What still stands in the way
 - **The turn.** Locking, checking, repairing and ordering are serial, and took about a tenth of the loops' time. A group that finds the turn taken now locks and checks its new keys
