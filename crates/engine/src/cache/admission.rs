@@ -45,6 +45,13 @@ impl Admission {
         self.score.load(Relaxed) >= 0
     }
 
+    /// Notes that the volume is many times the cache. Until leaves have shown otherwise, few will come back.
+    pub fn presume_losses(&self) {
+        if self.ghosts.get().is_none() {
+            self.score.store(-1, Relaxed);
+        }
+    }
+
     /// Notes that a leaf on probation has been dropped without being packed.
     pub fn remember(&self, id: PageId) {
         let ghosts =

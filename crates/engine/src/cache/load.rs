@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::task::Poll;
 use std::time::Duration;
 
 use ledgerline_host::Backoff;
@@ -25,6 +24,8 @@ const RELOADS: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_
 /// Reading ahead stops while this fraction of the cache is on its way, or this many pages if that is more.
 const READ_AHEAD_SHARE: usize = 16;
 const LEAST_READ_AHEAD: usize = 8;
+/// In a volume of so many times the cache, a leaf is seldom wanted again before it is evicted.
+const LARGE_VOLUME_CACHES: usize = 16;
 
 /// Stands in for a page that is on its way.
 ///
@@ -115,13 +116,18 @@ impl Cache {
 
     /// Awaits storage's answer, and counts the wait unless the answer had come already.
     pub async fn wait_for_storage<T>(&self, answer: impl Future<Output = T>) -> T {
-        let mut answer = pin!(answer);
-        if let Poll::Ready(answer) = poll_fn(|task| Poll::Ready(answer.as_mut().poll(task))).await {
-            return answer;
+        let (mut answer, mut began) = (pin!(WaitEvent::Page.during(answer)), None);
+        let noting_start = poll_fn(|task| {
+            let polled = answer.as_mut().poll(task);
+            if polled.is_pending() {
+                began.get_or_insert_with(|| self.host.now());
+            }
+            polled
+        });
+        let answer = noting_start.await;
+        if let Some(began) = began {
+            self.counters.storage_waits.observe(self.host.now().since(began));
         }
-        let began = self.host.now();
-        let answer = WaitEvent::Page.during(answer).await;
-        self.counters.storage_waits.observe(self.host.now().since(began));
         answer
     }
 
@@ -236,6 +242,10 @@ impl Cache {
         let page = page.map_err(Error::from).and_then(checked);
         if let Ok(page) = &page {
             self.counters.cache_misses.inc();
+            // A new writer would otherwise read a leaf for each random key until its cache was full.
+            if id.0 as usize / LARGE_VOLUME_CACHES > self.capacity_in_pages() {
+                self.admission.presume_losses();
+            }
             self.make_room(1);
             self.note_miss(page);
         }

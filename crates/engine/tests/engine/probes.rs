@@ -289,3 +289,12 @@ async fn a_probe_of_an_earlier_term_proves_nothing() {
     client.restart(Isolation::ReadCommitted);
     assert!(client.insert(index.tree, &key, &VALUE).await.unwrap().is_some());
 }
+
+#[tokio::test]
+async fn a_new_writer_of_a_large_volume_probes_before_its_cache_has_filled() {
+    let mut index = Index::load(12, CONFIG).await;
+    index.fail_over(CONFIG);
+    index.insert_new(30).await;
+    let stats = index.writer.stats();
+    assert!(stats.probes >= 15, "{stats:?}");
+}
