@@ -41,6 +41,10 @@ impl Foresight {
     /// Shows the session each Bind that waits in the input, once. A malformed message is left to its turn.
     fn look_ahead(&mut self, session: &mut Session, client: &Client) {
         let consumed = client.bytes_read - client.input.len() as u64;
+        // What was foreseen has been refused, or has run in a group. Its probes would keep their room for ever.
+        if self.seen_bytes < consumed {
+            session.forget_foreseen();
+        }
         let mut at = self.seen_bytes.saturating_sub(consumed) as usize;
         let input = &client.input[..client.input.len().min(MAX_BYTES_AHEAD)];
         while let Some(&[kind, a, b, c, d]) = input.get(at..).and_then(<[u8]>::first_chunk)

@@ -127,9 +127,11 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
         ("SELECT rename($1)", 499),
     ];
     let rename = "CREATE FUNCTION rename(owner int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE old text; BEGIN
-        SELECT name INTO old FROM owners WHERE id = owner; UPDATE owners SET name = md5(old) WHERE id = owner; RETURN old; END $$;
-        SELECT rename(g) FROM generate_series(1, 3) g";
-    assert_eq!(raw.query(rename).await, expected.query(rename).await);
+        SELECT name INTO old FROM owners WHERE id = owner; UPDATE owners SET name = md5(old) WHERE id = owner; RETURN old; END $$";
+    // A function's first calls show which of its statements usually run.
+    for sql in [rename, "SELECT rename(g) FROM generate_series(1, 3) g"] {
+        assert_eq!(raw.query(sql).await, expected.query(sql).await);
+    }
     for (turn, (statement, step)) in statements.into_iter().enumerate() {
         let name = format!("s{turn}");
         for raw in [&mut raw, &mut expected] {

@@ -55,7 +55,7 @@ impl Session {
         true
     }
 
-    /// Call once the client has no request waiting.
+    /// Call once none of the foreseen requests is waiting.
     #[inline]
     pub fn forget_foreseen(&mut self) {
         self.cx.txn.forget_foreseen();
