@@ -142,9 +142,10 @@ impl Governor {
 }
 
 impl LoopAssignment {
-    /// Call before the connection first runs on its loop.
+    /// Call before the connection has a task on its loop.
     pub fn take_seat(&self, seat: usize) {
         self.seat.get_or_init(|| seat);
+        self.moves();
     }
 
     /// Takes a new loop if the plan has changed. Says whether the connection has to move.

@@ -24,6 +24,7 @@ use ledgerline_sql::session::{Clearance, Interrupt, Session, Told, cannot_move};
 use ledgerline_value::Result;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::balancer::LoopAssignment;
 use crate::client::Client;
 use crate::links::Gateway;
 use crate::login::Handshake;
@@ -60,65 +61,90 @@ struct Counted(Channel, Arc<AtomicU64>);
 /// A client's machine, which only its gateway can probe.
 pub struct Behind(Arc<Gateway>, ChannelId);
 
-/// Logs in the client of a new channel, in the lane and within the limits of any other login.
+/// Gives a new channel its session, and then a connection.
 pub fn start(channel: Channel, opening: Opening, gateway: Arc<Gateway>, shared: Arc<Shared>) {
     // A client on the gateway's own machine is known by that machine's address.
     let is_beside = opening.client.ip().to_canonical().is_loopback();
     let machine = if is_beside { gateway.address.ip() } else { opening.client.ip() };
     let attempt = Attempt::new(SocketAddr::new(machine, opening.client.port()));
-    shared.loops.chores.clone().spawn(async move {
-        let (slot, queue) = shared.logins.enter_in_turn(machine).await;
-        let events = queue.events().clone();
-        events.spawn(log_in((channel, opening), attempt, (slot, queue), gateway, shared));
-    });
-}
-
-async fn log_in(
-    (channel, opening): (Channel, Opening),
-    mut attempt: Attempt,
-    (slot, queue): (PendingSlot, Arc<LoginQueue>),
-    gateway: Arc<Gateway>,
-    shared: Arc<Shared>,
-) {
     let assignment = shared.loops.balancer.assign_for_login();
     assignment.take_seat(gateway.seat);
-    let received = Arc::<AtomicU64>::default();
-    let behind = Peer::Behind(Arc::new(Behind(gateway.clone(), channel.id())));
-    let handshake = Handshake::carried(
-        Box::new(Counted(channel, received.clone())),
-        vec![Peer::Socket(gateway.socket.clone()), behind],
-        opening.is_secure.then(|| gateway.scram.clone()),
-    );
-    let Opening { session, client, purpose, resumes, .. } = opening;
-    let names = format!("{session} {client} {purpose:?} ");
-    let bearer = [names.as_bytes(), &gateway.certificate].concat();
-    let (arrival, resuming) = (slot.arrival(), resumes.then_some(&*bearer));
-    let steps = login::admit_carried(handshake, resuming, &mut attempt, &shared, &assignment);
-    let steps = Box::pin(queue.run(arrival, shared.config.login_timeout, steps));
-    let (mut handshake, mut session) = match slot.during(steps).await {
-        None => return attempt.record("too many clients are logging in"),
-        Some(None) => return attempt.record("the client took too long"),
-        Some(Some(None)) => return,
-        Some(Some(Some(admitted))) => admitted,
-    };
-    if resumes {
-        // The state is none of the client's bytes, and the gateway sends those only from now on.
-        received.store(0, Relaxed);
-        shared.links.resumed.fetch_add(1, Relaxed);
+    let newcomer = Newcomer { channel, opening, attempt, gateway, shared, assignment };
+    if newcomer.opening.resumes {
+        // No stranger can cause this, and a request is waiting for it. So it runs where that will.
+        newcomer.assignment.events.clone().spawn(async move {
+            let shared = newcomer.shared.clone();
+            let _turn = shared.links.resumes.0.acquire().await;
+            Box::pin(newcomer.admit(None)).await;
+        });
+    } else {
+        // A login runs in the lane, and within the limits, of any other.
+        newcomer.shared.loops.chores.clone().spawn(async move {
+            let (slot, queue) = newcomer.shared.logins.enter_in_turn(machine).await;
+            queue.events().clone().spawn(Box::pin(newcomer.admit(Some((slot, queue)))));
+        });
     }
-    let costs = std::mem::take(&mut handshake.state_costs);
-    handshake.carried = Some(Box::new(Carried {
-        shared: shared.clone(),
-        purpose,
-        received,
-        told: session.begin_telling(&bearer),
-        rested_at: None,
-        total_cost: costs.values().sum(),
-        costs,
-        has_overflowed: false,
-        is_released: false,
-    }));
-    connection::start(handshake, session, None, &shared, &assignment);
+}
+
+/// A channel that has no session yet.
+struct Newcomer {
+    channel: Channel,
+    opening: Opening,
+    attempt: Attempt,
+    gateway: Arc<Gateway>,
+    shared: Arc<Shared>,
+    assignment: Arc<LoopAssignment>,
+}
+
+impl Newcomer {
+    /// `place` is its place among the logins, which a session that resumes does not have.
+    async fn admit(self, place: Option<(PendingSlot, Arc<LoginQueue>)>) {
+        let Newcomer { channel, opening, mut attempt, gateway, shared, assignment } = self;
+        let received = Arc::<AtomicU64>::default();
+        let behind = Peer::Behind(Arc::new(Behind(gateway.clone(), channel.id())));
+        let handshake = Handshake::carried(
+            Box::new(Counted(channel, received.clone())),
+            vec![Peer::Socket(gateway.socket.clone()), behind],
+            opening.is_secure.then(|| gateway.scram.clone()),
+        );
+        let Opening { session, client, purpose, resumes, .. } = opening;
+        let names = format!("{session} {client} {purpose:?} ");
+        let bearer = [names.as_bytes(), &gateway.certificate].concat();
+        let (limit, resuming) = (shared.config.login_timeout, resumes.then_some(&*bearer));
+        let steps =
+            Box::pin(login::admit_carried(handshake, resuming, &mut attempt, &shared, &assignment));
+        let outcome = match place {
+            Some((slot, queue)) => {
+                let arrival = slot.arrival();
+                slot.during(queue.run(arrival, limit, steps)).await
+            }
+            None => Some(tokio::time::timeout(limit, steps).await.ok()),
+        };
+        let (mut handshake, mut session) = match outcome {
+            None => return attempt.record("too many clients are logging in"),
+            Some(None) => return attempt.record("the client took too long"),
+            Some(Some(None)) => return,
+            Some(Some(Some(admitted))) => admitted,
+        };
+        if resumes {
+            // The state is none of the client's bytes, and the gateway sends those only from now on.
+            received.store(0, Relaxed);
+            shared.links.resumed.fetch_add(1, Relaxed);
+        }
+        let costs = std::mem::take(&mut handshake.state_costs);
+        handshake.carried = Some(Box::new(Carried {
+            shared: shared.clone(),
+            purpose,
+            received,
+            told: session.begin_telling(&bearer),
+            rested_at: None,
+            total_cost: costs.values().sum(),
+            costs,
+            has_overflowed: false,
+            is_released: false,
+        }));
+        connection::start(handshake, session, None, &shared, &assignment);
+    }
 }
 
 impl Carried {

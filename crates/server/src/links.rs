@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use slab::Slab;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::balancer::{LoopAssignment, MovableStream};
@@ -37,6 +37,8 @@ const RENEW_EVERY: Duration = Duration::from_secs(300);
 /// A handover waits this long for the transactions of gateways' sessions. All others wait meanwhile.
 const YIELD_LIMIT: Duration = Duration::from_millis(200);
 const YIELD_POLL: Duration = Duration::from_millis(2);
+/// A session waits a few round trips to be taken up, so it takes this many at once to keep the loops busy.
+const MAX_RESUMES: usize = 1024;
 /// A link whose heartbeats go unacknowledged for as long as a client's keepalives may is closed.
 const SILENCE_LIMIT: Duration = Duration::from_secs(75);
 
@@ -54,8 +56,18 @@ pub struct Links {
     yields: AtomicUsize,
     /// The sessions that wait for a handover to end.
     held: Mutex<Vec<Waker>>,
+    pub resumes: Resumes,
     pub resumed: AtomicU64,
     pub writes: AtomicU64,
+}
+
+/// Bounds the sessions that are being taken up at once. The rest wait, in order.
+pub struct Resumes(pub Semaphore);
+
+impl Default for Resumes {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_RESUMES))
+    }
 }
 
 /// While this lasts, the sessions of gateways start no transaction on this writer.

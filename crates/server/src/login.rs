@@ -312,11 +312,7 @@ impl Handshake {
             parts.iter().map(|&(key, value)| (key.into(), state_cost(key, value))).collect();
         self.input = BytesMut::new();
         let mut session = self.new_session(attempt, shared)?;
-        let resumed = async {
-            shared.catalog_reader.catch_up().await;
-            session.resume(bearer, &parts).await
-        };
-        shared.gate.pass(shared.config.login_timeout / 2, resumed).await?;
+        shared.gate.pass(shared.config.login_timeout / 2, session.resume(bearer, &parts)).await?;
         self.welcome(session, shared)
     }
 
