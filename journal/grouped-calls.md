@@ -4,8 +4,8 @@
 one after another against a private table of rows, each row is locked once, and the group is one ordinary commit (R28). A call that meets anything
 unusual leaves, and runs as it always has. This entry is about the engine's and the server's parts.
 
-**The targets for the writer's CPU have not been shown:** 15 µs for a pipelined payment, and 45 for a plain one at 60,000 a second. Every figure of the
-product below is from a `quick` build, on a machine whose 32 cores had 60 to 180 runnable threads of other work. There only ratios of CPU time mean much.
+**The targets for the writer's CPU were missed when last measured:** 31 µs for a pipelined payment against 15, and 74 for a plain one at 60,000 a second against 45.
+The present code has not been timed on a quiet machine.
 
 ## The problem
 Two rounds of tuning had left a payment at about 40 µs of the writer, with a flat profile. These are µs of the event loops, from `perf` on 16 quiet cores, for
@@ -39,7 +39,7 @@ and knew nothing of cancels, failovers, DDL, deletions or the change log.
 | What ends a gathering? | The first call that arrives after it is due | A tick; a nap of the loop | Tokio's timers are a millisecond coarse, and a nap delays the loop's other clients. An idle lane does nothing |
 
 ## What it gains
-Six storage nodes and a replica, 2 million riders, TLS, data in memory-backed files, runs of 4 s. One cluster ran both, switched by `ledgerline.group_calls`, at a load average of 60.
+Six storage nodes and a replica, 2 million riders, TLS, data in memory-backed files, runs of 4 s, a `quick` build on a crowded machine. One cluster ran both, switched by `ledgerline.group_calls`, at a load average of 60.
 
 | Load | Writer's µs, off | Grouped | Of which the loops, off | Grouped | Calls in a group |
 |---|---|---|---|---|---|
@@ -47,6 +47,17 @@ Six storage nodes and a replica, 2 million riders, TLS, data in memory-backed fi
 | 600 plain clients, who reached 21,000 to 26,000 a second either way | 155 | 89 | 130 | 64 | 16 to 20 |
 
 The pipelined rate was 46,000 a second without groups and 138,000 to 238,000 with them. Those runs came before the three changes below, whose gains were not measured one by one.
+
+One trial had a quiet 32-core EPYC and release builds, with 2 million riders and six storage nodes. It too came before those changes, and before the turn was shortened.
+
+| Load | Before groups | Grouped |
+|---|---|---|
+| 256 connections of 32, flat out | 366,000 to 367,000 a second, at 52 µs of the writer | 340,000 to 400,000, at 31 to 34 µs |
+| 2,500 plain clients | Fell behind at 180,000 a second | Held 200,000 with a p99 of 17 to 22 ms, at 65 µs |
+| Plain clients at 60,000 a second | 105 µs | 74 µs |
+| One client | | Unchanged |
+
+**So the peak did not rise there, and both targets were missed.** Only 18 cores were busy, and no thread was saturated. The ceiling is the applier's rounds or the groups' turn, and it is not yet known which.
 
 ## What went wrong
 - **One holder of a busy row could have ended all grouping.** At first a locked row was simply refused. Every call on a fee account would then leave and queue for its lock, that queue
@@ -70,8 +81,10 @@ The simulator runs payments, look-ups and captured changes in groups, beside ord
 
 ## What still stands in the way
 - **The turn.** Locking, checking, repairing and ordering are serial, and took about a tenth of the loops' time. A group that finds the turn taken now locks and checks its new keys
-  meanwhile, which are four of a payment's seven rows. A holder that loses its core still holds up every lane. Groups could take no locks at all, if ordinary transactions
+  meanwhile, which are four of a payment's seven rows. One waiter spins for the turn, since waking a thread would leave it idle for a good part of its length.
+  `ledgerline_engine_group_turn_seconds_sum` shows how much of each second it is taken. A holder that loses its core still holds up every lane. Groups could take no locks at all, if ordinary transactions
   looked for a group's rows after each grant, as they do for runs.
+- **Long groups.** A group of 128 costly calls outlasts the watchdog's 2 to 4 ms, and its loop then changes threads. Groups are not sized by their time.
 - **Plain clients.** A third of their time in the loops is the kernel's, and groups do nothing about that.
 - **Increments.** A group does not join a row's escrow. While ordinary transactions keep incrementing a commutative row, its calls wait 15 ms and leave, and their statement then rests.
 - **Ranges** are not read in a group, so a look-up of a rider's last rides runs by itself.

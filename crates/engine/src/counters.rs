@@ -22,6 +22,7 @@ pub(crate) struct Counters {
     pub deadlocks: Counter,
     pub refused_commits: Counter,
     pub spilled_commits: Counter,
+    pub group_turns: Histogram,
     pub stages: StageTimes,
 }
 
@@ -54,6 +55,10 @@ impl Counters {
                 .counter("engine_refused_commits", "Commits refused at the bound on log in flight"),
             spilled_commits: metrics
                 .counter("engine_spilled_commits", "Commits whose rows were in temporary files"),
+            group_turns: metrics.histogram(
+                "engine_group_turn_seconds",
+                "Time for which a group of calls kept the others from committing",
+            ),
             stages: StageTimes::new(metrics),
         }
     }

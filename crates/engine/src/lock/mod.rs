@@ -64,7 +64,7 @@ pub(crate) struct Locks {
     /// Until when, by the host's clock, a deadlock counts as recent.
     wary_until: AtomicU64,
     /// Whether a holder can run while someone spins.
-    parallel: bool,
+    pub parallel: bool,
 }
 
 /// One client, as the holder of locks.

@@ -3,19 +3,22 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use ledgerline_host::Instant;
 use tokio::sync::Notify;
 
-use crate::Client;
 use crate::lock::HeldRow;
+use crate::{Client, Padded};
 
-/// Some microseconds. A turn that has longer to go is slept through.
-const SPINS_FOR_TURN: usize = 256;
+/// About as long as a full group's turn. Waking a thread takes a good part of that, for which nobody would commit.
+const SPINS_FOR_TURN: usize = 8192;
 
 /// Lets one group at a time lock its busy rows and commit. It only spares groups from refusing each other's
 /// rows, and nothing else rests on it. It is not fair, so a waiter whose thread is busy holds nobody up.
 #[derive(Default)]
 pub(crate) struct Turns {
     is_taken: AtomicBool,
+    /// Whether a group spins for the next turn. The others sleep.
+    has_spinner: Padded<AtomicBool>,
     freed: Notify,
 }
 
@@ -23,8 +26,8 @@ pub(crate) struct Turns {
 pub(super) struct Holdings {
     client: Client,
     locks: Vec<HeldRow>,
-    /// Set once it has the turn: how many of the locks it had taken before.
-    turn: Option<usize>,
+    /// Set once it has the turn: how many of the locks it had taken before, and when it began.
+    turn: Option<(usize, Instant)>,
 }
 
 impl Holdings {
@@ -43,31 +46,40 @@ impl Holdings {
     pub fn try_turn(&mut self) -> bool {
         let is_taken = &self.client.engine().locks.group_turns.is_taken;
         if self.turn.is_none() && !is_taken.load(Relaxed) && !is_taken.swap(true, Acquire) {
-            self.turn = Some(self.locks.len());
+            self.turn = Some((self.locks.len(), self.client.engine().host.now()));
         }
         self.turn.is_some()
     }
 
     pub async fn take_turn(&mut self) {
-        for _ in 0..SPINS_FOR_TURN {
-            if self.try_turn() {
-                return;
-            }
-            std::hint::spin_loop();
-        }
         let client = self.client.clone();
-        let freed = &client.engine().locks.group_turns.freed;
-        crate::wait_until(freed, || self.try_turn().then_some(())).await;
+        let locks = &client.engine().locks;
+        let Turns { has_spinner, freed, .. } = &*locks.group_turns;
+        let attempt = || {
+            if !self.try_turn() && locks.parallel && !has_spinner.swap(true, Acquire) {
+                for _ in 0..SPINS_FOR_TURN {
+                    std::hint::spin_loop();
+                    if self.try_turn() {
+                        break;
+                    }
+                }
+                has_spinner.store(false, Release);
+            }
+            self.turn.map(drop)
+        };
+        crate::wait_until(freed, attempt).await;
     }
 }
 
 impl Drop for Holdings {
     fn drop(&mut self) {
         let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-        let (early, in_turn) = self.locks.split_at(self.turn.unwrap_or(0));
+        let (early, in_turn) = self.locks.split_at(self.turn.map_or(0, |(early, _)| early));
         in_turn.iter().for_each(|&row| locks.unlock_row(owner, row));
-        if self.turn.is_some() {
+        if let Some((_, began)) = self.turn {
             locks.group_turns.is_taken.store(false, Release);
+            let engine = self.client.engine();
+            engine.counters.group_turns.observe(engine.host.now().since(began));
             locks.group_turns.freed.notify_waiters();
         }
         early.iter().for_each(|&row| locks.unlock_row(owner, row));
