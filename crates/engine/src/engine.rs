@@ -327,6 +327,15 @@ impl Engine {
         }
     }
 
+    /// Says whether requests that had all arrived by then may read here. A replica first waits for a later word
+    /// from the writer, unless it has one (R10). Their snapshot must be taken afterwards.
+    pub async fn admit_arrivals(&self, arrived: Instant) -> bool {
+        if !self.is_writer() && !self.is_fresh_since(arrived) {
+            self.await_freshness(arrived, Duration::ZERO).await;
+        }
+        self.is_writer() || self.check_fresh(arrived).is_ok()
+    }
+
     /// Whether this is a replica that may soon be too stale to read from.
     #[inline]
     pub(crate) fn is_falling_behind(&self) -> bool {

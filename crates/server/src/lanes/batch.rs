@@ -37,6 +37,8 @@ pub struct Batch {
     pub backend: Arc<Backend>,
     /// The connection's earlier commits, which must not have been lost when these calls run.
     pub follows: Ticket,
+    /// The requests had all arrived by this time, on the engine's clock.
+    pub arrived: ledgerline_host::Instant,
     /// A copy of the requests.
     pub input: Vec<u8>,
     pub calls: Vec<Call>,
@@ -75,6 +77,7 @@ impl Batch {
             stage: Stage::Empty,
             backend,
             follows: Ticket::default(),
+            arrived: Default::default(),
             input: Vec::new(),
             calls: Vec::new(),
             statements: Vec::new(),

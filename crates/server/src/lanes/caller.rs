@@ -52,6 +52,8 @@ pub struct Caller {
     batch: Option<SharedBatch>,
     /// The requests in so many of the input's first bytes are in the batch.
     sent_bytes: usize,
+    /// How much the client had sent when the batch's time of arrival was last set.
+    arrived_bytes: Option<u64>,
     /// When the batch's first call was sent. `None` while the batch is empty.
     sent_at: Option<Instant>,
     /// What the session has said since its last ordinary message.
@@ -206,6 +208,9 @@ impl Caller {
         if batch.calls.len() > had {
             let (added, is_new) = (batch.calls.len() - had, batch.stage == Stage::Empty);
             let now = Instant::now();
+            if self.arrived_bytes.replace(client.bytes_read) != Some(client.bytes_read) {
+                batch.arrived = batch.backend.client.engine().host().now();
+            }
             if is_new {
                 (batch.stage, batch.follows) = (Stage::Queued, session.begin_grouped());
                 self.sent_at = Some(now);

@@ -17,7 +17,8 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use batch::{SharedBatch, Stage};
-use ledgerline_engine::{Client, Isolation, Ticket};
+use futures::FutureExt;
+use ledgerline_engine::Ticket;
 use ledgerline_host::{Counter, Metrics};
 use ledgerline_sql::group::GroupRunner;
 use ledgerline_sql::session::SharedState;
@@ -66,6 +67,8 @@ struct Queue {
 struct Runners {
     node: Arc<SharedState>,
     idle: Mutex<Vec<Box<GroupRunner>>>,
+    /// Each group that has parked calls holds a reference.
+    parked: Arc<()>,
     counters: Counters,
 }
 
@@ -115,25 +118,25 @@ impl GroupLane {
     pub async fn run(self: Arc<Self>, events: Arc<EventLoop>, node: Arc<SharedState>) {
         let (client, counters) =
             (node.engine.connect(0), Counters::new(&node.engine.host().metrics));
-        let runners = Arc::new(Runners { node, idle: Mutex::default(), counters });
-        let parked = Arc::new(());
+        let runners =
+            Arc::new(Runners { node, idle: Mutex::default(), parked: Arc::new(()), counters });
         loop {
             self.gather().await;
-            let mut group = Group { runner: runners.take(), batches: self.take_batches() };
-            let modifies = group.batches[0].lock().modifies;
+            let (batches, modifies, arrived) = self.take_batches();
             if modifies {
                 _ = timeout(MAX_ROOM_WAIT, client.wait_for_room()).await;
             }
-            if client.engine().is_writer() || await_freshness(&client).await {
-                group.add_calls(&runners).await;
+            if let Some(may_run) = client.engine().admit_arrivals(arrived).now_or_never() {
+                Group::start(batches, may_run, &runners, &events).await;
+                continue;
             }
-            let ticket = group.runner.run().await;
-            runners.counters.groups.inc();
-            let may_park = Arc::strong_count(&parked) <= MAX_PARKED_GROUPS;
-            if let Some(group) = group.deliver(ticket, may_park, &runners, &events) {
-                runners.counters.parked.inc();
-                events.spawn(group.finish(runners.clone(), events.clone(), parked.clone()));
-            }
+            // The lane goes on meanwhile, or it could serve only one group for each round trip to the writer.
+            let (runners, own_loop) = (runners.clone(), events.clone());
+            events.spawn(async move {
+                let admitted =
+                    timeout(MAX_FRESHNESS_WAIT, runners.node.engine.admit_arrivals(arrived));
+                Group::start(batches, admitted.await == Ok(true), &runners, &own_loop).await;
+            });
         }
     }
 
@@ -158,11 +161,13 @@ impl GroupLane {
         tokio::task::yield_now().await;
     }
 
-    /// Takes the oldest batch, and the others that can share its group.
-    fn take_batches(&self) -> Vec<SharedBatch> {
+    /// Takes the oldest batch, and the others that can share its group. Says too whether they may write, and by
+    /// when they had all arrived.
+    fn take_batches(&self) -> (Vec<SharedBatch>, bool, ledgerline_host::Instant) {
         // A connection locks its batch before the queue, so the batches are looked at outside that.
         let mut waiting = std::mem::take(&mut self.queue.lock().batches);
         let (mut taken, mut kind, mut calls) = (Vec::with_capacity(waiting.len()), None, 0);
+        let mut arrived = ledgerline_host::Instant::default();
         waiting.retain(|shared| {
             if calls >= MAX_GROUP_CALLS {
                 return true;
@@ -174,6 +179,7 @@ impl GroupLane {
             }
             batch.stage = Stage::Running;
             calls += batch.calls.len();
+            arrived = arrived.max(batch.arrived);
             taken.push(shared.clone());
             false
         });
@@ -183,7 +189,7 @@ impl GroupLane {
         waiting.append(&mut queue.batches);
         queue.calls = if waiting.is_empty() { 0 } else { queue.calls.saturating_sub(calls) };
         queue.batches = waiting;
-        taken
+        (taken, kind.is_some_and(|(_, modifies)| modifies), arrived)
     }
 }
 
@@ -194,13 +200,27 @@ impl Queue {
     }
 }
 
-/// Waits on a replica for a word from the writer that is later than the calls' arrival (R10).
-async fn await_freshness(client: &Client) -> bool {
-    timeout(MAX_FRESHNESS_WAIT, client.admit_requests()).await.is_ok()
-        && client.begin(Isolation::ReadCommitted).statement().is_ok()
-}
-
 impl Group {
+    /// Runs the batches' calls, and leaves those that are parked to another task. Unless they `may_run`, all leave.
+    async fn start(
+        batches: Vec<SharedBatch>,
+        may_run: bool,
+        runners: &Arc<Runners>,
+        events: &Arc<EventLoop>,
+    ) {
+        let mut group = Group { runner: runners.take(), batches };
+        if may_run {
+            group.add_calls(runners).await;
+        }
+        let ticket = group.runner.run().await;
+        runners.counters.groups.inc();
+        let may_park = Arc::strong_count(&runners.parked) <= MAX_PARKED_GROUPS;
+        if let Some(group) = group.deliver(ticket, may_park, runners, events) {
+            runners.counters.parked.inc();
+            events.spawn(group.finish(runners.clone(), events.clone(), runners.parked.clone()));
+        }
+    }
+
     /// If decoding a parameter panics, all the calls leave, and the one that caused it then fails by itself.
     async fn add_calls(&mut self, runners: &Runners) {
         let Self { runner, batches } = self;
