@@ -86,6 +86,11 @@ impl Calls {
         self.transactions.iter().any(|transaction| transaction.state == State::Waiting)
     }
 
+    pub fn has_interrupted_waiter(&self) -> bool {
+        let mut waiting = self.transactions.iter().filter(|it| it.state == State::Waiting);
+        waiting.any(|it| self.callers[it.caller].backend.check_interrupt().is_err())
+    }
+
     pub fn replace_state(&mut self, from: State, to: State) {
         for transaction in self.transactions.iter_mut().filter(|it| it.state == from) {
             transaction.state = to;

@@ -27,9 +27,12 @@ use crate::monitor::{GroupTally, StatementTally};
 use crate::session::requests::decode_parameter;
 use crate::session::{Backend, Formats, Session, SharedState, Tag};
 
-/// Parked calls keep the group's table locks and notice no cancel, so they leave after either of these.
+/// Parked calls keep the group's table locks, so they leave after so many waves, or so long in all. A shorter
+/// wait would only add to the load of slow storage, since the calls then ask for their rows again.
 const MAX_WAVES: usize = 8;
-const MAX_FETCH: Duration = Duration::from_millis(100);
+const MAX_PARKED: Duration = Duration::from_millis(400);
+/// How soon the parked calls leave if one of them is canceled.
+const INTERRUPT_POLL: Duration = Duration::from_millis(20);
 /// The engine refuses the rows that keep changing, so this is only a safeguard.
 const MAX_RUNS_OF_WAVE: usize = 6;
 
@@ -46,6 +49,7 @@ pub struct GroupRunner {
     entropy: Entropy,
     /// How many waves the group has had.
     waves: usize,
+    parked_for: Duration,
     /// That of the last wave, once it has committed.
     ticket: Ticket,
     cold_counter: Option<ColdCounter>,
@@ -72,6 +76,7 @@ impl GroupRunner {
             required: Vec::new(),
             entropy: Entropy::new(),
             waves: 0,
+            parked_for: Duration::ZERO,
             ticket: Ticket::default(),
             cold_counter: None,
             tally: GroupTally::default(),
@@ -85,7 +90,7 @@ impl GroupRunner {
         if self.waves > 0 && self.has_parked() {
             self.finish(Reason::GivenUp);
         }
-        self.waves = 0;
+        (self.waves, self.parked_for) = (0, Duration::ZERO);
         self.calls.clear();
         self.statements.clear();
         self.required.clear();
@@ -200,8 +205,7 @@ impl GroupRunner {
     /// Fetches the rows that the parked calls lack, and runs those calls. Call it for as long as any is parked.
     pub async fn resume(&mut self) -> Ticket {
         let wave = async {
-            let fetched = tokio::time::timeout(MAX_FETCH, self.fetch()).await;
-            fetched.map_err(|_| Halt::Leave(Reason::SlowStorage))??;
+            self.fetch().await?;
             self.wave().await
         };
         let outcome = contain(pin!(wave)).await;
@@ -274,11 +278,28 @@ impl GroupRunner {
     }
 
     async fn fetch(&mut self) -> Result<(), Halt> {
-        let txn = &mut self.session.cx.txn;
-        self.group.read_needed(txn).await?;
-        match self.cold_counter.take() {
-            Some(counter) => counter.warm(txn).await,
-            None => Ok(()),
+        let Self { session, group, cold_counter, calls, parked_for, .. } = self;
+        let mut fetching = pin!(async {
+            group.read_needed(&mut session.cx.txn).await?;
+            match cold_counter.take() {
+                Some(counter) => counter.warm(&mut session.cx.txn).await,
+                None => Ok(()),
+            }
+        });
+        loop {
+            let began = tokio::time::Instant::now();
+            let fetched = tokio::time::timeout(INTERRUPT_POLL, fetching.as_mut()).await;
+            *parked_for += began.elapsed();
+            match fetched {
+                Ok(outcome) => return outcome,
+                Err(_) if calls.has_interrupted_waiter() => {
+                    return Err(Halt::Leave(Reason::Canceled));
+                }
+                Err(_) if *parked_for >= MAX_PARKED => {
+                    return Err(Halt::Leave(Reason::SlowStorage));
+                }
+                Err(_) => {}
+            }
         }
     }
 
