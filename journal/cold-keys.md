@@ -1,63 +1,95 @@
-# Other schemas beyond memory: cold keys side by side
+# Cold keys in any order: one shared round trip, and no queue
 
-**Decision.** A client that has been waiting for storage tells the engine which keys its statement wants next, and their
-reads and probes go out together. A probe may so be made before its key is locked (rule R14), and also answers a look-up
-that usually finds nothing.
+**Decision.** The probe is the one proof that needs no order of keys, so it is made cheap enough to carry every key. A node's probes
+share a message, 1,024 may be outstanding at it, and each group's go to one *home* among all six copies. A probe is now a read that is
+wanted only if the key is there (rule R14). Pipelined requests send for their rows before their turn.
+**No target has been shown to be met:** every figure here is from a machine with two to seven times as much work as cores.
 
 ## The problem
-Everything for data beyond memory had been tuned on Farepath's ledger, its own loader and one routine. So we wrote five other
-schemas (`workloads/aged`), loaded them by plain SQL, and counted what stock pgbench's transactions cost. These are at 43b1169, with 2 or 4 million
-rows, caches of 16 or 24 MB and 16 clients. The machine had three times as much work as cores, so only the counts mean much.
+The aged ledger had only been timed with one rising range of keys, on loopback. On separate machines two ranges took the p99 from 31 ms
+to 2.3 s. So `bench --keys` now makes eight ranges or random keys, in the history too, and `scripts/benchmark.py --round-trip-ms` delays the
+nodes' packets. The kernel had no netem, so they pass through a tun device.
 
-| Script | Misses | Probes | What was wrong |
-|---|---|---|---|
-| `orders-place`: a serial key, a foreign key, two indexes | 0.02 | 0 | Nothing. |
-| `balances-transfer`, `balances-upsert`, `orders-ship`: changes of cold rows | 1.3, 0.1, 0.7 | 0 | Nothing: the old value has to be read. |
-| `orders-list`, `charges-fetch`: twenty rows by an index, or by a list of keys | 16, 19 | 0 | Each read waited for the one before. |
-| `charges-insert`, `charges-batch`: two random keys in a row, for 1 and 50 rows | 0.05, 1.8 | 1.4, 95 | So did each probe. |
-| `charges-check`: a look-up of the key, and then its insert | 0.68 | 0.93 | The look-up read the leaf that the insert would only have probed. |
-| `events-insert`: `(tenant, number)` under an index that was built afterwards | 0.58 | 0 | `CREATE UNIQUE INDEX` wrote summaries that could prove no key new. |
-| `documents-insert`: wide rows under a random key | 0.55 | 0.43 | A leaf with a value too long for it has no summary. This remains. |
+All runs have 10,000 riders with 600 rides, caches of 8 MB, six storage nodes with their files in memory, and one replica. Each began
+with a start of the whole cluster, and lasted 5 to 20 s. These are at 1806c939, with a round trip of 2 ms and a few idle cores.
 
-## Options for overlapping the waits
-| Option | Verdict |
-|---|---|
-| Run a statement's rows as concurrent tasks | Locks, triggers and errors would lose their order. Not built. |
-| Always foresee the next keys | Each is worked out and looked for twice, which a cached table should not pay for. |
-| **Foresee them only after a wait, until 32 in a row have needed nothing** | It needs no setting, and carries over to the client's next transaction. |
-
-Foreseeing changes no answer: a key that would take a wait or raise an error is left out, and is met in its turn. The only value that is drawn early and
-kept is that of `gen_random_uuid()`. `random()` is not, since `setseed` would show it.
-
-## Using a probe that was made before the lock
-| Option | Verdict |
-|---|---|
-| Take the lock when the probe is sent | It changes the order of locks, and so makes deadlocks that PostgreSQL does not have. Not built. |
-| Keep the answer in the cache, where it follows the leaf's records as a filter does | A new kind of entry for every path of the cache. Not built. |
-| **Hold the commits since the probe, and search them for the key** | REPEATABLE READ has that chain already. If some of it is forgotten, the leaf is read. |
-
-## Measurements
-On the same busy machine, before and after, `orders-list` made 389 and 774 transactions a second, and `charges-fetch` 437 and 707. The inserts' rates differed
-by less than the noise, and `charges-check` and `orders-join` were slower (2,104 and 1,408; 4,339 and 3,998). The second run of each pair had the first one's rows to split, and
-cold filters, so it is not a fair race. A test holds back storage's answers and shows that each kind of statement asks for its keys together.
-
-These are from a quiet machine with 32 cores, after the change only: 6 million rows, a cache of 32 MB, single runs of 3 s.
-
-| Script | Clients | Transactions a second | p99, ms | Misses | Probes |
+| Keys | Clients; offered a second | Made | Probes a payment | A probe's mean, ms | Waits a payment |
 |---|---|---|---|---|---|
-| `charges-insert` | 256 | 40,327 | 12.6 | 0.08 | 1.86 |
-| `charges-check` | 256 | 28,070 | 19.4 | 0.19 | 1.75 |
-| `charges-insert` | 1 | 638 | 2.6 | 0.24 | 1.71 |
-| `charges-batch`, of 50 rows | 1 | 197 | 8.0 | 15 | 86 |
+| Eight ranges | 16 pipelined; 6,000 | 6,042, with a p50 of 473 ms | 1.1 | 3.3 | 0.68 |
+| UUID index | The same | 3,904 | 1.0 | 3.5 | 1.0 |
+| Random | The same | 3,757 | 3.8 | 3.4 | 1.3 |
+| Random | 600 plain; 12,000 | 11,183, with a p50 of 1 s | 3.2 | **45.6** | 1.2 |
 
-    scripts/benchmark.py --riders 1000 --cache-mb 32 --aged-rows 6000000 --clients 256 aged
+There were two queues, and neither was work.
+- **On a connection,** each call waited for its round trip before the next began. Sixteen links at 3.5 ms make 4,500 a second.
+- **On the writer,** 64 probes could be outstanding at each of two near copies. At 3.4 ms that is 38,000 a second, and the last row asked for just that.
+  Random keys need 240,000 for 60,000 payments, since three entries and the payment each go to a cold leaf.
+
+**The regression with UUID keys was not bisected.** f064343c has no probes at all, and reads each leaf. Reads spill over all six copies at 64 each, while
+probes kept to two. So the second queue is the likely cause. No old build was run.
+
+## What changed
+| Change | Why |
+|---|---|
+| One message for a node's probes, and one for its answers | The writer's messages for a payment with random keys fell from 4.0 to 0.7. |
+| A bound of 1,024, and a queue for each node | One full node held up all the others' probes. Storage serves page reads first, so a node without filters holds up no commit. |
+| A home copy, chosen by a hash of group and node | Each filter is kept once, in any zone, so all nodes' memory serves. A writer in another zone finds them in place. It costs two probes in three the trip to another zone. |
+| Storage reads the page when its filter says "maybe" | A false positive cost a second round trip and a frame. A retry of an old key now gets its row in the first. |
+| Filters are sized for a full leaf | One that was made after a split gave four false positives in a hundred before the next. |
+| Filters are made in one lap of a segment, for all probed trees | Walks began anywhere, kept to one tree and gave up among other trees' pages. |
+| `storage_cache_mb` is a third of the machine | It was 256, whatever the node held. |
+| A new writer of a large volume probes at once | It read leaves until its cache had filled, and shown that they do not come back. |
+| A connection shows the session its waiting Binds | Ranges on replicas, and calls that leave their group, have no group to fetch for them. |
+
+The gains were not measured one by one. With groups off, a round trip of 10 ms and reads of 30 to 45, the last change left these waits for a payment:
+0.06 with eight ranges and 0.16 with random keys, where the table above has 0.68 and 1.3.
+@@RESULT@@
+## The four proofs
+| Proof | Works for | At 4 TB, by arithmetic |
+|---|---|---|
+| A summary's ceiling | Keys that rise | With the windows, the writer's 9 to 11 GB of inner pages. A blind write needs the summary's room in any case. |
+| Its window | Keys that come up to 32 late in their leaf | 40 bytes or more for each leaf that is written to |
+| The writer's filters | A few slow ranges | A third of its cache at most. A UUID index would need 67 GB. |
+| A probe | Any key | About 1.5 bytes a key, once in the fleet: 75 GB for a UUID index of 49 billion, or 4 GB on each of 18 nodes. With random ids, all four keys of each payment take 290 GB. |
+
+Switches turned the first three off, so that probes took their keys. **Nothing was deleted.**
+
+### The race
+Eight ranges, 5,000 offered a second, groups off, one run each. The last two were refused for overload, which wasted some probes.
+
+| | Probes a payment | Misses | Log, bytes |
+|---|---|---|---|
+| All four proofs | 1.5 | 0.053 | 181 |
+| No filters on the writer, and always probing | 2.7 | 0.024 | 169 |
+| No windows either | 2.7 | 0.021 | 152 |
+
+So windows spared nothing here and cost a tenth of the log, and the writer's filters may spare up to half of the probes. With one rising range both spare a
+plain client its only round trip, and that was not raced. It takes a quiet machine to say whether either can go.
+
+**Filters that are stored with the layers were not built.** One for each layer makes a probe ask a dozen. One for each leaf has to be brought forward
+after a start through layers that have been merged since, and a mistake there is a double charge. With homes, a failover loses no filter, and a storage node's restart only its own share.
+
+## Wrong guesses
+- That a wait could be counted by polling its future once more. The tests' store yields once in each read, so the extra poll removed that yield, and a test of an open bug stopped failing.
+- That every foreseen request runs. Those that were refused for overload left their probes behind, which filled their room, and the connection then foresaw nothing.
+- That a row which a probe brings needs no hint. The applier would then have read a full leaf itself, with all commits waiting.
 
 ## Evidence
-The simulator's clients announce keys and look for them before they insert, and a rival then posts the same key. A planted bug that trusts
-the outdated probe is caught at seed 227. It had escaped 2,000 seeds while that race was left to chance.
-Tests of the engine stage that order, and a probe that is newer than its reader's snapshot.
+The simulator's seeds from 390,000,000 insert random keys under caches of 16 to 64 pages, and probe some before their transaction begins. Its referee compares each "absent",
+and each page that answers a probe, with the log.
 
-## Limits
-- A key whose leaf's parent is not cached either still takes a second round trip in its turn.
-- Separate statements wait one after another, unless they are in a routine. So do `MERGE`, an upsert's other keys, and the rows that a join finds through a unique index.
-- A table that grew while all of it was cached has no summaries, so after a move to a smaller cache each leaf is read once more.
+| Planted bug | Found by |
+|---|---|
+| Storage calls a key absent when it has no filter | The simulator, in its first seed |
+| A probe is trusted though a later commit wrote its key | The same |
+| A filter that is made in bulk lacks the tail's keys | The simulator, within 45 seeds |
+@@BUGS@@
+## What still stands in the way
+- **A group waits for the slowest of its reads, and gives up after 100 ms.** With reads of 40 to 50 ms, a sixth of the calls left their groups and were probed again.
+- **Bytes written were not reduced.** Nothing here touches them but that fewer page reads call for fewer merges.
+- After a storage node's start, its probes read pages until the lap ends. At 4 TB that is some 200 GB on each of 18 nodes, or about 20 minutes by arithmetic.
+- Page reads still prefer the reader's zone, and spill to the others only at 40 outstanding.
+- Only Binds of prepared statements are foreseen, and not `CALL`, a range with a bound, or a default such as `gen_random_uuid()`. Those rely on groups.
+- No failover was timed under this load.
+
+    scripts/benchmark.py --riders 100000 --rides 600 --cache-mb 75 --keys random --round-trip-ms 2 --lookups 50000 --seconds 600 steady-links steady kill

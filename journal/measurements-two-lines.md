@@ -205,7 +205,7 @@ one by one, the worse ones too.
 | Subject | Command | Record |
 |---|---|---|
 | The aged ledger | `scripts/benchmark.py --rides 600 SCENARIO` | [Runs](measurements-aged-ledger.md), [blind writes](blind-writes.md), [UUID keys](storage-filters.md) |
-| Other schemas beyond memory | `scripts/benchmark.py --riders 1000 --cache-mb 150 aged` | [Runs](cold-keys.md) |
+| Other schemas beyond memory | `scripts/benchmark.py --riders 1000 --cache-mb 150 aged` | [Runs](foreseeing-keys.md) |
 | A new ledger | `scripts/benchmark.py --replicas 15 --seconds 600 steady` | [Runs](measurements-new-ledger.md), [CPU for a payment](cpu-per-payment.md) |
 | Other workloads, and PostgreSQL | `scripts/benchmark.py [--peer] SCENARIO` | [Runs](measurements-new-ledger.md#other-workloads), [round trips](round-trips.md) |
 | Separate machines | `ledgerline bench --config cluster.toml --rate 60000` | [Runs](measurements-separate-machines.md), [100 GB](measurements-100-gb.md), [the stages of a commit](commit-stages.md) |

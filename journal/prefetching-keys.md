@@ -40,4 +40,4 @@ italics): about 4%, since over loopback a miss takes only 0.3 ms. It has not bee
 processor's cache already, and making the keys twice gives some of the gain back.
 
 **Limit.** Keys that come from an earlier statement's result, and foreign keys' parents, are not announced at the call.
-On cold data [their own statements foresee them](cold-keys.md).
+On cold data [their own statements foresee them](foreseeing-keys.md).

@@ -55,7 +55,7 @@ four copies in other zones and nearly always found no filter, which led to the r
   that a miss did, and only the writer's share is saved.
 - **Filters start empty,** after a storage node's restart or a failover to another zone. Until most leaves have been probed once, the disk is as
   busy as it was without them.
-- A statement's probes were at first made one after another. [They now go out together](cold-keys.md).
+- A statement's probes were at first made one after another. [They now go out together](foreseeing-keys.md).
 
 ## Evidence
 Half of the simulator's seeds probe wherever they can, and its referee compares each "absent" with the page that the log gives. Three

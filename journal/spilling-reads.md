@@ -44,5 +44,5 @@ task no longer takes that lock for each read, so one segment's flush does not ho
   checksum 1%. Nothing is packed twice, and no read has a timer. Leaving the unpacking to the page's reader would move that cost and not remove it, and was not built.
 
 ## The scenario had stopped measuring
-`misses` looked up keys that were nearly always absent. Once [reads probed](cold-keys.md), filters answered those, and only one statement in ten to thirty read a page. It now asks for
+`misses` looked up keys that were nearly always absent. Once [reads probed](foreseeing-keys.md), filters answered those, and only one statement in ten to thirty read a page. It now asks for
 the next entry, and prints where a miss waits and what the disk did. Its 256 clients cannot make 60,000 misses a second unless a statement takes under 4.3 ms.

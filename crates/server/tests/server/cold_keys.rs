@@ -128,9 +128,8 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
     ];
     let rename = "CREATE FUNCTION rename(owner int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE old text; BEGIN
         SELECT name INTO old FROM owners WHERE id = owner; UPDATE owners SET name = md5(old) WHERE id = owner; RETURN old; END $$";
-    // A function's first calls show which of its statements usually run.
-    for sql in [rename, "SELECT rename(g) FROM generate_series(1, 3) g"] {
-        assert_eq!(raw.query(sql).await, expected.query(sql).await);
+    for raw in [&mut raw, &mut expected] {
+        assert!(!raw.query(rename).await.contains("ERROR"));
     }
     for (turn, (statement, step)) in statements.into_iter().enumerate() {
         let name = format!("s{turn}");
@@ -139,6 +138,11 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
             raw.exchange(&[raw::parse(&name, statement), raw::sync()]).await;
         }
         warm_up(&mut raw, "SELECT 1", turn).await;
+        // A function's last calls show which of its statements usually run.
+        for key in ["1", "2", "3"] {
+            let request = [raw::bind("", &name, &[key]), raw::execute("", 0), raw::sync()];
+            assert_eq!(raw.exchange(&request).await, expected.exchange(&request).await);
+        }
         // Each key comes twice, so that what was sent for early is out of date by its turn. One is no number.
         let keys = (1..40)
             .chain(1..40)
