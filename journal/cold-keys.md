@@ -43,7 +43,8 @@ probes kept to two. So the second queue is the likely cause. No old build was ru
 
 The gains were not measured one by one. With groups off, a round trip of 10 ms and reads of 30 to 45, the last change left these waits for a payment:
 0.06 with eight ranges and 0.16 with random keys, where the table above has 0.68 and 1.3.
-@@RESULT@@
+With groups on, and reads of 30 to 50 ms, random keys made 1,100 to 2,100 a second of 3,000 to 4,000. No run with idle cores was made after the changes.
+
 ## The four proofs
 | Proof | Works for | At 4 TB, by arithmetic |
 |---|---|---|
@@ -83,13 +84,16 @@ and each page that answers a probe, with the log.
 | Storage calls a key absent when it has no filter | The simulator, in its first seed |
 | A probe is trusted though a later commit wrote its key | The same |
 | A filter that is made in bulk lacks the tail's keys | The simulator, within 45 seeds |
-@@BUGS@@
+| A row that a probe brings is trusted despite a delete in flight | **Not by the simulator** in a quarter of an hour. A test of the engine stages it, and fails with the bug. |
+| A probe is trusted in a later term | A test of the engine. It was not hunted in the simulator. |
+
 ## What still stands in the way
 - **A group waits for the slowest of its reads, and gives up after 100 ms.** With reads of 40 to 50 ms, a sixth of the calls left their groups and were probed again.
 - **Bytes written were not reduced.** Nothing here touches them but that fewer page reads call for fewer merges.
 - After a storage node's start, its probes read pages until the lap ends. At 4 TB that is some 200 GB on each of 18 nodes, or about 20 minutes by arithmetic.
 - Page reads still prefer the reader's zone, and spill to the others only at 40 outstanding.
 - Only Binds of prepared statements are foreseen, and not `CALL`, a range with a bound, or a default such as `gen_random_uuid()`. Those rely on groups.
+- A function's keys are foreseen only from the thread's cache of compiled routines. In the server's test that sometimes lacked a function which had just run, for a reason that was not found. So that test checks only a function's answers.
 - No failover was timed under this load.
 
     scripts/benchmark.py --riders 100000 --rides 600 --cache-mb 75 --keys random --round-trip-ms 2 --lookups 50000 --seconds 600 steady-links steady kill
