@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use super::crowd::{DATABASE, Edition, Entry, Habit, History, Record};
+use super::crowd::{DATABASE, Habit, History};
+use super::record::{Edition, Entry, Record};
 use super::replies::shortened;
 use super::stream::{self, Change};
 use super::{Servers, Way, connect, damage};
@@ -108,6 +109,13 @@ pub async fn judge(
         })?;
     }
 
+    let seatings = receipts.values().filter(|it| it.purse.is_none()).filter_map(|it| it.turn);
+    let (taken, seats) =
+        (seatings.map(|turn| turn as i64 - 1).sum::<i64>(), owner.must("TABLE seats").await.len());
+    need(taken == seats as i64, || {
+        format!("{seats} seats are taken, and by the receipts {taken}")
+    })?;
+
     let owners: BTreeMap<usize, usize> = record
         .entries
         .iter()
@@ -153,7 +161,7 @@ fn error_has_cause(entry: &Entry, history: &History, record: &Record) -> Result<
             .any(|it| habit_of(it) == wanted && entry.overlaps(it.sent, it.reply.ended))
     };
     // An idle session learns of a failover only when it next sends.
-    let met_failover = record.failover.is_some_and(|(began, _)| !entry.ended_before(began));
+    let met_failover = record.failover.is_some_and(|began| !entry.ended_before(began));
     let has_cause = match state.as_str() {
         "40001" => {
             matches!(habit, Habit::Isolated | Habit::Blocks) || met(Habit::Migrates) || met_failover

@@ -10,6 +10,7 @@
 mod crowd;
 mod judge;
 mod one_connection;
+mod record;
 mod replay;
 mod replies;
 mod routines;

@@ -44,11 +44,6 @@ async fn one_connection_cannot_tell_that_its_calls_are_grouped() {
     let sent = histories(HISTORIES).count() * STEPS;
     let grouped = grouped_calls(servers.cluster.status().await.writer()).await;
     super::print_obstacles(&servers).await;
-    println!(
-        "PARKED {}",
-        ledgerline_testbed::metric(servers.cluster.status().await.writer(), "parked_groups_total")
-            .await
-    );
     println!("{grouped} calls were grouped, of {sent} requests");
     assert!(failed.is_empty(), "these differ, and GROUPED_HISTORY=n shrinks one: {failed:?}");
     assert!(histories(HISTORIES).count() == 1 || grouped * 100 >= sent * MIN_GROUPED_PERCENT);
@@ -234,14 +229,9 @@ impl Bench<'_> {
 
         let changes =
             if has_slot { stream::drain(&mut owner, &database).await } else { Vec::new() };
-        let describe = |transaction: &[stream::Change]| {
-            let mut lines: Vec<String> =
-                transaction.iter().map(|change| format!("{change:?}")).collect();
-            // A transaction's increments of commutative columns come at its end, in no promised order.
-            if !history.options.is_empty() {
-                lines.sort();
-            }
-            lines
+        let describe = |transaction: &[stream::Change]| match history.options.is_empty() {
+            true => transaction.iter().map(|change| format!("{change:?}")).collect(),
+            false => stream::without_increments(transaction),
         };
         Outcome {
             replies,
@@ -258,11 +248,6 @@ impl Bench<'_> {
         let run = |way| self.run(way, history, steps);
         let ours = async { (run(Way::Grouped).await, run(Way::Ungrouped).await) };
         let ((grouped, ungrouped), postgres) = tokio::join!(ours, run(Way::Postgres));
-        if std::env::var_os("STATS").is_some() {
-            for r in &grouped.replies {
-                println!("STATE {:?}", r.state());
-            }
-        }
         let first_difference = |ours: Vec<String>, theirs: Vec<String>| {
             ours.into_iter().zip(theirs).find(|(ours, theirs)| ours != theirs)
         };

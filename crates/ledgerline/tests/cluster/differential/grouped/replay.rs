@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use futures::future::join_all;
 
-use super::crowd::{DATABASE, Entry, History, Record};
+use super::crowd::{DATABASE, History};
+use super::record::{Entry, Record};
 use super::replies::{hide_drawn, shortened};
 use super::wire::{Call, Connection, Reply};
 use super::{Servers, Way, connect, contents};

@@ -13,6 +13,8 @@ pub struct Change {
     /// `pgoutput`'s letter.
     pub kind: char,
     pub table: String,
+    /// The values of the replica identity, before the change if it has an old row.
+    pub key: Vec<String>,
     /// Its old key or old row if it has one, and then its new row.
     pub rows: Vec<Vec<String>>,
 }
@@ -39,20 +41,54 @@ pub async fn drain(connection: &mut Connection, slot: &str) -> Vec<Change> {
         match kind {
             'R' => {
                 let (oid, _schema) = (body.get_u32(), take_text(&mut body));
-                tables.insert(oid, take_text(&mut body));
+                let (name, _identity) = (take_text(&mut body), body.get_u8());
+                let count = body.get_u16();
+                let is_key = |_| {
+                    let (flags, _name, _type) =
+                        (body.get_u8(), take_text(&mut body), body.get_u64());
+                    flags == 1
+                };
+                tables.insert(oid, (name, (0..count).map(is_key).collect::<Vec<bool>>()));
             }
             'I' | 'U' | 'D' => {
-                let (table, mut rows) = (tables[&body.get_u32()].clone(), Vec::new());
+                let (table, is_key) = tables[&body.get_u32()].clone();
+                let mut rows: Vec<Vec<String>> = Vec::new();
                 while body.try_get_u8().is_ok() {
                     rows.push((0..body.get_u16()).map(|_| take_cell(&mut body)).collect());
                 }
-                changes.push(Change { kind, table, rows });
+                let key = rows[0]
+                    .iter()
+                    .zip(is_key)
+                    .filter(|(_, is_key)| *is_key)
+                    .map(|(cell, _)| cell.clone())
+                    .collect();
+                changes.push(Change { kind, table, key, rows });
             }
             'Y' => {}
-            _ => changes.push(Change { kind, table: String::new(), rows: Vec::new() }),
+            _ => changes.push(Change {
+                kind,
+                table: String::new(),
+                key: Vec::new(),
+                rows: Vec::new(),
+            }),
         }
     }
     changes
+}
+
+/// A transaction's changes as lines, in a form that does not show how its increments of commutative columns were sent.
+/// They come in no promised order, and either one by one or as one update of each row.
+pub fn without_increments(transaction: &[Change]) -> Vec<String> {
+    let is_superseded = |at: usize, change: &Change| {
+        let has_same_row = |later: &Change| later.table == change.table && later.key == change.key;
+        change.kind == 'U'
+            && change.rows.len() == 1
+            && transaction[at + 1..].iter().any(has_same_row)
+    };
+    let kept = transaction.iter().enumerate().filter(|(at, change)| !is_superseded(*at, change));
+    let mut lines: Vec<String> = kept.map(|(_, change)| format!("{change:?}")).collect();
+    lines.sort();
+    lines
 }
 
 fn take_cell(body: &mut &[u8]) -> String {
