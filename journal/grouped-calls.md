@@ -68,7 +68,7 @@ One trial had a quiet 32-core EPYC and release builds, with 2 million riders and
 - **A deadlock of latches.** A descent reports its rows under its latches, and the report asked the cache to keep the leaf, which takes a latch. It needed a cache that evicts and
   several threads, so the simulator passed, and `groups_and_transactions_on_many_threads_lose_no_update` hung.
 - **Groups made a replica slower.** Its lane waited for the writer's word before each group, and so served 128 calls for each round trip. Where that was slow, 16 pipelined connections
-  got 13,000 look-ups a second, and 29,000 without groups. Groups now wait side by side, and not at all if their bytes arrived before the last word.
+  got 13,000 look-ups a second, and 29,000 without groups. Groups now wait side by side, and not at all if their bytes arrived before the last word. In an unoptimised build they then made 22,000 against 16,000.
 - **Counts of commits meant two things.** Commits in flight, and the pacing of bulk loads, counted a group as one. They now count its calls.
 
 ## How it is tested

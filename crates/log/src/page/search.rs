@@ -15,7 +15,7 @@ const WAYS: usize = 8;
 /// A guess looks at one cell. Keys that are spread unevenly therefore cost at most so many more.
 const MAX_GUESSES: u8 = 3;
 
-/// The heads of the keys just below and just above some slots, as from [`head_of`]. They only guide
+/// The heads of the keys just below and just above some slots, as from `head_of`. They only guide
 /// guesses, so wrong ones cost time and never change an answer.
 #[derive(Clone, Copy, Default)]
 pub struct Bounds {
