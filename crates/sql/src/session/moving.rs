@@ -1,7 +1,7 @@
 //! Telling a gateway a session's state, and making the session again from that on another node.
 //!
 //! The state is a set of parts, each under a key, so that only what has changed is sent. The
-//! [ticket](super::ticket) is signed. The other parts are prepared statements and `currval`'s values,
+//! [ticket] is signed. The other parts are prepared statements and `currval`'s values,
 //! which give no right that the session lacks.
 
 use std::sync::Arc;
