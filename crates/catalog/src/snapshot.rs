@@ -315,6 +315,16 @@ impl Catalog {
             .collect())
     }
 
+    /// Returns the relations, indexes, functions and types of this name, in all schemas.
+    pub fn oids_named(&self, name: &str) -> Vec<Oid> {
+        let mut oids = Vec::new();
+        for names in self.names.values() {
+            oids.extend(names.relations.get(name).into_iter().chain(names.types.get(name)));
+            oids.extend(names.functions.get(name).into_iter().flatten());
+        }
+        oids
+    }
+
     /// Returns the relation or index of this name in one schema.
     pub fn class_in(&self, schema: Oid, name: &str) -> Option<Oid> {
         self.names.get(&schema)?.relations.get(name).copied()

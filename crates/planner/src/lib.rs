@@ -12,7 +12,9 @@ pub mod plan;
 mod rule_owners;
 mod statement;
 mod statistics;
+mod value_probes;
 mod variables;
+mod visibility;
 mod write_effects;
 pub mod write_rules;
 mod writing_calls;
@@ -26,5 +28,7 @@ pub use statement::{
     Body, BoundStatement, Operators, PlannedStatement, ResultColumn, plan_statement,
 };
 pub use statistics::{ColumnStatistics, TableStatistics};
+pub use value_probes::ValueProbes;
 pub use variables::{Variable, Variables};
+pub use visibility::Visibility;
 pub use write_effects::WriteEffects;

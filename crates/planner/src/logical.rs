@@ -269,6 +269,21 @@ pub struct WindowCall {
 }
 
 impl WindowCall {
+    /// Whether it can be computed with only the current row's peers in memory, given the counts and
+    /// the running aggregate of the rows before them.
+    pub fn looks_only_at_peers(&self) -> bool {
+        use WindowFunction::*;
+        let frame = &self.frame;
+        match self.function {
+            RowNumber | Rank | DenseRank => true,
+            Aggregate(_) => {
+                (&frame.start, &frame.end, frame.exclude)
+                    == (&FrameBound::Unbounded, &FrameBound::Current, Exclude::Nothing)
+            }
+            _ => false,
+        }
+    }
+
     pub fn user_aggregate(&self) -> Option<(&AggregateCall, &crate::expr::UserAggregate)> {
         let WindowFunction::Aggregate(call) = &self.function else { return None };
         Some((call, call.function.user()?))

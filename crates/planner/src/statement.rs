@@ -9,8 +9,8 @@ use pg_query::NodeEnum;
 use crate::bind::{Binder, Found};
 use crate::expr::Expr;
 use crate::logical::{Branch, Table, Write};
-use crate::plan::{Company, PlanNode, Planner, Subject, WritePlan};
-use crate::{Command, PlanEnv, TableStatistics};
+use crate::plan::{Company, Informed, PlanNode, Planner, Subject, WritePlan};
+use crate::{Command, PlanEnv, TableStatistics, ValueProbes, Visibility};
 
 pub struct PlannedStatement {
     pub command: Command,
@@ -66,6 +66,10 @@ pub struct BoundStatement {
     body: BoundBody,
     /// Each mention of a table.
     pub tables: Vec<Arc<Table>>,
+    /// The positions in `tables` of those whose policies hide rows. A plan must be given the statistics
+    /// of their visible rows.
+    pub secured: Vec<(usize, Visibility)>,
+    informed: Informed,
     calls_routines: bool,
     next_id: usize,
 }
@@ -74,8 +78,10 @@ pub struct BoundStatement {
 pub struct Operators {
     pub writes: Vec<(usize, Arc<WritePlan>)>,
     pub body: Body,
-    /// Whether the parameters' values might lead to a better plan.
-    pub wants_values: bool,
+    /// Set if the parameters' values might lead to a better plan.
+    pub wants_values: Option<ValueProbes>,
+    /// See [`crate::plan::outline`]. A write by its key has subqueries that are beneath no operator.
+    pub outline_of_subqueries: u64,
 }
 
 impl BoundStatement {
@@ -88,7 +94,9 @@ impl BoundStatement {
         values: &[Value],
     ) -> Result<Operators> {
         let tables: Vec<_> = self.tables.iter().cloned().zip(statistics.iter().cloned()).collect();
-        self.clone().plan_with(&mut Planner::new(env, self.next_id).informed(&tables, values))
+        let mut planner = Planner::new(env, self.next_id).informed(self.informed, &tables, values);
+        let operators = self.clone().plan_with(&mut planner)?;
+        Ok(Operators { outline_of_subqueries: planner.outline_of_subqueries(), ..operators })
     }
 
     /// Plans the writes in `WITH`, and then the main part.
@@ -111,7 +119,12 @@ impl BoundStatement {
             BoundBody::Query(query) => Body::Query(Box::new(planner.plan_branch(&query)?)),
             BoundBody::Write(write) => Body::Write(Box::new(plan_write(planner, *write)?)),
         };
-        Ok(Operators { writes, body, wants_values: planner.wants_values() })
+        Ok(Operators {
+            writes,
+            body,
+            wants_values: planner.wants_values(),
+            outline_of_subqueries: 0,
+        })
     }
 }
 
@@ -156,6 +169,8 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
         writes: std::mem::take(&mut found.writes),
         body,
         tables: found.tables.clone(),
+        secured: Vec::new(),
+        informed: Informed::Everywhere,
         calls_routines: found.calls_routines,
         next_id: found.names.len(),
     };
@@ -184,7 +199,10 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
         runs_routines,
         spares_its_table,
         found,
-        bound: copy.filter(|_| planner.wants_statistics()),
+        bound: copy.and_then(|copy| {
+            let informed = planner.wants_statistics()?;
+            Some(BoundStatement { informed, secured: planner.visibilities(&copy.tables)?, ..copy })
+        }),
     })
 }
 

@@ -87,6 +87,16 @@ impl AggregateCall {
             && !(self.function.skips_nulls() && inputs[..self.arguments].iter().any(Value::is_null))
     }
 
+    /// Whether the aggregates of consecutive runs of rows can be merged into exactly that of them all.
+    pub fn can_merge(&self) -> bool {
+        match self.function {
+            AggregateFunction::Builtin(Builtin {
+                body: Body::Aggregate(it), signature, ..
+            }) => !self.sorts() && it.can_merge(&signature.returns),
+            _ => false,
+        }
+    }
+
     pub fn width(&self) -> usize {
         self.arguments + self.order.len() + usize::from(self.filtered)
     }

@@ -35,6 +35,10 @@ pub(crate) fn simplified(env: PlanEnv<'_>, terms: &[Expr], values: &[Value]) -> 
 
 /// Simplifies `expr`, or `NOT expr` if it `is_negated`.
 fn condition(env: PlanEnv<'_>, mut expr: Expr, is_negated: bool) -> Expr {
+    if matches!(expr.kind, Kind::Compare(_)) && expr.args.iter().any(|it| decided(it).is_some()) {
+        let args = expr.args.iter().map(|arg| decided(arg).unwrap_or_else(|| arg.clone()));
+        expr = expr.with_kind(expr.kind.clone(), args.collect());
+    }
     match expr.kind {
         Kind::Not => with_stack(|| condition(env, expr.args.remove(0), !is_negated)),
         Kind::And | Kind::Or => {
@@ -64,6 +68,13 @@ fn condition(env: PlanEnv<'_>, mut expr: Expr, is_negated: bool) -> Expr {
         _ if is_negated => expr.negated(),
         _ => expr,
     }
+}
+
+/// Returns the value of a `coalesce` that begins with a constant, as in `payer = coalesce($1, payer)`.
+fn decided(operand: &Expr) -> Option<Expr> {
+    let Kind::Coalesce = operand.kind else { return None };
+    let value = operand.args.first()?.as_constant().filter(|it| !it.is_null())?;
+    Some(operand.with_kind(Kind::Const(value.clone()), Vec::new()))
 }
 
 fn constant(env: PlanEnv<'_>, expr: &Expr) -> Option<Value> {
@@ -146,6 +157,15 @@ pub(crate) fn cannot_fail(env: PlanEnv<'_>, expr: &Expr) -> bool {
 impl Expr {
     pub(crate) fn is_false(&self) -> bool {
         matches!(self.kind, Kind::Const(Value::Bool(false)))
+    }
+
+    /// Whether it compares with a `coalesce` that a parameter's value may decide.
+    pub(crate) fn has_optional_operand(&self) -> bool {
+        let is_optional = |it: &Expr| {
+            matches!(it.kind, Kind::Coalesce)
+                && it.args.first().is_some_and(|first| matches!(first.kind, Kind::Param(_)))
+        };
+        matches!(self.kind, Kind::Compare(_)) && self.args.iter().any(is_optional)
     }
 
     pub(crate) fn has_params(&self) -> bool {

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use ledgerline_catalog::Direction;
 use ledgerline_catalog::row_format::Layout;
-use ledgerline_value::key::Order;
 use ledgerline_value::{Result, Type, Volatility};
 
 use super::cost::{SEEK_COST, SORT_COST};
 use super::estimate::{BOUND_SHARE, LEAST_ESTIMATED_ROWS, LEAST_GUESSED_ROWS, is_membership};
-use super::key_match::{End, Matcher};
+use super::key_lists::Lists;
+use super::key_match::Matcher;
 use super::{KeyRange, KeyTerm, Need, Op, PlanNode, Planner, Scan};
 use crate::expr::{ColId, ColumnSet, Expr, Kind, implies};
 use crate::logical::{BoundIndex, SortKey, Table};
@@ -112,12 +112,18 @@ impl Planner<'_> {
             start_share: self.start_share(table, need, &need.filters, Some(Direction::Forward)),
             guards: Vec::new(),
         };
-        let mut accesses: Vec<_> = table
-            .indexes
-            .iter()
-            .filter(|index| !index.withheld)
-            .filter_map(|index| self.index_access(table, index, &own, need))
+        let indexes = || table.indexes.iter().filter(|index| !index.withheld);
+        let mut accesses: Vec<_> = indexes()
+            .filter_map(|index| self.index_access(table, index, &own, need, false))
             .collect();
+        // Skipping pays only if the first key has few values, which it takes statistics of all rows to tell.
+        if !table.has_row_security && !accesses.iter().any(|it| it.is_surely_good(need)) {
+            for index in indexes().filter(|index| index.keys.len() > 1) {
+                let skipping = self.index_access(table, index, &own, need, true);
+                self.met_choice |= skipping.is_some();
+                accesses.extend(skipping.filter(|_| size.is_some()));
+            }
+        }
         // One row for certain is better than any guess.
         if accesses.iter().any(|access| access.range.is_single_key()) {
             accesses.retain(|access| access.range.is_single_key());
@@ -132,7 +138,10 @@ impl Planner<'_> {
         self.met_choice |= !useful.iter().any(|it| it.is_surely_good(need))
             && (useful.len() > 1
                 || useful.iter().any(|it| !it.is_primary())
-                || need.filters.iter().any(has_variable_pattern));
+                || need
+                    .filters
+                    .iter()
+                    .any(|it| has_variable_pattern(it) || it.has_optional_operand()));
         let cost_within_wider = |access: &Access| {
             let wider = accesses.iter().filter(|it| size.is_none() && access.is_within(it, need));
             wider.map(|other| other.cost * NARROWER_RANGE_SHARE).fold(access.cost, f64::min)
@@ -150,13 +159,14 @@ impl Planner<'_> {
     }
 
     /// Returns how this index would read the table. `None` if it is partial and may lack some of
-    /// the rows.
+    /// the rows, or if it is to skip its first key and cannot.
     fn index_access<'t>(
         &mut self,
         table: &Table,
         index: &'t BoundIndex,
         own: &ColumnSet,
         need: &Need,
+        skips: bool,
     ) -> Option<Access<'t>> {
         // The filters have been simplified, unless one of them is volatile.
         let follows = |terms: &[Expr]| terms.iter().all(|it| implies(self.env, &need.filters, it));
@@ -164,20 +174,29 @@ impl Planner<'_> {
             return None;
         }
         let mut matcher = Matcher::new(&need.filters, own);
-        if !index.gin_keys.is_empty() {
+        let range = if skips {
+            self.skipping_range(index, &mut matcher)?
+        } else if index.gin_keys.is_empty() {
+            self.key_range(index, &mut matcher)
+        } else {
             return self.gin_access(table, index, &matcher, need);
-        }
-        let range = self.key_range(index, &mut matcher);
+        };
         let rest =
             if index.may_have_leftovers { need.filters.clone() } else { matcher.remaining() };
 
         let bounding = || matcher.bounding(&index.keys[range.equal.len()..]);
         let is_list = |it: &&Expr| is_membership(it) || matches!(it.kind, Kind::Or);
-        let list = range
-            .has_list()
-            .then(|| bounding().into_iter().map(Expr::untried).find(is_list))
-            .flatten();
-        let seeks = list.map_or(1.0, |list| self.estimator.list_length(list));
+        let lists = range.has_list().then(bounding).into_iter().flatten().map(Expr::untried);
+        let lengths = lists.filter(is_list).map(|list| self.estimator.list_length(list));
+        // Guessed lengths are not multiplied, since a further list makes a range no wider.
+        let mut seeks = match self.estimator.has_statistics() {
+            true => lengths.product(),
+            false => lengths.fold(1.0, f64::max),
+        };
+        if skips {
+            let values = self.estimator.distinct_values(index.keys[0].0.as_column()?);
+            seeks = (seeks + 1.0) * values.unwrap_or(TABLE_ROWS);
+        }
         let (entries, rows) = match self.estimator.table_rows(table) {
             Some(size) if !range.is_single_key() => {
                 let share =
@@ -251,7 +270,7 @@ impl Planner<'_> {
     }
 
     fn key_range(&mut self, index: &BoundIndex, matcher: &mut Matcher<'_>) -> KeyRange {
-        let range = self.range_over(&index.keys, matcher);
+        let range = self.range_over(&index.keys, matcher, Lists::Combined);
         // A unique index may hold any number of nulls, unless it was declared otherwise.
         let has_null = range.equal.iter().any(|term| matches!(term, KeyTerm::Null));
         let exact = index.unique
@@ -260,42 +279,10 @@ impl Planner<'_> {
         KeyRange { exact, ..range }
     }
 
-    /// Builds a range of keys from equalities for as many leading keys as have them, and then
-    /// bounds on the next. Only one of the equalities may be a list, since the scan seeks once for
-    /// each combination of their values.
-    pub(super) fn range_over(
-        &mut self,
-        keys: &[(Expr, Order)],
-        matcher: &mut Matcher<'_>,
-    ) -> KeyRange {
-        let mut equal = Vec::new();
-        let mut has_list = false;
-        for (key, _) in keys {
-            if let Some(term) = matcher.take_equality(key) {
-                equal.push(term);
-            } else if !has_list && let Some(list) = matcher.take_list(key, self.next_id) {
-                self.next_id += 1;
-                equal.push(list);
-                has_list = true;
-            } else {
-                break;
-            }
-        }
-        let later = &keys[equal.len()..];
-        KeyRange {
-            orders: keys.iter().map(|(_, order)| *order).collect(),
-            low: matcher.bound(later, End::Low),
-            high: matcher.bound(later, End::High),
-            equal,
-            exact: false,
-            gin: Vec::new(),
-        }
-    }
-
     pub(super) fn lower_range(&mut self, mut range: KeyRange) -> Result<KeyRange> {
         let terms = range.equal.iter_mut().filter_map(|term| match term {
-            KeyTerm::Value(expr) | KeyTerm::Any(expr) => Some(expr),
-            KeyTerm::Null => None,
+            KeyTerm::Value(expr) | KeyTerm::Any(expr) | KeyTerm::Beside(expr) => Some(expr),
+            KeyTerm::Null | KeyTerm::Every => None,
         });
         let bounds =
             range.low.iter_mut().chain(&mut range.high).flat_map(|bound| &mut bound.values);

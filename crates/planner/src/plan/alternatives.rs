@@ -10,20 +10,24 @@ use crate::logical::Table;
 
 /// The most alternatives into which an `OR` is split. Each alternative repeats those before it, so
 /// the plan grows with the square of this.
-const MAX_ALTERNATIVES: usize = 48;
+pub(super) const MAX_ALTERNATIVES: usize = 48;
 /// Limits the splitting of `OR`s. Each alternative of each `OR` has a copy of all the filters, so
 /// their number and size are bounded.
 const MAX_SPLITS: usize = 32;
 const MAX_SPLIT_NODES: usize = 50_000;
 
-/// Needs that between them give the rows of `need`, each once, if filter `at` is an `OR`.
-fn split(need: &Need, at: usize) -> Option<Vec<Need>> {
+/// Returns the arms of filter `at`, if it is an `OR` that may be split.
+fn arms_to_split(need: &Need, at: usize) -> Option<&[Expr]> {
     let Expr { kind: Kind::Or, args: terms, waits: false, .. } = need.filters[at].untried() else {
         return None;
     };
-    if terms.len() > MAX_ALTERNATIVES || need.filters.iter().any(Expr::is_volatile) {
-        return None;
-    }
+    (terms.len() <= MAX_ALTERNATIVES && !need.filters.iter().any(Expr::is_volatile))
+        .then_some(terms)
+}
+
+/// Needs that between them give the rows of `need`, each once, if filter `at` is an `OR`.
+fn split(need: &Need, at: usize) -> Option<Vec<Need>> {
+    let terms = arms_to_split(need, at)?;
     // The parts of a trial are trials.
     let part = |term| match need.filters[at].kind {
         Kind::Trial => Expr::test(Kind::Trial, vec![term]),
@@ -50,10 +54,15 @@ impl Planner<'_> {
         {
             return None;
         }
-        let splits = (0..need.filters.len()).filter_map(|at| split(need, at));
-        let mut splits = splits.take(MAX_SPLITS).peekable();
-        splits.peek()?;
+        let mut ors =
+            (0..need.filters.len()).filter(|&at| arms_to_split(need, at).is_some()).peekable();
+        ors.peek()?;
         let mut whole = self.choose_access(table, need);
+        // An `OR` whose arms are the whole keys of the range already has a seek for each.
+        let ors: Vec<_> = ors
+            .filter(|&at| !whole.range.exact || whole.rest.contains(&need.filters[at]))
+            .collect();
+        let splits = ors.into_iter().filter_map(|at| split(need, at)).take(MAX_SPLITS);
         self.met_choice |= !whole.range.exact;
         let mut best: Option<(f64, Vec<Need>)> = None;
         for parts in splits {

@@ -2,6 +2,8 @@
 
 use super::{Grouping, Need, Op, PlanNode};
 
+/// The cost of passing a row through one more operator.
+pub(super) const WRAP_COST: f64 = 0.2;
 /// The cost of sorting a row.
 pub(super) const SORT_COST: f64 = 8.0;
 /// The cost of finding a key from the root of its tree.
@@ -13,6 +15,9 @@ const BUILD_COST: f64 = 3.0;
 const PROBE_COST: f64 = 0.7;
 /// About this many rows fit in a hash table of the default `work_mem`. A larger join sorts both sides.
 pub(super) const MAX_HASHED_ROWS: f64 = 400_000.0;
+
+/// The cost of putting two rows together, and testing the conditions that are not a join's keys.
+pub(super) const PAIR_COST: f64 = 1.5;
 
 /// Returns the cost of a join that holds `held` rows, and passes `streamed` rows by them.
 pub(super) fn bulk_cost(held: f64, streamed: f64, has_keys: bool) -> f64 {
@@ -42,7 +47,7 @@ impl PlanNode {
         let (mut node, mut cost) = (self, 0.0);
         loop {
             node = match &node.op {
-                Op::Sort { .. } => return cost + node.cost,
+                Op::Sort { presorted: 0, .. } => return cost + node.cost,
                 Op::Aggregate(it) if it.strategy != Grouping::Streaming => return cost + node.cost,
                 Op::Join(join) => {
                     let held = join.bulk.as_ref().filter(|_| join.lookup.is_none());

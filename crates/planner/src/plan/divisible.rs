@@ -22,6 +22,7 @@ impl PlanNode {
                     scan.direction == Direction::Forward
                         && !scan.range.exact
                         && !scan.range.is_gin()
+                        && !scan.range.skips()
                         && !scan.may_have_leftovers
                 }
                 Op::Filter(input, _) | Op::Project(input, _) => input.is_divisible(),
@@ -119,10 +120,7 @@ impl PlanNode {
 
 /// The scans of a table's partitions share these.
 fn exprs_of_scan(scan: &Scan) -> Vec<&Expr> {
-    let equal = scan.range.equal.iter().filter_map(|term| match term {
-        KeyTerm::Value(expr) | KeyTerm::Any(expr) => Some(expr),
-        KeyTerm::Null => None,
-    });
+    let equal = scan.range.equal.iter().filter_map(KeyTerm::expr);
     let bounds = scan.range.low.iter().chain(&scan.range.high).flat_map(|bound| &bound.values);
     let invariants = scan.invariants.iter().map(|(_, expr)| expr);
     let pruning = scan.partitions.iter().flat_map(|it| &it.pruning.operands);

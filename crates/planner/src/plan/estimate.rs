@@ -4,7 +4,7 @@
 //! known yet goes by the number of distinct values. Anything else, and everything in a plan that is
 //! made without statistics, is a fixed guess.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -16,7 +16,8 @@ use rustc_hash::FxHashMap;
 
 use crate::expr::{ColId, Expr, Kind, Scope, lower_over_table};
 use crate::logical::{SubqueryTest, Table};
-use crate::{PlanEnv, TableStatistics};
+use crate::value_probes::Probe;
+use crate::{PlanEnv, TableStatistics, ValueProbes};
 
 /// An estimate of one row stands for a certainty, on which a join relies. So a guess is never lower
 /// than the first of these, and an estimate from statistics never lower than the second.
@@ -30,6 +31,9 @@ const UNKNOWN_DISTINCT: f64 = 200.0;
 const LEAST_TELLING_MATCHES: usize = 4;
 /// A value in this share of a sample is common, and not just one that fills a few sampled leaves.
 const COMMON_SHARE: f64 = 0.02;
+
+/// The later arms of a longer `OR` are taken to be like these.
+const MAX_ESTIMATED_ARMS: usize = 16;
 
 // The shares of their rows that filters are guessed to pass.
 const EQUALITY_FILTER_SHARE: f64 = 0.01;
@@ -99,7 +103,7 @@ pub(super) struct Estimator<'c> {
     /// The rows of the subqueries under `IN` that have been planned, by their ids.
     pub subquery_rows: FxHashMap<usize, f64>,
     /// Set once something was guessed that the parameters' values would tell.
-    pub misses_values: Cell<bool>,
+    pub missed_values: RefCell<Option<ValueProbes>>,
 }
 
 impl<'c> Estimator<'c> {
@@ -107,8 +111,8 @@ impl<'c> Estimator<'c> {
         let origins = tables.iter().enumerate().flat_map(|(at, (table, _))| {
             table.columns.iter().enumerate().map(move |(column, id)| (*id, (at, column)))
         });
-        let (tested, subquery_rows, misses_values) = Default::default();
-        Estimator { env, tables, origins: origins.collect(), tested, subquery_rows, misses_values }
+        let (tested, subquery_rows, missed_values) = Default::default();
+        Estimator { env, tables, origins: origins.collect(), tested, subquery_rows, missed_values }
     }
 
     pub fn has_statistics(&self) -> bool {
@@ -195,16 +199,70 @@ impl<'c> Estimator<'c> {
 
     /// Call with an expression whose value had to be guessed.
     pub fn note_guess(&self, expr: &Expr) {
-        if expr.has_params() {
-            self.misses_values.set(true);
+        if !expr.has_params() {
+            return;
         }
+        let mut missed = self.missed_values.borrow_mut();
+        let probes = missed.get_or_insert_default();
+        let is_equality = matches!(expr.kind, Kind::Compare(Comparison::Eq)) || is_membership(expr);
+        let [left, right] = &expr.args[..] else { return };
+        for (column, values) in [(left, right), (right, left)] {
+            let origin = column.as_column().and_then(|id| self.origins.get(&id));
+            let is_compared = is_equality || matches!(expr.kind, Kind::Compare(_));
+            let Some(&(table, at)) = origin.filter(|_| is_compared) else { continue };
+            let is_list = matches!(values.kind, Kind::Array);
+            for value in if is_list { &values.args } else { std::slice::from_ref(values) } {
+                let ty = value.ty.element().unwrap_or(&value.ty);
+                if let Kind::Param(param) = value.kind
+                    && (*ty == column.ty || ty.is_integer() && column.ty.is_integer())
+                {
+                    probes.add(Probe { table, column: at, param, is_equality });
+                }
+            }
+        }
+    }
+
+    pub fn knows_only_visible_rows(&self, table: &Table) -> bool {
+        self.tables.iter().any(|(it, known)| it.key == table.key && known.policy_columns.is_some())
+    }
+
+    /// Returns how many values a column has, if it comes from a table.
+    pub fn distinct_values(&self, column: ColId) -> Option<f64> {
+        let &(table, column) = self.origins.get(&column)?;
+        Some(self.tables[table].1.column(column).distinct)
+    }
+
+    /// Returns the table whose policies read a column that this term reads, if the term reads no other table.
+    /// Such a term is taken to be one of those policies.
+    fn secured_table(&self, term: &Expr) -> Option<usize> {
+        if self.tables.iter().all(|(_, it)| it.policy_columns.is_none()) {
+            return None;
+        }
+        let columns = term.columns();
+        let origins: Vec<_> =
+            columns.iter().map(|id| self.origins.get(&id)).collect::<Option<_>>()?;
+        let table = origins.first()?.0;
+        let read = self.tables[table].1.policy_columns.as_ref()?;
+        (origins.iter().all(|it| it.0 == table) && origins.iter().any(|it| read.contains(&it.1)))
+            .then_some(table)
     }
 
     fn joint_share(&self, terms: &mut dyn Iterator<Item = &Expr>, unseen: Unseen) -> f64 {
         let mut tested: BTreeMap<usize, Vec<(&Expr, Matches)>> = BTreeMap::new();
         let mut joined: BTreeMap<[usize; 2], [Vec<ColumnId>; 2]> = BTreeMap::new();
         let (mut share, mut linked) = (1.0, Vec::new());
+        let mut secured = Vec::new();
         for term in terms.map(Expr::untried) {
+            // Every row that the statistics have passes the policies, so the hidden ones are counted apart.
+            if let Some(table) = self.secured_table(term) {
+                if !secured.contains(&table) {
+                    secured.push(table);
+                    share *= self.tables[table].1.visible_share();
+                }
+                if term.waits {
+                    continue;
+                }
+            }
             if !self.picks_rare_value(term)
                 && let Some((table, matches)) = self.test(term)
             {
@@ -238,10 +296,10 @@ impl<'c> Estimator<'c> {
         terms: &[(&Expr, Matches)],
         unseen: Unseen,
     ) -> f64 {
-        let size = table.sample.len() as f64;
+        let size = table.sample_size() as f64;
         let passes = |row: &usize| terms.iter().all(|(_, matches)| matches[*row]);
-        let matches = (0..table.sample.len()).filter(passes).count();
-        if matches >= LEAST_TELLING_MATCHES || size >= table.rows {
+        let matches = (0..table.sample_size()).filter(passes).count();
+        if matches >= LEAST_TELLING_MATCHES || size >= table.rows * table.visible_share() {
             return (matches as f64).max(0.5) / size;
         }
         let most = (matches as f64).max(0.5) / size;
@@ -266,7 +324,7 @@ impl<'c> Estimator<'c> {
     fn picks_rare_value(&self, term: &Expr) -> bool {
         let is_rare = |&(table, column): &(usize, ColumnId)| {
             let table = &self.tables[table].1;
-            table.column(column).commonest_share * (table.sample.len() as f64)
+            table.column(column).commonest_share * (table.sample_size() as f64)
                 < LEAST_TELLING_MATCHES as f64
         };
         matches!((&term.kind, &term.args[..]), (Kind::Compare(Comparison::Eq), [column, value])
@@ -284,7 +342,7 @@ impl<'c> Estimator<'c> {
             _ => return None,
         };
         let column = self.tables[origin.0].1.column(origin.1);
-        if column.commonest_share > COMMON_SHARE {
+        if column.commonest_share > COMMON_SHARE || term.has_optional_operand() {
             self.note_guess(term);
         }
         Some((1.0 - column.null_share).max(COMMON_SHARE) * (values / column.distinct).min(1.0))
@@ -302,7 +360,11 @@ impl<'c> Estimator<'c> {
         let of = |terms: &[Expr]| self.joint_share(&mut terms.iter(), unseen);
         match term.kind {
             Kind::And => of(&term.args),
-            Kind::Or => 1.0 - term.args.chunks(1).map(|arm| 1.0 - of(arm)).product::<f64>(),
+            Kind::Or => {
+                let arms = term.args.chunks(1).take(MAX_ESTIMATED_ARMS);
+                let weight = term.args.len() as f64 / arms.len() as f64;
+                1.0 - arms.map(|arm| 1.0 - of(arm)).product::<f64>().powf(weight)
+            }
             Kind::Not => (1.0 - of(&term.args)).max(LIST_FILTER_SHARE),
             Kind::Compare(Comparison::Ne) => 1.0 - EQUALITY_FILTER_SHARE,
             _ => {
@@ -339,10 +401,10 @@ impl<'c> Estimator<'c> {
         if let Some((_, matches)) = tested.iter().find(|(known, _)| known == term) {
             return Some((table, matches.clone()));
         }
-        let sample = &self.tables[table].1.sample;
+        let statistics = &self.tables[table].1;
         let is_own = |id| self.origins.get(&id).is_some_and(|origin| origin.0 == table);
         if term.waits
-            || sample.is_empty()
+            || statistics.sample_size() == 0
             || tested.len() == MAX_TESTED_TERMS
             || !columns.iter().all(is_own)
             || term.has_params()
@@ -363,7 +425,7 @@ impl<'c> Estimator<'c> {
             return None;
         }
         let passes = |row| test.holds(&Scope { row, ..scope }).unwrap_or(false);
-        let matches: Matches = sample.iter().map(passes).collect();
+        let matches: Matches = statistics.sampled_rows().map(passes).collect();
         tested.push((term.clone(), matches.clone()));
         Some((table, matches))
     }
@@ -371,7 +433,7 @@ impl<'c> Estimator<'c> {
 
 /// Whether this node may take too long to compute for every row of a sample, when the query itself may
 /// read only one row.
-fn is_slow(node: &Expr) -> bool {
+pub(crate) fn is_slow(node: &Expr) -> bool {
     /// A pattern or a list takes time in proportion to its size, for each byte of a row's value.
     const MAX_OPERAND_BYTES: usize = 256;
     /// A longer list is still tested if it has become a binary search.

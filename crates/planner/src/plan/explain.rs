@@ -228,7 +228,14 @@ impl<'p> Explain<'p> {
             format!("{}{}", row[at], if order.descending { " DESC" } else { "" })
         };
         match &node.op {
-            Op::System(relation) => self.name_schema(relation.schema),
+            Op::System(scan) => {
+                self.name_schema(scan.relation.schema);
+                if let Some((column, value)) = &scan.key {
+                    let (name, value) =
+                        (&scan.relation.columns[*column].name, self.show(value, &[]));
+                    self.detail("Index Cond", vec![format!("({name} = {value})")], "");
+                }
+            }
             Op::Scan(scan) => {
                 self.name_schema(scan.table.relation.schema);
                 let index = scan
@@ -263,14 +270,19 @@ impl<'p> Explain<'p> {
                 self.detail("Hash Cond", parts.collect(), " AND ");
             }
             Op::Filter(_, condition) => self.condition("Filter", Some(condition), &row),
+            Op::Window(window) => {
+                self.condition("Run Condition", window.goes_on.as_ref(), &self.row(node));
+            }
             Op::Project(_, exprs) => {
                 let parts = self.show_all(exprs, &row);
                 self.steps.last_mut().expect("it has a heading").output = parts.clone();
                 self.detail("Output", parts, ", ");
             }
             Op::Values(rows) => rows.iter().for_each(|row| drop(self.show_all(row, &[]))),
-            Op::Sort { keys, .. } => {
-                self.detail("Sort Key", keys.iter().map(ordered).collect(), ", ")
+            Op::Sort { keys, presorted, .. } => {
+                self.detail("Sort Key", keys.iter().map(ordered).collect(), ", ");
+                let given = keys[..*presorted].iter().map(|&(at, _)| row[at].clone());
+                self.detail("Presorted Key", given.collect(), ", ");
             }
             Op::Aggregate(plan) => {
                 let keys = self.row(node)[..plan.keys].to_vec();
@@ -306,6 +318,8 @@ impl<'p> Explain<'p> {
                 KeyTerm::Value(value) => format!("({key} = {})", self.show(value, &[])),
                 KeyTerm::Null => format!("({key} IS NULL)"),
                 KeyTerm::Any(array) => format!("({key} = ANY ({}))", self.show(array, &[])),
+                KeyTerm::Beside(array) => format!("({key} = BESIDE ({}))", self.show(array, &[])),
+                KeyTerm::Every => format!("(EACH {key})"),
             });
         }
         for (bound, sign) in [(&range.low, ">"), (&range.high, "<")] {
@@ -412,7 +426,7 @@ impl<'p> Explain<'p> {
 fn title(node: &PlanNode) -> String {
     match &node.op {
         Op::Scan(scan) => scan_title(scan),
-        Op::System(relation) => format!("System Scan on {}", relation.name),
+        Op::System(scan) => format!("System Scan on {}", scan.relation.name),
         Op::Values(rows) if rows.len() > 1 => "Values Scan".into(),
         Op::Values(_) | Op::Project(..) | Op::Filter(..) => "Result".into(),
         Op::Cte(query) => format!("CTE Scan on {}", query.name),
@@ -426,7 +440,8 @@ fn title(node: &PlanNode) -> String {
         Op::Aggregate(plan) if plan.strategy == Grouping::Streaming => "GroupAggregate".into(),
         Op::Aggregate(_) => "HashAggregate".into(),
         Op::Window(_) => "WindowAgg".into(),
-        Op::Sort { .. } => "Sort".into(),
+        Op::Sort { presorted: 0, .. } => "Sort".into(),
+        Op::Sort { .. } => "Incremental Sort".into(),
         Op::FirstOfRun(..) => "Unique".into(),
         Op::Limit { .. } => "Limit".into(),
         Op::Merge { .. } => "Merge Append".into(),

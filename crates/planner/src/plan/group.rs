@@ -1,10 +1,10 @@
 //! Planning aggregates and windows.
 
 use ledgerline_value::key::Order;
-use ledgerline_value::{Result, Value};
+use ledgerline_value::{Comparison, Result, Value};
 
 use super::{Aggregate, Grouping, Need, Op, PlanNode, Planner, Window, late, passed_on};
-use crate::expr::{AggregateCall, ColId, ColumnSet, Expr, Kind};
+use crate::expr::{AggregateCall, ColId, ColumnSet, Expr, Kind, cannot_fail};
 use crate::logical::{Branch, FrameBound, Logical, SortKey, WindowFunction};
 
 /// Returns an aggregate call's inputs, with its filter guarding its arguments, which may fail for
@@ -148,13 +148,38 @@ impl Planner<'_> {
         self.plan(&Logical::Append { branches, columns }, need).map(Some)
     }
 
+    /// Reads a filter as an upper bound on a row's number or rank. Returns a condition which, once a row
+    /// fails it, every later row of the partition fails too.
+    fn rank_bound(&self, filter: &Expr, exprs: &[(ColId, Expr)]) -> Option<Expr> {
+        let (&Kind::Compare(comparison), [left, right]) = (&filter.kind, &filter.args[..]) else {
+            return None;
+        };
+        let is_rank = |column: &Expr| {
+            use WindowFunction::{DenseRank, Rank, RowNumber};
+            exprs.iter().any(|(id, expr)| {
+                column.as_column() == Some(*id)
+                    && matches!(&expr.kind, Kind::Window(it) if matches!(it.function, RowNumber | Rank | DenseRank))
+            })
+        };
+        let sides = [(left, comparison, right), (right, comparison.commuted(), left)];
+        let (rank, comparison, bound) = sides.into_iter().find(|it| is_rank(it.0))?;
+        let comparison = match comparison {
+            Comparison::Eq | Comparison::Le => Comparison::Le,
+            Comparison::Lt => Comparison::Lt,
+            _ => return None,
+        };
+        (bound.columns().is_empty() && cannot_fail(self.env, bound))
+            .then(|| Expr::test(Kind::Compare(comparison), vec![rank.clone(), bound.clone()]))
+    }
+
+    /// `above` has the filters that the window's rows will have to pass.
     pub(super) fn plan_window(
         &mut self,
         input: &Logical,
-        partition: &[ColId],
-        order: &[SortKey],
+        (partition, order): (&[ColId], &[SortKey]),
         exprs: &[(ColId, Expr)],
         need: Need,
+        above: &[Expr],
     ) -> Result<PlanNode> {
         // Sort the input by the partition keys, and then by the window's order.
         let by_partition = partition.iter().map(|id| (*id, Order::ASC));
@@ -170,7 +195,16 @@ impl Planner<'_> {
         };
         let arguments: Vec<Vec<Expr>> = exprs.iter().map(inputs_of).collect();
         let columns = need.columns.and_read_by(arguments.iter().flatten());
-        let node = self.plan_sorted(input, Need { columns, limit: None, ..need }, &keys)?;
+        // Only the first rows are read if only the first are wanted, and no call looks ahead.
+        let may_stop = partition.is_empty() && input.is_repeatable();
+        let bound = above.iter().filter(|_| may_stop).find_map(|it| self.rank_bound(it, exprs));
+        let streams = |(_, expr): &(ColId, Expr)| matches!(&expr.kind, Kind::Window(call) if call.looks_only_at_peers());
+        let limit = match &bound {
+            _ if !exprs.iter().all(streams) || !input.is_repeatable() => None,
+            Some(bound) => Some(self.guessed_count(&bound.args[1])),
+            None => need.limit.filter(|_| ordered && above.is_empty()),
+        };
+        let node = self.plan_sorted(input, Need { columns, limit, ..need }, &keys)?;
 
         // Collect each call's inputs, noting the slot at which they will start.
         let mut calls = Vec::new();
@@ -191,9 +225,12 @@ impl Planner<'_> {
         let input = self.reshape(node, &all, inputs)?;
         let partition = input.slots(partition);
         let order = input.slot_orders(order);
-        let mut node = input
-            .wrap(|input| Op::Window(Box::new(Window { input: *input, partition, order, calls })));
-        node.layout.extend(exprs.iter().map(|(id, _)| *id));
-        Ok(PlanNode { ordered, ..node })
+        let layout: Vec<_> =
+            input.layout.iter().copied().chain(exprs.iter().map(|it| it.0)).collect();
+        let goes_on = bound.map(|it| self.lower(&it, &layout)).transpose()?;
+        let node = input.wrap(|input| {
+            Op::Window(Box::new(Window { input: *input, partition, order, calls, goes_on }))
+        });
+        Ok(PlanNode { ordered, layout, ..node })
     }
 }

@@ -27,7 +27,9 @@ impl Planner<'_> {
     ) -> Result<Option<PlanNode>> {
         let is_constant = match source {
             Logical::Scan(table) => table.partitions.is_none(),
-            Logical::System { .. } => true,
+            Logical::System { relation, columns } => {
+                super::system::system_key(relation, columns, &need.filters).is_none()
+            }
             // A stored CTE is computed only as far as it is read, which must not show.
             Logical::Cte { cte, .. } if cte.params.is_empty() && cte.is_stored() => {
                 let is_plain =

@@ -3,11 +3,13 @@
 use ledgerline_catalog::TreeId;
 use ledgerline_value::Result;
 
-use super::cost::{RESTART_COST, bulk_cost};
+use super::cost::{PAIR_COST, RESTART_COST, bulk_cost};
 use super::estimate::LEAST_ESTIMATED_ROWS;
 use super::join::{Step, as_keys, merge_order};
-use super::{Bulk, Join, Lookup, MAX_EFFORT, Need, Op, PlanNode, Planner, passed_on};
-use crate::expr::{ColId, ColumnSet, Expr};
+use super::{
+    Bulk, Join, KeyTerm, Lookup, MAX_EFFORT, Need, Op, PlanNode, Planner, Scan, passed_on,
+};
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{JoinKind, SortKey};
 
 /// A look-up is prepared if it is this many times cheaper than reading the whole right side.
@@ -54,6 +56,27 @@ fn add_trees(node: &PlanNode, trees: &mut Vec<TreeId>) {
     }
 }
 
+/// Returns the scan of an operator that only filters and computes from one.
+fn only_scan(mut node: &PlanNode) -> Option<&Scan> {
+    loop {
+        node = match &node.op {
+            Op::Scan(scan) => return Some(scan),
+            Op::Filter(input, _) | Op::Project(input, _) => input,
+            _ => return None,
+        }
+    }
+}
+
+/// Whether a look-up seeks by so many of the left row's values, and then by a bound that this row gives too.
+fn seeks_within_keys(part: &PlanNode, keys: usize, left: &ColumnSet) -> bool {
+    let Some(Scan { range, .. }) = only_scan(part) else { return false };
+    let is_left = |it: &Expr| matches!(it.kind, Kind::Outer(id) if left.contains(id));
+    let reads_left = |it: &&Expr| it.find(&is_left).is_some();
+    let bounds = range.low.iter().chain(&range.high);
+    range.equal.iter().filter_map(KeyTerm::expr).filter(reads_left).count() >= keys.max(1)
+        && bounds.flat_map(|it| &it.values).any(|it| reads_left(&it))
+}
+
 /// Without statistics a join is taken to cost as much as its cheaper method, since it changes over as it runs.
 fn guess(
     left: &PlanNode,
@@ -89,19 +112,28 @@ impl Planner<'_> {
     /// Whether finding one row's partners is much less work than reading the `whole` side. Guesses hardly
     /// tell two ranges of composite keys apart, so one that fixes more of its key counts as such.
     pub(super) fn is_worth_looking_up(&self, part: &PlanNode, whole: &PlanNode) -> bool {
-        let fixed_keys = |mut node: &PlanNode| loop {
-            node = match &node.op {
-                Op::Scan(scan) => return Some(scan.range.equal.len() + scan.range.gin.len()),
-                Op::Filter(input, _) | Op::Project(input, _) => input,
-                _ => return None,
-            }
-        };
+        let fixed_keys = |node| only_scan(node).map(|it| it.range.equal.len() + it.range.gin.len());
         let fixes_more =
             fixed_keys(part).zip(fixed_keys(whole)).is_some_and(|(part, whole)| part > whole);
         if self.estimator.has_statistics() && fixes_more {
             return true;
         }
         part.cost * if fixes_more { 1.0 } else { LEAST_LOOKUP_GAIN } < whole.cost
+    }
+
+    /// Returns what each pair of rows costs a bulk join, on average, for having equal keys and then failing the
+    /// other conditions. A join by a currency and a period tests each payment against every rate of its currency.
+    pub(super) fn cost_of_false_pairs(
+        &self,
+        on: &[Expr],
+        left: &ColumnSet,
+        right: &ColumnSet,
+    ) -> f64 {
+        let keys: Vec<_> = on.iter().filter(|term| as_keys(term, left, right).is_some()).collect();
+        if keys.is_empty() || keys.len() == on.len() {
+            return 0.0;
+        }
+        (self.estimator.share(keys) - self.estimator.share(on)).max(0.0) * PAIR_COST
     }
 
     /// Estimates a join from statistics. `part` and `whole` are the right side's plans for a look-up
@@ -131,9 +163,16 @@ impl Planner<'_> {
                 }
         });
         let looking_up = each.map_or(f64::MAX, |each| left.rows * each);
+        let left_made = ColumnSet::read_by(&step.on).without(&step.right.made);
+        let false_pairs = match wants_one {
+            true => 0.0,
+            false => {
+                left.rows * right * self.cost_of_false_pairs(&step.on, &left_made, &step.right.made)
+            }
+        };
         let in_bulk = whole.map_or(f64::MAX, |whole| match merges {
-            true => whole.cost + left.rows,
-            false => whole.cost + bulk_cost(whole.rows, left.rows, has_keys),
+            true => whole.cost + left.rows + false_pairs,
+            false => whole.cost + bulk_cost(whole.rows, left.rows, has_keys) + false_pairs,
         });
         let may_exchange = step.kind == JoinKind::Inner
             && !keep.order
@@ -141,7 +180,7 @@ impl Planner<'_> {
             && step.right.query.is_repeatable();
         let exchanged = whole
             .filter(|_| may_exchange)
-            .map_or(f64::MAX, |it| it.cost + bulk_cost(left.rows, it.rows, has_keys));
+            .map_or(f64::MAX, |it| it.cost + bulk_cost(left.rows, it.rows, has_keys) + false_pairs);
         // Changing over when the look-ups have cost as much as the bulk join at most doubles the cost.
         let allowance = match whole {
             _ if looking_up < in_bulk || keep.streaming => in_bulk,
@@ -227,9 +266,13 @@ impl Planner<'_> {
         }
         self.met_choice |= left.rows > 1.0;
         // A change to hashing could lose the order that the parent relies on. With no keys to hash, it
-        // would compare each left row with the whole right side.
+        // would compare each left row with the whole right side, and with all the rows of its keys where a
+        // look-up reads only a range of those.
         if let (Some(each), Some(all)) = (&part, &whole)
-            && (keep.order && !right_sorted || keys.is_empty() && each.cost < all.rows)
+            && (keep.order && !right_sorted
+                || keys.is_empty() && each.cost < all.rows
+                || !self.estimator.has_statistics()
+                    && seeks_within_keys(each, keys.len(), left_made))
         {
             whole = None;
         }

@@ -67,6 +67,8 @@ struct Link {
     /// How many partners a row has.
     partners: f64,
     lookup_cost: f64,
+    /// What a row costs a bulk join for the partners by key that fail the other conditions.
+    false_pairs_cost: f64,
     has_keys: bool,
 }
 
@@ -183,9 +185,10 @@ impl Search<'_, '_> {
         let (link, whole) = (self.link(planner, path.sides, at)?, self.wholes[at]);
         let mut cost = path.rows * link.lookup_cost;
         if self.read_by_side[at] == 0 {
-            cost = cost.min(whole.cost + bulk_cost(whole.rows, path.rows, link.has_keys));
+            let either_way = whole.cost + path.rows * link.false_pairs_cost;
+            cost = cost.min(either_way + bulk_cost(whole.rows, path.rows, link.has_keys));
             if !leads {
-                cost = cost.min(whole.cost + bulk_cost(path.rows, whole.rows, link.has_keys));
+                cost = cost.min(either_way + bulk_cost(path.rows, whole.rows, link.has_keys));
             }
         }
         let rows = (path.rows * link.partners).max(1.0);
@@ -204,6 +207,7 @@ impl Search<'_, '_> {
         let mut link = Link {
             partners: whole.rows * planner.estimator.share(&on),
             lookup_cost: whole.cost + RESTART_COST,
+            false_pairs_cost: whole.rows * planner.cost_of_false_pairs(&on, &others, &side.made),
             has_keys: on.iter().any(|term| as_keys(term, &others, &side.made).is_some()),
         };
         if !on.is_empty() && planner.effort < MAX_EFFORT {

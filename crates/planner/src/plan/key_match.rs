@@ -17,6 +17,8 @@ pub(super) struct Matcher<'a> {
     filters: &'a [Expr],
     /// For each filter, whether the index's range has taken it.
     taken: Vec<bool>,
+    /// The position of an `OR` that has given the range its rows of values, but says more than those do.
+    wider_list: Option<usize>,
     /// The table's columns. A key can be compared only with a value that reads none of them.
     own: &'a ColumnSet,
 }
@@ -41,7 +43,7 @@ impl End {
 
 impl<'a> Matcher<'a> {
     pub fn new(filters: &'a [Expr], own: &'a ColumnSet) -> Matcher<'a> {
-        Matcher { filters, taken: vec![false; filters.len()], own }
+        Matcher { filters, taken: vec![false; filters.len()], wider_list: None, own }
     }
 
     /// A range leaves out only rows that a trial's own condition would not pass.
@@ -70,8 +72,10 @@ impl<'a> Matcher<'a> {
             let alone = || Matcher::new(std::slice::from_ref(filter), self.own);
             [End::Low, End::High].into_iter().any(|end| alone().bound(next, end).is_some())
         };
-        let all = self.filters.iter().zip(&self.taken);
-        all.filter(|(filter, taken)| **taken || narrows(filter)).map(|it| it.0).collect()
+        let bears = |&(at, filter): &(usize, &Expr)| {
+            self.taken[at] || self.wider_list == Some(at) || narrows(filter)
+        };
+        self.filters.iter().enumerate().filter(bears).map(|it| it.1).collect()
     }
 
     /// Takes a filter that gives the key one value.
@@ -79,9 +83,62 @@ impl<'a> Matcher<'a> {
         self.take(|matcher, filter| matcher.equality(filter, key))
     }
 
-    /// Takes a filter that gives the key a list of values. `id` is for a new subquery.
-    pub fn take_list(&mut self, key: &Expr, id: usize) -> Option<KeyTerm> {
-        self.take(|matcher, filter| matcher.list(filter, key, id)).map(KeyTerm::Any)
+    /// Takes a filter that gives the key a list of values, if that list `fits`. `id` is for a new subquery.
+    pub fn take_list(
+        &mut self,
+        key: &Expr,
+        id: usize,
+        fits: impl Fn(&Expr) -> bool,
+    ) -> Option<KeyTerm> {
+        self.take(|matcher, filter| matcher.list(filter, key, id).filter(&fits)).map(KeyTerm::Any)
+    }
+
+    /// Returns terms for the first of `keys` from a filter such as `a = 1 AND b = 2 OR a = 3 AND b = 4`, and takes
+    /// that filter if they say all that it does. If they say less, it must have over `most_split` arms, since a
+    /// shorter one is better served by a scan for each arm.
+    pub fn take_rows(&mut self, keys: &[(Expr, Order)], most_split: usize) -> Option<Vec<KeyTerm>> {
+        let (at, width, is_whole) = self.conditions().enumerate().find_map(|(at, filter)| {
+            let has_rows = matches!(filter.kind, Kind::Or)
+                && filter.args.iter().all(|arm| matches!(arm.kind, Kind::And));
+            if !has_rows || self.column_of_rows(filter, &keys[0].0).is_none() {
+                return None;
+            }
+            let (mut width, mut listed) = (0, Vec::new());
+            for (key, _) in keys {
+                if !self.is_fixed(key) {
+                    if listed.contains(&key) || self.column_of_rows(filter, key).is_none() {
+                        break;
+                    }
+                    listed.push(key);
+                }
+                width += 1;
+            }
+            let is_whole = filter.args.iter().all(|arm| arm.args.len() == listed.len());
+            (is_whole || filter.args.len() > most_split).then_some((at, width, is_whole))
+        })?;
+        let filter = self.filters[at].untried();
+        let mut terms = Vec::new();
+        for (key, _) in &keys[..width] {
+            let term = self.take_equality(key).or_else(|| {
+                let values = self.column_of_rows(filter, key)?.into_iter().cloned().collect();
+                let array = Expr::new(Kind::Array, values, key.ty.clone().array());
+                Some(if terms.is_empty() { KeyTerm::Any(array) } else { KeyTerm::Beside(array) })
+            });
+            terms.push(term.expect("each of these keys is fixed or listed"));
+        }
+        self.taken[at] |= is_whole;
+        self.wider_list = (!is_whole).then_some(at);
+        Some(terms)
+    }
+
+    /// Returns the value that each arm of an `OR` gives a key, if all give it one.
+    fn column_of_rows(&self, filter: &'a Expr, key: &Expr) -> Option<Vec<&'a Expr>> {
+        let value_in = |term| match self.comparison(term, key)? {
+            (Comparison::Eq, value) => Some(value),
+            _ => None,
+        };
+        let values = filter.args.iter().map(|arm| arm.args.iter().find_map(value_in));
+        key.ty.element().is_none().then(|| values.collect())?
     }
 
     /// Whether all rows that pass the filters have the same value of this key.

@@ -23,9 +23,11 @@ mod group;
 mod guards;
 mod hashed_scan;
 mod increments;
+mod informed;
 mod join;
 mod join_method;
 mod join_search;
+mod key_lists;
 mod key_match;
 mod late;
 mod left_joins;
@@ -33,6 +35,7 @@ mod lower;
 mod node;
 mod outline;
 mod partitions;
+mod presorted;
 mod recheck;
 mod row_identity;
 mod row_security;
@@ -51,17 +54,19 @@ use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Result, Value, bail};
 use rustc_hash::FxHashMap;
 
-use self::cost::{RESTART_COST, SORT_COST};
+use self::cost::{RESTART_COST, SORT_COST, WRAP_COST};
 use self::estimate::Estimator;
+use crate::PlanEnv;
 use crate::bind::{is_subquery, varies};
 use crate::expr::{ColId, ColumnSet, Expr, Kind, simplified};
-use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey, Table};
-use crate::{PlanEnv, TableStatistics};
+use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey};
 
+pub(crate) use estimate::is_slow;
 pub use explain::{Actual, Explain, Step, Subject};
 pub(crate) use fence::is_limited;
 pub use gin::GinCondition;
 pub use increments::{Bound, Increments, Sum};
+pub(crate) use informed::Informed;
 pub use node::*;
 pub use outline::outline;
 pub use partitions::{PartitionScans, Pruning};
@@ -84,9 +89,11 @@ pub(crate) struct Planner<'c> {
     values: &'c [Value],
     /// Whether statistics or the parameters' values might lead to another plan.
     met_choice: bool,
-    /// Whether another plan might lock other rows or make a volatile call for other rows, or its
-    /// estimates might tell of rows that a policy or a `security_barrier` view hides.
+    /// Whether another plan might lock other rows or make a volatile call for other rows.
     shuns_statistics: bool,
+    findings: informed::Findings,
+    /// Set if there are statistics, but only for the operators beneath locks.
+    reserved: Option<Box<informed::Reserved<'c>>>,
     next_id: usize,
     effort: usize,
     /// The expression nodes that have been copied so far, for plans kept or not.
@@ -160,7 +167,7 @@ impl PlanNode {
     fn wrap(self, op: impl FnOnce(Box<PlanNode>) -> Op) -> PlanNode {
         let layout = self.layout.clone();
         let rows = self.rows;
-        let cost = self.cost + self.rows * 0.2;
+        let cost = self.cost + self.rows * WRAP_COST;
         let ordered = self.ordered;
         PlanNode::new(op(Box::new(self)), layout, rows, cost, ordered)
     }
@@ -203,6 +210,8 @@ impl<'c> Planner<'c> {
             values: &[],
             met_choice: false,
             shuns_statistics: false,
+            findings: informed::Findings::default(),
+            reserved: None,
             next_id,
             effort: 0,
             nodes: 0,
@@ -219,25 +228,6 @@ impl<'c> Planner<'c> {
             ctes,
             system,
         }
-    }
-
-    /// Makes a planner that knows the statistics of all the statement's tables.
-    pub fn informed(
-        self,
-        tables: &'c [(Arc<Table>, Arc<TableStatistics>)],
-        values: &'c [Value],
-    ) -> Planner<'c> {
-        Planner { estimator: Estimator::new(self.env, tables), values, ..self }
-    }
-
-    /// Whether what it has planned should be planned again with statistics.
-    pub fn wants_statistics(&self) -> bool {
-        self.met_choice && !self.shuns_statistics
-    }
-
-    /// Whether what it has planned might be planned better for the parameters' values.
-    pub fn wants_values(&self) -> bool {
-        self.estimator.misses_values.get()
     }
 
     fn simplified(&self, terms: &[Expr]) -> Vec<Expr> {
@@ -330,17 +320,21 @@ impl<'c> Planner<'c> {
     ) -> Result<PlanNode> {
         need.columns.extend(keys.iter().map(|(id, _)| *id));
         let columns = need.columns.clone();
-        let node = self.plan(query, Need { order: keys.to_vec(), insists: true, ..need })?;
+        let need = Need { order: keys.to_vec(), insists: true, ..need };
+        let need_again = (keys.len() > 1 && need.limit.is_some()).then(|| need.clone());
+        let node = self.plan(query, need)?;
         if node.ordered {
             return Ok(node);
         }
+        let other = need_again.map(|need| self.plan_presorted(query, &need, &node)).transpose()?;
+        let (node, presorted) = other.flatten().unwrap_or((node, 0));
         let node = self.reshape(node, &columns, Vec::new())?;
         let keys = node.slot_orders(keys);
         let cost = node.cost + node.rows * SORT_COST;
         Ok(PlanNode {
             cost,
             ordered: true,
-            ..node.wrap(|input| Op::Sort { input, keys, bound: None })
+            ..node.wrap(|input| Op::Sort { input, keys, presorted, bound: None })
         })
     }
 
@@ -450,7 +444,7 @@ impl<'c> Planner<'c> {
             Logical::Window { input, partition, order, calls } => {
                 let varying = query.made().without(&partition.iter().copied().collect());
                 let above = need.hold_back(|filter| !filter.columns().intersects(&varying));
-                (self.plan_window(input, partition, order, calls, need)?, above)
+                (self.plan_window(input, (partition, order), calls, need, &above)?, above)
             }
             Logical::Sort { input, keys } => {
                 let above = need.hold_back(|_| true);
@@ -469,7 +463,7 @@ impl<'c> Planner<'c> {
                 (self.plan_limit(input, [count, offset], ties, need.columns)?, above)
             }
             Logical::Barrier { input } => {
-                self.shuns_statistics = true;
+                self.note_barrier(query)?;
                 let computed = row_security::leaky_outputs(input);
                 let mut above = need.hold_back(|it| {
                     crate::expr::is_leakproof(it) && !it.columns().intersects(&computed)
@@ -651,6 +645,16 @@ impl<'c> Planner<'c> {
         Ok(PlanNode { cost: node.cost + node.rows, ordered: node.ordered && ordered, ..node })
     }
 
+    /// Returns how many rows a `LIMIT`, an `OFFSET` or the like is taken to stand for.
+    fn guessed_count(&self, expr: &Expr) -> f64 {
+        const UNKNOWN_ROWS: f64 = 20.0;
+        self.estimator.note_guess(expr);
+        crate::expr::lower_over_table(self.env, &expr.with_values(self.values))
+            .as_constant()
+            .and_then(Value::as_int)
+            .map_or(UNKNOWN_ROWS, |rows| rows.max(1) as f64)
+    }
+
     fn plan_limit(
         &mut self,
         input: &Logical,
@@ -658,20 +662,13 @@ impl<'c> Planner<'c> {
         ties: &[ColId],
         mut columns: ColumnSet,
     ) -> Result<PlanNode> {
-        const UNKNOWN_ROWS: f64 = 20.0;
         let mut bounds = || -> Result<Box<Bounds>> {
             let mut lower =
                 |expr: &Option<Expr>| self.lower_once(expr.as_slice(), &[]).map(|mut it| it.pop());
             Ok(Box::new(Bounds { count: lower(count)?, offset: lower(offset)? }))
         };
         let (bounds, for_sort) = (bounds()?, bounds()?);
-        let guess = |expr: &Expr| {
-            self.estimator.note_guess(expr);
-            crate::expr::lower_over_table(self.env, &expr.with_values(self.values))
-                .as_constant()
-                .and_then(Value::as_int)
-                .map_or(UNKNOWN_ROWS, |rows| rows.max(1) as f64)
-        };
+        let guess = |expr: &Expr| self.guessed_count(expr);
         let limit = bounds
             .count
             .as_ref()
@@ -698,7 +695,6 @@ impl<'c> Planner<'c> {
         sort_keys: &[(ColId, Expr)],
         mut need: Need,
     ) -> Result<PlanNode> {
-        self.shuns_statistics = true;
         let mut changing = targets.iter().flat_map(|it| &it.table.columns).copied().collect();
         let mut recheck = self.rechecks(input, &mut changing);
         recheck.extend(recheck::tests(&need.filters, &changing));
@@ -711,7 +707,7 @@ impl<'c> Planner<'c> {
         recheck.extend(read_keys.map(|(id, key)| Recheck::Compute(*id, key.clone())));
         recheck::keep_needed(&mut recheck, &mut need.columns);
         need.columns.extend(targets.iter().map(|target| target.table.key));
-        let node = self.plan(input, need)?;
+        let (node, [rows, cost]) = self.plan_rows_to_lock(input, need)?;
         let locks = targets.iter().map(|LockTarget { table, mode, when_busy }| {
             let slot = |id: &ColId| node.layout.iter().position(|other| other == id);
             let columns = table.columns.iter().enumerate();
@@ -744,7 +740,8 @@ impl<'c> Planner<'c> {
         let targets = locks.collect::<Result<_>>()?;
         let recheck = self.lower_rechecks(&recheck, &node)?;
         let follows_calls = input.has_calls();
-        Ok(node.wrap(|input| Op::Lock { input, targets, recheck, follows_calls }))
+        let node = node.wrap(|input| Op::Lock { input, targets, recheck, follows_calls });
+        Ok(PlanNode { rows, cost: cost + rows * WRAP_COST, ..node })
     }
 }
 

@@ -103,7 +103,7 @@ impl PlanNode {
 pub enum Op {
     Scan(Box<Scan>),
     HashedScan(Box<HashedScan>),
-    System(Arc<Relation>),
+    System(Box<SystemScan>),
     Values(Vec<Vec<Expr>>),
     Cte(Arc<StoredQuery>),
     WorkTable(usize),
@@ -121,6 +121,8 @@ pub enum Op {
     Sort {
         input: Box<PlanNode>,
         keys: Vec<SlotOrder>,
+        /// The input is in the order of so many of the first keys.
+        presorted: usize,
         bound: Option<Box<Bounds>>,
     },
     FirstOfRun(Box<PlanNode>, Vec<usize>),
@@ -176,6 +178,13 @@ impl Scan {
     }
 }
 
+/// Computes the rows of a system relation.
+pub struct SystemScan {
+    pub relation: Arc<Relation>,
+    /// A column, and the oid or the name that it must equal. The scan may leave out the rows of other objects.
+    pub key: Option<(ledgerline_catalog::ColumnId, Expr)>,
+}
+
 /// Gives the rows of `input` whose `keys` equal `values`, in their order. `input` reads no outer column,
 /// so the statement may keep its rows in a hash table, under `id`.
 pub struct HashedScan {
@@ -213,7 +222,11 @@ impl KeyRange {
     }
 
     pub fn has_list(&self) -> bool {
-        self.equal.iter().any(|term| matches!(term, KeyTerm::Any(_)))
+        self.equal.iter().any(|term| matches!(term, KeyTerm::Any(_) | KeyTerm::Every))
+    }
+
+    pub fn skips(&self) -> bool {
+        matches!(self.equal.first(), Some(KeyTerm::Every))
     }
 
     pub fn is_single_key(&self) -> bool {
@@ -227,6 +240,26 @@ pub enum KeyTerm {
     Null,
     /// The key may equal any element of an array.
     Any(Expr),
+    /// The key equals the element of an array that is at the same position as the one that the last
+    /// [`KeyTerm::Any`] gives, as in `(a, b) IN ((1, 2), (3, 4))`.
+    Beside(Expr),
+    /// The key may have any value, so the scan skips from each that the tree has to the next. Only a
+    /// range's first term may be this.
+    Every,
+}
+
+impl KeyTerm {
+    pub fn expr(&self) -> Option<&Expr> {
+        match self {
+            KeyTerm::Value(expr) | KeyTerm::Any(expr) | KeyTerm::Beside(expr) => Some(expr),
+            KeyTerm::Null | KeyTerm::Every => None,
+        }
+    }
+
+    /// Returns the key's one value, if it has just one and that is not null.
+    pub fn value(&self) -> Option<&Expr> {
+        if let KeyTerm::Value(expr) = self { Some(expr) } else { None }
+    }
 }
 
 #[derive(Clone)]
@@ -328,6 +361,8 @@ pub struct Window {
     pub partition: Vec<usize>,
     pub order: Vec<SlotOrder>,
     pub calls: Vec<(WindowCall, usize)>,
+    /// The window ends before the first of its rows that fails this. It never has to wait.
+    pub goes_on: Option<Expr>,
 }
 
 pub struct RowLocks {

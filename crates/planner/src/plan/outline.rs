@@ -5,7 +5,7 @@ use std::mem::discriminant;
 
 use rustc_hash::FxHasher;
 
-use super::{Op, PlanNode};
+use super::{Op, PlanNode, Planner};
 
 /// Returns a hash of the operators, the indexes and the shapes of their ranges, in subqueries too.
 pub fn outline(roots: &[&PlanNode]) -> u64 {
@@ -19,4 +19,10 @@ pub fn outline(roots: &[&PlanNode]) -> u64 {
         }
     }
     hasher.finish()
+}
+
+impl Planner<'_> {
+    pub fn outline_of_subqueries(&self) -> u64 {
+        self.subplans.values().fold(0, |sum, subplan| sum.wrapping_add(outline(&[&subplan.node])))
+    }
 }

@@ -11,6 +11,7 @@ use ledgerline_value::interrupt::checkpoint;
 use ledgerline_value::key::Order;
 use ledgerline_value::{Context, Result, Type, Value, datetime, error};
 
+use super::key_lists::Lists;
 use super::key_match::Matcher;
 use super::{KeyBound, KeyTerm, Need, Planner, Scan, SlotOrder};
 use crate::expr::{ColId, ColumnSet, Expr};
@@ -203,15 +204,19 @@ impl Planner<'_> {
             checkpoint();
             let key = partitions.key_over(level, &table.columns).into_iter();
             let key: Vec<_> = key.map(|part| (part, Order::ASC)).collect();
-            let range = self.range_over(&key, &mut Matcher::new(&need.filters, &own));
-            let equal = range.equal.into_iter().map(|term| match term {
-                KeyTerm::Value(value) => Equality::Value(place(value)),
-                KeyTerm::Null => Equality::Null,
-                KeyTerm::Any(array) => Equality::Any(place(array)),
+            let range = self.range_over(&key, &mut Matcher::new(&need.filters, &own), Lists::One);
+            // Of a list of rows, only the first field is used. The bounds then follow no known prefix.
+            let terms = range.equal.len();
+            let equal = range.equal.into_iter().map_while(|term| match term {
+                KeyTerm::Value(value) => Some(Equality::Value(place(value))),
+                KeyTerm::Null => Some(Equality::Null),
+                KeyTerm::Any(array) => Some(Equality::Any(place(array))),
+                KeyTerm::Beside(_) | KeyTerm::Every => None,
             });
-            let equal = equal.collect();
+            let equal: Vec<_> = equal.collect();
             let ends = [(range.low, false), (range.high, true)].map(|(bound, is_high)| {
-                let KeyBound { mut values, inclusive, local } = bound?;
+                let KeyBound { mut values, inclusive, local } =
+                    bound.filter(|_| equal.len() == terms)?;
                 // Only the first field of a comparison of rows is used, and a row may tie on that.
                 let inclusive = inclusive || values.len() > 1;
                 Some(End { operand: place(values.swap_remove(0)), is_high, inclusive, local })

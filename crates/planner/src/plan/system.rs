@@ -2,16 +2,51 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::Relation;
+use ledgerline_catalog::{ColumnId, PG_CATALOG, Relation};
 use ledgerline_value::{Result, Type};
 
-use super::{Need, Op, PlanNode, Planner, StoredQuery};
+use super::cost::SEEK_COST;
+use super::key_match::Matcher;
+use super::{KeyTerm, Need, Op, PlanNode, Planner, StoredQuery, SystemScan};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::Logical;
 
 /// The columns of `pg_class` that take reads of a table's pages, and the functions of its oid that give them.
 const MEASURED_COLUMNS: [(&str, &str); 2] =
     [("reltuples", "ledgerline_reltuples"), ("relpages", "ledgerline_relpages")];
+
+/// The catalogs that can compute the rows of one object alone, and the columns by which they find it.
+const KEYS: [(&str, &[&str]); 6] = [
+    ("pg_attribute", &["attrelid"]),
+    ("pg_class", &["oid", "relname"]),
+    ("pg_constraint", &["conrelid"]),
+    ("pg_index", &["indexrelid", "indrelid"]),
+    ("pg_proc", &["oid", "proname"]),
+    ("pg_type", &["oid", "typname"]),
+];
+/// How many rows a system relation is taken to have.
+const ROWS: f64 = 1000.0;
+
+/// Returns a column by which a system relation finds an object, and the value that a filter gives it.
+pub(super) fn system_key(
+    relation: &Relation,
+    columns: &[ColId],
+    filters: &[Expr],
+) -> Option<(ColumnId, Expr)> {
+    let (_, keys) =
+        KEYS.iter().find(|it| it.0 == relation.name && relation.schema == PG_CATALOG)?;
+    let own = columns.iter().copied().collect();
+    // The filter stays, so its value is computed once more. That must not show.
+    let may_show = |it: &Expr| matches!(it.kind, Kind::Routine(_) | Kind::Subquery(_));
+    keys.iter().find_map(|name| {
+        let column = relation.column_id(name)?;
+        let key = Expr::column(columns[column], Type::Unknown);
+        match Matcher::new(filters, &own).take_equality(&key)? {
+            KeyTerm::Value(value) if value.find(&may_show).is_none() => Some((column, value)),
+            _ => None,
+        }
+    })
+}
 
 impl Planner<'_> {
     /// A column that has to be measured is computed only if it is read, and only for the rows that pass.
@@ -35,6 +70,12 @@ impl Planner<'_> {
             }
         }
         if measured.is_empty() {
+            if let Some((column, value)) = system_key(relation, columns, &need.filters) {
+                let key = Some((column, self.lower(&value, &[])?));
+                let op = Op::System(Box::new(SystemScan { relation: relation.clone(), key }));
+                let node = self.filter(PlanNode::leaf(op, columns, ROWS), &need.filters)?;
+                return Ok(PlanNode { cost: SEEK_COST + node.rows, ..node });
+            }
             let node = self.system(relation, columns);
             return self.filter(node, &need.filters);
         }
@@ -45,8 +86,8 @@ impl Planner<'_> {
     /// Plans the read of a system relation. Inside a subquery, its rows are computed only once for
     /// the statement.
     fn system(&mut self, relation: &Arc<Relation>, columns: &[ColId]) -> PlanNode {
-        const ROWS: f64 = 1000.0;
-        let node = PlanNode::leaf(Op::System(relation.clone()), columns, ROWS);
+        let scan = SystemScan { relation: relation.clone(), key: None };
+        let node = PlanNode::leaf(Op::System(Box::new(scan)), columns, ROWS);
         if self.depth == 0 {
             return node;
         }

@@ -426,7 +426,7 @@ impl Planner<'_> {
         if std::mem::take(&mut self.repeats_batch) {
             // A sort finds all the rows before any is written, so each run picks the same batch.
             let keys = source.slot_orders(&[(table.key, Order::ASC)]);
-            source = source.wrap(|input| Op::Sort { input, keys, bound: None });
+            source = source.wrap(|input| Op::Sort { input, keys, presorted: 0, bound: None });
         }
         Ok(Found { source, tested, follows_calls })
     }

@@ -76,6 +76,7 @@ mod schedules;
 mod scripts;
 mod security;
 mod shared_plans;
+mod short_cuts;
 mod short_of_room;
 mod shown_sequences;
 mod slot_lifetimes;

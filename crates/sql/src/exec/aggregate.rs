@@ -10,10 +10,10 @@
 
 use futures::future::Either;
 use ledgerline_catalog::row_format::{Rows, row_bytes};
-use ledgerline_planner::expr::{AggregateCall, AggregateFunction};
+use ledgerline_planner::expr::AggregateCall;
 use ledgerline_planner::plan::{Aggregate, Grouping, PlanNode};
 use ledgerline_value::panics::pure;
-use ledgerline_value::{Accumulator, Body, Builtin, MAX_VALUE_BYTES, Result, Value};
+use ledgerline_value::{Accumulator, MAX_VALUE_BYTES, Result, Value};
 
 use super::key_table::KeyTable;
 use super::spill::memory::Budget;
@@ -21,13 +21,7 @@ use super::user_aggregate::UserState;
 use super::{BATCH_ROWS, Feed, Gather, Operator, Reader, Run, Sorter, Source, sort, spill};
 
 pub(super) fn open<'p>(node: &'p PlanNode, plan: &'p Aggregate) -> Source<'p> {
-    let can_merge = |call: &AggregateCall| match call.function {
-        AggregateFunction::Builtin(Builtin { body: Body::Aggregate(it), signature, .. }) => {
-            !call.sorts() && it.can_merge(&signature.returns)
-        }
-        _ => false,
-    };
-    let input = match plan.input.is_divisible() && plan.calls.iter().all(can_merge) {
+    let input = match plan.input.is_divisible() && plan.calls.iter().all(AggregateCall::can_merge) {
         true => Input {
             node: Some(node),
             ..Input::new(Reader::over(Source::open_with(&plan.input, Feed::Divisible)))

@@ -29,6 +29,7 @@ pub mod modify;
 mod pipe;
 mod recursive;
 mod scan;
+mod sliding_frame;
 mod sort;
 mod spill;
 mod unfenced;
@@ -92,6 +93,8 @@ pub struct RunState {
     ctes: Vec<cte::Started>,
     /// By [`ledgerline_planner::plan::HashedScan::id`].
     hashed_scans: FxHashMap<usize, scan::hashed_scan::Kept>,
+    /// The catalog as the statement first read it. Its look-ups must not see DDL that runs between its rows.
+    catalog: Option<Arc<ledgerline_catalog::Catalog>>,
     /// By the id of each correlated subquery.
     last_runs: FxHashMap<usize, evaluate::LastRun>,
     /// By [`ledgerline_planner::plan::Call::lasting`].
@@ -223,7 +226,7 @@ impl<'p> Source<'p> {
                 None => Source::of(scan::Scanning::new(scan, feed)),
             },
             Op::HashedScan(plan) => Source::of(scan::hashed_scan::Searching::new(plan)),
-            Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
+            Op::System(scan) => Source::of(pipe::SystemRows::new(scan)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
             Op::Cte(query) => Source::of(cte::CteRows::new(query)),
             Op::WorkTable(id) => Source::of(recursive::WorkTableRows::new(*id)),
@@ -240,8 +243,11 @@ impl<'p> Source<'p> {
             Op::Call(call) => Source::of(call::Calling::new(call)),
             Op::Aggregate(plan) => aggregate::open(node, plan),
             Op::Window(plan) => Source::of(window::Windowing::new(plan)),
-            Op::Sort { input, keys, bound } => {
+            Op::Sort { input, keys, presorted: 0, bound } => {
                 sort::open(Reader::open(input), keys.clone(), bound.as_deref())
+            }
+            Op::Sort { input, keys, presorted, bound } => {
+                Source::of(sort::SortOfTies::new(input, keys, *presorted, bound.as_deref()))
             }
             Op::FirstOfRun(input, keys) => Source::of(pipe::FirstOfRun::new(input, keys)),
             Op::Limit { input, bounds, ties } => Source::of(pipe::Limit::new(input, bounds, ties)),

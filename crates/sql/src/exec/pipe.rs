@@ -1,14 +1,14 @@
 //! The operators that hold no more than a batch.
 
-use ledgerline_catalog::Relation;
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::expr::Expr;
-use ledgerline_planner::plan::{Bounds, PlanNode};
+use ledgerline_planner::plan::{Bounds, PlanNode, SystemScan};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{BATCH_ROWS, Operator, Reader, Rest, Run, Source};
 use crate::pg_catalog;
+use crate::system_object::Key;
 
 pub(super) struct Values<'p>(pub std::slice::Iter<'p, Vec<Expr>>);
 
@@ -24,26 +24,36 @@ impl Operator for Values<'_> {
 }
 
 pub(super) struct SystemRows<'p> {
-    relation: &'p Relation,
+    scan: &'p SystemScan,
     rows: Option<std::vec::IntoIter<Vec<Value>>>,
     footprint: Footprint,
 }
 
 impl<'p> SystemRows<'p> {
-    pub fn new(relation: &'p Relation) -> Self {
-        SystemRows { relation, rows: None, footprint: Footprint::default() }
+    pub fn new(scan: &'p SystemScan) -> Self {
+        SystemRows { scan, rows: None, footprint: Footprint::default() }
     }
 }
 
 impl Operator for SystemRows<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
         if self.rows.is_none() {
-            let rows;
-            (rows, self.footprint) = pg_catalog::rows(run.cx, self.relation).await?;
+            let value = match &self.scan.key {
+                Some((_, value)) => Some(eval!(run, value, &[])?),
+                None => None,
+            };
+            if value.as_ref().is_some_and(Value::is_null) {
+                return Ok(());
+            }
+            let (key, first_read) =
+                (value.as_ref().map_or(Key::Any, Key::of), &mut run.state.catalog);
+            let (rows, footprint) =
+                pg_catalog::rows(run.cx, &self.scan.relation, key, first_read).await?;
+            self.footprint = footprint;
             self.rows = Some(rows.into_iter());
         }
         for mut row in self.rows.iter_mut().flatten().take(want) {
-            row.resize(self.relation.columns.len(), Value::Null);
+            row.resize(self.scan.relation.columns.len(), Value::Null);
             out.push(row);
         }
         run.cx.spend(out.len()).await

@@ -5,7 +5,7 @@ use ledgerline_planner::plan::{Bounds, PlanNode, SlotOrder};
 use ledgerline_value::Result;
 use ledgerline_value::key::{self, Order};
 
-use super::pipe::eval_bounds;
+use super::pipe::{eval_bounds, has_keys, keys_of};
 use super::spill::sorter::{Sorted, Sorter};
 use super::{BATCH_ROWS, Operator, Reader, Run, Source, spill};
 
@@ -64,6 +64,77 @@ impl Operator for Sort<'_> {
             }
         };
         Operator::next(sorted, run, out, want).await
+    }
+}
+
+/// Sorts input that is already in the order of the first keys, a few groups of ties at a time.
+pub(super) struct SortOfTies<'p> {
+    input: Reader<'p>,
+    keys: &'p [SlotOrder],
+    presorted: Vec<usize>,
+    /// The expressions for `OFFSET` and `LIMIT`, until the first pull evaluates them.
+    bound: Option<&'p Bounds>,
+    /// How many more rows will be read at most.
+    left: u64,
+    /// How many rows the last sort had to have. This doubles, so that small groups share the cost of a sort.
+    least_rows: usize,
+    sorted: Option<Sorted>,
+}
+
+impl<'p> SortOfTies<'p> {
+    pub fn new(
+        input: &'p PlanNode,
+        keys: &'p [SlotOrder],
+        presorted: usize,
+        bound: Option<&'p Bounds>,
+    ) -> Self {
+        let presorted = keys[..presorted].iter().map(|&(at, _)| at).collect();
+        let input = Reader::open(input);
+        SortOfTies { input, keys, presorted, bound, left: u64::MAX, least_rows: 0, sorted: None }
+    }
+
+    /// Sorts the next `least_rows` rows, and all those that tie with the last of them.
+    async fn sort_more(&mut self, run: &mut Run<'_>) -> Result<Sorted> {
+        let mut sorter = Sorter::new(run.cx);
+        sorter.keep_only(self.left);
+        let (mut count, mut last) = (0usize, None::<Vec<_>>);
+        // The further the ties go beyond the rows that are wanted, the more are read at a time.
+        while self.input.has_row(run, (count.abs_diff(self.least_rows) + 1).min(BATCH_ROWS)).await?
+        {
+            let row = self.input.row();
+            if last.as_ref().is_some_and(|last| !has_keys(row, &self.presorted, last)) {
+                break;
+            }
+            count += 1;
+            if count == self.least_rows {
+                last = Some(keys_of(row, &self.presorted));
+            }
+            sorter.push_row(row, self.keys)?;
+            sorter.make_room().await?;
+            self.input.advance();
+        }
+        self.left = self.left.saturating_sub(count as u64);
+        sorter.finish().await
+    }
+}
+
+impl Operator for SortOfTies<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        if let Some(bound) = self.bound.take()
+            && let (offset, Some(count)) = eval_bounds(bound, run).await?
+        {
+            self.left = offset.saturating_add(count);
+        }
+        if let Some(sorted) = &mut self.sorted {
+            Operator::next(sorted, run, out, want).await?;
+        }
+        if out.is_empty() {
+            self.sorted = None;
+            self.least_rows = want.max(2 * self.least_rows).clamp(1, BATCH_ROWS);
+            let sorted = self.sort_more(run).await?;
+            Operator::next(self.sorted.insert(sorted), run, out, want).await?;
+        }
+        Ok(())
     }
 }
 

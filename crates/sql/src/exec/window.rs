@@ -1,6 +1,7 @@
 //! Window functions. A partition is held in memory, unless no call looks beyond the current row's
 //! peers or back before them: then only those are.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::ops::Range;
 
@@ -13,6 +14,7 @@ use ledgerline_value::panics::pure;
 use ledgerline_value::{Accumulator, Result, Value, bail, state};
 
 use super::pipe::{has_keys, keys_of};
+use super::sliding_frame::SlidingFrame;
 use super::spill::memory::Budget;
 use super::user_aggregate::UserState;
 use super::{BATCH_ROWS, Operator, Reader, Run, batch_rows};
@@ -31,6 +33,10 @@ pub(super) struct Windowing<'p> {
     running: Vec<Option<Running>>,
     /// The same for users' aggregates.
     running_users: Vec<Option<Running<UserState>>>,
+    /// For each call, what takes the place of `running` if its frame slides.
+    sliding: Vec<Option<SlidingFrame>>,
+    /// For each call, where the last row's `RANGE` frame started and ended.
+    last_edges: Vec<Cell<[usize; 2]>>,
 }
 
 /// The rows of a partition that are in memory.
@@ -50,21 +56,6 @@ struct Running<State = Accumulator> {
     covered: Range<usize>,
 }
 
-/// Whether a call can be computed with only the current row's peers in memory, given the counts and
-/// the running aggregate of the rows before them.
-fn looks_only_at_peers(call: &WindowCall) -> bool {
-    use WindowFunction::*;
-    let frame = &call.frame;
-    match call.function {
-        RowNumber | Rank | DenseRank => true,
-        Aggregate(_) => {
-            (&frame.start, &frame.end, frame.exclude)
-                == (&FrameBound::Unbounded, &FrameBound::Current, Exclude::Nothing)
-        }
-        _ => false,
-    }
-}
-
 impl<'p> Windowing<'p> {
     pub fn new(plan: &'p Window) -> Self {
         let (rows, groups) = Default::default();
@@ -78,6 +69,10 @@ impl<'p> Windowing<'p> {
             group: 0,
             running: plan.calls.iter().map(|_| None).collect(),
             running_users: plan.calls.iter().map(|_| None).collect(),
+            sliding: (plan.calls.iter())
+                .map(|(call, _)| SlidingFrame::serves(call).then(SlidingFrame::default))
+                .collect(),
+            last_edges: vec![Cell::default(); plan.calls.len()],
         }
     }
 
@@ -97,6 +92,10 @@ impl<'p> Windowing<'p> {
             held.groups_before = 0;
             self.running.fill_with(|| None);
             self.running_users.fill_with(|| None);
+            self.last_edges.fill(Cell::default());
+            for frame in self.sliding.iter_mut().flatten() {
+                *frame = SlidingFrame::default();
+            }
         }
         let keys = self.keys.insert(keys_of(input.row(), &plan.partition));
         let budget = self.budget.get_or_insert_with(|| Budget::new(run.cx));
@@ -108,7 +107,9 @@ impl<'p> Windowing<'p> {
 
         // Read to the partition's end, noting where each group of peers starts. `row_number` does
         // not care about peers, so if it is the only function, each row is a group.
-        let piecemeal = plan.calls.iter().all(|(call, _)| looks_only_at_peers(call));
+        let piecemeal = plan.calls.iter().all(|(call, _)| call.looks_only_at_peers());
+        let extra_bytes =
+            size_of::<usize>() + self.sliding.iter().flatten().count() * SlidingFrame::ROW_BYTES;
         let counts_only =
             plan.calls.iter().all(|(call, _)| call.function == WindowFunction::RowNumber);
         while input.has_row(run, BATCH_ROWS).await? && has_keys(input.row(), &plan.partition, keys)
@@ -123,7 +124,7 @@ impl<'p> Windowing<'p> {
                 }
                 held.groups.push(held.rows.len());
             }
-            budget.require(row_bytes(row) + size_of::<usize>())?;
+            budget.require(row_bytes(row) + extra_bytes)?;
             held.rows.push(input.take());
         }
         held.groups.push(held.rows.len());
@@ -141,7 +142,8 @@ impl<'p> Windowing<'p> {
         let running = &mut self.running_users[index];
         let (covered, members) = {
             let Windowing { ref held, at, group, .. } = *self;
-            let place = CurrentRow { run, held, call, offset: *offset, at, group };
+            let last_edges = &self.last_edges[index];
+            let place = CurrentRow { run, held, call, offset: *offset, at, group, last_edges };
             let (covered, added) = place.resume(running)?;
             (covered, place.members(added))
         };
@@ -178,11 +180,23 @@ impl Operator for Windowing<'_> {
                 let held = &self.held;
                 let at = self.at;
                 let group = self.group;
-                let place = CurrentRow { run, held, call, offset: *offset, at, group };
-                out.push_value(place.value(&mut self.running[index], &mut work)?);
+                let last_edges = &self.last_edges[index];
+                let place = CurrentRow { run, held, call, offset: *offset, at, group, last_edges };
+                out.push_value(match (&mut self.sliding[index], &call.function) {
+                    (Some(frame), WindowFunction::Aggregate(call)) => {
+                        place.slide(call, frame, &mut work)?
+                    }
+                    _ => place.value(&mut self.running[index], &mut work)?,
+                });
             }
             out.end_row();
             self.at += 1;
+            if let Some(condition) = &self.plan.goes_on
+                && !condition.holds(&run.scope(out.last()))?
+            {
+                out.pop();
+                (self.input, self.at) = (Reader::ended(), self.held.rows.len());
+            }
             run.cx.spend(work).await?;
         }
         Ok(())
@@ -198,6 +212,7 @@ struct CurrentRow<'a, 'r> {
     offset: usize,
     at: usize,
     group: usize,
+    last_edges: &'a Cell<[usize; 2]>,
 }
 
 impl CurrentRow<'_, '_> {
@@ -300,6 +315,22 @@ impl CurrentRow<'_, '_> {
         pure(|| state.finish(&self.run.cx.env))
     }
 
+    /// Does the same for a call that [`SlidingFrame::serves`].
+    fn slide(
+        &self,
+        call: &AggregateCall,
+        sliding: &mut SlidingFrame,
+        work: &mut usize,
+    ) -> Result<Value> {
+        let (frame, env) = (self.frame()?, &self.run.cx.env);
+        let add = |state: &mut Accumulator, row| {
+            *work += 1;
+            let inputs = self.inputs(row);
+            if call.takes(inputs) { state.update(env, &inputs[..call.arguments]) } else { Ok(()) }
+        };
+        pure(|| sliding.over(call, frame, add)?.finish(env))
+    }
+
     /// The rows of a range that the frame does not exclude.
     fn members(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> + use<> {
         let at = self.at;
@@ -353,7 +384,7 @@ impl CurrentRow<'_, '_> {
         })
     }
 
-    /// Finds the same for a `RANGE` bound with an offset, by a binary search for the current row's
+    /// Finds the same for a `RANGE` bound with an offset, by a search for the current row's
     /// sort key plus or minus `distance`.
     fn range_edge(
         &self,
@@ -396,18 +427,37 @@ impl CurrentRow<'_, '_> {
                 Some(edge) => eval(comparable, row)?.cmp(edge),
             })
         };
-        let mut low = 0;
-        let mut high = self.held.rows.len();
-        while low < high {
-            let middle = low.midpoint(high);
-            match place(middle)? {
-                Ordering::Less => low = middle + 1,
-                Ordering::Equal if is_end => low = middle + 1,
-                _ => high = middle,
-            }
-        }
-        Ok(low)
+        let is_before =
+            |row| Ok(place(row)? < if is_end { Ordering::Greater } else { Ordering::Equal });
+        let mut edges = self.last_edges.get();
+        let edge = &mut edges[usize::from(is_end)];
+        *edge = search_from(*edge, self.held.rows.len(), is_before)?;
+        self.last_edges.set(edges);
+        Ok(edges[usize::from(is_end)])
     }
+}
+
+/// Returns how many of so many rows are before an edge. That is mostly `guess` or a little more, so the
+/// search takes steps from there that double.
+fn search_from(
+    guess: usize,
+    rows: usize,
+    is_before: impl Fn(usize) -> Result<bool>,
+) -> Result<usize> {
+    let (mut low, mut high, mut step) = (guess, rows, 1);
+    if guess > 0 && !is_before(guess - 1)? {
+        (low, high) = (0, guess - 1);
+    }
+    while low < high {
+        let probe = (low + step / 2).min(low.midpoint(high));
+        if is_before(probe)? {
+            low = probe + 1;
+        } else {
+            high = probe;
+        }
+        step = (step * 2).min(rows);
+    }
+    Ok(low)
 }
 
 fn is_nan(value: &Value) -> bool {

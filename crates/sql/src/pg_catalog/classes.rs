@@ -14,7 +14,7 @@ use super::types::{self, Physical};
 use crate::Context;
 use crate::ddl::index::column_names;
 use crate::system_object::relation::{FIRST_VIEW_OID, Row, attnum, list, vector};
-use crate::system_object::{SystemRelation, row};
+use crate::system_object::{Key, SystemRelation, row};
 
 pub(super) const PG_CLASS: Oid = 1259;
 pub(super) const PG_ATTRDEF: Oid = 2604;
@@ -22,7 +22,7 @@ pub(super) const HEAP: Oid = 2;
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     vec![
-        SystemRelation::new(
+        SystemRelation::by_key(
             PG_CLASS,
             "pg_class",
             "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid=0, relowner oid, \
@@ -35,7 +35,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              relacl _aclitem, reloptions _text, relpartbound pg_node_tree",
             classes,
         ),
-        SystemRelation::new(
+        SystemRelation::by_key(
             1249,
             "pg_attribute",
             "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, \
@@ -52,7 +52,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "oid oid, adrelid oid, adnum int2, adbin pg_node_tree",
             defaults,
         ),
-        SystemRelation::new(
+        SystemRelation::by_key(
             2610,
             "pg_index",
             "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, \
@@ -101,9 +101,9 @@ pub(super) fn has_triggers(cx: &Context, relation: &Relation) -> bool {
         })
 }
 
-fn classes(cx: &Context) -> Vec<Row> {
+fn classes(cx: &Context, key: Key<'_>) -> Vec<Row> {
     let mut rows = Vec::new();
-    for relation in cx.catalog.relations() {
+    for relation in key.relations(&cx.catalog) {
         let table = relation.table();
         let kind = relkind(relation);
         let persistence = if cx.catalog.is_temporary(relation.schema) {
@@ -143,7 +143,7 @@ fn classes(cx: &Context) -> Vec<Row> {
             super::partitions::bound_text(cx, relation),
         ]);
         // Each index has a row too, although here it is a part of its table.
-        rows.extend(relation.indexes().map(|index| {
+        rows.extend(relation.indexes().filter(|it| key.allows(it.oid, &it.name)).map(|index| {
             let oid = index.oid;
             let columns = (index.keys.len() + index.include.len()) as i64;
             let schema = relation.schema;
@@ -201,9 +201,9 @@ pub(super) fn default_oids(catalog: &Catalog) -> DefaultOids {
     oids
 }
 
-fn attributes(cx: &Context) -> Vec<Row> {
+fn attributes(cx: &Context, key: Key<'_>) -> Vec<Row> {
     let mut rows = Vec::new();
-    for relation in cx.catalog.relations() {
+    for relation in key.relations(&cx.catalog) {
         let columns = relation.columns.iter().enumerate();
         rows.extend(columns.map(|(id, column)| {
             attribute(
@@ -216,7 +216,7 @@ fn attributes(cx: &Context) -> Vec<Row> {
                     .then(|| acl_items(&cx.catalog, relation.owner, &column.grants)),
             )
         }));
-        for index in relation.indexes() {
+        for index in relation.indexes().filter(|it| key.allows(it.oid, &it.name)) {
             let sources =
                 index.keys.iter().map(|key| match key.gin_class().filter(|_| index.is_gin()) {
                     Some(class) => (None, types::gin_term_type(class, &key.ty)),
@@ -296,7 +296,7 @@ fn defaults(cx: &Context) -> Vec<Row> {
     rows
 }
 
-fn indexes(cx: &Context) -> Vec<Row> {
+fn indexes(cx: &Context, key: Key<'_>) -> Vec<Row> {
     let namer = cx.namer();
     let describe = |table: &Relation, index: &Index| {
         let keys = || index.keys.iter();
@@ -332,7 +332,7 @@ fn indexes(cx: &Context) -> Vec<Row> {
             index.predicate.as_ref().map(|predicate| cx.shown(table.oid, predicate, &namer)),
         ]
     };
-    let tables = cx.catalog.user_relations();
+    let tables = key.user_relations(&cx.catalog);
     tables.flat_map(|table| table.indexes().map(|index| describe(table, index))).collect()
 }
 

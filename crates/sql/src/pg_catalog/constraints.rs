@@ -10,14 +10,14 @@ use super::classes::is_primary;
 use crate::Context;
 use crate::ddl::dependency::{Item, original_of};
 use crate::system_object::relation::{Row, attnum, list, vector};
-use crate::system_object::{SystemRelation, row};
+use crate::system_object::{Key, SystemRelation, row};
 
 pub(super) const PG_CONSTRAINT: Oid = 2606;
 pub(super) const PG_TRIGGER: Oid = 2620;
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     vec![
-        SystemRelation::new(
+        SystemRelation::by_key(
             PG_CONSTRAINT,
             "pg_constraint",
             "oid oid, conname name, connamespace oid, contype char, condeferrable bool, \
@@ -124,7 +124,7 @@ pub(super) fn spelling(action: ReferentialAction) -> (&'static str, &'static str
     }
 }
 
-fn constraint_rows(cx: &Context) -> Vec<Row> {
+fn constraint_rows(cx: &Context, wanted: Key<'_>) -> Vec<Row> {
     let namer = cx.namer();
     let describe = |constraint: &Constraint| {
         let (code, validated, index, expression) = match constraint.kind {
@@ -173,7 +173,9 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
         ]
     };
     // Constraint triggers have rows here too.
-    let of_triggers = triggers(&cx.catalog).filter_map(|(table, trigger)| {
+    let tables = || wanted.user_relations(&cx.catalog);
+    let triggers = tables().flat_map(|table| table.triggers().iter().map(move |it| (table, it)));
+    let of_triggers = triggers.filter_map(|(table, trigger)| {
         let it = trigger.constraint?;
         let null = || Value::Null;
         let named =
@@ -208,7 +210,10 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
         let condition = super::definitions::domain_condition(cx, domain, it, false);
         [named, links, row![Value::Null, Value::Null, condition]].concat()
     });
-    all(&cx.catalog).iter().map(describe).chain(of_triggers).chain(of_domains).collect()
+    let of_tables: Vec<_> = tables().flat_map(|table| of(table)).collect();
+    // A domain's constraint has zero for its table.
+    let of_domains = wanted.allows(0, "").then_some(of_domains).into_iter().flatten();
+    of_tables.iter().map(describe).chain(of_triggers).chain(of_domains).collect()
 }
 
 fn trigger_rows(cx: &Context) -> Vec<Row> {

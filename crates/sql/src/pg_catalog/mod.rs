@@ -25,7 +25,7 @@ mod support_functions;
 mod text_search;
 mod types;
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use futures::future::BoxFuture;
 use ledgerline_catalog::{
@@ -39,7 +39,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Context;
 use crate::system_object::function::FunctionTable;
-use crate::system_object::{SystemRelation, row};
+use crate::system_object::{Key, SystemRelation, row};
 
 static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
     let of_catalog = [
@@ -130,8 +130,14 @@ pub fn call<'a>(
 }
 
 /// Returns the rows of a relation of kind [`ledgerline_catalog::RelationKind::System`], or of a
-/// sequence, with the charge for their memory.
-pub async fn rows(cx: &mut Context, relation: &Relation) -> Result<(Vec<Vec<Value>>, Footprint)> {
+/// sequence, with the charge for their memory. A statement may read a relation that takes a key many times,
+/// so it keeps the catalog of its `first_read` for all such reads.
+pub(crate) async fn rows(
+    cx: &mut Context,
+    relation: &Relation,
+    key: Key<'_>,
+    first_read: &mut Option<Arc<Catalog>>,
+) -> Result<(Vec<Vec<Value>>, Footprint)> {
     if relation.sequence().is_some() {
         let position = crate::sequence::shown_position(cx, relation.oid).await?;
         let position = position.ok_or_else(ledgerline_catalog::altered_concurrently)?;
@@ -140,12 +146,16 @@ pub async fn rows(cx: &mut Context, relation: &Relation) -> Result<(Vec<Vec<Valu
     let system = RELATIONS.get(&relation.oid);
     let system = system.ok_or_else(|| SqlError::internal("not a system relation"))?;
     // Like any table, a system catalog shows what the snapshot has. A dump relies on that.
-    let Some(in_snapshot) = cx.catalog.unamended().filter(|_| !system.is_live).cloned() else {
-        return system.rows(cx).await;
-    };
-    let amended = std::mem::replace(&mut cx.catalog, in_snapshot);
-    let rows = system.rows(cx).await;
-    cx.catalog = amended;
+    let mut shown = cx.catalog.unamended().filter(|_| !system.is_live).cloned();
+    if system.takes_key() {
+        shown = Some(
+            first_read.get_or_insert_with(|| shown.unwrap_or_else(|| cx.catalog.clone())).clone(),
+        );
+    }
+    let Some(shown) = shown else { return system.rows(cx, key).await };
+    let current = std::mem::replace(&mut cx.catalog, shown);
+    let rows = system.rows(cx, key).await;
+    cx.catalog = current;
     rows
 }
 

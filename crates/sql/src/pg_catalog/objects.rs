@@ -13,7 +13,7 @@ use super::constraints::{self, PG_CONSTRAINT, PG_TRIGGER};
 use super::definitions;
 use super::policies::{self, PG_POLICY};
 use super::rights::{acl, acl_items};
-use super::routines::{BUILT_IN, PG_EXTENSION};
+use super::routines::{PG_EXTENSION, built_in_with};
 use super::rules::PG_REWRITE;
 use super::types::PG_TYPE;
 use crate::Context;
@@ -48,7 +48,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "objoid oid, classoid oid, objsubid int4=0, privtype char=i, initprivs _aclitem",
             initial_privileges,
         ),
-        SystemRelation::new(
+        SystemRelation::by_key(
             PG_PROC,
             "pg_proc",
             "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float4, \
@@ -58,16 +58,19 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text, \
              proargdefaults pg_node_tree, protrftypes _oid=null, prosrc text, probin text=null, \
              prosqlbody pg_node_tree, proconfig _text, proacl _aclitem",
-            |cx| {
+            |cx, key| {
                 let namer = cx.namer();
-                let built_in = BUILT_IN.iter().map(|(function, aggregate)| (function, *aggregate));
-                let all = built_in.chain(
-                    cx.catalog
-                        .functions()
-                        .map(|function| (&**function, function.aggregate.is_some())),
-                );
+                let built_in =
+                    built_in_with(key).map(|(function, aggregate)| (function, *aggregate));
+                let all =
+                    built_in.chain(key.objects(&cx.catalog).filter_map(|object| match object {
+                        Object::Function(function) => {
+                            Some((&**function, function.aggregate.is_some()))
+                        }
+                        _ => None,
+                    }));
                 all.map(|(function, aggregate)| describe_function(cx, &namer, function, aggregate))
-                    .chain(super::support_functions::rows())
+                    .chain(super::support_functions::rows(key))
                     .collect()
             },
         ),

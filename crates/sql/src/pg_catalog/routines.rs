@@ -7,11 +7,12 @@ use ledgerline_catalog::{
     Advice, BOOTSTRAP_SUPERUSER, Function, Language, Oid, PG_CATALOG, Parameter, ParameterMode,
 };
 use ledgerline_value::{Body, Signature, Volatility};
+use rustc_hash::FxHashMap;
 
 use super::FUNCTIONS;
 use crate::Context;
 use crate::ddl::extension::AVAILABLE;
-use crate::system_object::{SystemRelation, row};
+use crate::system_object::{Key, SystemRelation, row};
 
 pub(super) const PG_EXTENSION: Oid = 3079;
 
@@ -37,6 +38,27 @@ pub(super) static BUILT_IN: LazyLock<Vec<(Function, bool)>> = LazyLock::new(|| {
     }
     all
 });
+
+/// Returns those of [`BUILT_IN`] that have a key.
+pub(super) fn built_in_with(
+    key: Key<'_>,
+) -> impl Iterator<Item = &'static (Function, bool)> + use<> {
+    static BY_NAME: LazyLock<FxHashMap<&str, Vec<usize>>> = LazyLock::new(|| {
+        let mut by_name = FxHashMap::<_, Vec<_>>::default();
+        for (at, (function, _)) in BUILT_IN.iter().enumerate() {
+            by_name.entry(function.name.as_str()).or_default().push(at);
+        }
+        by_name
+    });
+    let positions = match key {
+        Key::Any => (0..BUILT_IN.len()).collect(),
+        Key::Oid(oid) => {
+            Vec::from_iter(oid.checked_sub(FIRST_NAMED_FUNCTION).map(|at| at as usize))
+        }
+        Key::Name(name) => BY_NAME.get(name).cloned().unwrap_or_default(),
+    };
+    positions.into_iter().filter_map(|at| BUILT_IN.get(at))
+}
 
 fn describe(
     name: &str,

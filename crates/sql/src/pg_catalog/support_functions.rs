@@ -9,21 +9,27 @@ use ledgerline_value::{Type, Value};
 
 use super::objects::INTERNAL;
 use super::row;
+use crate::system_object::Key;
 use crate::system_object::relation::{Row, vector};
 
 /// PostgreSQL's oids for two types that no value here can have.
 const CSTRING_TYPE: Oid = 2275;
 const INTERNAL_TYPE: Oid = 2281;
 
-pub(super) fn rows() -> impl Iterator<Item = Row> {
+pub(super) fn rows(key: Key<'_>) -> impl Iterator<Item = Row> {
     // `pg_type` gives the first oid of a name that is listed twice.
-    let named = ALL_SUPPORT_FUNCTIONS.iter().filter(|it| support_function_oid(&it.1) == Some(it.0));
+    let named = ALL_SUPPORT_FUNCTIONS
+        .iter()
+        .filter(move |it| key.allows(it.0, &it.1) && support_function_oid(&it.1) == Some(it.0));
     let of_types = named.map(|(oid, name)| {
         let (parameters, result) = signature(name);
         describe(*oid, name, "i", &parameters, result)
     });
     of_types.chain(
-        TRIGGER_FUNCTIONS.map(|(oid, name)| describe(oid, name, "v", &[], Type::Trigger.oid())),
+        TRIGGER_FUNCTIONS
+            .into_iter()
+            .filter(move |it| key.allows(it.0, it.1))
+            .map(|(oid, name)| describe(oid, name, "v", &[], Type::Trigger.oid())),
     )
 }
 

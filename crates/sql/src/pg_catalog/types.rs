@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::built_in_oids::{family, support_function_oid};
-use ledgerline_catalog::{BOOTSTRAP_SUPERUSER, Collation, IndexKey, IndexMethod, Oid, PG_CATALOG};
+use ledgerline_catalog::{
+    BOOTSTRAP_SUPERUSER, Collation, FIRST_USER_OID, IndexKey, IndexMethod, Object, Oid, PG_CATALOG,
+};
 use ledgerline_value::{Category, Type, Value, gin};
 
 use crate::Context;
 use crate::system_object::relation::{Row, no_function};
-use crate::system_object::{SystemRelation, row};
+use crate::system_object::{Key, SystemRelation, row};
 
 pub(super) const PG_TYPE: Oid = 1247;
 
@@ -20,7 +22,7 @@ const PATTERN_CLASSES: [(Oid, &str, Type); 3] = [
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     vec![
-        SystemRelation::new(
+        SystemRelation::by_key(
             PG_TYPE,
             "pg_type",
             "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typbyval bool, \
@@ -98,16 +100,36 @@ impl Physical {
     }
 }
 
-fn types(cx: &Context) -> Vec<Row> {
+fn types(cx: &Context, key: Key<'_>) -> Vec<Row> {
+    // An array's name begins so, and is the name of no object.
+    let may_be_array = matches!(key, Key::Name(name) if name.starts_with('_'));
+    let objects: Vec<_> = if may_be_array { Key::Any } else { key }.objects(&cx.catalog).collect();
     let built_in = Type::BUILTIN.iter().map(|ty| (ty.clone(), PG_CATALOG, BOOTSTRAP_SUPERUSER, 0));
-    let enums = cx.catalog.enum_types().map(|ty| (ty.to_type(), ty.schema, ty.owner, 0));
-    let domains = cx.catalog.domains().map(|it| (it.to_type(), it.schema, it.owner, 0));
-    let relations = cx.catalog.user_relations().filter(|relation| relation.sequence().is_none());
-    let row_types = relations.map(|it| (it.row_type(), it.schema, it.owner, it.oid));
+    let enums = objects.iter().filter_map(|object| match object {
+        Object::Enum(it) => Some((it.to_type(), it.schema, it.owner, 0)),
+        _ => None,
+    });
+    let domains = objects.iter().filter_map(|object| match object {
+        Object::Domain(it) => Some((it.to_type(), it.schema, it.owner, 0)),
+        _ => None,
+    });
+    let row_types = objects.iter().filter_map(|object| match object {
+        Object::Relation(it) if it.oid >= FIRST_USER_OID && it.sequence().is_none() => {
+            Some((it.row_type(), it.schema, it.owner, it.oid))
+        }
+        _ => None,
+    });
     let mut rows = Vec::new();
     for (ty, schema, owner, relation) in built_in.chain(enums).chain(domains).chain(row_types) {
-        rows.push(describe(cx, &ty, schema, owner, relation));
-        if ty.array_oid() != 0 {
+        let (has_key, array_has_key) = match key {
+            Key::Any => (true, true),
+            Key::Oid(oid) => (ty.oid() == oid, ty.array_oid() == oid),
+            Key::Name(name) => (cx.catalog.type_name(&ty) == name, may_be_array),
+        };
+        if has_key {
+            rows.push(describe(cx, &ty, schema, owner, relation));
+        }
+        if array_has_key && ty.array_oid() != 0 {
             rows.push(describe(cx, &ty.array(), schema, owner, 0));
         }
     }

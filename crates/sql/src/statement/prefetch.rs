@@ -203,10 +203,7 @@ fn of_write(write: &WritePlan, key_templates: &mut Vec<KeyTemplate>) {
         WriteAction::Change(change) => match &change.victims {
             Victims::One(range) => {
                 let value_of =
-                    |id| match &range.equal[layout.key.iter().position(|it| *it == id)?] {
-                        KeyTerm::Value(value) => Some(value),
-                        KeyTerm::Null | KeyTerm::Any(_) => None,
-                    };
+                    |id| range.equal[layout.key.iter().position(|it| *it == id)?].value();
                 key_templates.extend(
                     of_range(layout.tree, range).and_then(|it| it.routed(&write.target, value_of)),
                 )
@@ -227,9 +224,6 @@ fn of_query(node: &PlanNode, key_templates: &mut Vec<KeyTemplate>) {
 }
 
 fn of_range(tree: TreeId, range: &KeyRange) -> Option<KeyTemplate> {
-    let values = range.equal.iter().map(|term| match term {
-        KeyTerm::Value(expr) => Some(expr),
-        KeyTerm::Null | KeyTerm::Any(_) => None,
-    });
+    let values = range.equal.iter().map(KeyTerm::value);
     KeyTemplate::new(tree, values.zip(range.orders.iter().copied()), range.exact)
 }

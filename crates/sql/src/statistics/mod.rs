@@ -115,7 +115,7 @@ fn shrink(
     /// What a table with no rows counts for, with the definition that its sample keeps.
     const SLOT_BYTES: usize = 4096;
     let bytes = |slot: &Slot| {
-        SLOT_BYTES + slot.sample.as_ref().map_or(0, |it| it.statistics.sample.bytes())
+        SLOT_BYTES + slot.sample.as_ref().map_or(0, |it| it.statistics.sample_bytes())
     };
     let mut total: usize = slots.values().map(bytes).sum();
     while total > most_bytes

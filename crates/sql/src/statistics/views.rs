@@ -77,7 +77,7 @@ async fn pg_stats(cx: &mut Context) -> Result<Vec<Row>> {
         let may_read = catalog.shows_every_row(role, relation)
             && !catalog.is_foreign_temporary(relation.schema, cx.path.temporary);
         let Some(sample) =
-            cx.kept_sample(relation).filter(|it| may_read && !it.statistics.sample.is_empty())
+            cx.kept_sample(relation).filter(|it| may_read && it.statistics.sample_size() > 0)
         else {
             continue;
         };
@@ -92,7 +92,7 @@ async fn pg_stats(cx: &mut Context) -> Result<Vec<Row>> {
                 relation.is_partitioned()
             ];
             rows.push([heading, pure(|| Ok(describe(&cx.env, &sample.statistics, id)))?].concat());
-            cx.spend(sample.statistics.sample.len()).await?;
+            cx.spend(sample.statistics.sample_size()).await?;
         }
     }
     cx.txn.depend_on_samples();
@@ -103,7 +103,7 @@ async fn pg_stats(cx: &mut Context) -> Result<Vec<Row>> {
 fn describe(env: &value::Context, table: &TableStatistics, id: ColumnId) -> Row {
     let (column, counts) = (table.column(id), table.value_counts(id));
     let values: Vec<_> =
-        table.sample.iter().map(|row| &row[id]).filter(|it| !it.is_null()).collect();
+        table.sampled_rows().map(|row| &row[id]).filter(|it| !it.is_null()).collect();
     let mut stored = Vec::new();
     for value in &values {
         value::row::encode(&mut stored, value);
@@ -131,7 +131,7 @@ fn describe(env: &value::Context, table: &TableStatistics, id: ColumnId) -> Row 
         (stored.len() / values.len().max(1)) as i64,
         distinct as f32,
         list(common.iter().map(|(value, _)| wire::to_text(env, value))),
-        list(common.iter().map(|(_, count)| *count as f32 / table.sample.len() as f32)),
+        list(common.iter().map(|(_, count)| *count as f32 / table.sample_size() as f32)),
         list(bounds.map(|value| wire::to_text(env, value))),
         correlation(&values)
     ]

@@ -12,6 +12,7 @@ use ledgerline_value::interrupt::checkpoint;
 use ledgerline_value::panics::metered;
 use ledgerline_value::{self as value, Array, Result, Type, Value, wire};
 
+use super::Key;
 use crate::Context;
 
 pub(crate) type Row = Vec<Value>;
@@ -30,6 +31,7 @@ pub(crate) const FIRST_VIEW_OID: Oid = 12000;
 
 enum Source {
     Now(fn(&Context) -> Vec<Row>),
+    ByKey(fn(&Context, Key<'_>) -> Vec<Row>),
     Later(for<'a> fn(&'a mut Context) -> BoxFuture<'a, Result<Vec<Row>>>),
 }
 
@@ -70,6 +72,20 @@ impl SystemRelation {
     /// For a feature that Ledgerline lacks, of which tools ask all the same.
     pub fn empty(oid: Oid, name: &'static str, columns: &str) -> Self {
         SystemRelation::new(oid, name, columns, |_| Vec::new())
+    }
+
+    /// For a catalog that can leave out the rows of all objects but one.
+    pub fn by_key(
+        oid: Oid,
+        name: &'static str,
+        columns: &str,
+        rows: fn(&Context, Key<'_>) -> Vec<Row>,
+    ) -> Self {
+        SystemRelation { source: Source::ByKey(rows), ..SystemRelation::empty(oid, name, columns) }
+    }
+
+    pub(crate) fn takes_key(&self) -> bool {
+        matches!(self.source, Source::ByKey(_))
     }
 
     /// For rows that have to be read from the volume.
@@ -113,11 +129,16 @@ impl SystemRelation {
         }
     }
 
-    pub(crate) async fn rows(&self, cx: &mut Context) -> Result<(Vec<Row>, Footprint)> {
+    pub(crate) async fn rows(
+        &self,
+        cx: &mut Context,
+        key: Key<'_>,
+    ) -> Result<(Vec<Row>, Footprint)> {
         let rows = match self.source {
             Source::Now(rows) if self.is_metered => {
                 return metered(|| Ok(self.with_constants(rows(cx))));
             }
+            Source::ByKey(rows) => return metered(|| Ok(self.with_constants(rows(cx, key)))),
             Source::Now(rows) => rows(cx),
             Source::Later(rows) => rows(cx).await?,
         };

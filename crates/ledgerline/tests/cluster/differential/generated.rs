@@ -9,7 +9,7 @@ use super::client::{Format, connect_in, run};
 use super::expression::Expressions;
 use super::query::Queries;
 use super::statement::SCHEMA;
-use super::{Servers, pattern, plans, template};
+use super::{Servers, pattern, plans, short_cuts, template};
 
 /// Each has its own seed, connections and schema.
 const STREAMS: u64 = 4;
@@ -18,6 +18,7 @@ const PARALLEL_STREAMS: u64 = 2;
 const EXPRESSIONS_PER_STREAM: usize = 25_000;
 const QUERIES_PER_STREAM: usize = 8000;
 const REWRITES_PER_STREAM: usize = 1000;
+const SHORT_CUTS_PER_LAYOUT: usize = 900;
 const PATTERNS: usize = 5000;
 const SHUFFLED_DATES: usize = 10_000;
 const TEMPLATES_PER_STREAM: usize = 10_000;
@@ -108,6 +109,42 @@ async fn no_plan_or_rewrite_changes_an_answer() {
             }
         }
         assert!(pair.failed * 20 < pair.sent, "{} statements failed on both servers", pair.failed);
+        pair
+    });
+    conclude(join_all(streams).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_short_cut_through_a_table_changes_an_answer() {
+    let servers = Servers::start().await;
+    let streams = (0..short_cuts::LAYOUTS).map(async |layout| {
+        let (mut pair, mut rng) = Pair::open(&servers, layout).await;
+        pair.set_up(&short_cuts::tables(layout)).await;
+        if layout == 0 {
+            pair.ours.batch_execute("SET min_parallel_table_scan_size = 0").await.unwrap();
+        }
+        let mut plans = String::new();
+        while pair.sent < SHORT_CUTS_PER_LAYOUT && pair.differences.is_empty() {
+            let short_cuts::Query { mut sql, values, is_ordered } = short_cuts::query(&mut rng);
+            if !values.is_empty() {
+                let types = vec!["int"; values.len()].join(", ");
+                pair.set_up(&format!("PREPARE s{} ({types}) AS {sql}", pair.sent)).await;
+                let mode = ["auto", "force_generic_plan"][pair.sent % 2];
+                pair.set_up(&format!("SET plan_cache_mode = {mode}")).await;
+                sql = format!("EXECUTE s{} ({}) /* {sql} */", pair.sent, values.join(", "));
+            }
+            plans +=
+                &format!("{:?}", run(&pair.ours, &format!("EXPLAIN {sql}"), Format::Text).await);
+            pair.compare(&sql, is_ordered).await;
+        }
+        assert!(pair.failed * 50 < pair.sent, "{} statements failed on both servers", pair.failed);
+        // Skipping takes statistics of all the rows, which only the first three layouts have.
+        for mark in short_cuts::MARKS.iter().filter(|it| layout < 3 || !it.contains("EACH")) {
+            assert!(
+                plans.contains(mark) || !pair.differences.is_empty(),
+                "no {mark} in layout {layout}"
+            );
+        }
         pair
     });
     conclude(join_all(streams).await);

@@ -17,6 +17,7 @@ mod plans;
 mod query;
 mod schedules;
 mod scripts;
+mod short_cuts;
 mod statement;
 mod template;
 mod text_search;

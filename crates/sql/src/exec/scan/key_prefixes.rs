@@ -32,12 +32,12 @@ impl KeyPrefixes {
         }
         let mut values = Vec::with_capacity(range.equal.len());
         for term in &range.equal {
-            values.push(match term {
-                KeyTerm::Value(expr) | KeyTerm::Any(expr) => match run.eval(expr, &[]).await? {
+            values.push(match term.expr() {
+                Some(expr) => match run.eval(expr, &[]).await? {
                     Value::Null => return Ok(KeyPrefixes::default()),
                     value => value,
                 },
-                KeyTerm::Null => Value::Null,
+                None => Value::Null,
             });
         }
         let list = metered(|| Ok(encode_all(range, &values, scan.direction)))?;
@@ -56,29 +56,45 @@ impl KeyPrefixes {
         Some(&self.all()[self.unread])
     }
 
+    /// Makes all of them unread, or else none.
+    pub fn read_again(&mut self, is_wanted: bool) {
+        self.unread = if is_wanted { self.all().len() } else { 0 };
+    }
+
     #[inline]
     fn all(&self) -> &[Vec<u8>] {
         self.list.as_ref().map_or(std::slice::from_ref(&self.single), |list| &list.0)
     }
 }
 
+/// Leaves out the first key if the scan skips through that.
 fn encode_all(range: &KeyRange, values: &[Value], direction: Direction) -> Vec<Vec<u8>> {
-    let mut prefixes = vec![Vec::new()];
+    // Each prefix is paired with the position of the item that the last list gave it.
+    let mut prefixes = vec![(Vec::new(), 0)];
     for ((term, value), order) in range.equal.iter().zip(values).zip(&range.orders) {
         let extended = |mut prefix: Vec<u8>, value| {
             checkpoint();
             key::encode(&mut prefix, value, *order);
             prefix
         };
-        if let (KeyTerm::Any(_), Value::Array(array)) = (term, value) {
-            let items = array.items().iter().filter(|item| !item.is_null());
-            let each = |item| prefixes.iter().map(move |prefix| extended(prefix.clone(), item));
-            prefixes = items.flat_map(each).collect();
-            sort_distinct(&mut prefixes);
-        } else {
-            prefixes = prefixes.into_iter().map(|prefix| extended(prefix, value)).collect();
-        }
+        prefixes = match (term, value) {
+            (KeyTerm::Every, _) => continue,
+            (KeyTerm::Any(_), Value::Array(array)) => {
+                let items = array.items().iter().enumerate().filter(|(_, item)| !item.is_null());
+                let each =
+                    |(at, item)| prefixes.iter().map(move |it| (extended(it.0.clone(), item), at));
+                items.flat_map(each).collect()
+            }
+            (KeyTerm::Beside(_), Value::Array(array)) => {
+                let items = array.items();
+                let known = prefixes.into_iter().filter(|(_, at)| !items[*at].is_null());
+                known.map(|(prefix, at)| (extended(prefix, &items[at]), at)).collect()
+            }
+            _ => prefixes.into_iter().map(|(prefix, at)| (extended(prefix, value), at)).collect(),
+        };
     }
+    let mut prefixes: Vec<_> = prefixes.into_iter().map(|(prefix, _)| prefix).collect();
+    sort_distinct(&mut prefixes);
     if direction == Direction::Forward {
         prefixes.reverse();
     }

@@ -6,13 +6,14 @@ pub(super) mod hashed_scan;
 pub(super) mod key_prefixes;
 pub(super) mod partitions;
 mod seen_rows;
+mod skipping;
 
 use std::ops::Bound;
 
 use ledgerline_catalog::EngineResult;
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::Cursor;
-use ledgerline_planner::plan::{KeyBound, KeyRange, KeyTerm, Scan};
+use ledgerline_planner::plan::{KeyBound, KeyRange, Scan};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{LARGE_BYTES, Result, Value, datetime, error};
 
@@ -22,6 +23,7 @@ use self::foresight::{
 use self::gin::Candidates;
 use self::key_prefixes::KeyPrefixes;
 use self::seen_rows::SeenRows;
+use self::skipping::next_first_key;
 use super::gather::Patience;
 use super::{BATCH_ROWS, Feed, Operator, Rest, Run};
 use crate::parallel::Span;
@@ -43,12 +45,12 @@ pub(super) async fn encode_exact_key(
 ) -> Result<bool> {
     out.clear();
     for (term, order) in range.equal.iter().zip(&range.orders) {
-        match term {
-            KeyTerm::Value(expr) | KeyTerm::Any(expr) => match eval!(run, expr, &[])? {
+        match term.expr() {
+            Some(expr) => match eval!(run, expr, &[])? {
                 Value::Null => return Ok(false),
                 value => key::encode(out, &value, *order),
             },
-            KeyTerm::Null => key::encode(out, &Value::Null, *order),
+            None => key::encode(out, &Value::Null, *order),
         }
     }
     Ok(true)
@@ -254,6 +256,9 @@ pub(super) struct Scanning<'p> {
     prefixes: KeyPrefixes,
     /// What `prefixes` will be at the start, if the scans of several partitions share them.
     pub shared_prefixes: Option<KeyPrefixes>,
+    /// Set while the scan skips through its first key. It has that key's current value, which comes before
+    /// each prefix, and is empty at the start.
+    first_key: Option<Vec<u8>>,
     suffixes: [Vec<u8>; 2],
     cursor: Option<Cursor>,
     candidates: Option<Box<Candidates>>,
@@ -280,6 +285,7 @@ impl<'p> Scanning<'p> {
             rest: None,
             prefixes: KeyPrefixes::default(),
             shared_prefixes: None,
+            first_key: None,
             suffixes: [vec![], vec![]],
             cursor: None,
             candidates: None,
@@ -314,6 +320,9 @@ impl<'p> Scanning<'p> {
             Some(shared) => shared,
             None => KeyPrefixes::of(self.scan, run).await?,
         };
+        if self.scan.range.skips() && !self.prefixes.unread().is_empty() {
+            self.first_key = Some(Vec::new());
+        }
         Ok(())
     }
 
@@ -394,8 +403,14 @@ impl Operator for Scanning<'_> {
                 self.cursor = Some(span.scan(run.cx, run.state.snapshot()));
                 continue;
             }
+            if let Some(current) = &self.first_key
+                && (current.is_empty() || self.prefixes.unread().is_empty())
+            {
+                self.first_key = Box::pin(next_first_key(scan, run, current)).await?;
+                self.prefixes.read_again(self.first_key.is_some());
+            }
             // Start on the next range. One that is a whole key needs a look-up, and no cursor.
-            let unread = self.prefixes.unread();
+            let unread = if self.first_key.is_some() { &[] } else { self.prefixes.unread() };
             for ahead in self.foreseen_prefixes.advance(run, unread.len().min(want - out.len())) {
                 foresee_read(run, scan.tree, &unread[unread.len() - 1 - ahead]);
             }
@@ -412,7 +427,8 @@ impl Operator for Scanning<'_> {
                 continue;
             }
             run.cx.session.count(scan.tree, events_of(scan).0, 1);
-            let [start, end] = self.suffixes.each_ref().map(|end| [prefix, end].concat());
+            let first = self.first_key.as_deref().unwrap_or_default();
+            let [start, end] = self.suffixes.each_ref().map(|end| [first, prefix, end].concat());
             let low = Bound::Included(&start[..]);
             let high = Bound::Excluded(&end[..]);
             let snapshot = run.state.snapshot();

@@ -137,7 +137,7 @@ impl<'a> Writer<'a> {
         for (&id, term) in self.plan.target.layout.key.iter().zip(&key.equal) {
             row[id] = match term {
                 KeyTerm::Value(value) => eval!(run, value, &[])?,
-                KeyTerm::Null | KeyTerm::Any(_) => Value::Null,
+                _ => Value::Null,
             };
         }
         Ok(routes.partitions.route(&run.scope(row))?.ok().map(|leaf| &routes.leaves[leaf]))
