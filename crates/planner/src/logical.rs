@@ -246,15 +246,21 @@ pub enum SubqueryTest {
     /// All the columns of its one row, as a record.
     Row(Arc<[Field]>),
     Array,
-    /// The values that the [`SubqueryTest::Quantified`] subquery with the same id can match, as an
-    /// array for an index to look up. The two share one run.
-    Members,
+    /// One column of the rows that the [`SubqueryTest::Quantified`] subquery with the same id can match, as an
+    /// array for an index to look up. All these share one run, so the arrays of its columns are in step.
+    Members(usize),
     /// The subquery is the right side of `op ANY` or `op ALL`. With several columns the operator is
     /// a plain comparison.
     Quantified {
         operator: &'static Builtin,
         all: bool,
     },
+}
+
+impl SubqueryTest {
+    pub(crate) fn listed_column(&self) -> Option<usize> {
+        if let SubqueryTest::Members(column) = self { Some(*column) } else { None }
+    }
 }
 
 /// A call of a window function. Its expression's `args` are the function's own, then the window's

@@ -305,6 +305,19 @@ impl<'p> Explain<'p> {
                 let keys = bulk.left_keys.iter().zip(&bulk.right_keys);
                 let keys = keys.map(|(&a, &b)| format!("({} = {})", row[a], right[b])).collect();
                 self.detail("Join Cond", keys, " AND ");
+                if let Some(band) = &bulk.band {
+                    let parts =
+                        [(&band.low, "<=", &band.at_most), (&band.high, ">=", &band.at_least)].map(
+                            |(own, sign, other)| {
+                                format!(
+                                    "({} {sign} {})",
+                                    self.show(own, &right),
+                                    self.show(other, &row)
+                                )
+                            },
+                        );
+                    self.detail("Range Cond", parts.into(), " AND ");
+                }
                 self.condition("Join Filter", bulk.residual.as_ref(), &[row, right].concat());
             }
             _ => {}

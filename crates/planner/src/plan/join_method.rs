@@ -3,7 +3,8 @@
 use ledgerline_catalog::TreeId;
 use ledgerline_value::Result;
 
-use super::cost::{PAIR_COST, RESTART_COST, bulk_cost};
+use super::band::Pairing;
+use super::cost::RESTART_COST;
 use super::estimate::LEAST_ESTIMATED_ROWS;
 use super::join::{Step, as_keys, merge_order};
 use super::{
@@ -23,6 +24,8 @@ const BULK_ROW_COST: f64 = 2.0;
 const TRIAL_SHARE: f64 = 0.02;
 /// A right side that costs less than this to hash may do without those look-ups.
 const SMALL_SIDE_COST: f64 = 50_000.0;
+/// The share of a key's rows that lie on one side of a value, as a look-up takes it for half of a band.
+const OPEN_RANGE_SHARE: f64 = 0.3;
 
 /// What a join must preserve of its left side.
 #[derive(Clone, Copy, Default)]
@@ -121,21 +124,6 @@ impl Planner<'_> {
         part.cost * if fixes_more { 1.0 } else { LEAST_LOOKUP_GAIN } < whole.cost
     }
 
-    /// Returns what each pair of rows costs a bulk join, on average, for having equal keys and then failing the
-    /// other conditions. A join by a currency and a period tests each payment against every rate of its currency.
-    pub(super) fn cost_of_false_pairs(
-        &self,
-        on: &[Expr],
-        left: &ColumnSet,
-        right: &ColumnSet,
-    ) -> f64 {
-        let keys: Vec<_> = on.iter().filter(|term| as_keys(term, left, right).is_some()).collect();
-        if keys.is_empty() || keys.len() == on.len() {
-            return 0.0;
-        }
-        (self.estimator.share(keys) - self.estimator.share(on)).max(0.0) * PAIR_COST
-    }
-
     /// Estimates a join from statistics. `part` and `whole` are the right side's plans for a look-up
     /// and for a bulk join.
     fn forecast(
@@ -143,7 +131,7 @@ impl Planner<'_> {
         left: &PlanNode,
         [part, whole]: [Option<&PlanNode>; 2],
         step: &Step<'_>,
-        has_keys: bool,
+        pairing: Pairing,
         merges: bool,
         keep: Keep,
     ) -> Forecast {
@@ -162,17 +150,22 @@ impl Planner<'_> {
                     it.cost
                 }
         });
-        let looking_up = each.map_or(f64::MAX, |each| left.rows * each);
-        let left_made = ColumnSet::read_by(&step.on).without(&step.right.made);
-        let false_pairs = match wants_one {
-            true => 0.0,
-            false => {
-                left.rows * right * self.cost_of_false_pairs(&step.on, &left_made, &step.right.made)
-            }
+        let pairing = if wants_one { pairing.until_first_partner() } else { pairing };
+        // A range that is open at one end is taken to be short, which it is not if it stands for half of a band.
+        let is_open = |scan: &Scan| {
+            !scan.range.exact && (scan.range.low.is_none() || scan.range.high.is_none())
         };
+        let each = match pairing.searches(right)
+            && !wants_one
+            && part.and_then(only_scan).is_some_and(is_open)
+        {
+            true => each.map(|each| each.max(right * pairing.key_share * OPEN_RANGE_SHARE)),
+            false => each,
+        };
+        let looking_up = each.map_or(f64::MAX, |each| left.rows * each);
         let in_bulk = whole.map_or(f64::MAX, |whole| match merges {
-            true => whole.cost + left.rows + false_pairs,
-            false => whole.cost + bulk_cost(whole.rows, left.rows, has_keys) + false_pairs,
+            true => whole.cost + left.rows + pairing.cost_of_false_pairs(whole.rows, left.rows),
+            false => whole.cost + pairing.cost(whole.rows, left.rows),
         });
         let may_exchange = step.kind == JoinKind::Inner
             && !keep.order
@@ -180,14 +173,12 @@ impl Planner<'_> {
             && step.right.query.is_repeatable();
         let exchanged = whole
             .filter(|_| may_exchange)
-            .map_or(f64::MAX, |it| it.cost + bulk_cost(left.rows, it.rows, has_keys) + false_pairs);
+            .map_or(f64::MAX, |it| it.cost + pairing.cost(left.rows, it.rows));
         // Changing over when the look-ups have cost as much as the bulk join at most doubles the cost.
         let allowance = match whole {
             _ if looking_up < in_bulk || keep.streaming => in_bulk,
             // Hashing in vain would cost less than finding the left rows does.
-            Some(it)
-                if it.cost + bulk_cost(it.rows, 0.0, has_keys) < left.cost.min(SMALL_SIDE_COST) =>
-            {
+            Some(it) if it.cost + pairing.cost(it.rows, 0.0) < left.cost.min(SMALL_SIDE_COST) => {
                 0.0
             }
             _ => in_bulk * TRIAL_SHARE,
@@ -236,6 +227,12 @@ impl Planner<'_> {
             let order = if left_sorted { right_order.clone() } else { Vec::new() };
             whole = Some(self.plan(right.query, Need { order, ..right.need(&columns) })?);
         }
+        let pairing =
+            self.estimator.has_statistics().then(|| self.pairing(on, left_made, &right.made));
+        // A merge would test all the pairs that have a key.
+        let searches =
+            pairing.zip(whole.as_ref()).is_some_and(|(it, whole)| it.searches(whole.rows));
+        left_sorted &= !searches;
         let mut right_sorted = left_sorted
             && !right_order.is_empty()
             && whole.as_ref().is_some_and(|node| node.ordered);
@@ -270,25 +267,24 @@ impl Planner<'_> {
         // look-up reads only a range of those.
         if let (Some(each), Some(all)) = (&part, &whole)
             && (keep.order && !right_sorted
-                || keys.is_empty() && each.cost < all.rows
+                || keys.is_empty() && !searches && each.cost < all.rows
                 || !self.estimator.has_statistics()
                     && seeks_within_keys(each, keys.len(), left_made))
         {
             whole = None;
         }
 
-        let Forecast { rows, cost, after_lookups, holds_left } =
-            match self.estimator.has_statistics() {
-                true => self.forecast(
-                    &left,
-                    [part.as_ref(), whole.as_ref()],
-                    step,
-                    !keys.is_empty(),
-                    right_sorted,
-                    keep,
-                ),
-                false => guess(&left, part.as_ref(), whole.as_ref(), !keys.is_empty()),
-            };
+        let Forecast { rows, cost, after_lookups, holds_left } = match pairing {
+            Some(pairing) => self.forecast(
+                &left,
+                [part.as_ref(), whole.as_ref()],
+                step,
+                pairing,
+                right_sorted,
+                keep,
+            ),
+            None => guess(&left, part.as_ref(), whole.as_ref(), !keys.is_empty()),
+        };
         let cost = left.cost + cost;
         part = part.filter(|_| !holds_left && after_lookups != Some(0));
         if let Some(whole) = whole.as_mut().filter(|_| holds_left) {
@@ -321,6 +317,7 @@ impl Planner<'_> {
                 right_sorted,
                 residual: self
                     .lower_condition(&residual, &[&left.layout[..], &right.layout].concat())?,
+                band: self.lower_band(&residual, &left.layout, &right.layout)?,
                 right,
                 trees,
                 after_lookups,

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use ledgerline_value::Result;
 use rustc_hash::FxHashMap;
 
-use super::cost::{RESTART_COST, SORT_COST, bulk_cost};
-use super::join::{Side, as_keys};
+use super::band::Pairing;
+use super::cost::{RESTART_COST, SORT_COST};
+use super::join::Side;
 use super::{MAX_EFFORT, Need, Planner};
 use crate::expr::{ColumnSet, Expr};
 
@@ -67,9 +68,7 @@ struct Link {
     /// How many partners a row has.
     partners: f64,
     lookup_cost: f64,
-    /// What a row costs a bulk join for the partners by key that fail the other conditions.
-    false_pairs_cost: f64,
-    has_keys: bool,
+    pairing: Pairing,
 }
 
 impl Planner<'_> {
@@ -185,10 +184,9 @@ impl Search<'_, '_> {
         let (link, whole) = (self.link(planner, path.sides, at)?, self.wholes[at]);
         let mut cost = path.rows * link.lookup_cost;
         if self.read_by_side[at] == 0 {
-            let either_way = whole.cost + path.rows * link.false_pairs_cost;
-            cost = cost.min(either_way + bulk_cost(whole.rows, path.rows, link.has_keys));
+            cost = cost.min(whole.cost + link.pairing.cost(whole.rows, path.rows));
             if !leads {
-                cost = cost.min(either_way + bulk_cost(path.rows, whole.rows, link.has_keys));
+                cost = cost.min(whole.cost + link.pairing.cost(path.rows, whole.rows));
             }
         }
         let rows = (path.rows * link.partners).max(1.0);
@@ -207,8 +205,7 @@ impl Search<'_, '_> {
         let mut link = Link {
             partners: whole.rows * planner.estimator.share(&on),
             lookup_cost: whole.cost + RESTART_COST,
-            false_pairs_cost: whole.rows * planner.cost_of_false_pairs(&on, &others, &side.made),
-            has_keys: on.iter().any(|term| as_keys(term, &others, &side.made).is_some()),
+            pairing: planner.pairing(&on, &others, &side.made),
         };
         if !on.is_empty() && planner.effort < MAX_EFFORT {
             let mut need = side.need(&self.columns);

@@ -2,7 +2,7 @@
 //!
 //! | Filter, with an index on `(a, b)` | The scan seeks |
 //! |---|---|
-//! | `(a, b) IN ((1, 2), (3, 4))` | Once for each pair |
+//! | `(a, b) IN ((1, 2), (3, 4))`, or `IN (SELECT …)` | Once for each pair |
 //! | `a IN (1, 3) AND b IN (2, 4)` | Once for each of the four combinations |
 //! | `b = 2` | Once to find each value of `a`, and once for its rows |
 
@@ -56,7 +56,7 @@ impl Planner<'_> {
         lists: Lists,
     ) -> KeyRange {
         let mut equal = Vec::new();
-        while let Some((key, _)) = keys.get(equal.len()) {
+        while let rest @ [(key, _), ..] = &keys[equal.len()..] {
             let is_first_list = !equal.iter().any(|term| matches!(term, KeyTerm::Any(_)));
             let fits = |list: &Expr| {
                 is_first_list || lists == Lists::Combined && has_few_combinations(&equal, list)
@@ -64,7 +64,8 @@ impl Planner<'_> {
             if let Some(term) = matcher.take_equality(key) {
                 equal.push(term);
             } else if is_first_list
-                && let Some(mut terms) = matcher.take_rows(&keys[equal.len()..], MAX_ALTERNATIVES)
+                && let Some(mut terms) =
+                    matcher.take_rows(rest, MAX_ALTERNATIVES).or_else(|| matcher.take_members(rest))
             {
                 equal.append(&mut terms);
             } else if let Some(list) = matcher.take_list(key, self.next_id, fits) {

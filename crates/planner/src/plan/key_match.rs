@@ -8,6 +8,7 @@ use std::sync::Arc;
 use ledgerline_value::key::Order;
 use ledgerline_value::{Comparison, Type, Value};
 
+use super::estimate::is_membership;
 use super::{KeyBound, KeyTerm};
 use crate::expr::{ColumnSet, Expr, Kind, rejects_null};
 use crate::logical::{Subquery, SubqueryTest};
@@ -54,7 +55,7 @@ impl<'a> Matcher<'a> {
     /// Returns the filters that the range has not taken, and that each row must therefore still
     /// pass.
     pub fn remaining(&self) -> Vec<Expr> {
-        // Of `(a, b) IN (subquery)` a range takes only the first column.
+        // Of `(a, b) IN (subquery)` a range may take only some columns.
         let compares_rows =
             |it: &Expr| matches!(&it.kind, Kind::Subquery(query) if query.body.columns.len() > 1);
         let untaken = self
@@ -128,6 +129,34 @@ impl<'a> Matcher<'a> {
         }
         self.taken[at] |= is_whole;
         self.wider_list = (!is_whole).then_some(at);
+        Some(terms)
+    }
+
+    /// Does the same for `(a, b) IN (subquery)`, if the subquery runs once. Its columns' arrays are all taken from
+    /// that one run's rows.
+    pub fn take_members(&mut self, keys: &[(Expr, Order)]) -> Option<Vec<KeyTerm>> {
+        let field = |filter: &Expr, key: &Expr| {
+            filter.args.iter().position(|it| it == key).filter(|_| key.ty.element().is_none())
+        };
+        let (filter, query) = self.take(|_, filter| {
+            let Kind::Subquery(query) = &filter.kind else { return None };
+            let has_rows =
+                is_membership(filter) && query.params.is_empty() && filter.args.len() > 1;
+            (has_rows && field(filter, &keys[0].0).is_some()).then_some((filter, query))
+        })?;
+        let mut terms = Vec::new();
+        for (key, _) in keys {
+            let term = self.take_equality(key).or_else(|| {
+                let test = SubqueryTest::Members(field(filter, key)?);
+                let query =
+                    Subquery { body: query.body.clone(), test, params: Vec::new(), ..**query };
+                let array =
+                    Expr::new(Kind::Subquery(Arc::new(query)), Vec::new(), key.ty.clone().array());
+                Some(if terms.is_empty() { KeyTerm::Any(array) } else { KeyTerm::Beside(array) })
+            });
+            let Some(term) = term else { break };
+            terms.push(term);
+        }
         Some(terms)
     }
 
@@ -219,7 +248,7 @@ impl<'a> Matcher<'a> {
                     let params = query.params.clone();
                     // A volatile one must give every copy of the filter the same answer.
                     let (id, test) = match query.volatile || !others.is_empty() {
-                        true => (query.id, SubqueryTest::Members),
+                        true => (query.id, SubqueryTest::Members(0)),
                         false => (id, SubqueryTest::Array),
                     };
                     let query = Subquery { id, body, test, params, ..**query };

@@ -12,7 +12,7 @@ use super::recheck::presence;
 use super::{MAX_COPIED_NODES, Planner};
 use crate::expr::is_leakproof;
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
-use crate::logical::{JoinKind, Logical, Subquery, SubqueryTest};
+use crate::logical::{JoinKind, Logical, Subquery};
 use ledgerline_value::stack::with_stack;
 
 /// Computed columns, each with an expression that gives its value further up.
@@ -71,7 +71,7 @@ impl Planner<'_> {
             return None;
         }
         // An expression is planned many times, and its subquery must be planned only once.
-        let key = (query.id, matches!(query.test, SubqueryTest::Members));
+        let key = (query.id, query.test.listed_column());
         let mut known = self.inlined.remove(&key).unwrap_or_default();
         let at = known.iter().position(|it| it.given == given).unwrap_or_else(|| {
             known.push(self.inline(query, given));

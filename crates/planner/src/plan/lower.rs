@@ -173,7 +173,7 @@ impl Planner<'_> {
         // One that reads no outer column runs once, wherever it stands.
         let runs_again = !query.params.is_empty();
         let is_fenced = self.fences_calls || !runs_again;
-        let key = (query.id, matches!(query.test, SubqueryTest::Members), is_fenced);
+        let key = (query.id, query.test.listed_column(), is_fenced);
         if let Some(subplan) = self.subplans.get(&key) {
             return Ok(subplan.clone());
         }

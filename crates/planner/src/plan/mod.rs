@@ -9,6 +9,7 @@
 
 mod access;
 mod alternatives;
+mod band;
 mod call_order;
 mod cost;
 mod divisible;
@@ -61,6 +62,7 @@ use crate::bind::{is_subquery, varies};
 use crate::expr::{ColId, ColumnSet, Expr, Kind, simplified};
 use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey};
 
+pub use band::Band;
 pub(crate) use estimate::is_slow;
 pub use explain::{Actual, Explain, Step, Subject};
 pub(crate) use fence::is_limited;
@@ -116,10 +118,10 @@ pub(crate) struct Planner<'c> {
     runs_again: bool,
     /// Whether the calls that are being lowered may write.
     fences_calls: bool,
-    /// By id, by whether it gives [`crate::logical::SubqueryTest::Members`], and by whether it is fenced.
-    subplans: FxHashMap<(usize, bool, bool), Arc<Subplan>>,
+    /// By id, by the column of which it gives the [`crate::logical::SubqueryTest::Members`], and by whether it is fenced.
+    subplans: FxHashMap<(usize, Option<usize>, bool), Arc<Subplan>>,
     /// By the first two of those, one for each list of outer values that the subquery has been given.
-    inlined: FxHashMap<(usize, bool), Vec<late::Inlined>>,
+    inlined: FxHashMap<(usize, Option<usize>), Vec<late::Inlined>>,
     ctes: FxHashMap<usize, Arc<StoredQuery>>,
     system: FxHashMap<u32, Arc<StoredQuery>>,
 }

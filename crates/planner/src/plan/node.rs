@@ -304,6 +304,8 @@ pub struct Bulk {
     pub right_sorted: bool,
     /// The rest of the join's condition, over a left row followed by a right row.
     pub residual: Option<Expr>,
+    /// The part of that by which a hash join searches the right rows of a key.
+    pub band: Option<Box<super::Band>>,
     /// The tables that the right side reads.
     pub trees: Vec<TreeId>,
     /// How many look-ups come first. Without statistics it is `None`, and the sizes of `trees` decide.

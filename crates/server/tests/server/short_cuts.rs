@@ -103,13 +103,18 @@ async fn a_composite_index_serves_lists_of_keys_and_its_second_key_alone() {
     for count in [2, 48, 49, 1000] {
         let pairs: Vec<_> = (1..=count).map(|id| format!("({}, 'r{id}')", id % 3)).collect();
         let condition = format!("(tenant, reference) IN ({})", pairs.join(", "));
+        let subquery = format!(
+            "(reference, tenant) IN (SELECT 'r' || g, g % 3 FROM generate_series(1, {count}) g)"
+        );
+        assert_reads(&client, &format!("SELECT * FROM payment WHERE {subquery} FOR UPDATE"), count)
+            .await;
         assert_reads(
             &client,
             &format!("SELECT * FROM payment WHERE {condition} FOR UPDATE"),
             count,
         )
         .await;
-        assert_reads(&client, &format!("UPDATE payment SET made = 0 WHERE {condition}"), count)
+        assert_reads(&client, &format!("UPDATE payment SET currency = 0 WHERE {condition}"), count)
             .await;
     }
     assert_reads(
@@ -134,7 +139,7 @@ async fn long_lists_are_not_multiplied() {
     let sql =
         format!("EXPLAIN SELECT * FROM rate WHERE currency IN ({list}) AND since IN ({list})");
     let plan = text(&client, &sql).await;
-    assert!(plan.lines().any(|line| line.contains("Filter") && line.contains("since")), "{plan}");
+    assert!(plan.matches("= ANY").count() == 1 && plan.contains("IN 100 values"), "{plan}");
 }
 
 #[tokio::test]
@@ -165,23 +170,40 @@ async fn a_first_page_reads_little_more_than_its_rows() {
 }
 
 #[tokio::test]
-async fn a_join_by_a_key_and_a_range_seeks_by_both() {
+async fn a_join_by_a_range_tests_no_payment_against_all_rates() {
     let (_node, client) = ledger().await;
-    let sql = "SELECT count(*) FROM payment p JOIN rate r ON r.currency = p.currency AND made >= since AND made < until WHERE id < 600";
-    // A user's volatile function keeps statistics from the second.
+    let sql = "SELECT count(*) FROM payment p JOIN rate r ON r.currency = p.currency AND made >= since AND made < until";
+    for sql in [sql.to_owned(), sql.replace("r.currency = p.currency AND", "")] {
+        assert!(text(&client, &format!("EXPLAIN {sql}")).await.contains("Range Cond"), "{sql}");
+        assert_reads(&client, &sql, 30_000).await;
+    }
+    // A user's volatile function rules statistics out. The join then keeps to its look-ups.
     client
         .batch_execute(
             "CREATE FUNCTION one() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
         )
         .await
         .unwrap();
-    for sql in [sql.to_owned(), sql.replace("count(*)", "count(*), one()")] {
-        let plan = text(&client, &format!("EXPLAIN (ANALYZE) {sql}")).await;
-        let mut scans =
-            plan.lines().filter(|it| it.contains("on rate") && !it.contains("never executed"));
-        assert!(
-            scans.all(|it| it.contains("loops=599")) && plan.contains("(since <= made)"),
-            "{plan}"
+    let sql = sql.replace("count(*)", "count(*), one()");
+    let plan = text(&client, &format!("EXPLAIN {sql} WHERE id < 600")).await;
+    assert!(plan.contains("(since <= made)") && !plan.contains("Hash"), "{plan}");
+}
+
+#[tokio::test]
+async fn an_end_of_a_range_fails_only_for_a_pair_that_passes_its_guard() {
+    let (_node, client) = ledger().await;
+    for condition in [
+        "since <> made * 0 AND 1000 / since <= made AND made < until",
+        "made <> since * 0 AND since <= 1000 / made AND made < until",
+    ] {
+        let sql = format!(
+            "SELECT count(*) FROM payment JOIN rate ON {condition} WHERE id < 90 AND until < 900"
+        );
+        assert!(text(&client, &format!("EXPLAIN {sql}")).await.contains("Range Cond"), "{sql}");
+        let guarded = format!("CASE WHEN {} END", condition.replacen(" AND ", " THEN ", 1));
+        assert_eq!(
+            text(&client, &sql).await,
+            text(&client, &sql.replace(condition, &guarded)).await
         );
     }
 }
@@ -280,8 +302,8 @@ async fn a_catalog_finds_by_a_key_just_the_rows_that_a_scan_finds() {
         let all = text(&client, &format!("SELECT c::text FROM {catalog} c ORDER BY 1")).await;
         for key in keys.split(' ') {
             let sql = format!(
-                "SELECT unnest(ARRAY(SELECT c::text FROM {catalog} c WHERE c.{key} = k))
-                 FROM (SELECT DISTINCT {key} k FROM {catalog}) keys ORDER BY 1"
+                "SELECT found FROM (SELECT DISTINCT {key} k FROM {catalog}) keys,
+                 LATERAL (SELECT c::text found FROM {catalog} c WHERE c.{key} = k OFFSET 0) c ORDER BY 1"
             );
             assert!(
                 text(&client, &format!("EXPLAIN {sql}"))

@@ -307,8 +307,8 @@ impl Run<'_> {
                 self.cx.spend(rows_tested).await?;
                 Ok(result.into())
             }
-            (Answer::Set(set), SubqueryTest::Members) => {
-                Value::array(set.whole.keys.iter().map(|row| row[0].clone())).bounded()
+            (Answer::Set(set), SubqueryTest::Members(column)) => {
+                Value::array(set.whole.keys.iter().map(|row| row[*column].clone())).bounded()
             }
             (Answer::Value(value), _) => Ok(value.clone()),
             (Answer::Set(_), _) => unreachable!("only a quantified subquery collects a set"),
@@ -366,7 +366,7 @@ impl Run<'_> {
             bail!(INTERNAL_ERROR, "a worker lacks the answer of a subquery");
         }
         let answer = match subplan.test {
-            SubqueryTest::Quantified { .. } | SubqueryTest::Members => {
+            SubqueryTest::Quantified { .. } | SubqueryTest::Members(_) => {
                 Answer::Set(self.collect_set(subplan).await?.expect("it is not correlated"))
             }
             _ => Answer::Value(self.run_subplan(subplan, &[]).await?),
@@ -397,7 +397,7 @@ impl Run<'_> {
                 }
                 Ok(value)
             }
-            SubqueryTest::Array | SubqueryTest::Members => {
+            SubqueryTest::Array | SubqueryTest::Members(_) => {
                 let mut items = Vec::new();
                 let mut budget = Budget::new(self.cx);
                 while rows.has_row(self, BATCH_ROWS).await? {

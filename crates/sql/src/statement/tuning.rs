@@ -136,7 +136,11 @@ impl Tuning {
     }
 
     async fn general(&self, cx: &mut Context, first: &Plan) -> Result<Option<Arc<General>>> {
-        let Some(operands) = self.policy_operands(cx).await? else { return Ok(None) };
+        let operands = match self.bound.secured.is_empty() {
+            true => Some(Vec::new()),
+            false => Box::pin(self.policy_operands(cx)).await?,
+        };
+        let Some(operands) = operands else { return Ok(None) };
         let (now, analyses) = (cx.now(), cx.session.node.samples.analyses());
         let known = {
             let mut state = self.state.lock();
@@ -186,7 +190,7 @@ impl Tuning {
         let mut values = Vec::new();
         for operand in self.bound.secured.iter().flat_map(|(_, it)| &it.operands) {
             let mut state = RunState::default();
-            match Box::pin(Run::new(cx, &[], &mut state).eval(operand, &[])).await {
+            match Run::new(cx, &[], &mut state).eval(operand, &[]).await {
                 Ok(value) if value.heap_bytes() <= MAX_OPERAND_BYTES => values.push(value),
                 Err(error)
                     if matches!(error.state, state::QUERY_CANCELED | state::ADMIN_SHUTDOWN) =>

@@ -20,6 +20,7 @@ impl<'a> Key<'a> {
         oid().or_else(|| value.as_str().map(Key::Name)).unwrap_or(Key::Any)
     }
 
+    #[inline]
     pub fn allows(self, oid: Oid, name: &str) -> bool {
         match self {
             Key::Any => true,

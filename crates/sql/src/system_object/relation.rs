@@ -151,10 +151,11 @@ impl SystemRelation {
             checkpoint();
             assert_eq!(row.len(), varying, "a row of {} has the wrong width", self.name);
             let mut given = row.into_iter();
-            self.columns
-                .iter()
-                .filter_map(|(_, value)| value.clone().or_else(|| given.next()))
-                .collect()
+            let value = |(_, constant): &(_, Option<Value>)| match constant {
+                Some(constant) => constant.clone(),
+                None => given.next().unwrap_or_default(),
+            };
+            self.columns.iter().map(value).collect()
         };
         rows.into_iter().map(complete).collect()
     }

@@ -6,7 +6,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 /// What a plan shows if it takes one of the short cuts. A run that never meets one would prove nothing of it.
-pub const MARKS: [&str; 4] = ["= BESIDE (", "(EACH ", "Incremental Sort", "Run Condition"];
+pub const MARKS: [&str; 5] =
+    ["= BESIDE (", "Range Cond", "(EACH ", "Incremental Sort", "Run Condition"];
 
 /// In these, `{x|y}` is a choice, and `{#}` an integer, which may be null or a parameter. `{#9}` is one below 9.
 /// `{?}` is a condition on `m`, `{order}` a direction, `{lock}` a locking clause or none, and `{frame}` a window's frame.
@@ -36,6 +37,9 @@ const SHAPES: &[&str] = &[
     "SELECT id, {sum|avg|min|max|count}({n|b|id::int8}) {|FILTER (WHERE {?})} OVER ({|PARTITION BY k} {frame}) FROM m WHERE id < 200 ORDER BY id",
     "SELECT id, {min(s)|max(d)|bit_xor(a)|bool_and(a > b)|count(*)} OVER w, sum(n) OVER w FROM m WHERE id < 300 AND {?} WINDOW w AS ({frame}) ORDER BY id",
     "SELECT count(rate), sum(rate * id) FROM m {|LEFT} JOIN r ON r.k = m.k AND m.b >= since AND m.b {<|<=} until WHERE {?} AND id < {60|900}",
+    "SELECT count(id), count(rate), sum(id * since) FROM m {|LEFT|RIGHT|FULL} JOIN r ON r.k = m.k AND until {>|>=} {a|n|a - {#4}} AND {b|a} {>|>=} since",
+    "SELECT m.id, o.id FROM m {|LEFT} JOIN m o ON {|o.k = m.k AND} o.{d BETWEEN m.d - {#4} AND m.d|n > m.n AND o.s <= m.s|id BETWEEN m.a AND m.b} WHERE m.id < {3|40} ORDER BY 1, 2 LIMIT {5|900}",
+    "SELECT id FROM m WHERE {(a, b)|(b, a)|(k, a)|(a, k)|(k, b)} {||NOT} IN (SELECT {k|since}, until FROM r WHERE rate = {#4} AND since < {#}) AND {?} ORDER BY {a {order},|} id {lock}",
     "SELECT count(*) FROM m WHERE id < 400 AND {|NOT} EXISTS (SELECT FROM r WHERE r.k = m.k AND m.a BETWEEN since AND until AND rate > {#4})",
     "SELECT id FROM m WHERE {a|b|k} = coalesce({#}, {a|b}) ORDER BY id {order} LIMIT 9",
     "UPDATE m SET n = n + 1 WHERE id {IN|= ANY} (SELECT id FROM m WHERE {?} ORDER BY {a|d} {order}, id LIMIT {#9} FOR UPDATE SKIP LOCKED) RETURNING id, n",

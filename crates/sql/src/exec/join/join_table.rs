@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Rows, row_bytes};
 use ledgerline_planner::plan::Bulk;
+use ledgerline_value::interrupt::interruptible;
 use ledgerline_value::{Result, Value};
 
+use super::band_index::BandIndex;
 use crate::exec::key_table::KeyTable;
 use crate::exec::{BATCH_ROWS, Budget, Reader, Run, Spool, SpoolReader};
 
@@ -83,11 +85,17 @@ pub(in crate::exec) struct JoinTable {
     /// The first and last partner of each key.
     chains: Vec<(u32, u32)>,
     pub partners: Partners,
+    band: Option<BandIndex>,
 }
 
 impl JoinTable {
     pub fn new(budget: Budget) -> JoinTable {
-        JoinTable { keys: KeyTable::default(), chains: Vec::new(), partners: Partners::new(budget) }
+        JoinTable {
+            keys: KeyTable::default(),
+            chains: Vec::new(),
+            partners: Partners::new(budget),
+            band: None,
+        }
     }
 
     /// Builds the table from the right side. Returns false if it outgrew its memory, with `right`
@@ -98,7 +106,9 @@ impl JoinTable {
         right: &mut Reader<'_>,
         bulk: &Bulk,
     ) -> Result<bool> {
-        let overhead = KeyTable::ENTRY_BYTES + (1 + bulk.right_keys.len()) * size_of::<Value>();
+        let overhead = KeyTable::ENTRY_BYTES
+            + (1 + bulk.right_keys.len()) * size_of::<Value>()
+            + bulk.band.as_ref().map_or(0, |_| BandIndex::ROW_BYTES);
         while right.has_row(run, BATCH_ROWS).await? {
             let bytes = row_bytes(right.row()) + overhead;
             if bulk.right_keys.is_empty() {
@@ -120,12 +130,20 @@ impl JoinTable {
             };
             self.partners.push(right.take(), after);
         }
+        if let Some(band) = &bulk.band {
+            let starts = self.chains.iter().map(|chain| chain.0);
+            self.band = interruptible(|| BandIndex::build(run, band, &mut self.partners, starts))?;
+        }
         Ok(true)
     }
 
-    /// Returns the start of the chain of a left row's partners.
+    /// Returns where a left row's partners start in their chain, and the row before which they end.
     #[inline]
-    pub fn first_partner(&self, left: &[Value], bulk: &Bulk) -> u32 {
-        self.keys.find(key(left, &bulk.left_keys)).map_or(END, |number| self.chains[number].0)
+    pub fn partners_of(&self, run: &Run<'_>, left: &[Value], bulk: &Bulk) -> [u32; 2] {
+        let Some(number) = self.keys.find(key(left, &bulk.left_keys)) else { return [END; 2] };
+        match self.band.as_ref().zip(bulk.band.as_ref()) {
+            Some((index, band)) => index.search(run, band, number, left),
+            None => [self.chains[number].0, END],
+        }
     }
 }

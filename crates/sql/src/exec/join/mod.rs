@@ -3,6 +3,7 @@
 //! Each way takes the left rows one at a time and is done with each before the next, so a change
 //! between two left rows repeats nothing and misses nothing.
 
+mod band_index;
 pub(super) mod join_table;
 pub(super) mod shared_join;
 
@@ -273,6 +274,8 @@ pub(super) async fn allowed_lookups(run: &mut Run<'_>, bulk: &Bulk) -> Result<u6
 struct Pairing {
     /// The next one to try with the current left row, once that has found its chain.
     trying: Option<u32>,
+    /// In a hash join, the row of that chain before which the left row's partners end.
+    stop: Option<u32>,
     spilled: SpilledPass,
     /// Only for a full join: whether some left row has been joined to each. Those beyond its end have not.
     matched: Vec<bool>,
@@ -299,6 +302,7 @@ impl Pairing {
         {
             let partner = match at {
                 _ if left.matched && !left.wants_every_partner() => None,
+                _ if Some(at) == self.stop => None,
                 END => self.spilled.next(partners)?,
                 _ => {
                     self.trying = Some(partners.next[at as usize]);
@@ -392,7 +396,8 @@ impl Hashed {
                     self.pairing.sweep(left, &self.table.partners, out, want);
                     break;
                 }
-                self.pairing.trying = Some(self.table.first_partner(left.rows.row(), bulk));
+                [self.pairing.trying, self.pairing.stop] =
+                    self.table.partners_of(run, left.rows.row(), bulk).map(Some);
             }
             self.pairing.pair_up(run, left, &self.table.partners, bulk, out, want).await?;
         }
