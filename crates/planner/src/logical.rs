@@ -275,6 +275,18 @@ pub struct WindowCall {
 }
 
 impl WindowCall {
+    /// Whether its value for any row depends on the partition's last.
+    pub fn looks_to_the_end(&self) -> bool {
+        use WindowFunction::*;
+        match self.function {
+            RowNumber | Rank | DenseRank | Lag | Lead => false,
+            PercentRank | CumeDist | Ntile => true,
+            FirstValue | LastValue | NthValue | Aggregate(_) => {
+                self.frame.end == FrameBound::Unbounded
+            }
+        }
+    }
+
     /// Whether it can be computed with only the current row's peers in memory, given the counts and
     /// the running aggregate of the rows before them.
     pub fn looks_only_at_peers(&self) -> bool {

@@ -195,10 +195,10 @@ impl Planner<'_> {
         };
         let arguments: Vec<Vec<Expr>> = exprs.iter().map(inputs_of).collect();
         let columns = need.columns.and_read_by(arguments.iter().flatten());
-        // Only the first rows are read if only the first are wanted, and no call looks ahead.
+        // Only the first rows are read if only the first are wanted, and no call looks far ahead.
         let may_stop = partition.is_empty() && input.is_repeatable();
         let bound = above.iter().filter(|_| may_stop).find_map(|it| self.rank_bound(it, exprs));
-        let streams = |(_, expr): &(ColId, Expr)| matches!(&expr.kind, Kind::Window(call) if call.looks_only_at_peers());
+        let streams = |(_, expr): &(ColId, Expr)| matches!(&expr.kind, Kind::Window(call) if !call.looks_to_the_end());
         let limit = match &bound {
             _ if !exprs.iter().all(streams) || !input.is_repeatable() => None,
             Some(bound) => Some(self.guessed_count(&bound.args[1])),
@@ -229,7 +229,14 @@ impl Planner<'_> {
             input.layout.iter().copied().chain(exprs.iter().map(|it| it.0)).collect();
         let goes_on = bound.map(|it| self.lower(&it, &layout)).transpose()?;
         let node = input.wrap(|input| {
-            Op::Window(Box::new(Window { input: *input, partition, order, calls, goes_on }))
+            Op::Window(Box::new(Window {
+                input: *input,
+                partition,
+                order,
+                calls,
+                goes_on,
+                stops_early: limit.is_some(),
+            }))
         });
         Ok(PlanNode { ordered, layout, ..node })
     }

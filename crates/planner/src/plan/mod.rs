@@ -456,7 +456,7 @@ impl<'c> Planner<'c> {
             Logical::FirstOfRun { input, keys } => {
                 let above = need.hold_back(|_| false);
                 need.columns.extend(keys.iter().copied());
-                let node = self.plan(input, Need { limit: None, ..need })?;
+                let node = self.plan_runs(input, keys, need)?;
                 let slots = node.slots(keys);
                 (node.wrap(|input| Op::FirstOfRun(input, slots)), above)
             }

@@ -365,6 +365,8 @@ pub struct Window {
     pub calls: Vec<(WindowCall, usize)>,
     /// The window ends before the first of its rows that fails this. It never has to wait.
     pub goes_on: Option<Expr>,
+    /// Whether only its first rows are likely to be read. No call then [`WindowCall::looks_to_the_end`].
+    pub stops_early: bool,
 }
 
 pub struct RowLocks {

@@ -6,12 +6,29 @@ use ledgerline_value::Result;
 
 use super::cost::SORT_COST;
 use super::{MAX_EFFORT, Need, PlanNode, Planner};
+use crate::expr::ColId;
 use crate::logical::Logical;
 
 /// The input is planned once more for each number of leading keys up to this.
 const MAX_PRESORTED_KEYS: usize = 3;
 
 impl Planner<'_> {
+    /// Plans the input of a `DISTINCT ON`. Under a limit, only so many runs of equal `keys` are read.
+    pub(super) fn plan_runs(
+        &mut self,
+        input: &Logical,
+        keys: &[ColId],
+        need: Need,
+    ) -> Result<PlanNode> {
+        let Some(runs) = need.limit.filter(|_| self.may_try_both() && input.is_repeatable()) else {
+            return self.plan(input, Need { limit: None, ..need });
+        };
+        let whole = self.plan(input, Need { limit: None, ..need.clone() })?;
+        let rows = runs * whole.rows / self.estimator.groups(whole.rows, keys);
+        let first = self.plan(input, Need { limit: Some(rows), ..need })?;
+        Ok(if first.cost_of_first(rows) < whole.cost_of_first(rows) { first } else { whole })
+    }
+
     /// Returns a plan that is in the order of the first keys of `need`, and how many those are, if sorting
     /// its ties up to the limit is cheaper than sorting all of `unsorted`.
     pub(super) fn plan_presorted(

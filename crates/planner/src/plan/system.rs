@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{ColumnId, PG_CATALOG, Relation};
+use ledgerline_catalog::{ColumnId, Relation, RelationKind};
 use ledgerline_value::{Result, Type};
 
 use super::cost::SEEK_COST;
@@ -16,13 +16,17 @@ const MEASURED_COLUMNS: [(&str, &str); 2] =
     [("reltuples", "ledgerline_reltuples"), ("relpages", "ledgerline_relpages")];
 
 /// The catalogs that can compute the rows of one object alone, and the columns by which they find it.
-const KEYS: [(&str, &[&str]); 6] = [
+const KEYS: [(&str, &[&str]); 10] = [
+    ("columns", &["table_name"]),
     ("pg_attribute", &["attrelid"]),
     ("pg_class", &["oid", "relname"]),
     ("pg_constraint", &["conrelid"]),
     ("pg_index", &["indexrelid", "indrelid"]),
+    ("pg_indexes", &["tablename", "indexname"]),
     ("pg_proc", &["oid", "proname"]),
+    ("pg_tables", &["tablename"]),
     ("pg_type", &["oid", "typname"]),
+    ("tables", &["table_name"]),
 ];
 /// How many rows a system relation is taken to have.
 const ROWS: f64 = 1000.0;
@@ -33,8 +37,9 @@ pub(super) fn system_key(
     columns: &[ColId],
     filters: &[Expr],
 ) -> Option<(ColumnId, Expr)> {
-    let (_, keys) =
-        KEYS.iter().find(|it| it.0 == relation.name && relation.schema == PG_CATALOG)?;
+    let (_, keys) = KEYS.iter().find(|it| it.0 == relation.name)?;
+    // A sequence is read as a system relation is, and may have any name.
+    let RelationKind::System = relation.kind else { return None };
     let own = columns.iter().copied().collect();
     // The filter stays, so its value is computed once more. That must not show.
     let may_show = |it: &Expr| matches!(it.kind, Kind::Routine(_) | Kind::Subquery(_));

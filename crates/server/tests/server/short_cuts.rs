@@ -164,6 +164,11 @@ async fn a_first_page_reads_little_more_than_its_rows() {
             600,
         ),
         ("SELECT sum(currency) OVER (ORDER BY made) FROM payment LIMIT 25", 600),
+        (
+            "SELECT lead(id, 3) OVER w, avg(id) OVER (w ROWS 9 PRECEDING) FROM payment WINDOW w AS (ORDER BY made) LIMIT 25",
+            600,
+        ),
+        ("SELECT DISTINCT ON (made) id FROM payment ORDER BY made DESC, reference LIMIT 25", 600),
     ] {
         assert_reads(&client, sql, most).await;
     }
@@ -292,6 +297,10 @@ async fn a_catalog_finds_by_a_key_just_the_rows_that_a_scan_finds() {
         CREATE CONSTRAINT TRIGGER late AFTER INSERT ON rates FOR EACH ROW EXECUTE FUNCTION lower()";
     client.batch_execute(objects).await.unwrap();
     for (catalog, keys) in [
+        ("information_schema.columns", "table_name"),
+        ("information_schema.tables", "table_name"),
+        ("pg_indexes", "tablename indexname"),
+        ("pg_tables", "tablename"),
         ("pg_attribute", "attrelid"),
         ("pg_class", "oid relname"),
         ("pg_constraint", "conrelid"),

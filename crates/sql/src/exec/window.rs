@@ -1,5 +1,5 @@
 //! Window functions. A partition is held in memory, unless no call looks beyond the current row's
-//! peers or back before them: then only those are.
+//! peers or back before them: then only those are. Under a limit, a partition is read only as far as the calls look.
 
 use std::cell::Cell;
 use std::cmp::Ordering;
@@ -25,6 +25,10 @@ pub(super) struct Windowing<'p> {
     /// The `PARTITION BY` values of the current partition.
     keys: Option<Vec<Value>>,
     held: Held<'p>,
+    /// Whether the partition has rows after the held ones.
+    has_more: bool,
+    /// Whether all the calls [`WindowCall::looks_only_at_peers`].
+    is_piecemeal: bool,
     budget: Option<Budget>,
     /// The next of the held rows to give, and its peer group.
     at: usize,
@@ -64,6 +68,8 @@ impl<'p> Windowing<'p> {
             input: Reader::open(&plan.input),
             keys: None,
             held: Held { order: &plan.order, rows, groups, rows_before: 0, groups_before: 0 },
+            has_more: false,
+            is_piecemeal: plan.calls.iter().all(|(call, _)| call.looks_only_at_peers()),
             budget: None,
             at: 0,
             group: 0,
@@ -97,17 +103,28 @@ impl<'p> Windowing<'p> {
                 *frame = SlidingFrame::default();
             }
         }
-        let keys = self.keys.insert(keys_of(input.row(), &plan.partition));
-        let budget = self.budget.get_or_insert_with(|| Budget::new(run.cx));
-        budget.reset();
+        self.keys = Some(keys_of(input.row(), &plan.partition));
+        self.budget.get_or_insert_with(|| Budget::new(run.cx)).reset();
         held.rows.clear();
         held.groups.clear();
         self.at = 0;
         self.group = 0;
+        let is_partial = plan.stops_early || self.is_piecemeal;
+        let enough = if is_partial { batch_rows(&plan.input) } else { usize::MAX };
+        self.read_on(run, enough).await?;
+        Ok(true)
+    }
 
-        // Read to the partition's end, noting where each group of peers starts. `row_number` does
-        // not care about peers, so if it is the only function, each row is a group.
-        let piecemeal = plan.calls.iter().all(|(call, _)| call.looks_only_at_peers());
+    /// Reads to the partition's end, or to the end of a group of peers once `enough` rows are held.
+    async fn read_on(&mut self, run: &mut Run<'_>, enough: usize) -> Result<()> {
+        let Windowing { plan, input, held, keys: Some(keys), budget: Some(budget), .. } = self
+        else {
+            unreachable!("a partition has been started");
+        };
+        held.groups.pop();
+        self.has_more = false;
+        // Note where each group of peers starts. `row_number` does not care about peers, so if it is
+        // the only function, each row is a group.
         let extra_bytes =
             size_of::<usize>() + self.sliding.iter().flatten().count() * SlidingFrame::ROW_BYTES;
         let counts_only =
@@ -119,7 +136,8 @@ impl<'p> Windowing<'p> {
                 || counts_only
                 || plan.order.iter().any(|&(at, _)| row[at] != held.rows.last()[at])
             {
-                if piecemeal && held.rows.len() >= batch_rows(&plan.input) {
+                if held.rows.len() >= enough {
+                    self.has_more = true;
                     break;
                 }
                 held.groups.push(held.rows.len());
@@ -128,7 +146,18 @@ impl<'p> Windowing<'p> {
             held.rows.push(input.take());
         }
         held.groups.push(held.rows.len());
-        Ok(true)
+        Ok(())
+    }
+
+    /// Whether the next row, or one that the current row's calls look at, may be after the held ones.
+    fn lacks_rows(&self, run: &Run<'_>) -> Result<bool> {
+        let Windowing { ref held, at, group, .. } = *self;
+        let mut lacks = at + 1 == held.rows.len();
+        for ((call, offset), last_edges) in self.plan.calls.iter().zip(&self.last_edges) {
+            let place = CurrentRow { run, held, call, offset: *offset, at, group, last_edges };
+            lacks |= place.horizon()? >= held.rows.len();
+        }
+        Ok(lacks)
     }
 
     /// Does what [`CurrentRow::aggregate`] does for the call at `index`, whose steps may wait.
@@ -167,6 +196,9 @@ impl Operator for Windowing<'_> {
         while out.has_room(want) && (self.at < self.held.rows.len() || self.load(run).await?) {
             if self.at == self.held.groups[self.group + 1] {
                 self.group += 1;
+            }
+            while self.has_more && !self.is_piecemeal && self.lacks_rows(run)? {
+                self.read_on(run, self.held.rows.len() + BATCH_ROWS).await?;
             }
             for value in self.held.rows.row(self.at).iter() {
                 out.push_value(value.clone());
@@ -224,6 +256,23 @@ impl CurrentRow<'_, '_> {
         self.held.groups[self.group]..self.held.groups[self.group + 1]
     }
 
+    /// Returns the row that `lag` or `lead` asks for, which may lie outside the partition. `None` if the offset is null.
+    fn neighbour(&self) -> Option<i64> {
+        let step = if self.call.arguments > 1 { self.inputs(self.at)[1].as_int()? } else { 1 };
+        Some(self.at as i64 + if self.call.function == WindowFunction::Lag { -step } else { step })
+    }
+
+    /// Returns a row beyond which the call does not look. If that is a held one, later rows cannot change its value.
+    fn horizon(&self) -> Result<usize> {
+        use WindowFunction::*;
+        Ok(match self.call.function {
+            RowNumber | Rank | DenseRank => self.at,
+            Lag | Lead => self.neighbour().map_or(0, |row| row.max(0) as usize),
+            PercentRank | CumeDist | Ntile => usize::MAX,
+            FirstValue | LastValue | NthValue | Aggregate(_) => self.frame()?.end,
+        })
+    }
+
     fn value(&self, running: &mut Option<Running>, work: &mut usize) -> Result<Value> {
         use WindowFunction::*;
         let held = self.held;
@@ -254,9 +303,7 @@ impl CurrentRow<'_, '_> {
                 }
             },
             Lag | Lead => {
-                let step = if self.call.arguments > 1 { own[1].as_int() } else { Some(1) };
-                let Some(step) = step else { return Ok(Value::Null) };
-                let row = self.at as i64 + if self.call.function == Lag { -step } else { step };
+                let Some(row) = self.neighbour() else { return Ok(Value::Null) };
                 match usize::try_from(row).ok().filter(|row| *row < rows) {
                     None if self.call.arguments > 2 => own[2].clone(),
                     row => argument(row),

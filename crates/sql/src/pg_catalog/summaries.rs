@@ -9,19 +9,18 @@ use super::classes::{has_triggers, relkind};
 use super::definitions;
 use crate::Context;
 use crate::system_object::relation::Row;
-use crate::system_object::{SystemRelation, row};
+use crate::system_object::{Key, SystemRelation, row};
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     vec![
-        SystemRelation::new(
+        SystemRelation::by_key(
             12033,
             "pg_tables",
             "schemaname name, tablename name, tableowner name, tablespace name=null, \
              hasindexes bool, hasrules bool, hastriggers bool, rowsecurity bool",
-            |cx| {
-                let tables = cx
-                    .catalog
-                    .relations()
+            |cx, key| {
+                let tables = key
+                    .relations(&cx.catalog)
                     .filter(|relation| matches!(relkind(relation), "r" | "p"));
                 let flags = |it: &Relation| {
                     row![
@@ -57,7 +56,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                 rows.collect()
             },
         ),
-        SystemRelation::new(
+        SystemRelation::by_key(
             12043,
             "pg_indexes",
             "schemaname name, tablename name, indexname name, tablespace name=null, indexdef text",
@@ -83,9 +82,9 @@ fn heading(cx: &Context, relation: &Relation) -> Row {
     ]
 }
 
-fn indexes(cx: &Context) -> Vec<Row> {
+fn indexes(cx: &Context, key: Key<'_>) -> Vec<Row> {
     let mut rows = Vec::new();
-    for table in cx.catalog.user_relations() {
+    for table in key.user_relations(&cx.catalog) {
         rows.extend(table.indexes().map(|index| {
             let definition = definitions::index(cx, table, index, false);
             row![cx.catalog.schema_name(table.schema), &*table.name, &*index.name, definition]

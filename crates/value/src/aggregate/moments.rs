@@ -67,6 +67,33 @@ impl Moments {
         Ok(())
     }
 
+    /// Returns the sums of exact inputs, as an array, or null if there have been none.
+    pub fn partial(&self) -> Value {
+        match &self.sums {
+            Sums::Exact { sum, squares } => {
+                Value::array([sum.clone().into(), squares.clone().into()])
+            }
+            Sums::None | Sums::Float { .. } => Value::Null,
+        }
+    }
+
+    /// Adds the [`Moments::partial`] sums of other rows.
+    pub fn merge(&mut self, partial: &Value) -> Result<()> {
+        let Some([Value::Numeric(more), Value::Numeric(more_squares)]) =
+            partial.as_array().map(|it| it.items())
+        else {
+            return Err(partial.mistyped());
+        };
+        self.sums = match &self.sums {
+            Sums::None => Sums::Exact { sum: more.clone(), squares: more_squares.clone() },
+            Sums::Exact { sum, squares } => {
+                Sums::Exact { sum: sum.add(more)?, squares: squares.add(more_squares)? }
+            }
+            Sums::Float { .. } => return Err(partial.mistyped()),
+        };
+        Ok(())
+    }
+
     pub fn finish(&self, rows: i64) -> Result<Value> {
         let (sample, root) = match (self.statistic, &self.sums) {
             (Statistic::Spread { sample, root }, _) if rows > i64::from(sample) => (sample, root),

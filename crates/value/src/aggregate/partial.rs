@@ -9,9 +9,9 @@ impl Aggregate {
     /// each step, or of intervals, which may overflow at one.
     pub fn can_merge(self, returns: &Type) -> bool {
         match self.0 {
-            Kind::Fold(Fold::Sum | Fold::Mean) => *returns == Type::Numeric,
+            Kind::Fold(Fold::Sum | Fold::Mean) | Kind::Moments(_) => *returns == Type::Numeric,
             Kind::Count | Kind::Integers(_) | Kind::Fold(_) => true,
-            Kind::Moments(_) | Kind::Regression(_) | Kind::List(_) => false,
+            Kind::Regression(_) | Kind::List(_) => false,
         }
     }
 }
@@ -28,6 +28,7 @@ impl Accumulator {
                 Err(_) => Value::Bytea(sum[..].into()),
             },
             State::Fold(_, so_far) => so_far.clone(),
+            State::Moments(moments) => moments.partial(),
             _ => Value::Null,
         };
         [Value::Int(self.rows), so_far]
@@ -38,7 +39,7 @@ impl Accumulator {
     pub fn merge(&mut self, partial: &[Value]) -> Result<()> {
         self.rows += partial.int(0)?;
         match (&mut self.state, &partial[1]) {
-            (State::Count | State::Fold(..), Value::Null) => {}
+            (State::Count | State::Fold(..) | State::Moments(_), Value::Null) => {}
             (State::Integers(_, sum), more) => {
                 let more = match more {
                     Value::Bytea(bytes) => bytes.first_chunk().copied().map(i128::from_ne_bytes),
@@ -48,6 +49,7 @@ impl Accumulator {
                 *sum = (i128::from_ne_bytes(*sum) + more).to_ne_bytes();
             }
             (State::Fold(fold, so_far), more) => fold.combine(so_far, more)?,
+            (State::Moments(moments), more) => moments.merge(more)?,
             _ => return Err(SqlError::internal("an aggregate cannot be merged")),
         }
         Ok(())

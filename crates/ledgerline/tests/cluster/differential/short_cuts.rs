@@ -34,8 +34,13 @@ const SHAPES: &[&str] = &[
     "SELECT * FROM (SELECT id, row_number() OVER ({|PARTITION BY k} ORDER BY {d {order},|} id {order}) x FROM m WHERE {?}) w WHERE x {<|<=|=|>|BETWEEN 3 AND} {#} ORDER BY id",
     "SELECT * FROM (SELECT id, {rank|dense_rank}() OVER (ORDER BY a {order}) x, count(*) OVER ({|ORDER BY a}) FROM m) w WHERE {#} {>|>=|=} x ORDER BY id",
     "SELECT id, sum(b) OVER (ORDER BY a {order}) FROM m ORDER BY a {order}, id LIMIT {#}",
-    "SELECT id, {sum|avg|min|max|count}({n|b|id::int8}) {|FILTER (WHERE {?})} OVER ({|PARTITION BY k} {frame}) FROM m WHERE id < 200 ORDER BY id",
-    "SELECT id, {min(s)|max(d)|bit_xor(a)|bool_and(a > b)|count(*)} OVER w, sum(n) OVER w FROM m WHERE id < 300 AND {?} WINDOW w AS ({frame}) ORDER BY id",
+    // Whether `min` gives 1 or 1.0 depends on the order of peers, which is open. The next shape has that for a full order.
+    "SELECT id, trim_scale({sum|avg|min|max|count|var_pop|stddev}({n|b|id::int8}) {|FILTER (WHERE {?})} OVER ({|PARTITION BY k} {frame})) FROM m WHERE id < 200 ORDER BY id",
+    "SELECT id, {min(s)|max(d)|bit_xor(a)|bool_and(a > b)|count(*)} OVER w, sum(n) OVER w, avg(n) OVER w, stddev(n) OVER w, max(n) OVER (ORDER BY id ROWS 7 PRECEDING) FROM m WHERE id < 300 AND {?} WINDOW w AS ({frame}) ORDER BY id",
+    "SELECT id, {lag|lead}(s{|, {#}|, 300|, b - 20, 'x'}) OVER w, {rank()|sum(b)|last_value(n)} OVER w FROM m WINDOW w AS (ORDER BY a {order}, id {|ROWS {edges}}) LIMIT {#|258|700}",
+    "SELECT d, {sum(n)|count(*)|max(b)} OVER (ORDER BY d {order} {GROUPS {edges}|RANGE BETWEEN '3 days' PRECEDING AND '{1|90} days' FOLLOWING}) FROM m WHERE d IS NOT NULL OR a < 3 LIMIT 950",
+    "SELECT DISTINCT ON (a) a, id FROM m WHERE {?} ORDER BY a {order}, {s|b} {order}, id LIMIT {#9}",
+    "SELECT k, variance(n), stddev_pop(b) FROM m WHERE {?} GROUP BY k ORDER BY k",
     "SELECT count(rate), sum(rate * id) FROM m {|LEFT} JOIN r ON r.k = m.k AND m.b >= since AND m.b {<|<=} until WHERE {?} AND id < {60|900}",
     "SELECT count(id), count(rate), sum(id * since) FROM m {|LEFT|RIGHT|FULL} JOIN r ON r.k = m.k AND until {>|>=} {a|n|a - {#4}} AND {b|a} {>|>=} since",
     "SELECT m.id, o.id FROM m {|LEFT} JOIN m o ON {|o.k = m.k AND} o.{d BETWEEN m.d - {#4} AND m.d|n > m.n AND o.s <= m.s|id BETWEEN m.a AND m.b} WHERE m.id < {3|40} ORDER BY 1, 2 LIMIT {5|900}",
@@ -107,7 +112,7 @@ pub fn query(rng: &mut SmallRng) -> Query {
     let shape = *SHAPES.choose(rng).expect("there are shapes");
     let mut writer = Writer { is_prepared: rng.random_ratio(1, 3), rng, values: Vec::new() };
     let sql = writer.expand(shape);
-    let is_ordered = !["RETURNING", "WITH TIES"].iter().any(|it| shape.contains(it));
+    let is_ordered = !["RETURNING", "WITH TIES", "LIMIT 950"].iter().any(|it| shape.contains(it));
     Query { sql, values: writer.values, is_ordered }
 }
 

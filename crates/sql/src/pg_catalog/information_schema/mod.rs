@@ -19,7 +19,7 @@ pub(super) use types::functions;
 use super::classes::relkind;
 use crate::Context;
 use crate::system_object::relation::Row;
-use crate::system_object::{SystemRelation, row};
+use crate::system_object::{Key, SystemRelation, row};
 
 /// What a role may be allowed on a column.
 const ON_COLUMNS: Privileges = Privileges::ALL_ON_COLUMN;
@@ -101,7 +101,16 @@ fn is_table_or_view(relation: &Relation) -> bool {
 
 /// Lists the tables and views that the current role owns, or on which it has any of `privileges`.
 fn tables_with(cx: &Context, privileges: Privileges) -> impl Iterator<Item = &Arc<Relation>> {
-    cx.catalog.relations().filter(move |it| {
+    tables_named(cx, Key::Any, privileges)
+}
+
+/// The same, but it may leave out those that lack the key.
+fn tables_named<'c>(
+    cx: &'c Context,
+    key: Key<'_>,
+    privileges: Privileges,
+) -> impl Iterator<Item = &'c Arc<Relation>> + use<'c> {
+    key.relations(&cx.catalog).filter(move |it| {
         is_table_or_view(it)
             && cx.refuse_foreign_temporary(it.schema).is_ok()
             && has_any(cx, it, privileges)

@@ -10,14 +10,14 @@ use rustc_hash::FxHashMap;
 
 use super::types::{LENGTHS, PRECISIONS, collation, data_type, lengths, precisions, type_name};
 use super::{
-    BEYOND_READING, ON_COLUMNS, has_any, is_column_visible, is_visible, name, owns, table_name,
-    tables_with, view, yes,
+    BEYOND_READING, ON_COLUMNS, expand, has_any, is_column_visible, is_visible, name, owns,
+    table_name, tables_named, tables_with, view, yes,
 };
 use crate::Context;
 use crate::pg_catalog::classes::{relkind, visible_default};
 use crate::pg_catalog::{constraints, definitions};
 use crate::system_object::relation::{Row, attnum};
-use crate::system_object::{SystemRelation, row};
+use crate::system_object::{Key, SystemRelation, row};
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     vec![
@@ -28,12 +28,14 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              default_character_set_*=null, sql_path varchar=null",
             schemata,
         ),
-        view(
+        SystemRelation::by_key(
             13425,
             "tables",
-            "table_*, table_type varchar, self_referencing_column_name name=null, \
+            &expand(
+                "table_*, table_type varchar, self_referencing_column_name name=null, \
              reference_generation varchar=null, user_defined_type_*=null, \
              is_insertable_into varchar, is_typed varchar=NO, commit_action varchar=null",
+            ),
             tables,
         ),
         view(
@@ -44,10 +46,10 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              is_trigger_deletable varchar, is_trigger_insertable_into varchar",
             views,
         ),
-        view(
+        SystemRelation::by_key(
             13295,
             "columns",
-            &format!(
+            &expand(&format!(
                 "table_*, column_name name, ordinal_position int4, column_default varchar, \
                  is_nullable varchar, data_type varchar, {LENGTHS}, {PRECISIONS}, \
                  character_set_*=null, collation_*, domain_*, udt_*, scope_*=null, \
@@ -56,7 +58,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                  identity_generation varchar, identity_start varchar, identity_increment varchar, \
                  identity_maximum varchar, identity_minimum varchar, identity_cycle varchar, \
                  is_generated varchar, generation_expression varchar, is_updatable varchar"
-            ),
+            )),
             columns,
         ),
         view(
@@ -98,7 +100,7 @@ fn view_columns(cx: &Context, relation: &Relation) -> Option<Vec<bool>> {
     relation.view().and_then(|_| updatable_columns(cx.plan_env(), relation))
 }
 
-fn tables(cx: &Context) -> Vec<Row> {
+fn tables(cx: &Context, key: Key<'_>) -> Vec<Row> {
     let describe = |table: &Arc<Relation>| {
         let base = matches!(relkind(table), "r" | "p");
         let kind = match cx.catalog.is_temporary(table.schema) {
@@ -108,7 +110,7 @@ fn tables(cx: &Context) -> Vec<Row> {
         };
         [table_name(cx, table), row![kind, yes(base || view_columns(cx, table).is_some())]].concat()
     };
-    tables_with(cx, Privileges::ALL_ON_TABLE).map(describe).collect()
+    tables_named(cx, key, Privileges::ALL_ON_TABLE).map(describe).collect()
 }
 
 fn views(cx: &Context) -> Vec<Row> {
@@ -140,10 +142,10 @@ fn views(cx: &Context) -> Vec<Row> {
         .collect()
 }
 
-fn columns(cx: &Context) -> Vec<Row> {
+fn columns(cx: &Context, key: Key<'_>) -> Vec<Row> {
     let namer = cx.namer();
     let mut rows = Vec::new();
-    for table in tables_with(cx, ON_COLUMNS) {
+    for table in tables_named(cx, key, ON_COLUMNS) {
         let visible = table.live_columns().filter(|(id, _)| is_column_visible(cx, table, *id));
         let of_view = view_columns(cx, table);
         rows.extend(visible.map(|(id, _)| {
