@@ -29,7 +29,6 @@ pub mod modify;
 mod pipe;
 mod recursive;
 mod scan;
-mod sliding_frame;
 mod sort;
 mod spill;
 mod unfenced;
