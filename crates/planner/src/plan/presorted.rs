@@ -20,13 +20,18 @@ impl Planner<'_> {
         keys: &[ColId],
         need: Need,
     ) -> Result<PlanNode> {
-        let Some(runs) = need.limit.filter(|_| self.may_try_both() && input.is_repeatable()) else {
+        let Some(runs) =
+            need.limit.filter(|_| self.effort < MAX_EFFORT / 8 && input.is_repeatable())
+        else {
             return self.plan(input, Need { limit: None, ..need });
         };
         let whole = self.plan(input, Need { limit: None, ..need.clone() })?;
         let rows = runs * whole.rows / self.estimator.groups(whole.rows, keys);
         let first = self.plan(input, Need { limit: Some(rows), ..need })?;
-        Ok(if first.cost_of_first(rows) < whole.cost_of_first(rows) { first } else { whole })
+        let is_cheaper = first.cost_of_first(rows) < whole.cost_of_first(rows);
+        // It takes statistics to tell how long the runs are.
+        self.met_choice |= is_cheaper;
+        Ok(if is_cheaper { first } else { whole })
     }
 
     /// Returns a plan that is in the order of the first keys of `need`, and how many those are, if sorting

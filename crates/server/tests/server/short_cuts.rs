@@ -287,6 +287,27 @@ async fn no_plan_tells_a_value_that_only_hidden_rows_have_from_one_that_none_has
 }
 
 #[tokio::test]
+async fn a_cached_plan_that_rests_on_one_tenants_rows_is_not_shown_to_another() {
+    let (node, owner) = ledger().await;
+    owner
+        .batch_execute("UPDATE payment SET status = 'secret' WHERE tenant = 0; ANALYZE")
+        .await
+        .unwrap();
+    owner.batch_execute(POLICY).await.unwrap();
+    let clerk = node.client().await;
+    clerk.batch_execute("SET ROLE clerk").await.unwrap();
+    let explain =
+        clerk.prepare("EXPLAIN SELECT * FROM payment WHERE status = 'secret'").await.unwrap();
+    // A statement looks at its statistics in each of its first runs, so those prove nothing.
+    for (tenant, scan) in [(0, "Seq Scan"), (1, "payment_status_idx")].into_iter().cycle().take(100)
+    {
+        clerk.batch_execute(&format!("SET app.tenant = {tenant}")).await.unwrap();
+        let plan = clerk.query(&explain, &[]).await.unwrap();
+        assert!(plan.iter().any(|line| line.get::<_, &str>(0).contains(scan)), "tenant {tenant}");
+    }
+}
+
+#[tokio::test]
 async fn a_catalog_finds_by_a_key_just_the_rows_that_a_scan_finds() {
     let (_node, client) = ledger().await;
     let objects = "CREATE SCHEMA other; CREATE TABLE other.payment (id serial PRIMARY KEY CHECK (id > 0)) PARTITION BY HASH (id);
