@@ -4,6 +4,7 @@
 The cases are those in which a poor plan reads a whole table: locking reads, lists of keys, first pages, sliding windows,
 joins by a range, a cached plan, look-ups in the catalog, and a job queue. Everything is in the schema `marketplace`,
 which the first run loads on both servers. A run then takes about a minute. It needs psycopg and pgbench.
+Most cases take little more than a round trip, so use a quiet machine, and TLS on both servers or on neither.
 """
 
 import argparse
@@ -187,6 +188,7 @@ def main() -> None:
             different.append(name)
         print(f"{name:24}{ours:10.3f} ms{theirs:10.3f} ms{ratios[name]:9.2f}", flush=True)
     slow = [f"{name} {ratio:.1f}" for name, ratio in ratios.items() if ratio > 2]
+    print("SELECT 1, which is no case: {:.3f} ms against {:.3f}".format(*(query("SELECT 1", dsn)[0] for dsn in [args.dsn, args.peer])))
     print(f"{len(ratios)} cases: median ratio {statistics.median(ratios.values()):.2f}, worst {max(ratios.values()):.2f}")
     print(f"over twice PostgreSQL's time: {', '.join(slow) or 'none'}")
     if different:
