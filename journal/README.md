@@ -27,7 +27,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Snapshots | [Fresh reads in one round trip](fresh-reads.md); [where their time goes](tracing-a-read.md); [reading a page that has changed](old-snapshots.md); [a version of each changed page](pinned-versions.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
 | Hot rows | [Dependence by column](dependence-by-column.md); [handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
 | Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [one way to log pages ahead](logging-ahead.md); [a leaf at a time](large-updates.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
-| Planning and running SQL | [Three crates](three-sql-crates.md); [plans without statistics](plans-without-statistics.md); [statistics from the trees](statistics.md); [the cost of functions](function-costs.md); [composite keys](composite-keys.md); [one row at a time](running-ahead.md); [where a function may write](writing-calls.md); [literals](literals.md); [decimals](numeric.md); [enum ranks](enum-ranks.md); [writable views and users' aggregates](writable-views.md); [notifications](notifications.md); [a session's state, by lifetime](session-lifetimes.md); [Locales](locales.md) |
+| Planning and running SQL | [Three crates](three-sql-crates.md); [plans without statistics](plans-without-statistics.md); [statistics from the trees](statistics.md), [under locks and policies](statistics-under-locks-and-policies.md); [reading less than the whole table](reading-less.md); [the cost of functions](function-costs.md); [composite keys](composite-keys.md); [one row at a time](running-ahead.md); [where a function may write](writing-calls.md); [literals](literals.md); [decimals](numeric.md); [enum ranks](enum-ranks.md); [writable views and users' aggregates](writable-views.md); [notifications](notifications.md); [a session's state, by lifetime](session-lifetimes.md); [Locales](locales.md) |
 | The catalog and DDL | [Definitions stay text](definitions-stay-text.md); [stored SQL](stored-sql.md); [concurrent builds](concurrent-builds.md); [more databases than one](databases.md); [which catalog a statement sees](stale-catalogs.md); [concurrent DDL](concurrent-ddl.md); [DDL in an old snapshot](ddl-in-old-snapshots.md); [temporary tables](temporary-tables.md) |
 | Keeping clients apart | [Clients that vanish](vanished-clients.md); [a crowd of logins](logins-in-order.md). [Event loops](connection-threads.md); [stuck ones](stuck-event-loops.md); [bounded statements](bounded-statements.md); [one memory budget](client-memory.md); [metering compilation](metered-compilation.md); [panics](statement-panics.md); [whether a request has committed](request-outcomes.md) |
 | Security | [Whose rights code runs with](owners-code.md); [row security](row-security.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md); [certificates that expire](certificates.md); [revoking them](revoking-certificates.md); [failed logins](failed-logins.md) |

@@ -17,7 +17,7 @@ Only the chosen one of each was built.
 | How a cached plan learns | A version of the statistics in each cache's key. There are three caches, and some callers cannot compile again | The compiled statement holds its second plan. It descends each table's inner pages in its first 16 runs, and then at most every 10 ms or 256 runs |
 | `$1 IS NULL OR id = $1` | A branch for each case, which doubles with each optional filter | A plan for the run's values. After eight in a row that match the general plan and are cheap, the values are ignored |
 | A correlated subquery with no index | Rewriting it as a join. That needs a rule for each of `EXISTS`, `IN`, aggregates and limits, with traps over nulls and empty groups | Its scan becomes a hash table on the third run, as SQLite's automatic index does. The subquery is untouched |
-| Locks and functions that write | Proving each new plan safe | Such statements keep their first plan |
+| Locks and functions that write | Proving each new plan safe | Such statements keep their first plan. Locks [later got statistics](statistics-under-locks-and-policies.md) |
 
 A condition that no sampled row passes gets two estimates. An index is costed as if it passed nearly one row in 4,000, and a join's order as if it passed few,
 because look-ups can change to hashing as they run and a scan cannot change back.
