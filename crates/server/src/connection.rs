@@ -23,16 +23,20 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Sleep, sleep_until, timeout};
 
 use crate::balancer::LoopAssignment;
+use crate::carried::{self, Carried};
 use crate::client::Client;
-use crate::login::Handshake;
+use crate::foresight::Foresight;
+use crate::lanes::{Caller, Next};
+use crate::login::{Admitted, Handshake};
 use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::loops::{ConnectionTask, RequestCount};
 use crate::outbox::Outbox;
 use crate::prefetch::Prefetcher;
+use crate::replies::{BIND_COMPLETE, CLOSE_COMPLETE, PARSE_COMPLETE};
 use crate::requests::{Fields, Frame, Target, kind};
 use crate::socket::Socket;
-use crate::{Shared, login, overload};
+use crate::{Shared, links, login, overload};
 
 /// A pipelining client lets its loop's other connections run after this many transactions.
 const REQUESTS_PER_TURN: u32 = 16;
@@ -41,17 +45,15 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// Closing with bytes unread resets the connection, and the client may lose our last message.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// The type bytes of the replies that have no body.
-const PARSE_COMPLETE: u8 = b'1';
-const BIND_COMPLETE: u8 = b'2';
-const CLOSE_COMPLETE: u8 = b'3';
-
 struct Connection<'a> {
     session: Session,
     client: Client<'a>,
     assignment: &'a LoopAssignment,
     request_count: &'a RequestCount,
     prefetcher: Prefetcher,
+    caller: Caller,
+    foresight: Foresight,
+    carried: Option<&'a mut Carried>,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
     /// A message of the request at hand was refused, and not for a mistake of the client's.
@@ -75,7 +77,25 @@ pub async fn serve(
     let Some(admitted) = slot.during(admitted).await else {
         return attempt.record("too many clients are logging in");
     };
-    let Some((handshake, session)) = admitted else { return };
+    match admitted {
+        Some(Admitted::Client(client)) => {
+            start(client.0, client.1, Some(socket), shared, assignment)
+        }
+        Some(Admitted::Gateway(it)) => {
+            links::start(it, peer, socket, shared.clone(), assignment.clone())
+        }
+        None => {}
+    }
+}
+
+/// Gives a client that has logged in a task on the assigned loop.
+pub fn start(
+    handshake: Handshake,
+    session: Session,
+    socket: Option<OwnedSemaphorePermit>,
+    shared: &Arc<Shared>,
+    assignment: &Arc<LoopAssignment>,
+) {
     let (backend, request_count) = (session.backend().clone(), Arc::new(RequestCount::default()));
     let connection = converse(
         handshake,
@@ -104,10 +124,11 @@ async fn converse(
     shared: Arc<Shared>,
     assignment: Arc<LoopAssignment>,
     request_count: Arc<RequestCount>,
-    _socket: OwnedSemaphorePermit,
+    _socket: Option<OwnedSemaphorePermit>,
 ) {
+    let mut carried = handshake.carried;
     let backend = session.backend().clone();
-    let _registration = shared.sockets.register(backend.pid, handshake.socket);
+    let _registration = shared.sockets.register(backend.pid, handshake.peers);
     // Only this task ever locks it. It is shared by the requests and the loop that polls them.
     let socket = Mutex::new(Socket::new(
         handshake.stream,
@@ -128,6 +149,9 @@ async fn converse(
             assignment: &assignment,
             request_count: &request_count,
             prefetcher: Prefetcher::default(),
+            caller: Caller::default(),
+            foresight: Foresight::default(),
+            carried: carried.as_deref_mut(),
             is_skipping: false,
             is_refused: false,
         };
@@ -159,7 +183,11 @@ async fn converse(
         })
         .await;
     }
-    Box::pin(close(socket.into_inner())).await;
+    let mut socket = socket.into_inner();
+    if carried.is_some_and(|carried| carried.is_released) {
+        _ = Box::pin(timeout(DRAIN_LIMIT, carried::return_unread(&mut socket))).await;
+    }
+    Box::pin(close(socket)).await;
 }
 
 /// Has the task woken when an interrupt that a commit has put off is due, and then raises it.
@@ -209,8 +237,11 @@ impl Connection<'_> {
                 continue;
             }
             let ends_request = matches!(frame.kind, kind::QUERY | kind::SYNC | kind::FUNCTION_CALL);
-            if std::mem::replace(&mut is_between_requests, ends_request) {
-                self.client.begin_request();
+            self.caller.note_ordinary(is_between_requests);
+            if std::mem::replace(&mut is_between_requests, ends_request)
+                && self.client.begin_request()
+            {
+                self.assignment.events.naps.note_pipelined(1);
             }
             if self.client.has_new_input {
                 self.client.has_new_input = !self.session.admit_requests().await;
@@ -250,6 +281,36 @@ impl Connection<'_> {
         let may_pause = !is_between_requests && self.session.block() == Block::None;
         poll_fn(|task| {
             self.prefetcher.after_wait();
+            let mut is_idle = false;
+            if is_between_requests && !in_transaction {
+                let may_run = self.carried.as_ref().is_none_or(|carried| carried.is_usual());
+                let ends = (&mut self.session, &mut self.client);
+                let next = self.caller.poll(task, ends, self.assignment, may_run);
+                if std::mem::take(&mut self.caller.has_answers) {
+                    self.request_count.increment();
+                    idle = None;
+                }
+                match next {
+                    Next::Ordinary => {}
+                    Next::Idle => is_idle = true,
+                    Next::Wait => {
+                        self.prefetcher.before_grouped_wait(
+                            &self.session,
+                            &self.client,
+                            &self.caller,
+                        );
+                        return Poll::Pending;
+                    }
+                    Next::Fail(cause) => {
+                        return Poll::Ready(Err(self.session.backend().last_error(cause, true)));
+                    }
+                }
+            }
+            if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests)
+                && let Some(held) = carried.poll_hold(task, &mut self.session, &mut self.client)
+            {
+                return held;
+            }
             let backend = self.session.backend();
             if backend.is_terminated() {
                 backend.check_interrupt()?;
@@ -258,12 +319,23 @@ impl Connection<'_> {
             if !self.client.has_room() {
                 return Poll::Pending;
             }
-            let polled = self.client.poll_frame(task);
+            let polled = if is_idle { Poll::Pending } else { self.client.poll_frame(task) };
             if polled.is_pending() {
+                self.session.forget_foreseen();
                 if self.session.takes_notifications() {
                     self.send_notifications_while_idle(task);
                 }
-                self.prefetcher.before_wait(&self.session, &self.client);
+                match is_idle {
+                    true => self.prefetcher.before_grouped_wait(
+                        &self.session,
+                        &self.client,
+                        &self.caller,
+                    ),
+                    false => self.prefetcher.before_wait(&self.session, &self.client),
+                }
+                if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests) {
+                    carried.rest(&mut self.session, &mut self.client);
+                }
             }
             // A client that waits for a reply is not idle.
             if let (Poll::Pending, Some(limit)) = (&polled, idle_limit) {
@@ -323,6 +395,7 @@ impl Connection<'_> {
                 client.replies.bare(PARSE_COMPLETE);
             }
             kind::BIND => {
+                self.foresight.before_bind(session, client);
                 let bind = client.decoded(fields.bind())?;
                 session
                     .bind(

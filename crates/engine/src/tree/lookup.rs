@@ -166,6 +166,19 @@ pub(crate) async fn lookup_for(
     Ok(descent.found)
 }
 
+/// Does what [`lookup_for`] does, but gives `None` if the value is too large for its leaf.
+pub(crate) async fn lookup_short(
+    need: Need,
+    base: &Base,
+    tree: TreeId,
+    key: &[u8],
+) -> Result<Option<Found>> {
+    let mut descent = Descent::new(base, tree, key, need);
+    while !descent.spare_leaf(base) && !base.read(descent.next, |page| descent.step(page)).await?? {
+    }
+    Ok((!descent.external).then_some(descent.found))
+}
+
 /// Descends to the parent of a key's leaf. If the leaf has a summary that cannot tell whether the key is
 /// there, this gives what a proof of the key's absence would have found.
 pub(crate) async fn find_leaf_to_probe(
@@ -180,6 +193,24 @@ pub(crate) async fn find_leaf_to_probe(
         }
     }
     Ok(descent.hint_if_absent.map(|hint| Found { hint, ..descent.found }))
+}
+
+/// Returns the first page on the way to a key's leaf that is not cached, as far as cached pages tell.
+pub(crate) fn first_uncached_page(base: &Base, tree: TreeId, key: &[u8]) -> Option<PageId> {
+    let mut descent = Descent::new(base, tree, key, Need::Leaf);
+    loop {
+        let id = descent.next;
+        let at_leaf = match base.top(id) {
+            Some(page) => Some(descent.step(page)),
+            None => base.cache.peek(id, |frame| descent.step(&frame.page)),
+        };
+        match at_leaf {
+            Some(Ok(false)) => {}
+            Some(Ok(true) | Err(_)) => return None,
+            // A newer page may lead to one that storage does not have yet.
+            None => return (descent.found.lsn <= base.lsn()).then_some(id),
+        }
+    }
 }
 
 /// Looks a key up in cached pages alone, and returns `None` if a full look-up is needed. It is a

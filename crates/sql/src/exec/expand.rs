@@ -55,31 +55,7 @@ impl<'p> Expand<'p> {
         for (call, set) in self.calls.iter().zip(&mut self.sets) {
             let item = set.items.next().transpose()?;
             any |= item.is_some();
-            match (&call.fields, item.unwrap_or_default()) {
-                (None, item) => out.push_value(item),
-                (Some(fields), Value::Null) => {
-                    fields.iter().for_each(|_| out.push_value(Value::Null))
-                }
-                (Some(fields), item) => match item.as_record() {
-                    Some(record)
-                        if record.fields.iter().map(|f| &f.ty).eq(fields.iter().map(|f| &f.ty)) =>
-                    {
-                        // The binder trusts the modifiers, which may be only a column list's.
-                        for (value, field) in record.values.iter().zip(fields.iter()) {
-                            out.push_value(apply_typmod(
-                                value.clone(),
-                                &field.ty,
-                                field.typmod,
-                                false,
-                            )?);
-                        }
-                    }
-                    _ => bail!(
-                        DATATYPE_MISMATCH,
-                        "function return row and query-specified return row do not match"
-                    ),
-                },
-            }
+            add_item(call, item.unwrap_or_default(), out)?;
         }
         self.number += 1;
         if self.ordinality {
@@ -91,6 +67,29 @@ impl<'p> Expand<'p> {
         }
         Ok(any)
     }
+}
+
+/// Adds the columns that one item of a call gives to the row that is being made.
+pub(crate) fn add_item(call: &SetCall, item: Value, out: &mut Rows) -> Result<()> {
+    match (&call.fields, item) {
+        (None, item) => out.push_value(item),
+        (Some(fields), Value::Null) => fields.iter().for_each(|_| out.push_value(Value::Null)),
+        (Some(fields), item) => match item.as_record() {
+            Some(record)
+                if record.fields.iter().map(|f| &f.ty).eq(fields.iter().map(|f| &f.ty)) =>
+            {
+                // The binder trusts the modifiers, which may be only a column list's.
+                for (value, field) in record.values.iter().zip(fields.iter()) {
+                    out.push_value(apply_typmod(value.clone(), &field.ty, field.typmod, false)?);
+                }
+            }
+            _ => bail!(
+                DATATYPE_MISMATCH,
+                "function return row and query-specified return row do not match"
+            ),
+        },
+    }
+    Ok(())
 }
 
 impl Operator for Expand<'_> {
@@ -181,7 +180,7 @@ async fn call_routine(
 }
 
 /// Gives a row from a user's function the fields that its type had when the call was bound.
-fn as_bound(item: Value, ty: &Type) -> Result<Value> {
+pub(crate) fn as_bound(item: Value, ty: &Type) -> Result<Value> {
     match (item, ty) {
         (Value::Record(record), Type::Composite(ty)) => {
             if record.values.len() != ty.fields.len() {
