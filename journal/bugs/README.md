@@ -613,6 +613,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W3902: the search path passes over a schema](W3902-the-search-path-passes-over-a-schema.md) | Mended |
 | [W4803: a mark after a hyphen hides the next word](W4803-a-mark-after-a-hyphen-hides-the-next-word.md) | Mended |
 | [W5200: a bound body gives a starred subquery no name](W5200-a-bound-body-gives-a-starred-subquery-no-name.md) | Mended |
+| [W9320: a catalog's key failed behind its guard](W9320-a-catalogs-key-failed-behind-its-guard.md) | Mended |
+| [W9321: a catalog was computed anew for each outer name](W9321-a-catalog-was-computed-for-each-outer-name.md) | Mended |
 
 ## Routines and cursors
 | Bug | Status |

@@ -46,8 +46,13 @@ pub(super) fn system_key(
     keys.iter().find_map(|name| {
         let column = relation.column_id(name)?;
         let key = Expr::column(columns[column], Type::Unknown);
+        // A name may stand for an object in each schema. To find those anew for each outer row would be
+        // quadratic, where a hash table of the catalog is made once, and takes the schema as a key too.
+        let is_name = relation.columns[column].ty != Type::Oid;
+        let is_outer = |it: &Expr| matches!(it.kind, Kind::Column(_) | Kind::Outer(_));
+        let is_unfit = |it: &Expr| may_show(it) || is_name && is_outer(it);
         match Matcher::new(filters, &own).take_equality(&key)? {
-            KeyTerm::Value(value) if value.find(&may_show).is_none() => Some((column, value)),
+            KeyTerm::Value(value) if value.find(&is_unfit).is_none() => Some((column, value)),
             _ => None,
         }
     })

@@ -1,5 +1,6 @@
 //! Ordinary queries read only the rows that they need, and their plans tell nothing of hidden rows.
 
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::node::Node;
@@ -307,6 +308,12 @@ async fn a_cached_plan_that_rests_on_one_tenants_rows_is_not_shown_to_another() 
     }
 }
 
+fn sorted(text: &str) -> Vec<&str> {
+    let mut lines: Vec<_> = text.lines().collect();
+    lines.sort_unstable();
+    lines
+}
+
 #[tokio::test]
 async fn a_catalog_finds_by_a_key_just_the_rows_that_a_scan_finds() {
     let (_node, client) = ledger().await;
@@ -331,17 +338,13 @@ async fn a_catalog_finds_by_a_key_just_the_rows_that_a_scan_finds() {
     ] {
         let all = text(&client, &format!("SELECT c::text FROM {catalog} c ORDER BY 1")).await;
         for key in keys.split(' ') {
-            let sql = format!(
-                "SELECT found FROM (SELECT DISTINCT {key} k FROM {catalog}) keys,
-                 LATERAL (SELECT c::text found FROM {catalog} c WHERE c.{key} = k OFFSET 0) c ORDER BY 1"
-            );
-            assert!(
-                text(&client, &format!("EXPLAIN {sql}"))
-                    .await
-                    .contains(&format!("Index Cond: ({key} = ")),
-                "{sql}"
-            );
-            assert!(text(&client, &sql).await == all, "{sql}");
+            let find =
+                |value: &str| format!("SELECT c::text FROM {catalog} c WHERE {key} = '{value}';");
+            let values = text(&client, &format!("SELECT DISTINCT {key} FROM {catalog}")).await;
+            let plan = text(&client, &format!("EXPLAIN {}", find("1"))).await;
+            assert!(plan.contains(&format!("Index Cond: ({key} = ")), "{plan}");
+            let found = text(&client, &values.lines().map(find).collect::<String>()).await;
+            assert!(sorted(&found) == sorted(&all), "{catalog} by {key}");
         }
     }
 }
@@ -359,4 +362,77 @@ async fn a_loop_over_the_catalog_does_not_see_its_own_ddl() {
             ALTER TABLE t399 ADD IF NOT EXISTS b int;
         END LOOP; END $$";
     client.batch_execute(sql).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_earlier_condition_guards_the_key_of_a_catalog() {
+    let (_node, client) = ledger().await;
+    let sql = "SELECT (SELECT count(*) FROM pg_class WHERE relname = n AND oid = n::regclass)
+               FROM (VALUES ('rate'), ('missing')) v (n)";
+    assert_eq!(text(&client, sql).await, "1\n0");
+    let error = client.simple_query(&sql.replace("relname = n AND", "")).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::UNDEFINED_TABLE));
+}
+
+#[tokio::test]
+async fn a_catalog_is_not_computed_anew_for_each_outer_name() {
+    let (_node, client) = ledger().await;
+    let same_table = "c.table_schema = t.table_schema AND c.table_name = t.table_name";
+    for sql in [
+        format!(
+            "SELECT (SELECT count(*) FROM information_schema.columns c WHERE {same_table})
+             FROM information_schema.tables t"
+        ),
+        format!(
+            "SELECT 1 FROM information_schema.tables t JOIN information_schema.columns c ON {same_table}"
+        ),
+        "SELECT (SELECT count(*) FROM pg_type WHERE typname = '_' || relname) FROM pg_class".into(),
+    ] {
+        let plan = text(&client, &format!("EXPLAIN {sql}")).await;
+        assert!(plan.contains("Hash") && !plan.contains("Index Cond"), "{plan}");
+    }
+}
+
+/// One transaction reads by a short cut, and the other writes a row that would have changed its answer.
+#[tokio::test]
+async fn no_short_cut_hides_write_skew() {
+    let node = Node::writer();
+    let (reader, writer) = (node.client().await, node.client().await);
+    let tables = "CREATE TABLE t (id int PRIMARY KEY, k int, s int, x int, y int); CREATE TABLE other (a int);
+        CREATE INDEX ON t (k, s); CREATE INDEX ON t (x, y);
+        INSERT INTO t SELECT g, (g % 3 + 1) * 10, g * 2, g / 4, g % 4 * 2 FROM generate_series(1, 9000) g; ANALYZE t";
+    reader.batch_execute(tables).await.unwrap();
+    let mut cases = vec![
+        (
+            "BESIDE",
+            "SELECT id FROM t WHERE (x, y) IN (VALUES (1, 3), (9999, 1))",
+            "1, 1, 9999, 1".into(),
+        ),
+        ("ANY", "SELECT id FROM t WHERE x IN (1, 700) AND y IN (1, 3)", "1, 1, 700, 1".into()),
+        ("Incremental", "SELECT id FROM t ORDER BY x, s DESC LIMIT 3", "1, 999, 0, 99".into()),
+        (
+            "Run Condition",
+            "SELECT * FROM (SELECT id, rank() OVER (ORDER BY x) r FROM t) z WHERE r <= 4",
+            "1, 1, 1, 99".to_string(),
+        ),
+    ];
+    // The first key of the new row is one that the scan met, or lies before, between or after those.
+    for k in ["5", "10", "15", "30", "35", "NULL"] {
+        for read in
+            ["SELECT id FROM t WHERE s = 501", "SELECT id FROM t WHERE s = 501 ORDER BY k DESC"]
+        {
+            cases.push(("EACH", read, format!("{k}, 501, NULL, NULL")));
+        }
+    }
+    for (mark, read, row) in cases {
+        let plan = text(&reader, &format!("EXPLAIN {read}")).await;
+        assert!(plan.contains(mark), "{plan}");
+        let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+        text(&reader, &format!("{begin}; {read}; INSERT INTO other VALUES (1)")).await;
+        let write = format!("{begin}; TABLE other; INSERT INTO t VALUES (0, {row}); COMMIT");
+        let outcomes = [writer.batch_execute(&write).await, reader.batch_execute("COMMIT").await];
+        let errors: Vec<_> = outcomes.iter().filter_map(|it| it.as_ref().err()?.code()).collect();
+        assert_eq!(errors, [&SqlState::T_R_SERIALIZATION_FAILURE], "{read} against {row}");
+        text(&writer, "ROLLBACK; DELETE FROM t WHERE id = 0").await;
+    }
 }

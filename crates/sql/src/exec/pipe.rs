@@ -39,7 +39,8 @@ impl Operator for SystemRows<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
         if self.rows.is_none() {
             let value = match &self.scan.key {
-                Some((_, value)) => Some(eval!(run, value, &[])?),
+                // The scan's filter raises an error in the key, unless an earlier condition guards against it.
+                Some((_, value)) => eval!(run, value, &[]).ok(),
                 None => None,
             };
             if value.as_ref().is_some_and(Value::is_null) {
