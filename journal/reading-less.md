@@ -65,10 +65,14 @@ The round trip alone is over three times PostgreSQL's on that machine, so only a
 It failed for each of six planted bugs: a pair out of step, a sort that did not wait for ties, a reach that was not carried, stacks kept across partitions, a window that did not look ahead, and a backward skip that ended early.
 The server's `short_cuts` tests count the rows that each kind reads.
 
+A model that had not written this then compared about 17,000 random statements over 20 types with PostgreSQL 18, and 3,500 steps of prepared statements among changes of policies, roles and indexes.
+It also tried 136 cases of write skew, queues with eight workers, and the plans of two tables that differ only in hidden rows. It found two bugs, both in the catalogs' keys: W9320 and W9321.
+Groups of calls refuse lists of rows, several lists, skipping and windows, so those calls run singly.
+
 ## Wrong guesses
 - That a range join needs only its look-ups. The report had timed the start of the year, where there are few earlier rates.
 - That `min` over a `RANGE` frame has one right answer. It may give `1` or `1.0`, by the order of peers, which is open. The generated test compares scales only where the order is full.
 
 ## Not done
 A frame with `EXCLUDE`, and sums of floats or intervals, are still summed afresh. One early period that never ends makes the search of a range start from it. A join by a range is still guessed to give far too many rows.
-A catalog takes one key, and no list of them.
+A catalog takes one key, and no list of them. An oid from an outer row is looked up each time, so 50,000 look-ups in `pg_type` take about four times as long as the hash table did.

@@ -88,3 +88,11 @@ A model that had written none of these read them.
 | The simulator's change log expects a short commit to be padded | As strict, since it still demands an exact length. Padding hides an error within a commit's first 64 bytes. |
 | Two expected failures of `congested_repair.rs` became one test, with the stricter of their limits | As strict. Its first timing takes 49 s of the 50 that it allows. |
 | The doctor forges a missing notification only where that leaves a gap | As strict. The rule that it tests is unchanged. |
+
+## The changes that came with reading less
+A model that had not written the first read it. It wrote the second itself, and no other has read that.
+
+| Change | Verdict |
+|---|---|
+| The generated comparison of short cuts wraps a window's aggregate in `trim_scale`, after one failure on `min(n)` over a `RANGE` frame | Sound for `min` and `max`, and now narrowed to them, since it also hid the scales of sums, means and variances. **The row that failed was not seen again:** without the wrapping, three seeds passed, and so did the shapes of the commit before. So the case was rebuilt on the test's table, after updates like the test's own, which make equal values of different scales. Of 840 such queries 82 differed, as in `-2.0` against PostgreSQL's `-2.00`. In every differing row both values were equal and came from the same group of peers, whose order is open. None differed under a full order. |
+| The test of catalogs' keys asks for each key by a statement of its own, and no longer by `LATERAL` | A name from an outer row is no longer a key (W9321). It still demands an `Index Cond`, and the same rows as a scan for every key. |

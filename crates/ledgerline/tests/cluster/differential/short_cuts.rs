@@ -34,8 +34,9 @@ const SHAPES: &[&str] = &[
     "SELECT * FROM (SELECT id, row_number() OVER ({|PARTITION BY k} ORDER BY {d {order},|} id {order}) x FROM m WHERE {?}) w WHERE x {<|<=|=|>|BETWEEN 3 AND} {#} ORDER BY id",
     "SELECT * FROM (SELECT id, {rank|dense_rank}() OVER (ORDER BY a {order}) x, count(*) OVER ({|ORDER BY a}) FROM m) w WHERE {#} {>|>=|=} x ORDER BY id",
     "SELECT id, sum(b) OVER (ORDER BY a {order}) FROM m ORDER BY a {order}, id LIMIT {#}",
+    "SELECT id, {sum|avg|count|var_pop|stddev}({n|b|id::int8}) {|FILTER (WHERE {?})} OVER ({|PARTITION BY k} {frame}) FROM m WHERE id < 200 ORDER BY id",
     // Whether `min` gives 1 or 1.0 depends on the order of peers, which is open. The next shape has that for a full order.
-    "SELECT id, trim_scale({sum|avg|min|max|count|var_pop|stddev}({n|b|id::int8}) {|FILTER (WHERE {?})} OVER ({|PARTITION BY k} {frame})) FROM m WHERE id < 200 ORDER BY id",
+    "SELECT id, trim_scale({min|max}({n|b|id::int8}) {|FILTER (WHERE {?})} OVER ({|PARTITION BY k} {frame})) FROM m WHERE id < 200 ORDER BY id",
     "SELECT id, {min(s)|max(d)|bit_xor(a)|bool_and(a > b)|count(*)} OVER w, sum(n) OVER w, avg(n) OVER w, stddev(n) OVER w, max(n) OVER (ORDER BY id ROWS 7 PRECEDING) FROM m WHERE id < 300 AND {?} WINDOW w AS ({frame}) ORDER BY id",
     "SELECT id, {lag|lead}(s{|, {#}|, 300|, b - 20, 'x'}) OVER w, {rank()|sum(b)|last_value(n)} OVER w FROM m WINDOW w AS (ORDER BY a {order}, id {|ROWS {edges}}) LIMIT {#|258|700}",
     "SELECT d, {sum(n)|count(*)|max(b)} OVER (ORDER BY d {order} {GROUPS {edges}|RANGE BETWEEN '3 days' PRECEDING AND '{1|90} days' FOLLOWING}) FROM m WHERE d IS NOT NULL OR a < 3 LIMIT 950",
