@@ -246,15 +246,21 @@ pub enum SubqueryTest {
     /// All the columns of its one row, as a record.
     Row(Arc<[Field]>),
     Array,
-    /// The values that the [`SubqueryTest::Quantified`] subquery with the same id can match, as an
-    /// array for an index to look up. The two share one run.
-    Members,
+    /// One column of the rows that the [`SubqueryTest::Quantified`] subquery with the same id can match, as an
+    /// array for an index to look up. All these share one run, so the arrays of its columns are in step.
+    Members(usize),
     /// The subquery is the right side of `op ANY` or `op ALL`. With several columns the operator is
     /// a plain comparison.
     Quantified {
         operator: &'static Builtin,
         all: bool,
     },
+}
+
+impl SubqueryTest {
+    pub(crate) fn listed_column(&self) -> Option<usize> {
+        if let SubqueryTest::Members(column) = self { Some(*column) } else { None }
+    }
 }
 
 /// A call of a window function. Its expression's `args` are the function's own, then the window's
@@ -269,6 +275,33 @@ pub struct WindowCall {
 }
 
 impl WindowCall {
+    /// Whether its value for any row depends on the partition's last.
+    pub fn looks_to_the_end(&self) -> bool {
+        use WindowFunction::*;
+        match self.function {
+            RowNumber | Rank | DenseRank | Lag | Lead => false,
+            PercentRank | CumeDist | Ntile => true,
+            FirstValue | LastValue | NthValue | Aggregate(_) => {
+                self.frame.end == FrameBound::Unbounded
+            }
+        }
+    }
+
+    /// Whether it can be computed with only the current row's peers in memory, given the counts and
+    /// the running aggregate of the rows before them.
+    pub fn looks_only_at_peers(&self) -> bool {
+        use WindowFunction::*;
+        let frame = &self.frame;
+        match self.function {
+            RowNumber | Rank | DenseRank => true,
+            Aggregate(_) => {
+                (&frame.start, &frame.end, frame.exclude)
+                    == (&FrameBound::Unbounded, &FrameBound::Current, Exclude::Nothing)
+            }
+            _ => false,
+        }
+    }
+
     pub fn user_aggregate(&self) -> Option<(&AggregateCall, &crate::expr::UserAggregate)> {
         let WindowFunction::Aggregate(call) = &self.function else { return None };
         Some((call, call.function.user()?))

@@ -3,11 +3,14 @@
 use ledgerline_catalog::TreeId;
 use ledgerline_value::Result;
 
-use super::cost::{RESTART_COST, bulk_cost};
+use super::band::Pairing;
+use super::cost::RESTART_COST;
 use super::estimate::LEAST_ESTIMATED_ROWS;
 use super::join::{Step, as_keys, merge_order};
-use super::{Bulk, Join, Lookup, MAX_EFFORT, Need, Op, PlanNode, Planner, passed_on};
-use crate::expr::{ColId, ColumnSet, Expr};
+use super::{
+    Bulk, Join, KeyTerm, Lookup, MAX_EFFORT, Need, Op, PlanNode, Planner, Scan, passed_on,
+};
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{JoinKind, SortKey};
 
 /// A look-up is prepared if it is this many times cheaper than reading the whole right side.
@@ -21,6 +24,8 @@ const BULK_ROW_COST: f64 = 2.0;
 const TRIAL_SHARE: f64 = 0.02;
 /// A right side that costs less than this to hash may do without those look-ups.
 const SMALL_SIDE_COST: f64 = 50_000.0;
+/// The share of a key's rows that lie on one side of a value, as a look-up takes it for half of a band.
+const OPEN_RANGE_SHARE: f64 = 0.3;
 
 /// What a join must preserve of its left side.
 #[derive(Clone, Copy, Default)]
@@ -52,6 +57,27 @@ fn add_trees(node: &PlanNode, trees: &mut Vec<TreeId>) {
             trees.extend(leaves.map(|leaf| leaf.decoder.table));
         }
     }
+}
+
+/// Returns the scan of an operator that only filters and computes from one.
+fn only_scan(mut node: &PlanNode) -> Option<&Scan> {
+    loop {
+        node = match &node.op {
+            Op::Scan(scan) => return Some(scan),
+            Op::Filter(input, _) | Op::Project(input, _) => input,
+            _ => return None,
+        }
+    }
+}
+
+/// Whether a look-up seeks by so many of the left row's values, and then by a bound that this row gives too.
+fn seeks_within_keys(part: &PlanNode, keys: usize, left: &ColumnSet) -> bool {
+    let Some(Scan { range, .. }) = only_scan(part) else { return false };
+    let is_left = |it: &Expr| matches!(it.kind, Kind::Outer(id) if left.contains(id));
+    let reads_left = |it: &&Expr| it.find(&is_left).is_some();
+    let bounds = range.low.iter().chain(&range.high);
+    range.equal.iter().filter_map(KeyTerm::expr).filter(reads_left).count() >= keys.max(1)
+        && bounds.flat_map(|it| &it.values).any(|it| reads_left(&it))
 }
 
 /// Without statistics a join is taken to cost as much as its cheaper method, since it changes over as it runs.
@@ -89,13 +115,7 @@ impl Planner<'_> {
     /// Whether finding one row's partners is much less work than reading the `whole` side. Guesses hardly
     /// tell two ranges of composite keys apart, so one that fixes more of its key counts as such.
     pub(super) fn is_worth_looking_up(&self, part: &PlanNode, whole: &PlanNode) -> bool {
-        let fixed_keys = |mut node: &PlanNode| loop {
-            node = match &node.op {
-                Op::Scan(scan) => return Some(scan.range.equal.len() + scan.range.gin.len()),
-                Op::Filter(input, _) | Op::Project(input, _) => input,
-                _ => return None,
-            }
-        };
+        let fixed_keys = |node| only_scan(node).map(|it| it.range.equal.len() + it.range.gin.len());
         let fixes_more =
             fixed_keys(part).zip(fixed_keys(whole)).is_some_and(|(part, whole)| part > whole);
         if self.estimator.has_statistics() && fixes_more {
@@ -111,7 +131,7 @@ impl Planner<'_> {
         left: &PlanNode,
         [part, whole]: [Option<&PlanNode>; 2],
         step: &Step<'_>,
-        has_keys: bool,
+        pairing: Pairing,
         merges: bool,
         keep: Keep,
     ) -> Forecast {
@@ -130,10 +150,22 @@ impl Planner<'_> {
                     it.cost
                 }
         });
+        let pairing = if wants_one { pairing.until_first_partner() } else { pairing };
+        // A range that is open at one end is taken to be short, which it is not if it stands for half of a band.
+        let is_open = |scan: &Scan| {
+            !scan.range.exact && (scan.range.low.is_none() || scan.range.high.is_none())
+        };
+        let each = match pairing.searches(right)
+            && !wants_one
+            && part.and_then(only_scan).is_some_and(is_open)
+        {
+            true => each.map(|each| each.max(right * pairing.key_share * OPEN_RANGE_SHARE)),
+            false => each,
+        };
         let looking_up = each.map_or(f64::MAX, |each| left.rows * each);
         let in_bulk = whole.map_or(f64::MAX, |whole| match merges {
-            true => whole.cost + left.rows,
-            false => whole.cost + bulk_cost(whole.rows, left.rows, has_keys),
+            true => whole.cost + left.rows + pairing.cost_of_false_pairs(whole.rows, left.rows),
+            false => whole.cost + pairing.cost(whole.rows, left.rows),
         });
         let may_exchange = step.kind == JoinKind::Inner
             && !keep.order
@@ -141,14 +173,12 @@ impl Planner<'_> {
             && step.right.query.is_repeatable();
         let exchanged = whole
             .filter(|_| may_exchange)
-            .map_or(f64::MAX, |it| it.cost + bulk_cost(left.rows, it.rows, has_keys));
+            .map_or(f64::MAX, |it| it.cost + pairing.cost(left.rows, it.rows));
         // Changing over when the look-ups have cost as much as the bulk join at most doubles the cost.
         let allowance = match whole {
             _ if looking_up < in_bulk || keep.streaming => in_bulk,
             // Hashing in vain would cost less than finding the left rows does.
-            Some(it)
-                if it.cost + bulk_cost(it.rows, 0.0, has_keys) < left.cost.min(SMALL_SIDE_COST) =>
-            {
+            Some(it) if it.cost + pairing.cost(it.rows, 0.0) < left.cost.min(SMALL_SIDE_COST) => {
                 0.0
             }
             _ => in_bulk * TRIAL_SHARE,
@@ -197,6 +227,12 @@ impl Planner<'_> {
             let order = if left_sorted { right_order.clone() } else { Vec::new() };
             whole = Some(self.plan(right.query, Need { order, ..right.need(&columns) })?);
         }
+        let pairing =
+            self.estimator.has_statistics().then(|| self.pairing(on, left_made, &right.made));
+        // A merge would test all the pairs that have a key.
+        let searches =
+            pairing.zip(whole.as_ref()).is_some_and(|(it, whole)| it.searches(whole.rows));
+        left_sorted &= !searches;
         let mut right_sorted = left_sorted
             && !right_order.is_empty()
             && whole.as_ref().is_some_and(|node| node.ordered);
@@ -227,25 +263,28 @@ impl Planner<'_> {
         }
         self.met_choice |= left.rows > 1.0;
         // A change to hashing could lose the order that the parent relies on. With no keys to hash, it
-        // would compare each left row with the whole right side.
+        // would compare each left row with the whole right side, and with all the rows of its keys where a
+        // look-up reads only a range of those.
         if let (Some(each), Some(all)) = (&part, &whole)
-            && (keep.order && !right_sorted || keys.is_empty() && each.cost < all.rows)
+            && (keep.order && !right_sorted
+                || keys.is_empty() && !searches && each.cost < all.rows
+                || !self.estimator.has_statistics()
+                    && seeks_within_keys(each, keys.len(), left_made))
         {
             whole = None;
         }
 
-        let Forecast { rows, cost, after_lookups, holds_left } =
-            match self.estimator.has_statistics() {
-                true => self.forecast(
-                    &left,
-                    [part.as_ref(), whole.as_ref()],
-                    step,
-                    !keys.is_empty(),
-                    right_sorted,
-                    keep,
-                ),
-                false => guess(&left, part.as_ref(), whole.as_ref(), !keys.is_empty()),
-            };
+        let Forecast { rows, cost, after_lookups, holds_left } = match pairing {
+            Some(pairing) => self.forecast(
+                &left,
+                [part.as_ref(), whole.as_ref()],
+                step,
+                pairing,
+                right_sorted,
+                keep,
+            ),
+            None => guess(&left, part.as_ref(), whole.as_ref(), !keys.is_empty()),
+        };
         let cost = left.cost + cost;
         part = part.filter(|_| !holds_left && after_lookups != Some(0));
         if let Some(whole) = whole.as_mut().filter(|_| holds_left) {
@@ -278,6 +317,7 @@ impl Planner<'_> {
                 right_sorted,
                 residual: self
                     .lower_condition(&residual, &[&left.layout[..], &right.layout].concat())?,
+                band: self.lower_band(&residual, &left.layout, &right.layout)?,
                 right,
                 trees,
                 after_lookups,

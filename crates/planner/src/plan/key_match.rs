@@ -8,6 +8,7 @@ use std::sync::Arc;
 use ledgerline_value::key::Order;
 use ledgerline_value::{Comparison, Type, Value};
 
+use super::estimate::is_membership;
 use super::{KeyBound, KeyTerm};
 use crate::expr::{ColumnSet, Expr, Kind, rejects_null};
 use crate::logical::{Subquery, SubqueryTest};
@@ -17,6 +18,8 @@ pub(super) struct Matcher<'a> {
     filters: &'a [Expr],
     /// For each filter, whether the index's range has taken it.
     taken: Vec<bool>,
+    /// The position of an `OR` that has given the range its rows of values, but says more than those do.
+    wider_list: Option<usize>,
     /// The table's columns. A key can be compared only with a value that reads none of them.
     own: &'a ColumnSet,
 }
@@ -41,7 +44,7 @@ impl End {
 
 impl<'a> Matcher<'a> {
     pub fn new(filters: &'a [Expr], own: &'a ColumnSet) -> Matcher<'a> {
-        Matcher { filters, taken: vec![false; filters.len()], own }
+        Matcher { filters, taken: vec![false; filters.len()], wider_list: None, own }
     }
 
     /// A range leaves out only rows that a trial's own condition would not pass.
@@ -52,7 +55,7 @@ impl<'a> Matcher<'a> {
     /// Returns the filters that the range has not taken, and that each row must therefore still
     /// pass.
     pub fn remaining(&self) -> Vec<Expr> {
-        // Of `(a, b) IN (subquery)` a range takes only the first column.
+        // Of `(a, b) IN (subquery)` a range may take only some columns.
         let compares_rows =
             |it: &Expr| matches!(&it.kind, Kind::Subquery(query) if query.body.columns.len() > 1);
         let untaken = self
@@ -70,8 +73,10 @@ impl<'a> Matcher<'a> {
             let alone = || Matcher::new(std::slice::from_ref(filter), self.own);
             [End::Low, End::High].into_iter().any(|end| alone().bound(next, end).is_some())
         };
-        let all = self.filters.iter().zip(&self.taken);
-        all.filter(|(filter, taken)| **taken || narrows(filter)).map(|it| it.0).collect()
+        let bears = |&(at, filter): &(usize, &Expr)| {
+            self.taken[at] || self.wider_list == Some(at) || narrows(filter)
+        };
+        self.filters.iter().enumerate().filter(bears).map(|it| it.1).collect()
     }
 
     /// Takes a filter that gives the key one value.
@@ -79,9 +84,90 @@ impl<'a> Matcher<'a> {
         self.take(|matcher, filter| matcher.equality(filter, key))
     }
 
-    /// Takes a filter that gives the key a list of values. `id` is for a new subquery.
-    pub fn take_list(&mut self, key: &Expr, id: usize) -> Option<KeyTerm> {
-        self.take(|matcher, filter| matcher.list(filter, key, id)).map(KeyTerm::Any)
+    /// Takes a filter that gives the key a list of values, if that list `fits`. `id` is for a new subquery.
+    pub fn take_list(
+        &mut self,
+        key: &Expr,
+        id: usize,
+        fits: impl Fn(&Expr) -> bool,
+    ) -> Option<KeyTerm> {
+        self.take(|matcher, filter| matcher.list(filter, key, id).filter(&fits)).map(KeyTerm::Any)
+    }
+
+    /// Returns terms for the first of `keys` from a filter such as `a = 1 AND b = 2 OR a = 3 AND b = 4`, and takes
+    /// that filter if they say all that it does. If they say less, it must have over `most_split` arms, since a
+    /// shorter one is better served by a scan for each arm.
+    pub fn take_rows(&mut self, keys: &[(Expr, Order)], most_split: usize) -> Option<Vec<KeyTerm>> {
+        let (at, width, is_whole) = self.conditions().enumerate().find_map(|(at, filter)| {
+            let has_rows = matches!(filter.kind, Kind::Or)
+                && filter.args.iter().all(|arm| matches!(arm.kind, Kind::And));
+            if !has_rows || self.column_of_rows(filter, &keys[0].0).is_none() {
+                return None;
+            }
+            let (mut width, mut listed) = (0, Vec::new());
+            for (key, _) in keys {
+                if !self.is_fixed(key) {
+                    if listed.contains(&key) || self.column_of_rows(filter, key).is_none() {
+                        break;
+                    }
+                    listed.push(key);
+                }
+                width += 1;
+            }
+            let is_whole = filter.args.iter().all(|arm| arm.args.len() == listed.len());
+            (is_whole || filter.args.len() > most_split).then_some((at, width, is_whole))
+        })?;
+        let filter = self.filters[at].untried();
+        let mut terms = Vec::new();
+        for (key, _) in &keys[..width] {
+            let term = self.take_equality(key).or_else(|| {
+                let values = self.column_of_rows(filter, key)?.into_iter().cloned().collect();
+                let array = Expr::new(Kind::Array, values, key.ty.clone().array());
+                Some(if terms.is_empty() { KeyTerm::Any(array) } else { KeyTerm::Beside(array) })
+            });
+            terms.push(term.expect("each of these keys is fixed or listed"));
+        }
+        self.taken[at] |= is_whole;
+        self.wider_list = (!is_whole).then_some(at);
+        Some(terms)
+    }
+
+    /// Does the same for `(a, b) IN (subquery)`, if the subquery runs once. Its columns' arrays are all taken from
+    /// that one run's rows.
+    pub fn take_members(&mut self, keys: &[(Expr, Order)]) -> Option<Vec<KeyTerm>> {
+        let field = |filter: &Expr, key: &Expr| {
+            filter.args.iter().position(|it| it == key).filter(|_| key.ty.element().is_none())
+        };
+        let (filter, query) = self.take(|_, filter| {
+            let Kind::Subquery(query) = &filter.kind else { return None };
+            let has_rows =
+                is_membership(filter) && query.params.is_empty() && filter.args.len() > 1;
+            (has_rows && field(filter, &keys[0].0).is_some()).then_some((filter, query))
+        })?;
+        let mut terms = Vec::new();
+        for (key, _) in keys {
+            let term = self.take_equality(key).or_else(|| {
+                let test = SubqueryTest::Members(field(filter, key)?);
+                let query =
+                    Subquery { body: query.body.clone(), test, params: Vec::new(), ..**query };
+                let array =
+                    Expr::new(Kind::Subquery(Arc::new(query)), Vec::new(), key.ty.clone().array());
+                Some(if terms.is_empty() { KeyTerm::Any(array) } else { KeyTerm::Beside(array) })
+            });
+            let Some(term) = term else { break };
+            terms.push(term);
+        }
+        Some(terms)
+    }
+
+    /// Returns the value that each arm of an `OR` gives a key, if all give it one.
+    fn column_of_rows(&self, filter: &'a Expr, key: &Expr) -> Option<Vec<&'a Expr>> {
+        let value_in = |term| match self.comparison(term, key)? {
+            (Comparison::Eq, value) => Some(value),
+            _ => None,
+        };
+        let values = filter.args.iter().map(|arm| arm.args.iter().find_map(value_in));
+        key.ty.element().is_none().then(|| values.collect())?
     }
 
     /// Whether all rows that pass the filters have the same value of this key.
@@ -162,7 +248,7 @@ impl<'a> Matcher<'a> {
                     let params = query.params.clone();
                     // A volatile one must give every copy of the filter the same answer.
                     let (id, test) = match query.volatile || !others.is_empty() {
-                        true => (query.id, SubqueryTest::Members),
+                        true => (query.id, SubqueryTest::Members(0)),
                         false => (id, SubqueryTest::Array),
                     };
                     let query = Subquery { id, body, test, params, ..**query };

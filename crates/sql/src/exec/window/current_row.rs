@@ -1,203 +1,28 @@
-//! Window functions. A partition is held in memory, unless no call looks beyond the current row's
-//! peers or back before them: then only those are.
+//! Computing a window function for one row of a partition that is in memory.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use ledgerline_catalog::row_format::{Rows, row_bytes};
-use ledgerline_planner::expr::{AggregateCall, Expr, UserAggregate};
+use ledgerline_planner::expr::{AggregateCall, Expr};
 use ledgerline_planner::logical::{Exclude, FrameBound, FrameUnit, WindowCall, WindowFunction};
-use ledgerline_planner::plan::Window;
-use ledgerline_value::key::Order;
 use ledgerline_value::panics::pure;
 use ledgerline_value::{Accumulator, Result, Value, bail, state};
 
-use super::pipe::{has_keys, keys_of};
-use super::spill::memory::Budget;
-use super::user_aggregate::UserState;
-use super::{BATCH_ROWS, Operator, Reader, Run, batch_rows};
-
-pub(super) struct Windowing<'p> {
-    plan: &'p Window,
-    input: Reader<'p>,
-    /// The `PARTITION BY` values of the current partition.
-    keys: Option<Vec<Value>>,
-    held: Held<'p>,
-    budget: Option<Budget>,
-    /// The next of the held rows to give, and its peer group.
-    at: usize,
-    group: usize,
-    /// For each call that is an aggregate, its state as of the last row's frame.
-    running: Vec<Option<Running>>,
-    /// The same for users' aggregates.
-    running_users: Vec<Option<Running<UserState>>>,
-}
-
-/// The rows of a partition that are in memory.
-struct Held<'p> {
-    order: &'p [(usize, Order)],
-    rows: Rows,
-    /// The index in `rows` at which each group of peers starts, followed by the end of the last.
-    groups: Vec<usize>,
-    /// How many of the partition's rows and groups came before these.
-    rows_before: usize,
-    groups_before: usize,
-}
-
-/// An aggregate over some rows of the partition, which the next row's frame may extend.
-struct Running<State = Accumulator> {
-    state: State,
-    covered: Range<usize>,
-}
-
-/// Whether a call can be computed with only the current row's peers in memory, given the counts and
-/// the running aggregate of the rows before them.
-fn looks_only_at_peers(call: &WindowCall) -> bool {
-    use WindowFunction::*;
-    let frame = &call.frame;
-    match call.function {
-        RowNumber | Rank | DenseRank => true,
-        Aggregate(_) => {
-            (&frame.start, &frame.end, frame.exclude)
-                == (&FrameBound::Unbounded, &FrameBound::Current, Exclude::Nothing)
-        }
-        _ => false,
-    }
-}
-
-impl<'p> Windowing<'p> {
-    pub fn new(plan: &'p Window) -> Self {
-        let (rows, groups) = Default::default();
-        Windowing {
-            plan,
-            input: Reader::open(&plan.input),
-            keys: None,
-            held: Held { order: &plan.order, rows, groups, rows_before: 0, groups_before: 0 },
-            budget: None,
-            at: 0,
-            group: 0,
-            running: plan.calls.iter().map(|_| None).collect(),
-            running_users: plan.calls.iter().map(|_| None).collect(),
-        }
-    }
-
-    /// Replaces the held rows with the next partition or, if the calls allow it, with the next few
-    /// groups of peers. Returns false at the end of the input.
-    async fn load(&mut self, run: &mut Run<'_>) -> Result<bool> {
-        let Windowing { plan, input, held, .. } = self;
-        if !input.has_row(run, BATCH_ROWS).await? {
-            return Ok(false);
-        }
-        // Carry the counts over if the partition goes on, and otherwise start afresh.
-        if self.keys.as_ref().is_some_and(|keys| has_keys(input.row(), &plan.partition, keys)) {
-            held.rows_before += held.rows.len();
-            held.groups_before += held.groups.len() - 1;
-        } else {
-            held.rows_before = 0;
-            held.groups_before = 0;
-            self.running.fill_with(|| None);
-            self.running_users.fill_with(|| None);
-        }
-        let keys = self.keys.insert(keys_of(input.row(), &plan.partition));
-        let budget = self.budget.get_or_insert_with(|| Budget::new(run.cx));
-        budget.reset();
-        held.rows.clear();
-        held.groups.clear();
-        self.at = 0;
-        self.group = 0;
-
-        // Read to the partition's end, noting where each group of peers starts. `row_number` does
-        // not care about peers, so if it is the only function, each row is a group.
-        let piecemeal = plan.calls.iter().all(|(call, _)| looks_only_at_peers(call));
-        let counts_only =
-            plan.calls.iter().all(|(call, _)| call.function == WindowFunction::RowNumber);
-        while input.has_row(run, BATCH_ROWS).await? && has_keys(input.row(), &plan.partition, keys)
-        {
-            let row = input.row();
-            if held.rows.is_empty()
-                || counts_only
-                || plan.order.iter().any(|&(at, _)| row[at] != held.rows.last()[at])
-            {
-                if piecemeal && held.rows.len() >= batch_rows(&plan.input) {
-                    break;
-                }
-                held.groups.push(held.rows.len());
-            }
-            budget.require(row_bytes(row) + size_of::<usize>())?;
-            held.rows.push(input.take());
-        }
-        held.groups.push(held.rows.len());
-        Ok(true)
-    }
-
-    /// Does what [`CurrentRow::aggregate`] does for the call at `index`, whose steps may wait.
-    async fn user_aggregate(
-        &mut self,
-        run: &mut Run<'_>,
-        index: usize,
-        (aggregate, steps): (&AggregateCall, &UserAggregate),
-    ) -> Result<Value> {
-        let (call, offset) = &self.plan.calls[index];
-        let running = &mut self.running_users[index];
-        let (covered, members) = {
-            let Windowing { ref held, at, group, .. } = *self;
-            let place = CurrentRow { run, held, call, offset: *offset, at, group };
-            let (covered, added) = place.resume(running)?;
-            (covered, place.members(added))
-        };
-        let mut state = match running.take() {
-            Some(it) => it.state,
-            None => UserState::start(run, steps).await?,
-        };
-        for row in members {
-            let inputs = &self.held.rows.row(row)[*offset..];
-            if aggregate.takes(inputs) {
-                state.update(run, steps, &inputs[..aggregate.arguments]).await?;
-            }
-            run.cx.spend(1).await?;
-        }
-        running.insert(Running { state, covered }).state.finish(run, steps).await
-    }
-}
-
-impl Operator for Windowing<'_> {
-    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        while out.has_room(want) && (self.at < self.held.rows.len() || self.load(run).await?) {
-            if self.at == self.held.groups[self.group + 1] {
-                self.group += 1;
-            }
-            for value in self.held.rows.row(self.at).iter() {
-                out.push_value(value.clone());
-            }
-            let mut work = 1;
-            for (index, (call, offset)) in self.plan.calls.iter().enumerate() {
-                if let Some(aggregate) = call.user_aggregate() {
-                    out.push_value(Box::pin(self.user_aggregate(run, index, aggregate)).await?);
-                    continue;
-                }
-                let held = &self.held;
-                let at = self.at;
-                let group = self.group;
-                let place = CurrentRow { run, held, call, offset: *offset, at, group };
-                out.push_value(place.value(&mut self.running[index], &mut work)?);
-            }
-            out.end_row();
-            self.at += 1;
-            run.cx.spend(work).await?;
-        }
-        Ok(())
-    }
-}
+use super::sliding_frame::SlidingFrame;
+use super::{Held, Running};
+use crate::exec::Run;
 
 /// All that is needed to compute one window function for one row.
-struct CurrentRow<'a, 'r> {
-    run: &'a Run<'r>,
-    held: &'a Held<'a>,
-    call: &'a WindowCall,
+pub(super) struct CurrentRow<'a, 'r> {
+    pub run: &'a Run<'r>,
+    pub held: &'a Held<'a>,
+    pub call: &'a WindowCall,
     /// The column at which the call's inputs begin in each row.
-    offset: usize,
-    at: usize,
-    group: usize,
+    pub offset: usize,
+    pub at: usize,
+    pub group: usize,
+    pub last_edges: &'a Cell<[usize; 2]>,
 }
 
 impl CurrentRow<'_, '_> {
@@ -209,7 +34,24 @@ impl CurrentRow<'_, '_> {
         self.held.groups[self.group]..self.held.groups[self.group + 1]
     }
 
-    fn value(&self, running: &mut Option<Running>, work: &mut usize) -> Result<Value> {
+    /// Returns the row that `lag` or `lead` asks for, which may lie outside the partition. `None` if the offset is null.
+    fn neighbour(&self) -> Option<i64> {
+        let step = if self.call.arguments > 1 { self.inputs(self.at)[1].as_int()? } else { 1 };
+        Some(self.at as i64 + if self.call.function == WindowFunction::Lag { -step } else { step })
+    }
+
+    /// Returns a row beyond which the call does not look. If that is a held one, later rows cannot change its value.
+    pub fn horizon(&self) -> Result<usize> {
+        use WindowFunction::*;
+        Ok(match self.call.function {
+            RowNumber | Rank | DenseRank => self.at,
+            Lag | Lead => self.neighbour().map_or(0, |row| row.max(0) as usize),
+            PercentRank | CumeDist | Ntile => usize::MAX,
+            FirstValue | LastValue | NthValue | Aggregate(_) => self.frame()?.end,
+        })
+    }
+
+    pub fn value(&self, running: &mut Option<Running>, work: &mut usize) -> Result<Value> {
         use WindowFunction::*;
         let held = self.held;
         let rows = self.held.rows.len();
@@ -239,9 +81,7 @@ impl CurrentRow<'_, '_> {
                 }
             },
             Lag | Lead => {
-                let step = if self.call.arguments > 1 { own[1].as_int() } else { Some(1) };
-                let Some(step) = step else { return Ok(Value::Null) };
-                let row = self.at as i64 + if self.call.function == Lag { -step } else { step };
+                let Some(row) = self.neighbour() else { return Ok(Value::Null) };
                 match usize::try_from(row).ok().filter(|row| *row < rows) {
                     None if self.call.arguments > 2 => own[2].clone(),
                     row => argument(row),
@@ -263,7 +103,7 @@ impl CurrentRow<'_, '_> {
 
     /// Returns the rows of the partition that are in the current frame, and the held ones that `running`
     /// lacks. Unless the frame only extends the last row's, `running` is dropped, to start again.
-    fn resume<State>(
+    pub fn resume<State>(
         &self,
         running: &mut Option<Running<State>>,
     ) -> Result<(Range<usize>, Range<usize>)> {
@@ -300,8 +140,24 @@ impl CurrentRow<'_, '_> {
         pure(|| state.finish(&self.run.cx.env))
     }
 
+    /// Does the same for a call that [`SlidingFrame::serves`].
+    pub fn slide(
+        &self,
+        call: &AggregateCall,
+        sliding: &mut SlidingFrame,
+        work: &mut usize,
+    ) -> Result<Value> {
+        let (frame, env) = (self.frame()?, &self.run.cx.env);
+        let add = |state: &mut Accumulator, row| {
+            *work += 1;
+            let inputs = self.inputs(row);
+            if call.takes(inputs) { state.update(env, &inputs[..call.arguments]) } else { Ok(()) }
+        };
+        pure(|| sliding.over(call, frame, add)?.finish(env))
+    }
+
     /// The rows of a range that the frame does not exclude.
-    fn members(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> + use<> {
+    pub fn members(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> + use<> {
         let at = self.at;
         let exclude = self.call.frame.exclude;
         let gap = match exclude {
@@ -353,7 +209,7 @@ impl CurrentRow<'_, '_> {
         })
     }
 
-    /// Finds the same for a `RANGE` bound with an offset, by a binary search for the current row's
+    /// Finds the same for a `RANGE` bound with an offset, by a search for the current row's
     /// sort key plus or minus `distance`.
     fn range_edge(
         &self,
@@ -396,18 +252,37 @@ impl CurrentRow<'_, '_> {
                 Some(edge) => eval(comparable, row)?.cmp(edge),
             })
         };
-        let mut low = 0;
-        let mut high = self.held.rows.len();
-        while low < high {
-            let middle = low.midpoint(high);
-            match place(middle)? {
-                Ordering::Less => low = middle + 1,
-                Ordering::Equal if is_end => low = middle + 1,
-                _ => high = middle,
-            }
-        }
-        Ok(low)
+        let is_before =
+            |row| Ok(place(row)? < if is_end { Ordering::Greater } else { Ordering::Equal });
+        let mut edges = self.last_edges.get();
+        let edge = &mut edges[usize::from(is_end)];
+        *edge = search_from(*edge, self.held.rows.len(), is_before)?;
+        self.last_edges.set(edges);
+        Ok(edges[usize::from(is_end)])
     }
+}
+
+/// Returns how many of so many rows are before an edge. That is mostly `guess` or a little more, so the
+/// search takes steps from there that double.
+fn search_from(
+    guess: usize,
+    rows: usize,
+    is_before: impl Fn(usize) -> Result<bool>,
+) -> Result<usize> {
+    let (mut low, mut high, mut step) = (guess, rows, 1);
+    if guess > 0 && !is_before(guess - 1)? {
+        (low, high) = (0, guess - 1);
+    }
+    while low < high {
+        let probe = (low + step / 2).min(low.midpoint(high));
+        if is_before(probe)? {
+            low = probe + 1;
+        } else {
+            high = probe;
+        }
+        step = (step * 2).min(rows);
+    }
+    Ok(low)
 }
 
 fn is_nan(value: &Value) -> bool {
