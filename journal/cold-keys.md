@@ -3,7 +3,7 @@
 **Decision.** The probe is the one proof that needs no order of keys, so it is made cheap enough to carry every key. A node's probes
 share a message, 1,024 may be outstanding at it, and each group's go to one *home* among all six copies. A probe is now a read that is
 wanted only if the key is there (rule R14). Pipelined requests send for their rows before their turn.
-**No target has been shown to be met:** every figure here is from a machine with two to seven times as much work as cores.
+**No target has been shown to be met:** every figure here is from a machine that was shared, and mostly had several times as much work as cores.
 
 ## The problem
 The aged ledger had only been timed with one rising range of keys, on loopback. On separate machines two ranges took the p99 from 31 ms
@@ -43,7 +43,19 @@ probes kept to two. So the second queue is the likely cause. No old build was ru
 
 The gains were not measured one by one. With groups off, a round trip of 10 ms and reads of 30 to 45, the last change left these waits for a payment:
 0.06 with eight ranges and 0.16 with random keys, where the table above has 0.68 and 1.3.
-With groups on, and reads of 30 to 50 ms, random keys made 1,100 to 2,100 a second of 3,000 to 4,000. No run with idle cores was made after the changes.
+No run with idle cores was made after the changes. These offered 1,000 a second on 16 pipelined connections, at a load average of 150. The UUID ledger had 2,000 riders.
+The machine made the earlier build's probes twice as slow, but at 20 ms each its 16 connections could not have made 1,000 either.
+
+| Keys | Build | Made | p50; p99, ms | A probe's mean, ms | Misses a payment |
+|---|---|---|---|---|---|
+| Random | Before | 213 | 6,455; 19,137 | 42 | 0.08 |
+| | After | 943 | 129; 672 | 20 | 0.60, a third of them inner pages |
+| | After, with groups off | 980 | 90; 297 | 16 | 0.09 |
+| UUID index | Before | 352 | 5,669; 13,697 | 35 | 0.09 |
+| | After | 987 | 74; 189 | 14 | 0.09 |
+
+Why groups miss so much more was not found. Offered 3,000 to 6,000 a second, with probes of 30 to 60 ms, random keys made only 555 to 2,100, with groups or without.
+Each payment then took 6 to 10 probes, since calls that had been foreseen were refused for overload.
 
 ## The four proofs
 | Proof | Works for | At 4 TB, by arithmetic |
@@ -84,7 +96,7 @@ and each page that answers a probe, with the log.
 | Storage calls a key absent when it has no filter | The simulator, in its first seed |
 | A probe is trusted though a later commit wrote its key | The same |
 | A filter that is made in bulk lacks the tail's keys | The simulator, within 45 seeds |
-| A row that a probe brings is trusted despite a delete in flight | **Not by the simulator** in a quarter of an hour. A test of the engine stages it, and fails with the bug. |
+| A row that a probe brings is trusted despite a delete in flight | **Not by the simulator** in the few hundred seeds that ran. A test of the engine stages it, and fails with the bug. |
 | A probe is trusted in a later term | A test of the engine. It was not hunted in the simulator. |
 
 ## What still stands in the way
