@@ -74,6 +74,7 @@ impl Compiler {
                 require(!expr.waits, "a subquery or a user's function in a CASE or a domain")?
             }
             Distinct(function) | Quantified { operator: function, .. } | Call(function) => {
+                self.needs.reads_clock |= function.name == "clock_timestamp";
                 if !is_allowed(function.name, &expr.args) {
                     return Err(obstacle(format_args!("the built-in {}", function.name)));
                 }
@@ -104,6 +105,8 @@ impl Compiler {
             }
             _ => return Err(obstacle("this kind of expression")),
         }
+        // A call's arguments come before it, so they see none of its writes.
+        let rights = if matches!(expr.kind, Routine(_)) { rights.without_writes() } else { rights };
         expr.args.iter().try_for_each(|arg| self.expr(arg, rights))
     }
 
@@ -111,7 +114,7 @@ impl Compiler {
         require(rights.draws, "nextval in this place")?;
         self.callees.sequences.push((oid, crate::sequence::for_drawing(&self.cx, oid)?));
         self.needs.add_lock((oid, LockMode::RowExclusive));
-        (self.needs.draws, self.needs.modifies) = (true, true);
+        self.needs.modifies = true;
         Ok(())
     }
 }
@@ -125,13 +128,15 @@ fn is_allowed(name: &str, args: &[Expr]) -> bool {
     }
 }
 
-/// Counts the calls and subqueries that may use tables.
+/// Counts the calls and subqueries that may use tables, apart from those in the arguments of another.
 fn count_table_users(expr: &Expr) -> usize {
     if !expr.waits || expr.depth() > MAX_DEPTH {
         return 0;
     }
-    let own = matches!(expr.kind, Kind::Routine(_) | Kind::Subplan(_));
-    usize::from(own) + expr.args.iter().map(count_table_users).sum::<usize>()
+    match expr.kind {
+        Kind::Routine(_) | Kind::Subplan(_) => 1,
+        _ => expr.args.iter().map(count_table_users).sum(),
+    }
 }
 
 /// Adds the parameters that an expression reads to `found`.

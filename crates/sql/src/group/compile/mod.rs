@@ -19,16 +19,17 @@ use ledgerline_planner::write_rules::TriggerRule;
 use ledgerline_value::{self as value, Result, SqlError, state};
 
 pub(super) use self::routines::{Body, Branch, Piece, Step};
-pub(super) use self::statements::{Sql, needs_operators};
+pub(super) use self::statements::{Sql, needs_operators, routine_set};
 use crate::Context;
 use crate::monitor::Label;
 use crate::routine::ProcedureCall;
 use crate::session::{Scope, Statement};
 use crate::statement::plan_cache::statement::Kind;
 
-/// A statement whose calls have left this much more often than not rests, since trying only delays them.
-const MAX_TROUBLE: u32 = 64;
-const REST_MICROS: i64 = 1_000_000;
+/// A statement rests once so many groups in a row have served it worse than the ordinary path would.
+/// One bad moment must not do that: under a load that needs groups, even a short rest leaves a long queue.
+const MAX_BAD_GROUPS: u32 = 32;
+const REST_MICROS: [i64; 2] = [1_000_000, 32_000_000];
 
 /// A client's statement, with all that its calls may run in a group.
 pub(crate) struct Compiled {
@@ -46,8 +47,9 @@ pub(crate) struct Compiled {
     pub(super) label: Label,
     /// What the first step that makes a call leave has against it, apart from those that raise errors.
     pub(super) first_obstacle: Option<String>,
-    trouble: AtomicU32,
+    bad_groups: AtomicU32,
     rests_until: AtomicI64,
+    rest_micros: AtomicI64,
 }
 
 pub(super) enum Entry {
@@ -61,8 +63,8 @@ pub(crate) struct Needs {
     pub(super) locks: Vec<(Oid, LockMode)>,
     /// Whether it may write, lock a row or draw from a sequence.
     pub(crate) modifies: bool,
-    /// Whether it may draw from a sequence.
-    pub(super) draws: bool,
+    /// Whether it may call `clock_timestamp()`.
+    pub(super) reads_clock: bool,
 }
 
 /// What the statements of one routine, or the client's own, call. Each is compiled for that caller's role.
@@ -174,7 +176,8 @@ impl Compiled {
             cx.require_open()?;
         }
         let mut env = cx.env.clone();
-        env.holdings = Arc::default();
+        // The names would keep a whole catalog alive for as long as the statement is cached.
+        (env.holdings, env.names) = (Arc::default(), None);
         Ok(Compiled {
             kind,
             entry,
@@ -187,28 +190,33 @@ impl Compiled {
             env,
             label: statement.label.clone(),
             first_obstacle,
-            trouble: AtomicU32::new(0),
+            bad_groups: AtomicU32::new(0),
             rests_until: AtomicI64::new(0),
+            rest_micros: AtomicI64::new(0),
         })
     }
 
-    /// Takes how many of its calls stayed in a group, and how many left for reasons of their own.
-    pub(super) fn note_outcomes(&self, stayed: u32, left: u32, now: i64) {
-        let before = self.trouble.load(Relaxed);
-        let trouble = (before + left).saturating_sub(stayed);
-        if trouble >= MAX_TROUBLE {
-            self.rests_until.store(now + REST_MICROS, Relaxed);
-        }
-        if trouble != before {
-            self.trouble.store(if trouble < MAX_TROUBLE { trouble } else { 0 }, Relaxed);
+    /// Takes whether a group has served its calls badly. A rest that did not help is followed by a longer one.
+    pub(super) fn note_group(&self, is_bad: bool, now: i64) {
+        if !is_bad {
+            if self.bad_groups.load(Relaxed) > 0 {
+                self.bad_groups.store(0, Relaxed);
+            }
+        } else if self.bad_groups.fetch_add(1, Relaxed) == MAX_BAD_GROUPS {
+            let (last, ended) = (self.rest_micros.load(Relaxed), self.rests_until.load(Relaxed));
+            let [least, most] = REST_MICROS;
+            let rest = if now - ended < least { (2 * last).clamp(least, most) } else { least };
+            self.rest_micros.store(rest, Relaxed);
+            self.rests_until.store(now + rest, Relaxed);
+            self.bad_groups.store(0, Relaxed);
         }
     }
 
-    /// Whether its calls have mostly left their groups of late.
+    /// Whether groups have served it badly of late.
     #[inline]
     pub(crate) fn is_resting(&self, now: fn() -> i64) -> bool {
         let until = self.rests_until.load(Relaxed);
-        until != 0 && (1..=REST_MICROS).contains(&(until - now()))
+        until != 0 && (1..=REST_MICROS[1]).contains(&(until - now()))
     }
 }
 

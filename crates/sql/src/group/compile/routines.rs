@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_catalog::{Function, Relation};
 use ledgerline_planner::bind::involves_time;
-use ledgerline_value::{ObjectNames, Result, SqlError, Type, Volatility, state};
+use ledgerline_value::{Result, SqlError, Type, Volatility, state};
 
 use super::expressions::add_params;
 use super::{Callees, Compiler, Rights, Sql, address_of, obstacle, require};
@@ -30,8 +30,6 @@ pub(in crate::group) struct Body {
     /// One for each of the program's.
     pub steps: Vec<Step>,
     pub callees: Callees,
-    /// Set if it has another role or path than its caller.
-    pub names: Option<Arc<dyn ObjectNames>>,
 }
 
 /// What the machine needs beside a step of the program.
@@ -107,7 +105,6 @@ impl Compiler {
         self.bodies += 1;
         require(self.callers.len() < MAX_NESTING, "routines that are nested so deeply")?;
         require(self.bodies <= MAX_BODIES, "so many routines")?;
-        require(!function.returns_set, "a function that returns a set")?;
         let is_trigger = function.returns == Type::Trigger;
         require(is_trigger == table.is_some() && function.aggregate.is_none(), "such a call")?;
         let sets_only_path = function.settings.iter().all(|(name, _)| name == "search_path");
@@ -190,12 +187,10 @@ impl Compiler {
             return Err(first_obstacle.map_or_else(only_raises, with_place));
         }
         self.first_obstacle = self.first_obstacle.take().or(first_obstacle);
-        let is_plain = !function.security_definer && function.settings.is_empty();
         Ok(Body {
             is_strict: function.strict && table.is_none(),
             steps,
             callees: std::mem::take(&mut self.callees),
-            names: self.cx.env.names.clone().filter(|_| !is_plain),
             routine,
         })
     }
@@ -212,6 +207,7 @@ impl Compiler {
             Op::Assign(_, None)
             | Op::Jump(_)
             | Op::Return(None)
+            | Op::ReturnNext(None)
             | Op::End
             | Op::EnterProtected { .. }
             | Op::LeaveProtected
@@ -222,6 +218,8 @@ impl Compiler {
             | Op::AssignSubject(_, fragment)
             | Op::Return(Some(fragment))
             | Op::ReturnFirst(fragment)
+            | Op::ReturnNext(Some(fragment))
+            | Op::ReturnQuery(Query::Static(fragment))
             | Op::Assert { condition: fragment, .. }
             | Op::Start(_, Source::Array(fragment))
             | Op::Call { statement: fragment, .. }

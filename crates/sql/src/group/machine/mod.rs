@@ -9,9 +9,11 @@ mod routines;
 mod rows;
 mod writes;
 
+use std::sync::Arc;
+
 use futures::FutureExt;
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_engine::{Group, GroupRow, Purpose, TreeId, Unavailable};
+use ledgerline_engine::{Group, GroupRow, Purpose, RowLock, TreeId, Unavailable};
 use ledgerline_planner::Body;
 use ledgerline_planner::expr::{Expr, Kind, Scope};
 use ledgerline_planner::logical::SubqueryTest;
@@ -20,6 +22,7 @@ use ledgerline_value::{SqlError, Value};
 pub(super) use self::draws::{ColdCounter, Draw, Entropy};
 use self::writes::Amendment;
 use super::compile::{Callees, Compiled, Entry, Sql};
+use super::limits::{NoNames, PassTimer};
 use crate::Context;
 use crate::exec::{Run, RunState};
 use crate::group::Reason;
@@ -88,9 +91,13 @@ struct Site<'c, 'p> {
     params: &'p [Value],
 }
 
-/// Buffers that outlast a group.
+/// What a runner keeps for its machines from group to group.
 #[derive(Default)]
 pub(super) struct Spare {
+    pub timer: Arc<PassTimer>,
+    pub names: Arc<NoNames>,
+    /// The locks that the next wave must have before it runs: see [`Machine::require_guards`].
+    pub wanted_locks: Vec<(GroupRow, RowLock)>,
     frames: Vec<Buffers>,
     values: Vec<Vec<Value>>,
     rows: Vec<Rows>,
@@ -119,9 +126,11 @@ pub(super) struct Machine<'c> {
     foreseen: Vec<(u64, i64)>,
     /// A counter that a call could not draw from without waiting.
     pub cold_counter: Option<ColdCounter>,
-    /// False if the group draws from sequences. Whoever updates a row and then draws must get a later
-    /// value than the row's last writer did, so such an update cannot be made again by itself.
-    may_amend: bool,
+    /// The rows that the running transaction has locked, and how many of them before it last drew a value.
+    guards: Vec<(GroupRow, RowLock)>,
+    required_guards: usize,
+    /// Set while a statement names the rows that it would lock, which a rehearsal does not get to.
+    rehearsed_lock: Option<RowLock>,
     /// The running transaction's number, and how many counts and draws there were before it.
     number: usize,
     start: (usize, usize),
@@ -140,12 +149,7 @@ fn at_once<T>(future: impl Future<Output = T>) -> T {
 }
 
 impl<'c> Machine<'c> {
-    pub fn new(
-        cx: &'c mut Context,
-        group: &'c mut Group,
-        spare: &'c mut Spare,
-        may_amend: bool,
-    ) -> Self {
+    pub fn new(cx: &'c mut Context, group: &'c mut Group, spare: &'c mut Spare) -> Self {
         Machine {
             cx,
             group,
@@ -154,7 +158,9 @@ impl<'c> Machine<'c> {
             effects: Effects::default(),
             foreseen: Vec::new(),
             cold_counter: None,
-            may_amend,
+            guards: Vec::new(),
+            required_guards: 0,
+            rehearsed_lock: None,
             number: 0,
             start: (0, 0),
             compiled: None,
@@ -170,6 +176,8 @@ impl<'c> Machine<'c> {
         (self.mode, self.has_guessed, self.number) = (mode, false, number);
         self.start = (self.effects.counts.len(), self.effects.draws.len());
         self.cx.env.transaction_time = time;
+        self.guards.clear();
+        self.required_guards = 0;
         Entropy::start_transaction(number);
     }
 
@@ -186,22 +194,36 @@ impl<'c> Machine<'c> {
         (self.cx.env.statement_time, self.work) = (time, 0);
         let site = Site { callees: &compiled.callees, params };
         out.clear();
-        match &compiled.entry {
+        let count = match &compiled.entry {
             Entry::Plan(sql) => self.statement(sql, site, out),
             Entry::Procedure(call) => self.procedure(call, site).map(|result| {
                 out.push(call.outputs_in(result));
                 0
             }),
+        };
+        if compiled.needs.reads_clock {
+            self.require_guards();
         }
+        count
     }
 
     /// Ends the transaction, which leaves no trace unless all its calls have really run. Says whether it wrote.
     #[inline]
     pub fn end(&mut self, outcome: Outcome<()>) -> Outcome<bool> {
         use TreeEvent::{Delete, Insert, Update};
-        let outcome = if self.mode == Mode::Real { outcome } else { Err(Halt::Cold) };
+        let outcome = match (self.spare.names.take_was_asked(), self.mode) {
+            (_, Mode::Rehearsal | Mode::Scouting) => Err(Halt::Cold),
+            (true, Mode::Real) => Err(Halt::Leave(Reason::Names)),
+            _ if outcome.is_err() && self.spare.timer.has_run_out() => {
+                Err(Halt::Leave(Reason::Time))
+            }
+            _ => outcome,
+        };
         let (counts, draws) = self.start;
         self.group.end_call(outcome.is_ok());
+        if outcome == Err(Halt::Cold) {
+            self.spare.wanted_locks.extend_from_slice(&self.guards[..self.required_guards]);
+        }
         if outcome.is_err() {
             self.effects.counts.truncate(counts);
             self.give_back_draws(draws);
@@ -335,7 +357,7 @@ impl<'c> Machine<'c> {
     #[inline]
     fn spend(&mut self) -> Outcome<()> {
         self.work += 1;
-        if self.work > MAX_WORK { Err(TOO_LARGE) } else { Ok(()) }
+        if self.work > MAX_WORK || self.spare.timer.has_run_out() { Err(TOO_LARGE) } else { Ok(()) }
     }
 
     #[inline]
@@ -352,6 +374,9 @@ impl<'c> Machine<'c> {
         let row = self.group.row(tree, key, purpose);
         if self.mode == Mode::Rehearsal {
             self.has_guessed = true;
+            if let Some(lock) = self.rehearsed_lock {
+                self.note_guard(row, lock);
+            }
             return Ok(Found::Unknown);
         }
         let mut exists = self.group.exists(row);
@@ -367,6 +392,14 @@ impl<'c> Machine<'c> {
                 self.tolerate_cold(Err(why)).map(|()| Found::Unknown)
             }
         }
+    }
+
+    /// Locks a row that has been found.
+    #[inline]
+    fn lock_row(&mut self, row: GroupRow, lock: RowLock) -> Outcome<()> {
+        self.note_guard(row, lock);
+        let locked = self.group.lock(row, lock);
+        self.tolerate_cold(locked)
     }
 
     #[inline]
@@ -406,7 +439,7 @@ impl<'c> Machine<'c> {
 /// Gives a runner's context the settings under which a statement was compiled.
 pub(super) fn take_settings(cx: &mut Context, compiled: &Compiled) {
     let (env, from) = (&mut cx.env, &compiled.env);
-    (env.time_zone, env.names) = (from.time_zone.clone(), from.names.clone());
+    env.time_zone = from.time_zone.clone();
     (env.iso_intervals, env.day_first) = (from.iso_intervals, from.day_first);
 }
 

@@ -53,6 +53,7 @@ impl<'c> Machine<'c> {
             if self.entry(index, Some(new), key, &mut entry)? == Entry::Unique {
                 match self.find(index.tree, &entry, Purpose::Insert)? {
                     Found::Present(entry) => {
+                        self.group.lock(entry, RowLock::NoKeyUpdate)?;
                         return Ok(self.group.get(entry)?.map(|(_, holder)| holder.to_vec()));
                     }
                     entry => is_unknown |= entry == Found::Unknown,
@@ -102,7 +103,6 @@ impl<'c> Machine<'c> {
             return Err(CHANGES_KEY);
         }
         target.layout.encode_value(new, &mut self.spare.value)?;
-        self.group.lock(row, target.lock)?;
         let stored = self.group.update(row, &self.spare.value, computed);
         self.tolerate_cold(stored)?;
         self.propagate(writing, target, key, Some(old), Some(new))
@@ -144,7 +144,8 @@ impl<'c> Machine<'c> {
             if was == is && (is == Entry::Absent || old_entry == new_entry) {
                 continue;
             } else if index.is_candidate_key && old.is_some() && new.is_some() {
-                return Err(CHANGES_KEY);
+                let row = self.group.row(target.layout.tree, key, Purpose::Read);
+                self.lock_row(row, RowLock::Update)?;
             }
             self.write_entry(index.tree, (was, old_entry), None)?;
             self.write_entry(index.tree, (is, new_entry), Some(key))?;
