@@ -53,7 +53,8 @@ impl WorstCase {
     /// very long. `root_level` is `None` if the root is not cached.
     pub fn add(&mut self, leaves: usize, root_level: Option<u8>) {
         let level = usize::from(root_level.unwrap_or(0));
-        self.splits += leaves * level + 1;
+        // Under a root that is a leaf, the rows' separators make new levels of their own.
+        self.splits += leaves * level.max(1) + 1;
         self.highest_root = self.highest_root.max(level);
         self.has_unknown_root |= root_level.is_none();
     }
@@ -85,6 +86,11 @@ mod tests {
         let mut worst = WorstCase::default();
         worst.add(rows, root_level);
         worst.before_planning()
+    }
+
+    #[test]
+    fn the_bound_covers_the_separators_of_a_tree_that_grows_from_one_leaf() {
+        assert!(bound(100, Some(0)) > 2 * 100 * crate::MAX_KEY_BYTES);
     }
 
     #[test]
