@@ -23,8 +23,8 @@ pub(super) struct Grain {
     sample_every: usize,
     /// A thread costs a wake-up and a pass over all the commits, which a lighter share does not repay.
     least_share: usize,
-    /// Whether unsorted rows too get several shares for each worker.
-    always_splits_finely: bool,
+    /// Set for tests. Unsorted rows too then get several shares for each worker, and shares are planned in turns.
+    is_forced: bool,
 }
 
 #[derive(Clone)]
@@ -61,8 +61,16 @@ pub(super) struct ShareRange<'a> {
 impl Grain {
     pub fn of(config: &Config) -> Self {
         match config.always_shares {
-            true => Self { sample_every: 1, least_share: 1, always_splits_finely: true },
-            false => Self { sample_every: 16, least_share: 300, always_splits_finely: false },
+            true => Self { sample_every: 1, least_share: 1, is_forced: true },
+            false => Self { sample_every: 16, least_share: 300, is_forced: false },
+        }
+    }
+
+    /// Where the workers are only tasks, one would plan its whole share before the next began. This lets the
+    /// others gather theirs, so that the round is proven to fit while some shares are yet to be planned.
+    pub async fn let_others_gather(self) {
+        if self.is_forced {
+            tokio::task::yield_now().await;
         }
     }
 
@@ -88,7 +96,7 @@ impl Grain {
         let wanted = weight / self.least_share;
         // The passes over unsorted rows cost no more in all than one pass over the round for each worker.
         let each = rows.checked_div(rows - sorted_rows).unwrap_or(usize::MAX);
-        let each = if self.always_splits_finely { usize::MAX } else { each };
+        let each = if self.is_forced { usize::MAX } else { each };
         let each = if threads == 0 { 1 } else { each.min(SHARES_PER_WORKER) };
         let shares = wanted.min((threads + 1) * each).min(most_shares);
         let (mut starts, mut costs_of_shares) = (Vec::new(), Vec::new());

@@ -105,6 +105,7 @@ impl Round {
             let samples = self.grain.sample(&work.rows);
             let worst = self.worst_case(&work);
             bound(worst.before_planning());
+            self.grain.let_others_gather().await;
             let (plan, lifts) = merger.merge(work).await?;
             bound(worst.after_planning(&plan, &lifts));
             return Ok(Planned { plan, lifts, samples, took: self.runtime.now().since(began) });
@@ -182,6 +183,9 @@ impl Round {
             if range.has(write.tree, || writes.key(write)) {
                 rows.push(Sortable::new(writes, write));
                 has_blind_hints |= write.hint.is_blind();
+            } else {
+                // No other share would look at this row, so it would be lost.
+                assert!(!writes.is_sorted, "a sorted commit's rows are in order");
             }
         };
         let mut staged_bytes = 0;
