@@ -65,6 +65,33 @@ async fn messages_of_every_size_arrive_whole_with_and_without_tls() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn messages_that_are_left_to_the_link_keep_their_order_among_those_written_directly() {
+    for tls in [None, Some(new_cluster())] {
+        let (host, address) = (real::host(tls), free_address());
+        let (inbox, mut received) = collector();
+        host.network.listen(&address, inbox).unwrap();
+        let link = host.network.dial(&address, collector().0);
+        for round in 0..300_usize {
+            let message = |at: usize| {
+                let size = [10, 40_000, 300, 200_000, 10][(round + at * at) % 5];
+                Bytes::from(vec![(round + at) as u8; size])
+            };
+            let messages = Vec::from_iter((0..round % 20).map(message));
+            for message in messages.iter().cloned() {
+                assert!(if message.len() > 300 {
+                    link.send_soon(message)
+                } else {
+                    link.send(message)
+                });
+            }
+            for message in messages {
+                assert!(received.recv().await.unwrap() == message);
+            }
+        }
+    }
+}
+
 #[test]
 fn urgent_links_are_read_while_the_hosts_runtime_is_busy_and_close_when_it_ends() {
     // Nothing drives this runtime, so none of its tasks ever runs.
@@ -150,6 +177,7 @@ async fn a_peer_that_does_not_read_gets_a_bounded_queue() {
     let link = real::host(None).network.dial(&stuck.local_addr().unwrap().to_string(), echo());
     let message = Bytes::from(vec![0; 1 << 20]);
     assert!((0..100).any(|_| !link.send(message.clone())));
+    assert!((0..100).any(|_| !link.send_soon(message.clone())));
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ mod model;
 mod pacing;
 mod probes;
 mod room;
+mod rounds;
 mod runs;
 mod seniority;
 mod spilled;
