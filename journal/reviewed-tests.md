@@ -88,3 +88,8 @@ A model that had written none of these read them.
 | The simulator's change log expects a short commit to be padded | As strict, since it still demands an exact length. Padding hides an error within a commit's first 64 bytes. |
 | Two expected failures of `congested_repair.rs` became one test, with the stricter of their limits | As strict. Its first timing takes 49 s of the 50 that it allows. |
 | The doctor forges a missing notification only where that leaves a gap | As strict. The rule that it tests is unchanged. |
+
+## A change that awaits its reader
+| Change | Its author's view |
+|---|---|
+| `urgent_repair_is_not_held_up_for_long_by_lost_messages` shares its steps with a new test (W9221) | Its timings, faults, limit and audit are as they were. |

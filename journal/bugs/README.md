@@ -221,6 +221,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W2404: an urgent repair stays with a source on a slow link, though a fast one has the data](W2404-urgent-repair-stays-with-a-slow-source.md) | Mended |
 | [W4014: a node waits on after its damaged files are moved](W4014-a-node-waits-on-after-its-damaged-files-are-moved.md) | Mended |
 | [W6003: a voter that answers but gets no log is never replaced](W6003-a-voter-that-gets-no-log-is-never-replaced.md) | Mended |
+| [W9221: lost pulls raised the patience, and put off the copy that would end a stall](W9221-lost-pulls-held-up-urgent-repair.md) | Mended |
 
 ## Room on disks and in journals
 | Bug | Status |
@@ -284,6 +285,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [A statement's own log ended its snapshot, and a restore lost primary keys](own-log-ended-a-snapshot.md) | Mended |
 | [J4: one bad bit in a sort's file changed a committed row](J4-a-sorts-file-had-no-checksum.md) | Mended |
 | [N124: a load may end a replica's long read (not shown)](N124-a-load-and-a-replicas-long-read.md) | Not shown |
+| [W9220: a round's bound left out the separators of a tree that grows from one leaf](W9220-a-rounds-bound-left-out-a-new-trees-separators.md) | Mended |
 
 ## Replies that left before they were durable
 | Bug | Status |

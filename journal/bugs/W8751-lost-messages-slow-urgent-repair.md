@@ -21,8 +21,8 @@ Sending the empty step up to five times was not enough. A step is now repeated a
 A source whose disk is slow is asked again every 0.6 s at most, and only if one of its threads was free to answer the empty step.
 
 With 18 MB and 30% lost, commits then waited 49, 24, 16, 54, 86 and 39 s in six timings. The code without empty steps took 20 s in the first timing, and over 90 s in the second, which ended that run.
-So such a link is slow either way. Where the rest of the time goes was not traced. Pulls are a suspect, as a lost one raises their patience to as much as 10 s.
+Most of that time went into pulls. Since [W9221](W9221-lost-pulls-held-up-urgent-repair.md) commits wait 7 to 24 s, so such a link is still slow.
 
 ## Test
 `urgent_repair_is_not_held_up_for_long_by_lost_messages` in `crates/sim/tests/scenarios/congested_repair.rs` runs the first two timings, and allows 50 s. That limit was a guess, made before the first run.
-Two of the six timings exceed it, so an unrelated change can make the test fail.
+Two of the six timings exceeded it before W9221, and none of 24 does since.

@@ -71,24 +71,36 @@ fn urgent_repair_fills_a_narrow_link_with_copies_and_not_with_repeats() {
     });
 }
 
-/// Loses a zone, a node and 30% of the messages between peers. A step is repeated only after an empty one
-/// has been answered, and either may be lost.
+/// Loses a zone, a node and 30% of the messages between peers. Returns the time until the next commit.
+async fn stall_with_lost_messages(stage: &Stage) -> Duration {
+    fill(stage).await;
+    let lost_zone = (stage.writer().unwrap().zone() + 1) % 3;
+    let mut lost = stage.storage_in(lost_zone);
+    lost.extend(stage.storage_in((lost_zone + 1) % 3).pop());
+    let mut random = Rng::new(stage.plan.seed);
+    stage.lose(move |sent| sent.is_between_peers() && random.chance(0.3));
+
+    let began = stage.sim.now();
+    stage.power_off(&lost);
+    stage.commit().await;
+    let took = stage.sim.now() - began;
+    println!("commits waited for {took:?}");
+    took
+}
+
+/// A step is repeated only after an empty one has been answered, and either may be lost.
 #[test]
 fn urgent_repair_is_not_held_up_for_long_by_lost_messages() {
     play_times(2, many_groups, async |stage| {
-        fill(stage).await;
-        let lost_zone = (stage.writer().unwrap().zone() + 1) % 3;
-        let mut lost = stage.storage_in(lost_zone);
-        lost.extend(stage.storage_in((lost_zone + 1) % 3).pop());
-        let mut random = Rng::new(stage.plan.seed);
-        stage.lose(move |sent| sent.is_between_peers() && random.chance(0.3));
-
-        let began = stage.sim.now();
-        stage.power_off(&lost);
-        stage.commit().await;
-        let took = stage.sim.now() - began;
-        println!("commits waited for {took:?}");
-        assert!(took < 50 * SECOND);
+        assert!(stall_with_lost_messages(stage).await < 50 * SECOND);
         stage.heal_and_audit().await;
+    });
+}
+
+/// Before W9221 was fixed, these timings took 31 to 45 s.
+#[test]
+fn lost_pulls_neither_raise_the_patience_nor_put_off_a_copy() {
+    play_times(4, many_groups, async |stage| {
+        assert!(stall_with_lost_messages(stage).await < 25 * SECOND);
     });
 }

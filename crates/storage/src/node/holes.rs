@@ -79,6 +79,7 @@ struct Hole {
     misses: u32,
     due: Instant,
     asked: Option<NodeId>,
+    asked_at: Instant,
     /// The first peer that said it has layers to give, and how many peers were asked since.
     donor: Option<(NodeId, u32)>,
 }
@@ -188,9 +189,9 @@ impl Holes {
         if !self.holes.contains_key(&group) {
             let due = self.store.host.now() + delay;
             self.wake_at(due);
-            let sources = Vec::new();
+            let (rank, sources, asked_at) = (usize::MAX, Vec::new(), due);
             let hole =
-                Hole { upto, rank: usize::MAX, sources, misses: 0, due, asked: None, donor: None };
+                Hole { upto, rank, sources, misses: 0, due, asked: None, asked_at, donor: None };
             self.holes.insert(group, hole);
         }
         let hole = self.holes.get_mut(&group).expect("just made");
@@ -229,7 +230,9 @@ impl Holes {
     /// Takes a peer's answer to one pull.
     pub fn answered(&mut self, from: NodeId, yields: &[(GroupId, Yield)]) {
         let now = self.store.host.now();
-        let took = self.contacts.get_mut(&from).and_then(|contact| {
+        let is_in_time =
+            self.contacts.get(&from).is_some_and(|it| matches!(it.owed, Owed::Answer(_)));
+        let mut took = self.contacts.get_mut(&from).and_then(|contact| {
             contact.suspect_until = Instant::default();
             contact.owed.handle_answer(now, yields.is_empty())
         });
@@ -241,6 +244,11 @@ impl Holes {
         let mut new_bytes = 0;
         for &(group, result) in yields {
             let Some(hole) = self.holes.get_mut(&group) else { continue };
+            // The peer may still owe the answer to an earlier pull that was lost. Timed from that one, a
+            // quick answer would double the patience, and so the cost of the next loss.
+            if is_in_time && hole.asked == Some(from) {
+                took = took.map(|took| took.min(now.since(hole.asked_at)));
+            }
             match result {
                 Yield::Slices(bytes) => {
                     new_bytes += bytes;
@@ -449,6 +457,11 @@ impl Holes {
             return None;
         }
         let peer = self.choose(group, &hole.sources, hole.misses, now);
+        // The turn has come back to the donor. Asking it again could only lose it, if an answer were late.
+        if let Some((donor, _)) = hole.donor.filter(|&(donor, _)| Some(donor) == peer) {
+            self.start_copy(segment, donor, None, None);
+            return None;
+        }
         if peer.is_none() {
             self.await_pull(group, None, now);
         }
@@ -464,7 +477,7 @@ impl Holes {
 
     fn await_pull(&mut self, group: GroupId, asked: Option<NodeId>, now: Instant) {
         let hole = self.holes.get_mut(&group).expect("it is open");
-        hole.asked = asked;
+        (hole.asked, hole.asked_at) = (asked, now);
         hole.due = now + self.patience;
         self.wake_at(now + self.patience);
     }
