@@ -96,3 +96,8 @@ A model that had not written the first read it. It wrote the second itself, and 
 |---|---|
 | The generated comparison of short cuts wraps a window's aggregate in `trim_scale`, after one failure on `min(n)` over a `RANGE` frame | Sound for `min` and `max`, and now narrowed to them, since it also hid the scales of sums, means and variances. **The row that failed was not seen again:** without the wrapping, three seeds passed, and so did the shapes of the commit before. So the case was rebuilt on the test's table, after updates like the test's own, which make equal values of different scales. Of 840 such queries 82 differed, as in `-2.0` against PostgreSQL's `-2.00`. In every differing row both values were equal and came from the same group of peers, whose order is open. None differed under a full order. |
 | The test of catalogs' keys asks for each key by a statement of its own, and no longer by `LATERAL` | A name from an outer row is no longer a key (W9321). It still demands an `Index Cond`, and the same rows as a scan for every key. |
+
+## A change that awaits its reader
+| Change | Its author's view |
+|---|---|
+| `urgent_repair_is_not_held_up_for_long_by_lost_messages` shares its steps with a new test (W9221) | Its timings, faults, limit and audit are as they were. |
