@@ -6,6 +6,7 @@
 //! VOLUME/terms/NUMBER
 //! VOLUME/terms/NUMBER-NONCE
 //! VOLUME/terms/NONCE-KEYS-METADATA
+//! VOLUME/terms/successor-CLUSTER-SINCE-TAKEN
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
 //! VOLUME/horizons/LSN
@@ -25,7 +26,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use ledgerline_log::{Epoch, GroupId, Lsn, Malformed};
-use ledgerline_protocol::archiving::{ManifestId, Part, Stretch};
+use ledgerline_protocol::archiving::{ManifestId, Part, Stretch, Successor};
 
 use crate::SiteId;
 use crate::layer::{Kind, Layer, LayerId};
@@ -85,6 +86,12 @@ impl VolumeId {
     /// Returns the name of a blank object, which says that the cluster has had this site in a term.
     pub(crate) fn term_site(self, nonce: u64, SiteId { keys, metadata }: SiteId) -> String {
         format!("{}/{nonce:016x}-{keys:016x}-{metadata:016x}", self.terms())
+    }
+
+    /// Returns the name of a blank object, which is a standby region's claim (R27).
+    pub(crate) fn successor(self, Successor { cluster, since, taken }: Successor) -> String {
+        let taken = taken.unwrap_or_default();
+        format!("{}/successor-{cluster:016x}-{:016x}-{:016x}", self.terms(), since.0, taken.0)
     }
 
     pub(crate) fn manifests(self) -> String {
@@ -216,6 +223,11 @@ pub fn parse_term(name: &str) -> Option<(u64, Option<u64>)> {
 
 pub fn parse_term_site(name: &str) -> Option<(u64, SiteId)> {
     numbers(name).map(|[nonce, keys, metadata]| (nonce, SiteId { keys, metadata }))
+}
+
+pub fn parse_successor(name: &str) -> Option<Successor> {
+    let [cluster, since, taken] = numbers(name.rsplit_once("/successor-")?.1)?;
+    Some(Successor { cluster, since: Lsn(since), taken: (taken > 0).then_some(Lsn(taken)) })
 }
 
 pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {

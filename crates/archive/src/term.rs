@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::objects::{BLANK, Objects};
 use crate::volume::{read_value, seal_value};
-use crate::{Archive, Error, Key, SiteId, VolumeId, names};
+use crate::{Archive, Error, Key, SiteId, VolumeId, names, successors};
 
 /// Says whose log is written to a timeline, from now until the next term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,7 +88,9 @@ impl Archive {
     /// Fails unless the store shows the term in which this was opened as the timeline's last.
     pub async fn check_term(&self) -> Result<(), Error> {
         let Some(own) = self.term() else { return Ok(()) };
-        match last_listed(&self.0.objects, self.id()).await? {
+        let listed = self.0.objects.list(&self.id().terms()).await?;
+        *self.0.successors.lock() = successors::among(listed.iter().map(|it| &it.name));
+        match listed.iter().filter_map(|it| names::parse_term(&it.name)).max() {
             Some((_, Some(nonce))) if nonce == own => Ok(()),
             _ => Err(Error::Displaced(self.id())),
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_host::Host;
-use ledgerline_protocol::archiving::{Manifest, ManifestId};
+use ledgerline_protocol::archiving::{Manifest, ManifestId, Successor};
 use ledgerline_protocol::{Geometry, codec};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     pub reading_ahead: futures::lock::Mutex<()>,
     /// The manifests that were listed last time, which need not be fetched again.
     pub manifests: Mutex<BTreeMap<ManifestId, Arc<Manifest>>>,
+    /// The claims that were listed with the terms last time.
+    pub successors: Mutex<Vec<Successor>>,
 }
 
 /// Lists the volumes that have been archived at a location.
@@ -104,6 +106,7 @@ impl Archive {
             cache: Mutex::default(),
             reading_ahead: futures::lock::Mutex::new(()),
             manifests: Mutex::default(),
+            successors: Mutex::default(),
         }))
     }
 

@@ -26,7 +26,7 @@ use recipients::Recipients;
 use repeats::Repeats;
 use slow_links::LinkState;
 
-use crate::archiving::Archiving;
+use crate::archiving::{Archiving, Successor};
 use crate::commit::batching::Batch;
 use crate::commit::quorum::Quorum;
 use crate::commit::relay::{FanOut, Relays};
@@ -144,6 +144,8 @@ pub struct Leader {
     needed: PointSet,
     /// This is present while any storage node has an archive.
     archiving: Option<Archiving>,
+    /// The standby regions' claims that storage nodes have found in the archive (R27).
+    pub successors: Vec<Successor>,
     /// The wall clock at the last tick, in microseconds since 1970.
     wall_micros: i64,
     /// The end of the last lease; before the first, when the volume opened or the epoch was claimed.
@@ -237,6 +239,7 @@ impl Leader {
             lacks_store: false,
             is_cluster_upgraded: false,
             archiving: None,
+            successors: Vec::new(),
             wall_micros: 0,
             due: Due { last_tick: now, ..Due::default() },
             fences: Repeats::new(sending::FENCES),
@@ -504,7 +507,8 @@ impl Leader {
                 self.links.entry(from).or_default().handle_echo(now, sent);
                 self.promptness.handle_echo(from, now.since(sent));
             }
-            ReplyBody::Archived { call, outcome } => {
+            ReplyBody::Archived { call, mut outcome } => {
+                Successor::merge(&mut self.successors, outcome.take_successors());
                 if let Phase::Recovering(recovery) = &mut self.phase {
                     recovery.veto.handle_outcome(from, *outcome);
                 } else if let Some(archiving) = &mut self.archiving {

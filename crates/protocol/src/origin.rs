@@ -41,6 +41,9 @@ pub struct Origin {
     /// How many groups the volume had.
     pub groups: u32,
     pub geometry: Geometry,
+    /// The new volume is a standby region, which goes on applying the archive's log (R26).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub follows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

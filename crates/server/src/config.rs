@@ -17,6 +17,8 @@ pub struct Config {
     /// The superuser logs in with the password above, whichever the volume has. This is for a node
     /// that serves another cluster's archive.
     pub superuser_password_overrides: bool,
+    /// While this is set the node is in a standby region, and the password overrides in the same way.
+    pub follows_region: std::sync::Arc<std::sync::atomic::AtomicBool>,
     /// At most this many connections may be logged in. Beyond it, new ones get 53300. The last few
     /// are for superusers.
     pub max_connections: usize,
@@ -58,6 +60,7 @@ impl Config {
             superuser,
             site: Default::default(),
             superuser_password_overrides: false,
+            follows_region: Default::default(),
             max_connections: 10_000 + SUPERUSER_RESERVED_CONNECTIONS,
             max_sockets: usize::MAX,
             login_timeout: Duration::from_secs(10),

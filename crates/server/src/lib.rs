@@ -43,6 +43,7 @@ use tokio::task::JoinHandle;
 
 pub use config::{Certificate, Config, Superuser, Tls};
 pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
+pub use ledgerline_sql::{PROMOTION_MARGIN, skip_sequences};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use login_record::LOGIN_LOG;
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
@@ -92,8 +93,9 @@ impl Server {
         let authenticator = login::Authenticator::new(&config);
         let node = SharedState::new(engine, config.max_connections);
         node.site.get_or_init(|| config.site.clone());
+        node.foreign.get_or_init(|| (config.superuser.name.clone(), config.follows_region.clone()));
         if config.superuser_password_overrides {
-            node.archive_superuser.get_or_init(|| config.superuser.name.clone());
+            config.follows_region.store(true, Ordering::SeqCst);
             node.catalogs.hide_temporaries();
         }
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;

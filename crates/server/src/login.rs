@@ -44,8 +44,8 @@ const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
 pub struct Authenticator {
     /// Makes up a steady salt for each name that is no role's, until the volume has a key for that.
     decoy_key: RandomState,
-    /// A role, and the verifier to use in place of its own.
-    overridden: Option<(String, ScramVerifier)>,
+    /// The superuser, and the verifier to use in place of its own while the flag is set.
+    overridden: (String, ScramVerifier, std::sync::Arc<std::sync::atomic::AtomicBool>),
 }
 
 /// A client that has not logged in yet.
@@ -70,8 +70,8 @@ struct Startup {
 impl Authenticator {
     pub fn new(config: &Config) -> Authenticator {
         let (tls, Superuser { name, password }) = (config.tls.as_ref(), &config.superuser);
-        let overridden = (config.superuser_password_overrides)
-            .then(|| (name.clone(), ScramVerifier::from_password(password, rand::random())));
+        let verifier = ScramVerifier::from_password(password, rand::random());
+        let overridden = (name.clone(), verifier, config.follows_region.clone());
         // Some signature algorithms, such as Ed25519, name no hash for channel binding to use.
         if let Some(tls) = tls
             && let Err(error) =
@@ -94,8 +94,9 @@ impl Authenticator {
             (0..2).flat_map(|half| self.decoy_key.hash_one((half, user)).to_le_bytes()).collect()
         };
         let decoy_salt = session.decoy_salt(user).map_or_else(own_salt, Vec::from);
-        let overridden = self.overridden.as_ref().filter(|(role, _)| role == user);
-        let verifier = overridden.map(|(_, verifier)| verifier.clone()).or(verifier);
+        let (role, own, overrides) = &self.overridden;
+        let overrides = role == user && overrides.load(std::sync::atomic::Ordering::SeqCst);
+        let verifier = if overrides { Some(own.clone()) } else { verifier };
         let ScramVerifier { iterations, salt, stored_key, server_key } =
             verifier.unwrap_or_else(|| ScramVerifier {
                 iterations: SCRAM_ITERATIONS as u32,

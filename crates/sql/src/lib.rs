@@ -9,6 +9,7 @@ mod monitor;
 mod notify;
 mod parallel;
 mod pg_catalog;
+mod promotion;
 pub(crate) mod replication;
 mod routine;
 mod sequence;
@@ -24,5 +25,6 @@ mod verify;
 pub use crate::ddl::upgrades::migrate;
 pub use ledgerline_planner::ResultColumn;
 pub use pg_catalog::catalog as system_catalog;
+pub use promotion::{PROMOTION_MARGIN, skip_sequences};
 
 use context::Context;

@@ -203,6 +203,6 @@ fn next_after(sequence: &Sequence, position: Option<Counter>) -> Option<i64> {
     next.filter(|next| (sequence.min..=sequence.max).contains(next)).or(wrapped)
 }
 
-fn first_position(sequence: &Sequence) -> Counter {
+pub(crate) fn first_position(sequence: &Sequence) -> Counter {
     Counter { last: sequence.first, called: false }
 }

@@ -133,7 +133,7 @@ pub async fn claim(
                     return Ok(None);
                 }
                 VolumeState {
-                    epoch: current.value.epoch.next(),
+                    epoch: current.value.epoch.next().max(node.shared_status.lock().least_epoch),
                     leader: leader.clone(),
                     cluster: current.value.cluster.or(cluster),
                     inherited_layout: current

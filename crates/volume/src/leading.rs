@@ -84,6 +84,8 @@ pub enum Input {
     /// The emptied store could not be put back, and may be tried again.
     RestoreRefused,
     EpochLost,
+    /// The layer above needs a later epoch than this one.
+    Resign(ledgerline_log::Epoch),
     /// The pages in which the engine's cache may be behind the cut.
     CacheChecked {
         cut: Tails,
@@ -317,6 +319,10 @@ impl LeaderDriver<'_> {
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
             Input::EpochLost if self.hand_over.is_some() => self.drain(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),
+            Input::Resign(epoch) if epoch == self.leader.state().epoch => {
+                return Flow::Break("its region needs a later one");
+            }
+            Input::Resign(_) => {}
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(now, to, done),
             Input::Leased(until) => self.lease_end = self.lease_end.max(until),
@@ -330,6 +336,9 @@ impl LeaderDriver<'_> {
 
     fn tick(&mut self, now: Instant) -> Flow {
         self.review_snapshots(now);
+        if !self.leader.successors.is_empty() {
+            self.node.shared_status.lock().successors.clone_from(&self.leader.successors);
+        }
         self.leader.tick(now);
         self.batch_bytes.store(self.leader.batch_bytes(), Relaxed);
         if self.leader.is_shipping_bulk() {
@@ -520,6 +529,11 @@ impl LeaderDriver<'_> {
             room: self.room.clone(),
             growth: self.growth.clone(),
         };
+        {
+            let mut shared_status = self.node.shared_status.lock();
+            shared_status.successors.clone_from(&self.leader.successors);
+            shared_status.first_cut = state.history.cuts().first().map(|cut| cut.at);
+        }
         self.replica.compute.lead(Arc::new(appender), state.history.first_batch());
         // The engine owns the confirmer, through its log.
         let compute = Arc::downgrade(&self.replica.compute);

@@ -41,6 +41,7 @@ use std::time::Duration;
 
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::port::{Compute, Pages};
+use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Store;
 pub use ledgerline_protocol::commit::relay::FanOut;
 pub use ledgerline_protocol::fleet::creation::Creation;
@@ -145,6 +146,25 @@ impl Volume {
     /// The cluster's id, once it has been read from the metadata store.
     pub fn cluster(&self) -> Option<u64> {
         self.0.shared_status.lock().cluster
+    }
+
+    /// The standby regions' claims on the volume that this node has learnt of in its latest term (R27).
+    pub fn successors(&self) -> Vec<ledgerline_protocol::archiving::Successor> {
+        self.0.shared_status.lock().successors.clone()
+    }
+
+    /// The oldest cut that this node's latest term knows of. In a restored volume it is the origin.
+    pub fn first_cut(&self) -> Option<Lsn> {
+        self.0.shared_status.lock().first_cut
+    }
+
+    /// Gives `epoch` up, if this node still holds it. Its next claim is for `least` or a later one.
+    pub async fn resign(&self, epoch: Epoch, least: Epoch) {
+        self.0.shared_status.lock().least_epoch = least;
+        let role = self.0.role.lock().clone();
+        if let node::RoleState::Leading(inputs) = role {
+            _ = inputs.send(leading::Input::Resign(epoch)).await;
+        }
     }
 
     /// Whether this is a writer that reaches nobody who could tell it of a successor. Its clients

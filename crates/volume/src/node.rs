@@ -6,7 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::{Backoff, BadFrames, Host, Instant, Link};
+use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Store;
+use ledgerline_protocol::archiving::Successor;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::layout::READ_QUORUM;
 use ledgerline_protocol::reads::feed::{Call, Notice, Probe};
@@ -60,6 +62,11 @@ pub struct SharedStatus {
     /// No other process was found under this node's name, so it may register.
     pub owns_name: bool,
     pub failed_writes: FailedWrites,
+    /// As of this node's latest term: the standby regions' claims (R27), and the oldest cut that is kept.
+    pub successors: Vec<Successor>,
+    pub first_cut: Option<Lsn>,
+    /// This node's next claim is for no earlier epoch. It is as if claims had died in recovery until then.
+    pub least_epoch: Epoch,
 }
 
 pub struct VolumeNode {

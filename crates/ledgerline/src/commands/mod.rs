@@ -9,6 +9,7 @@ mod demo;
 mod import;
 mod local;
 mod offline;
+mod region;
 mod running;
 mod switchover;
 mod verify;
@@ -106,6 +107,10 @@ pub enum Command {
     Backups(backup::listing::Args),
     /// Make a new cluster from an archive, as it was at any moment
     Restore(Box<backup::restore::Args>),
+    /// Make a standby region the one that takes commits, and stop its source
+    Promote(region::PromoteArgs),
+    /// Have a region that has stopped for another follow that one, without a new copy
+    Rejoin(region::RejoinArgs),
     /// Move a PostgreSQL database in while it stays in use
     Import(Box<import::Args>),
     /// Make a replica the writer
@@ -318,6 +323,8 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         }
         Command::Backups(args) => backup::listing::run(args).await,
         Command::Restore(args) => backup::restore::run(*args).await,
+        Command::Promote(args) => region::promote(args).await,
+        Command::Rejoin(args) => region::rejoin(args).await,
         Command::Switchover { to, cluster } => {
             switchover::switchover(&connect(cluster).await?, to).await
         }

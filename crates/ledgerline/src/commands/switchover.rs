@@ -147,7 +147,7 @@ impl Switchover<'_> {
         let (name, began) = (&successor.name, Instant::now());
         loop {
             let db = self.observer.report(&successor.address, false).await.and_then(|it| it.db);
-            if let Some(db) = db.as_ref().filter(|db| db.takes_writes()) {
+            if let Some(db) = db.as_ref().filter(|db| db.leads()) {
                 let (epoch, took) = (db.volume.epoch.0, self.started.elapsed().as_millis());
                 println!("{name} is the writer, in epoch {epoch}, after {took} ms");
                 return Progress::Done;

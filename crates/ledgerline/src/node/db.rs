@@ -19,6 +19,7 @@ use ledgerline_protocol::layout::COPIES;
 use ledgerline_protocol::origin::RESTORE_KEY;
 use ledgerline_protocol::reads::retention;
 use ledgerline_protocol::sickness::Sign;
+use ledgerline_region::Region;
 use ledgerline_server::{self as server, Server, Superuser};
 use ledgerline_volume::status::{NodeStatus, Role};
 use ledgerline_volume::{self as volume, Creation, RepairPolicy, StandbyPolicy, Volume};
@@ -28,6 +29,7 @@ use tokio::time::{sleep, timeout};
 use super::cache_shortage::CacheShortage;
 use super::console;
 use super::health::{self, CommitAges};
+use super::region::RealSurroundings;
 use super::store_members::StoreMembers;
 use super::traffic::{self, History, Stages};
 use crate::config::metadata;
@@ -54,6 +56,7 @@ const LEAST_SOCKETS: usize = 16;
 
 pub struct Db {
     pub volume: Volume,
+    pub region: Region,
     engine: Arc<Engine>,
     server: Server,
     store: Arc<dyn Store>,
@@ -75,18 +78,26 @@ impl Db {
         url: String,
     ) -> anyhow::Result<Arc<Self>> {
         // Build the volume, the engine and the SQL server, and then start the volume.
-        let server_config = server_config(cluster, node)?;
+        let mut server_config = server_config(cluster, node)?;
         let store = metadata::connect(cluster, host)?;
         let volume = Volume::new(host.clone(), store.clone(), volume_config(cluster, node, url));
-        let engine = new_engine(cluster, node, host, volume.pages());
+        let surroundings = Arc::new(RealSurroundings { password: cluster.password()? });
+        let region =
+            Region::new((host.clone(), store.clone()), volume.clone(), surroundings, |pages| {
+                new_engine(cluster, node, host, pages)
+            });
+        let engine = region.engine();
+        server_config.follows_region = region.follows();
         let server = Server::start(engine.clone(), server_config)
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;
-        volume.start(engine.clone())?;
+        volume.start(region.compute())?;
+        super::region::export(&region, &host.metrics);
 
         let own_port =
             Target::parse(&format!("postgresql://{SUPERUSER}@{}", server.local_addr()), None)?;
         let db = Arc::new(Self {
             volume,
+            region,
             engine,
             server,
             store,
@@ -165,6 +176,8 @@ impl Db {
     pub fn report(&self, with_traffic: bool) -> DbReport {
         let (volume, history) = (self.volume.status(), self.history.lock());
         DbReport {
+            region: self.region.status(),
+            leads_read_only: volume.role == Role::Writer && !self.engine.is_writer(),
             warming: volume.role == Role::Replica && !self.engine.is_warm(),
             volume,
             cluster: self.volume.cluster(),

@@ -10,6 +10,7 @@ pub mod logging;
 mod machine;
 mod prefault;
 mod read_only;
+mod region;
 mod store_members;
 mod traffic;
 mod upgrade;
@@ -278,6 +279,10 @@ impl Controls {
             (ControlRequest::AdoptSuperuser, Some(db)) => match db.adopt_superuser().await {
                 Ok(()) => ControlReply::Adopted,
                 Err(error) => ControlReply::Refused(error.to_string()),
+            },
+            (ControlRequest::Region(order), Some(db)) => match db.region.order(order).await {
+                Some(answer) => ControlReply::Region(answer),
+                None => ControlReply::Refused("this node does not lead".into()),
             },
             (ControlRequest::Close, Some(db)) => {
                 let closed = db.close().await;

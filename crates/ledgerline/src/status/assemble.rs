@@ -69,7 +69,7 @@ pub(super) fn status(
         headline: String::new(),
         epoch: epoch.0.into(),
         // The writer may not yet have missed a node that we found gone.
-        writable: leader.is_some_and(DbReport::takes_writes)
+        writable: leader.is_some_and(DbReport::leads)
             && fleet.is_none_or(|fleet| fleet.can_commit_with(&copies)),
         writable_is_known: leader.is_some() || !(is_unlisted || seen.iter().any(may_be_writer)),
         read_only: cluster.read_only,
@@ -84,6 +84,7 @@ pub(super) fn status(
         zone_and_node: fleet.map(|fleet| outlook::after_zone_and_node(&fleet.storage).into()),
         short_of_room: fleet.is_some_and(|fleet| fleet.short_of_room),
         archive: archive.map(Into::into),
+        region: None,
         events: events(&seen),
         stages: (databases.iter().map(|db| &db.stages).find(|stages| !stages.is_empty()))
             .cloned()
@@ -160,6 +161,10 @@ pub(super) fn status(
         true => "no node could be asked".to_owned(),
         false => headline(&status),
     };
+    let of_region = leader.into_iter().chain(databases).find_map(|db| db.region.as_ref());
+    if let Some(region) = of_region {
+        super::region::describe(&mut status, region);
+    }
     status
 }
 

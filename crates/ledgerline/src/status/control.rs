@@ -43,6 +43,8 @@ pub enum ControlRequest {
     /// Asks the writer to let its clients go, wait for the archive, and stop. It answers
     /// [`ControlReply::Stopping`] if the archive has every commit.
     Close,
+    /// Asks the leader for a step of `promote` or `rejoin`.
+    Region(ledgerline_region::Order),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +54,7 @@ pub enum ControlReply {
     Stopping,
     Refused(String),
     Adopted,
+    Region(ledgerline_region::Answer),
 }
 
 pub type Handler = Arc<dyn Fn(ControlRequest) -> BoxFuture<'static, ControlReply> + Send + Sync>;

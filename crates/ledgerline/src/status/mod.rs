@@ -8,6 +8,7 @@ pub mod control;
 mod diagnose;
 mod observation;
 mod observer;
+pub mod region;
 mod render;
 mod sessions;
 
@@ -110,6 +111,12 @@ pub struct DbReport {
     /// Given only if it was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub overview: Option<Overview>,
+    /// Absent unless the volume has followed another region, or has stopped for one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<ledgerline_region::Status>,
+    /// The node holds the epoch, and its engine is a replica all the same.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub leads_read_only: bool,
 }
 
 /// The time that commits spent in one stage, over the last second.
@@ -122,6 +129,15 @@ pub struct StageTime {
 
 impl DbReport {
     pub fn takes_writes(&self) -> bool {
+        !self.leads_read_only && self.leads()
+    }
+
+    /// Whether the node does all that its region's leader is to do, which in a standby is not to take commits.
+    pub fn leads(&self) -> bool {
+        let duty = self.region.as_ref().map(|region| &region.duty);
+        if self.leads_read_only && matches!(duty, None | Some(ledgerline_region::Duty::Writes(_))) {
+            return false;
+        }
         // An idle writer has no stalled commit to show that a group is short.
         let has_quorums =
             self.volume.fleet.iter().all(|fleet| fleet.can_commit_with(&fleet.copies));
@@ -134,7 +150,8 @@ impl DbReport {
 
     /// Whether a load balancer should send reads here. A sick replica still serves those who come.
     pub fn takes_reads(&self) -> bool {
-        self.is_fresh_replica() && self.volume.sickness.is_none()
+        (self.is_fresh_replica() || self.leads_read_only && self.leads())
+            && self.volume.sickness.is_none()
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -222,7 +239,7 @@ pub struct Status {
     pub writable: bool,
     /// False if there may be a writer that could not be asked. `writable` is then false too.
     pub writable_is_known: bool,
-    /// The cluster is one node on an archive, which is healthy without taking commits.
+    /// The cluster is one node on an archive, or a region that does not write, and is healthy without taking commits.
     pub read_only: bool,
     /// How long the oldest commit that is not yet durable has waited.
     pub oldest_commit_ms: u64,
@@ -239,6 +256,9 @@ pub struct Status {
     pub short_of_room: bool,
     /// Absent if no storage node has an archive, or no node holds the epoch.
     pub archive: Option<archive::Archive>,
+    /// Absent unless the cluster has followed another region, or has stopped for one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<region::Region>,
     pub events: Vec<Event>,
     pub traffic: Vec<Second>,
     /// The writer's stages of a commit, in order.

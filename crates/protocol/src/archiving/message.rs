@@ -5,6 +5,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
+use super::Successor;
 use crate::{DurablePoint, History};
 
 /// An order is repeated until it is answered. A node carries out each call once, and gives up the
@@ -76,11 +77,19 @@ pub enum ArchiveOutcome {
     },
     Published {
         survey: Option<Survey>,
+        /// The standby regions that have claimed the volume (R27).
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        successors: Vec<Successor>,
     },
     Failed(String),
     /// The node does not find the order's term to be the timeline's last, so the leader must resume
     /// again. An order without a term is never answered so.
     Displaced(String),
+    /// As [`Self::End`], for a volume that some standby region has claimed (R27).
+    ClaimedEnd {
+        newest: Option<(u32, Manifest)>,
+        successors: Vec<Successor>,
+    },
 }
 
 /// Names a manifest. Later ones compare greater.

@@ -8,6 +8,7 @@
 mod calls;
 mod message;
 mod progress;
+mod successor;
 pub mod veto;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ pub use self::message::{
     ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest, ManifestId, Part, Stretch, Survey,
 };
 pub use self::progress::ArchiveProgress;
+pub use self::successor::Successor;
 use crate::metadata::Registration;
 use crate::recovery::Facts;
 use crate::status::ArchiveStatus;
@@ -334,7 +336,7 @@ impl Archiving {
                     self.calls.suspect(now, from);
                 }
             }
-            (ArchiveOutcome::Published { survey }, Step::Publishing { manifest }) => {
+            (ArchiveOutcome::Published { survey, .. }, Step::Publishing { manifest }) => {
                 // Idle rounds stay out of the line of manifests, so that no reader walks through them.
                 if manifest.id.lsn > self.archived.lsn {
                     (self.archived, self.previous) = (manifest.to_tails(), Some(manifest.id));

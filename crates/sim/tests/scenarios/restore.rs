@@ -70,6 +70,7 @@ fn back_up() -> Backup {
             lsn,
             groups: snapshot.groups(),
             geometry: stage.recorded().unwrap().layout.geometry,
+            follows: false,
         };
         let objects = stage.site().bucket.with_objects(|all| all.clone());
         backup.replace(Some(Backup { objects, location, origin, pages }));

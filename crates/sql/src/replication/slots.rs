@@ -138,8 +138,8 @@ pub(super) async fn read(
 ) -> Result<Vec<Slot>> {
     let stored = txn.get(snapshot, TreeId::SLOTS, LIST_KEY).await.sql()?;
     let mut slots = node.slot_holders.decode(stored.as_deref(), txn.cluster())?;
-    // A node that serves an archive has only the original's slots.
-    if node.archive_superuser.get().is_some() {
+    // A node that serves an archive, or is in a standby region, has only the original's slots.
+    if node.archive_superuser().is_some() {
         slots.iter_mut().for_each(|slot| slot.state = SlotState::Lost);
     }
     Ok(slots)

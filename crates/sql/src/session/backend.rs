@@ -38,8 +38,9 @@ pub struct SharedState {
     pub started: i64,
     /// Where the cluster runs. The server sets it before the first session.
     pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
-    /// Set on a node that serves another cluster's archive: the role that logs in with this node's password.
-    pub archive_superuser: std::sync::OnceLock<String>,
+    /// The superuser's name, and a flag that is set while the volume has another cluster's roles and slots.
+    /// The server sets it before the first session.
+    pub foreign: std::sync::OnceLock<(String, Arc<std::sync::atomic::AtomicBool>)>,
     /// Runs a task that may compute for long where it holds up no short statement. The server sets it before
     /// the first session.
     pub slow_spawner: std::sync::OnceLock<Spawner>,
@@ -140,6 +141,12 @@ pub enum Interrupt {
 }
 
 impl SharedState {
+    /// While this node serves another cluster's data: the role that logs in with this node's password.
+    pub fn archive_superuser(&self) -> Option<&String> {
+        let (name, is_foreign) = self.foreign.get()?;
+        is_foreign.load(std::sync::atomic::Ordering::SeqCst).then_some(name)
+    }
+
     pub fn new(engine: Arc<Engine>, max_connections: usize) -> Arc<SharedState> {
         Arc::new(SharedState {
             notifications: notify::Queue::new(engine.memory()),
@@ -150,7 +157,7 @@ impl SharedState {
             started: datetime::now(),
             is_stranded: Default::default(),
             site: Default::default(),
-            archive_superuser: Default::default(),
+            foreign: Default::default(),
             slow_spawner: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),

@@ -86,8 +86,7 @@ impl Session {
         let is_changed = self.verifier(user).await? != proven;
         let valid_until = self.cx.catalog.role_named(user).and_then(|role| role.valid_until);
         // The end belongs to the stored password.
-        let is_overridden =
-            self.cx.session.node.archive_superuser.get().is_some_and(|it| it == user);
+        let is_overridden = self.cx.session.node.archive_superuser().is_some_and(|it| it == user);
         let valid_until = valid_until.filter(|_| !is_overridden);
         if is_changed || valid_until.is_some_and(|until| until < datetime::now()) {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");

@@ -190,6 +190,9 @@ impl Archiver {
         if duties.survey.is_none() || !manifest.skipped.is_empty() {
             self.survey_wanted.notify_one();
         }
-        Ok(ArchiveOutcome::Published { survey: duties.survey })
+        Ok(ArchiveOutcome::Published {
+            survey: duties.survey,
+            successors: archive.seen_successors(),
+        })
     }
 }

@@ -59,8 +59,19 @@ impl Archiver {
 
     pub(super) async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
         let (host, owner) = (&self.store.host, self.owner().await?);
-        let newest = Archive::find_end(host, &self.settings.location, owner).await?;
-        Ok(ArchiveOutcome::End(newest.map(|(id, it)| (id.timeline, without_parts(it)))))
+        let location = &self.settings.location;
+        let claims = async {
+            let Some(timeline) = owner.timeline else { return Ok(Vec::new()) };
+            let id = ledgerline_archive::VolumeId { cluster: owner.cluster, timeline };
+            ledgerline_archive::successors(host, location, id).await
+        };
+        let (newest, successors) =
+            futures::future::try_join(Archive::find_end(host, location, owner), claims).await?;
+        let newest = newest.map(|(id, it)| (id.timeline, without_parts(it)));
+        Ok(match successors.is_empty() {
+            true => ArchiveOutcome::End(newest),
+            false => ArchiveOutcome::ClaimedEnd { newest, successors },
+        })
     }
 
     pub(super) async fn resume(

@@ -8,6 +8,7 @@ use ledgerline_archive::{Archive, Catalog, Error, Snapshot, Target};
 use ledgerline_host::real;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::origin::Origin;
+use ledgerline_region::MOST_SOURCE_BYTES;
 use ledgerline_volume::origin::Error::HasVolume;
 use tokio::time::sleep;
 
@@ -47,6 +48,9 @@ pub struct Args {
     /// Copy nothing, and start one node that reads its pages straight from the archive
     #[arg(long, conflicts_with_all = ["config", "archive", "storage_nodes", "replicas", "etcd"])]
     read_only: bool,
+    /// Make a standby region, which serves reads and keeps applying the archive's log until `promote`
+    #[arg(long, conflicts_with = "read_only")]
+    follow: bool,
     #[command(flatten, next_help_heading = "The new cluster, as for `up`")]
     shape: local::Shape,
 }
@@ -122,7 +126,8 @@ impl Args {
         println!("Start the storage and database nodes now, if they are not running.");
         rollout.fetch().await?;
         rollout.finish().await?;
-        println!("Ledgerline is up, and takes commits.");
+        let duty = if self.follow { "follows its source" } else { "takes commits" };
+        println!("Ledgerline is up, and {duty}.");
         warn_if_unarchived(&cluster);
         Ok(())
     }
@@ -140,7 +145,10 @@ impl Args {
             Target::Time(time) => Moment(time).to_string(),
             Target::Lsn(lsn) => format!("LSN {lsn}"),
         };
+        let asked = if self.follow { asked + ", with --follow," } else { asked };
         let key_file = self.source.key_or(key);
+        let source_bytes = self.from.len() + key_file.map_or(0, |path| path.as_os_str().len());
+        ensure!(!self.follow || source_bytes <= MOST_SOURCE_BYTES, "the archive's URL is too long");
         let (host, location) = (real::host(None), location(&self.from, key_file)?);
         let mut volumes = self.source.volumes(&host, &location).await?;
         if let Some(earlier) = &earlier {
@@ -173,6 +181,7 @@ impl Args {
             lsn: batch.lsn,
             geometry: archive.geometry(),
             groups: snapshot.groups(),
+            follows: self.follow,
         })
     }
 }

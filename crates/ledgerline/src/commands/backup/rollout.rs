@@ -101,6 +101,10 @@ impl Rollout {
         let progress = Progress::new("");
         while Self::under_way(&self.observer).await?.is_some() {
             let status = self.observer.observe(false).await;
+            // A standby can change no role. The plan is needed until its volume has recorded its source.
+            if self.origin.follows && status.region.is_some() {
+                return patiently(|| origin::end(self.store())).await;
+            }
             let reply = match status.writer().filter(|_| status.writable) {
                 Some(writer) => {
                     let request = ControlRequest::AdoptSuperuser;

@@ -188,7 +188,9 @@ impl<'a> Launch<'a> {
                     outcome.inspect_err(|error| eprintln!("warning: {error:#}")).unwrap_or(true);
             }
             self.note_losses()?;
-            self.start_missing(status.writable || began.elapsed() > HEAD_START)?;
+            self.start_missing(
+                status.writable || status.region.is_some() || began.elapsed() > HEAD_START,
+            )?;
             if status.health != Health::Unavailable {
                 let settled = status.nodes.iter().all(|node| {
                     node.trouble.is_none() || self.lost.iter().any(|lost| lost.name == node.name)
@@ -380,7 +382,7 @@ pub fn print_welcome(dir: &Path, cluster: &Cluster, status: &Status) -> anyhow::
         println!("  Console     {url}#token={}", cluster.console_token()?);
     }
     println!("  State       {}", run("status"));
-    if !cluster.read_only {
+    if !status.read_only {
         println!("  Load        {}", run("bench"));
     }
     println!("  Stop        {}", run("down"));

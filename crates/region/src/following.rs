@@ -1,0 +1,323 @@
+//! A standby's leader: it appends its source's batches as its own, until it is promoted (R26).
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use ledgerline_archive::{Archive, Position, VolumeId};
+use ledgerline_host::Instant;
+use ledgerline_log::clock::{CLOCK_PAGE, time_of};
+use ledgerline_log::{Lsn, Malformed, Page, Record, Records};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::orders::Request;
+use crate::term::{Ended, Leader, RETRY_AFTER};
+use crate::{Answer, Duty, Manner, Order, Promotion, STANDING_PAGE, Standing, Upstream};
+
+/// The archive is listed this often while the standby has all of it.
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const AFTER_FAILURE: Duration = Duration::from_secs(1);
+const HOLD_EVERY: Duration = Duration::from_secs(60 * 60);
+const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// These bound the batches that are not yet durable (R3).
+const MAX_BATCHES_IN_FLIGHT: usize = 64;
+const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
+/// A source that runs sees a claim in one round of its archive, and has archived its stop in the next.
+const STOP_GRACE: Duration = Duration::from_millis(2800);
+/// A source that runs adds to its archive well within this time.
+const SILENT_AFTER: Duration = Duration::from_secs(10);
+/// A promotion waits this long for the store to take its claim, and for any further log.
+const STORE_PATIENCE: Duration = Duration::from_millis(1500);
+const ORDER_POLL: Duration = Duration::from_millis(10);
+
+struct Follower<'a> {
+    leader: &'a Leader,
+    before: &'a Standing,
+    reached: Mutex<Reached>,
+}
+
+struct Reached {
+    /// As of the last batch that was appended, which may not be durable yet.
+    upstream: Upstream,
+    advanced_at: Instant,
+    /// The standby has all that the archive had at this time.
+    caught_up_at: Option<Instant>,
+}
+
+enum Failure {
+    Ended,
+    /// The standby stays where it is, and tries again.
+    Problem(String),
+}
+
+impl From<Ended> for Failure {
+    fn from(_: Ended) -> Self {
+        Self::Ended
+    }
+}
+
+impl<E: std::error::Error> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self::Problem(error.to_string())
+    }
+}
+
+impl Leader {
+    /// Follows the source, and returns once the standby is to be promoted.
+    pub async fn follow(
+        &self,
+        before: &Standing,
+        upstream: Upstream,
+        orders: &mut mpsc::Receiver<Request>,
+    ) -> Result<Promotion, Ended> {
+        self.stay_ahead_of(upstream.position.lsn).await?;
+        self.begin_relay()?;
+        let reached = Reached { upstream, advanced_at: self.switch.host.now(), caught_up_at: None };
+        let follower = Follower { leader: self, before, reached: Mutex::new(reached) };
+        // Each of these may be dropped wherever it waits, as a batch and its position are noted in one step.
+        tokio::select! {
+            biased;
+            outcome = follower.keep_up() => outcome?,
+            outcome = follower.await_promotion(orders) => outcome?,
+            never = follower.keep_holding() => match never {},
+        }
+        self.set_problem(None);
+        let upstream = follower.reached.into_inner().upstream;
+        let is_lossless = upstream.is_handed_to(self.cluster);
+        tracing::info!("promoted at LSN {} of the source", upstream.position.lsn);
+        Ok(Promotion { upstream, at: self.with_term(|term| term.next)?, is_lossless })
+    }
+}
+
+impl Follower<'_> {
+    fn upstream(&self) -> Upstream {
+        self.reached.lock().upstream.clone()
+    }
+
+    async fn open(&self) -> Result<Archive, Failure> {
+        let (location, id) =
+            self.leader.locate(&self.upstream().source).map_err(Failure::Problem)?;
+        Ok(Archive::open(&self.leader.switch.host, &location, id).await?)
+    }
+
+    /// Returns once the source has stopped for this standby, and has logged nothing since.
+    async fn keep_up(&self) -> Result<(), Ended> {
+        loop {
+            match self.read_on().await {
+                Ok(()) => return Ok(()),
+                Err(Failure::Ended) => return Err(Ended),
+                Err(Failure::Problem(why)) => {
+                    self.leader.set_problem(Some(format!("the standby cannot go on: {why}")));
+                }
+            }
+            self.leader.switch.host.sleep(AFTER_FAILURE).await;
+        }
+    }
+
+    async fn read_on(&self) -> Result<(), Failure> {
+        let (leader, archive) = (self.leader, self.open().await?);
+        let (host, most_bytes) = (&leader.switch.host, leader.switch.surroundings.replay_bytes());
+        loop {
+            let (listed_at, from) = (host.now(), self.upstream().position);
+            let replay = archive.replay(from, most_bytes).await?;
+            for (position, records) in replay.batches {
+                self.append(position, &records, archive.id()).await?;
+            }
+            if let Some(time) = replay.end {
+                if leader.switch.age_of(time) > SILENT_AFTER {
+                    self.check_timeline(archive.id()).await?;
+                }
+                leader.settle().await?;
+                leader.with_term(|term| term.progress.as_of = Some(time))?;
+                let mut reached = self.reached.lock();
+                reached.upstream.as_of = reached.upstream.as_of.max(Some(time));
+                reached.caught_up_at = Some(listed_at);
+                if reached.upstream.is_handed_to(leader.cluster) {
+                    return Ok(());
+                }
+            }
+            leader.set_problem(None);
+            if replay.end.is_some() {
+                host.runtime.sleep_until(listed_at + POLL_EVERY).await;
+            }
+        }
+    }
+
+    /// Fails if the source is silent here because it has gone on in another history (R13).
+    async fn check_timeline(&self, id: VolumeId) -> Result<(), Failure> {
+        let (location, _) =
+            self.leader.locate(&self.upstream().source).map_err(Failure::Problem)?;
+        let volumes = ledgerline_archive::volumes(&self.leader.switch.host, &location).await?;
+        match volumes.into_iter().rfind(|other| other.cluster == id.cluster && *other > id) {
+            Some(later) => Err(Failure::Problem(format!(
+                "the source has left timeline {id} of its archive, and begun {later}"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Appends one batch of the source's, with the position that it leads to.
+    async fn append(&self, at: Position, encoded: &[u8], source: VolumeId) -> Result<(), Failure> {
+        let mut upstream = Upstream { position: at, ..self.upstream() };
+        let mut records = Vec::new();
+        for record in Records(encoded) {
+            // These two pages are each volume's own.
+            match record? {
+                Record { page: CLOCK_PAGE, change } => upstream.as_of = time_in(change)?,
+                Record { page: STANDING_PAGE, change } => {
+                    let theirs = Standing::of_change(change)?;
+                    upstream.stopped_for = match theirs.filter(|it| it.cluster == source.cluster) {
+                        Some(Standing { duty: Duty::Stopped(stop), .. }) => Some(stop.successor),
+                        _ => None,
+                    };
+                }
+                record => records.push(record),
+            }
+        }
+        self.leader.stay_ahead_of(at.lsn).await?;
+        self.await_room(&records, encoded.len()).await?;
+        let standing = Standing { duty: Duty::Follows(upstream.clone()), ..self.before.clone() };
+        self.leader.append(records, &standing)?;
+        let mut reached = self.reached.lock();
+        (reached.upstream, reached.advanced_at) = (upstream, self.leader.switch.host.now());
+        Ok(())
+    }
+
+    /// Waits until storage can take a batch. One that it could not would hold up all that follow.
+    async fn await_room(&self, records: &[Record<'_>], bytes: usize) -> Result<(), Failure> {
+        let (leader, log) = (self.leader, &self.leader.log);
+        let pages = records.iter().map(|record| record.page.0 + 1).max().unwrap_or(0);
+        let began = leader.switch.host.now();
+        loop {
+            leader
+                .until(|term| {
+                    term.in_flight.len() < MAX_BATCHES_IN_FLIGHT
+                        && term.bytes_in_flight < MAX_BYTES_IN_FLIGHT
+                })
+                .await?;
+            let wanted = (bytes + leader.with_term(|term| term.bytes_in_flight)?) as u64;
+            let lack = if pages > log.usable_pages() {
+                log.ask_for_pages(pages);
+                "its volume has yet to grow"
+            } else if wanted > log.room().for_upkeep {
+                log.ask_for_room(wanted);
+                "its storage is short of room"
+            } else if bytes > 2 * log.batch_bytes() {
+                // A journal holds four times that size, and a source with the same may exceed it a little.
+                "a batch does not fit its journals; raise journal_mb to the source's"
+            } else {
+                return Ok(());
+            };
+            if leader.switch.host.now().since(began) > AFTER_FAILURE {
+                leader.set_problem(Some(format!("the standby cannot go on: {lack}")));
+            }
+            leader.switch.host.sleep(RETRY_AFTER / 4).await;
+        }
+    }
+
+    /// Keeps the source's log after the last durable position from expiring (R20).
+    async fn keep_holding(&self) -> Infallible {
+        let switch = &self.leader.switch;
+        loop {
+            let hold = async {
+                let duty = switch.status().map(|status| status.duty);
+                let Some(Duty::Follows(durable)) = duty else { return Err(Failure::Ended) };
+                Ok(self.open().await?.hold(durable.position.lsn).await?)
+            };
+            let (problem, pause) = match hold.await {
+                Ok(()) => (None, HOLD_EVERY),
+                Err(Failure::Problem(why)) => (Some(why), HOLD_AGAIN_AFTER),
+                Err(Failure::Ended) => (None, HOLD_AGAIN_AFTER),
+            };
+            _ = self.leader.with_term(|term| term.progress.hold_problem = problem);
+            switch.host.sleep(pause).await;
+        }
+    }
+
+    /// Answers orders, and returns once one has the standby go on without its source's stop.
+    async fn await_promotion(&self, orders: &mut mpsc::Receiver<Request>) -> Result<(), Ended> {
+        loop {
+            let (order, reply) = orders.recv().await.ok_or(Ended)?;
+            let answer = match order {
+                Order::Rejoin { url, .. } if url == self.upstream().source.url => Answer::Follows,
+                Order::Rejoin { .. } => Answer::Refused("this cluster follows another URL".into()),
+                Order::Promote(manner) => match self.weigh(manner).await {
+                    Some(answer) => answer,
+                    None => return Ok(()),
+                },
+            };
+            _ = reply.send(answer);
+        }
+    }
+
+    /// Claims the source, and returns `None` once the standby may be promoted without its stop.
+    async fn weigh(&self, manner: Manner) -> Option<Answer> {
+        let (leader, host) = (self.leader, &self.leader.switch.host);
+        // A claim stops the source, so none is made by a standby that could not take over.
+        if let Some(refusal) = self.objection(manner) {
+            return Some(refusal);
+        }
+        let upstream = self.upstream();
+        let is_silent = upstream.as_of.is_none_or(|it| leader.switch.age_of(it) > SILENT_AFTER);
+        if manner == Manner::Planned && is_silent {
+            return Some(Answer::Wait(
+                "the standby is behind, or the source is not running".into(),
+            ));
+        }
+        let claim = leader.claim(&upstream.source, upstream.claim(leader.cluster));
+        let claimed = host.timeout(STORE_PATIENCE, claim).await;
+        let claimed = claimed.unwrap_or_else(|| Err("the archive does not answer".into()));
+        if manner == Manner::Planned {
+            return Some(Answer::Wait(match claimed {
+                Ok(()) => "the source has been asked to stop".into(),
+                Err(why) => format!("the source cannot be asked to stop: {why}"),
+            }));
+        }
+        // If the source stops meanwhile, this is dropped, and the promotion loses nothing.
+        if claimed.is_ok() && !is_silent {
+            host.sleep(STOP_GRACE).await;
+        }
+        let from = host.now();
+        loop {
+            if let Some(refusal) = self.objection(manner) {
+                return Some(refusal);
+            }
+            let (advanced_at, caught_up_at) = {
+                let reached = self.reached.lock();
+                (reached.advanced_at, reached.caught_up_at)
+            };
+            if caught_up_at.is_some_and(|at| at >= from) {
+                return None;
+            }
+            if host.now().since(advanced_at.max(from)) > STORE_PATIENCE {
+                let why = "the standby has yet to read to the end of the source's archive";
+                return (manner != Manner::Forced).then(|| Answer::Wait(why.into()));
+            }
+            host.sleep(ORDER_POLL).await;
+        }
+    }
+
+    fn objection(&self, manner: Manner) -> Option<Answer> {
+        if manner == Manner::Forced {
+            return None;
+        }
+        let other = self.upstream().stopped_for.filter(|it| it.cluster != self.leader.cluster);
+        if let Some(other) = other {
+            return Some(Answer::Refused(format!(
+                "the source has stopped for cluster {:016x}, which may be taking commits. If that is \
+                 gone for good, add --force",
+                other.cluster
+            )));
+        }
+        let problem = self.leader.with_term(|term| term.progress.problem.clone()).ok()??;
+        Some(Answer::Refused(format!(
+            "{problem}. With --force it is promoted as it is, without any later commit of the source"
+        )))
+    }
+}
+
+fn time_in(change: &[u8]) -> Result<Option<i64>, Malformed> {
+    let mut page = Page::zeroed();
+    page.apply(Lsn::ZERO, change)?;
+    Ok(time_of(&page))
+}

@@ -1,0 +1,93 @@
+//! Standby regions: a cluster that follows another's archive, its promotion, and the old region's stop.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
+mod following;
+mod orders;
+mod ports;
+mod standing;
+mod switch;
+mod term;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use ledgerline_archive::Location;
+use ledgerline_engine::Engine;
+use ledgerline_host::{BoxFuture, Host};
+use ledgerline_log::port::{Compute, Pages};
+use ledgerline_meta::Store;
+use ledgerline_volume::Volume;
+pub use orders::{Answer, Manner, Order, Status};
+pub use standing::{
+    Duty, MOST_SOURCE_BYTES, Promotion, STANDING_PAGE, Source, Standing, Stop, Upstream,
+};
+
+use crate::ports::StandbyPages;
+use crate::switch::Switch;
+
+/// What a region needs of the node around it.
+pub trait Surroundings: Send + Sync {
+    /// Opens the store of a source, and reads its key.
+    fn locate(&self, source: &Source) -> Result<Location, String>;
+    /// Returns the settings of the engine that [`Self::prepare`] is given.
+    fn private_engine(&self) -> ledgerline_engine::Config;
+    /// Makes a promoted volume ready for clients, through a writer that none of them can reach. It may be
+    /// interrupted, and is then called again.
+    fn prepare(
+        &self,
+        engine: Arc<Engine>,
+        is_lossless: bool,
+    ) -> BoxFuture<'static, Result<(), String>>;
+    /// Bounds the source's log that is held in memory at once.
+    fn replay_bytes(&self) -> usize {
+        256 << 20
+    }
+}
+
+/// Stands between a database node's volume and its engine.
+#[derive(Clone)]
+pub struct Region(Arc<Switch>);
+
+impl Region {
+    /// `new_engine` makes the node's engine on the pages that it is given.
+    pub fn new(
+        (host, store): (Host, Arc<dyn Store>),
+        volume: Volume,
+        surroundings: Arc<dyn Surroundings>,
+        new_engine: impl FnOnce(Arc<dyn Pages>) -> Arc<Engine>,
+    ) -> Self {
+        let pages = Arc::new(StandbyPages { inner: volume.pages(), relay: Default::default() });
+        let engine = new_engine(pages.clone());
+        let switch = Switch::new((host, store), volume, surroundings, (engine, pages));
+        switch.host.spawn(switch.clone().keep_standing_known());
+        Self(switch)
+    }
+
+    pub fn engine(&self) -> Arc<Engine> {
+        self.0.engine.clone()
+    }
+
+    /// Returns what the volume is to be started with.
+    pub fn compute(&self) -> Arc<dyn Compute> {
+        self.0.clone()
+    }
+
+    /// Returns a flag that is set while the volume has another region's roles and slots.
+    pub fn follows(&self) -> Arc<AtomicBool> {
+        self.0.follows.clone()
+    }
+
+    /// Returns `None` for a volume that has never followed, and never stopped for another.
+    pub fn status(&self) -> Option<Status> {
+        self.0.status()
+    }
+
+    /// Takes a step towards what an operator asks for. It is to be repeated while the answer says to wait.
+    /// A node that does not lead has no answer.
+    pub async fn order(&self, order: Order) -> Option<Answer> {
+        self.0.order(order).await
+    }
+}

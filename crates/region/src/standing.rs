@@ -1,0 +1,121 @@
+//! What a volume is to the other regions, as its own log records it.
+//!
+//! The record is one page, so it is cut, copied and repaired with the batch that wrote it. It names its
+//! cluster, and means nothing in a volume that was restored from that one.
+
+use ledgerline_archive::Position;
+use ledgerline_log::page::{Cell, Change};
+use ledgerline_log::{Lsn, Malformed, Page, PageId};
+use ledgerline_protocol::archiving::Successor;
+use ledgerline_protocol::codec;
+use serde::{Deserialize, Serialize};
+
+/// One of the engine's reserved pages.
+pub const STANDING_PAGE: PageId = PageId(9);
+const KEY: &[u8] = b"region";
+/// A source's URL and the path of its key may take this much together, so that the record fits its page.
+pub const MOST_SOURCE_BYTES: usize = 2000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Standing {
+    pub cluster: u64,
+    pub duty: Duty,
+    /// The claims for which this volume has stopped once. They stay in its archive, and stop it no more.
+    pub answered: Vec<Successor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    /// It takes commits, as does a volume without a record.
+    Writes(Option<Promotion>),
+    /// All its other pages are the source's, as of the upstream's position.
+    Follows(Upstream),
+    /// It has left its source, and has yet to be made ready for commits.
+    Promotes(Promotion),
+    /// It has stopped writing, in favour of another region.
+    Stopped(Stop),
+}
+
+/// An archive that is followed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Source {
+    pub url: String,
+    /// Where each database node finds the archive's key.
+    pub key_file: Option<String>,
+    pub volume: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upstream {
+    pub source: Source,
+    /// This volume's own LSN at which it began to follow.
+    pub since: Lsn,
+    /// The source's last batch that this volume has.
+    pub position: Position,
+    /// It has every commit that the source had acknowledged by this time, in microseconds since 1970.
+    pub as_of: Option<i64>,
+    /// Set if the source, as of the position, has stopped writing in favour of this claim.
+    pub stopped_for: Option<Successor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Promotion {
+    pub upstream: Upstream,
+    /// This volume's last batch as of which all its other pages were still the source's.
+    pub at: Lsn,
+    /// The source had stopped for this cluster, so none of its commits is lost.
+    pub is_lossless: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stop {
+    pub successor: Successor,
+    /// The last batch that can have a commit.
+    pub last: Lsn,
+}
+
+impl Upstream {
+    /// Returns the claim that the standby makes on its source.
+    pub fn claim(&self, cluster: u64) -> Successor {
+        Successor { cluster, since: self.since, taken: None }
+    }
+
+    pub fn is_handed_to(&self, cluster: u64) -> bool {
+        self.stopped_for.is_some_and(|it| it.covers(self.claim(cluster)))
+    }
+}
+
+impl Standing {
+    /// Returns the change that sets the page to this record, whatever it held.
+    pub fn to_change(&self) -> Vec<u8> {
+        let (mut value, mut change) = (Vec::new(), Vec::new());
+        codec::write_tagged(&mut value, self);
+        Change(&mut change).format(0, 0);
+        Change(&mut change).insert(0, [Cell::new(KEY, &value)].into_iter());
+        change
+    }
+
+    pub fn of_change(change: &[u8]) -> Result<Option<Self>, Malformed> {
+        let mut page = Page::zeroed();
+        page.apply(Lsn::ZERO, change)?;
+        Self::of_page(&page)
+    }
+
+    /// An error means that a later release wrote the record.
+    pub fn of_page(page: &Page) -> Result<Option<Self>, Malformed> {
+        if page.check().is_err() || page.len() != 1 || page.cell(0).key != KEY {
+            return Ok(None);
+        }
+        codec::read_tagged(page.cell(0).value).map(Some).map_err(|_| Malformed("region's record"))
+    }
+
+    /// Returns a claim that obliges the volume to stop writing.
+    pub fn unanswered(&self, claims: &[Successor]) -> Option<Successor> {
+        claims.iter().copied().find(|&claim| !self.answered.iter().any(|it| it.covers(claim)))
+    }
+}

@@ -1,0 +1,388 @@
+//! What the holder of an epoch does, by the volume's duty: writing, stopping, being promoted, rejoining.
+//!
+//! ```text
+//!   Follows ── promote ──► Promotes ──► Writes ── a standby's claim ──► Stopped ── rejoin ──► Follows
+//! ```
+//!
+//! Each arrow is one batch, so a failover finds the volume before it or after it, and goes on from there.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use ledgerline_archive::{Archive, Location, Position, Target, VolumeId};
+use ledgerline_engine::Engine;
+use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
+use ledgerline_log::port::{Compute, Log};
+use ledgerline_log::{Epoch, Lsn, Record};
+use ledgerline_protocol::archiving::Successor;
+use ledgerline_volume::origin;
+use tokio::sync::mpsc;
+
+use crate::orders::Request;
+use crate::ports::{PrivateLog, Relay};
+use crate::switch::{State, Switch, Term};
+use crate::{
+    Answer, Duty, MOST_SOURCE_BYTES, Manner, Order, Promotion, STANDING_PAGE, Source, Standing,
+    Stop, Upstream,
+};
+
+/// A writer looks this often whether its storage nodes have found a claim.
+const WATCH_EVERY: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(200);
+const TELL_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// A standby's epoch is raised this far above its source's, so that few of the source's failovers cost it one.
+const EPOCHS_AHEAD: u32 = 16;
+
+/// The epoch is over, or is being handed over.
+pub(crate) struct Ended;
+
+pub(crate) struct Leader {
+    pub switch: Arc<Switch>,
+    id: u64,
+    pub log: Arc<dyn Log>,
+    epoch: Epoch,
+    pub cluster: u64,
+}
+
+impl Leader {
+    pub fn new(switch: Arc<Switch>, id: u64, log: Arc<dyn Log>, epoch: Epoch) -> Self {
+        Self { switch, id, cluster: log.cluster().unwrap_or_default(), log, epoch }
+    }
+
+    /// Whether the volume is known to take commits, with no claim on it.
+    pub fn may_lead_at_once(&self, state: &State) -> bool {
+        let is_empty = state.point.as_ref().is_some_and(|point| point.lsn() == Lsn::ZERO);
+        let standing = self.own_standing(state);
+        (state.is_known || is_empty)
+            && !self.is_just_restored(state)
+            && matches!(standing.duty, Duty::Writes(_))
+            && standing.unanswered(&self.switch.volume.successors()).is_none()
+    }
+
+    fn own_standing(&self, state: &State) -> Standing {
+        let ordinary =
+            || Standing { cluster: self.cluster, duty: Duty::Writes(None), answered: Vec::new() };
+        state.standing.clone().filter(|it| it.cluster == self.cluster).unwrap_or_else(ordinary)
+    }
+
+    fn is_just_restored(&self, state: &State) -> bool {
+        let cut = state.point.as_ref().map(|point| point.lsn());
+        cut != Some(Lsn::ZERO) && cut == self.switch.volume.first_cut()
+    }
+
+    pub async fn run(
+        self,
+        mut orders: mpsc::Receiver<Request>,
+        mut has_led: bool,
+    ) -> Result<(), Ended> {
+        let mut standing = self.first_standing(has_led).await?;
+        loop {
+            let duty = match standing.duty.clone() {
+                Duty::Writes(promotion) => {
+                    let stop = self.write(&standing, promotion, &mut orders, &mut has_led).await?;
+                    Successor::merge(&mut standing.answered, self.switch.volume.successors());
+                    Duty::Stopped(stop)
+                }
+                Duty::Follows(upstream) => {
+                    Duty::Promotes(self.follow(&standing, upstream, &mut orders).await?)
+                }
+                Duty::Promotes(promotion) => {
+                    self.prepare(promotion.is_lossless).await?;
+                    Duty::Writes(Some(promotion))
+                }
+                Duty::Stopped(stop) => self.stand_by(stop, &mut orders).await?,
+            };
+            standing.duty = duty;
+            self.record(&standing).await?;
+            // A batch that is durable confirms the epoch, for the reads that a writer made before it stopped.
+            self.with_term(|_| self.switch.engine.settle_last_reads(true))?;
+        }
+    }
+
+    /// Finds the volume's duty at the cut. One that has no batch of its own yet has it from the restore's plan.
+    async fn first_standing(&self, has_led: bool) -> Result<Standing, Ended> {
+        let look = |state: &mut State| {
+            (state.is_known || has_led)
+                .then(|| (self.own_standing(state), !has_led && self.is_just_restored(state)))
+        };
+        let (mut standing, is_just_restored) = self.switch.until(look).await;
+        if !is_just_restored {
+            return Ok(standing);
+        }
+        let origin = loop {
+            match origin::under_way(&*self.switch.store).await {
+                Ok(origin) => break origin,
+                Err(_) => self.switch.host.sleep(RETRY_AFTER).await,
+            }
+        };
+        if let Some(origin) = origin.filter(|origin| origin.follows) {
+            let source =
+                Source { url: origin.url, key_file: origin.key_file, volume: origin.volume };
+            standing.duty = Duty::Follows(self.upstream(source, origin.lsn)?);
+            self.record(&standing).await?;
+        }
+        Ok(standing)
+    }
+
+    fn upstream(&self, source: Source, lsn: Lsn) -> Result<Upstream, Ended> {
+        let (since, position) =
+            (self.with_term(|term| term.next)?, Position { lsn, lineage: None });
+        Ok(Upstream { source, since, position, as_of: None, stopped_for: None })
+    }
+
+    /// Lets the engine take commits until a standby claims the volume, and then drains it.
+    async fn write(
+        &self,
+        standing: &Standing,
+        promotion: Option<Promotion>,
+        orders: &mut mpsc::Receiver<Request>,
+        has_led: &mut bool,
+    ) -> Result<Stop, Ended> {
+        let Switch { host, volume, engine, engine_leads, .. } = &*self.switch;
+        let claim = || standing.unanswered(&volume.successors());
+        if !engine_leads.load(SeqCst) && claim().is_none() {
+            // What the layers above remember of a term, they tell apart by its epoch.
+            if std::mem::replace(has_led, true) {
+                return self.resign(self.epoch.next()).await;
+            }
+            self.with_state(|state| self.switch.let_engine_lead(state))?;
+            self.switch.repeat_lease();
+        }
+        let watch = async {
+            loop {
+                match claim() {
+                    Some(successor) => return successor,
+                    None => host.sleep(WATCH_EVERY).await,
+                }
+                // Whoever repeats its order is answered without this task.
+                while orders.try_recv().is_ok() {}
+            }
+        };
+        let successor = tokio::select! {
+            biased;
+            successor = watch => successor,
+            never = self.tell_source(promotion) => match never {},
+        };
+        let name = successor.cluster;
+        tracing::warn!("cluster {name:016x} has claimed this volume, which takes no more commits");
+        if engine_leads.load(SeqCst) {
+            self.with_state(|_| engine.drain())?.await;
+            if !self.with_state(|state| self.take_log_back(state))? {
+                return self.resign(self.epoch.next()).await;
+            }
+        }
+        let last = self.with_state(|state| state.point.as_ref().map(|point| point.lsn()))?;
+        Ok(Stop { successor, last: last.ok_or(Ended)? })
+    }
+
+    /// Makes a writer that has drained a replica again. False if it had to be deposed.
+    fn take_log_back(&self, state: &mut State) -> bool {
+        self.switch.engine_leads.store(false, SeqCst);
+        state.point = self.switch.engine.retire();
+        let (Some(point), Some(term)) = (&state.point, &mut state.term) else { return false };
+        if point.lsn().epoch() == self.epoch {
+            term.next = point.lsn().next();
+        }
+        true
+    }
+
+    /// Notes in the former source's archive how much of its log this volume has, however long that takes.
+    async fn tell_source(&self, promotion: Option<Promotion>) -> std::convert::Infallible {
+        if let Some(Promotion { upstream, .. }) = promotion {
+            let taken = Some(upstream.position.lsn);
+            let claim = Successor { taken, ..upstream.claim(self.cluster) };
+            while let Err(why) = self.claim(&upstream.source, claim).await {
+                tracing::debug!("the former source cannot be told of the promotion: {why}");
+                self.switch.host.sleep(TELL_AGAIN_AFTER).await;
+            }
+        }
+        std::future::pending().await
+    }
+
+    pub async fn claim(&self, source: &Source, claim: Successor) -> Result<(), String> {
+        let (location, id) = self.locate(source)?;
+        let put = ledgerline_archive::claim(&self.switch.host, &location, id, claim);
+        put.await.map_err(|error| error.to_string())
+    }
+
+    pub fn locate(&self, source: &Source) -> Result<(Location, VolumeId), String> {
+        let id = source.volume.parse().map_err(|_| "the source names no volume")?;
+        Ok((self.switch.surroundings.locate(source)?, id))
+    }
+
+    /// Has a private writer make the volume ready, while clients still find a replica here.
+    async fn prepare(&self, is_lossless: bool) -> Result<(), Ended> {
+        let Switch { host, surroundings, pages, .. } = &*self.switch;
+        let private = Engine::new(host.clone(), surroundings.private_engine(), pages.inner.clone());
+        let log = PrivateLog {
+            inner: self.log.clone(),
+            switch: Arc::downgrade(&self.switch),
+            term: self.id,
+        };
+        self.with_state(|state| {
+            let (point, term) = state.point.clone().zip(state.term.as_ref())?;
+            private.skip(point, None);
+            private.lead(Arc::new(log), term.next);
+            let private = Some(private.clone());
+            *pages.relay.write() = Some(Relay { log: self.log.clone(), private });
+            Some(())
+        })?
+        .ok_or(Ended)?;
+        self.switch.repeat_lease();
+        while let Err(why) = surroundings.prepare(private.clone(), is_lossless).await {
+            self.set_problem(Some(format!("the promotion cannot be finished yet: {why}")));
+            host.sleep(RETRY_AFTER).await;
+        }
+        self.set_problem(None);
+        private.drain().await;
+        if private.retire().is_none() {
+            return self.resign(self.epoch.next()).await;
+        }
+        private.settle_last_reads(false);
+        self.with_state(|_| {
+            *pages.relay.write() = Some(Relay { log: self.log.clone(), private: None });
+        })
+    }
+
+    /// Serves reads in a region that has stopped, until an operator gives it another duty.
+    async fn stand_by(
+        &self,
+        stop: Stop,
+        orders: &mut mpsc::Receiver<Request>,
+    ) -> Result<Duty, Ended> {
+        self.begin_relay()?;
+        loop {
+            let (order, reply) = orders.recv().await.ok_or(Ended)?;
+            let answer = match order {
+                Order::Promote(Manner::Forced) => return Ok(Duty::Writes(None)),
+                Order::Promote(_) => Answer::Refused(format!(
+                    "this region has stopped for cluster {:016x}; run `rejoin` to follow that. If it \
+                     is gone for good, --force makes this one write again, without its commits",
+                    stop.successor.cluster
+                )),
+                Order::Rejoin { url, key_file } => {
+                    let source = Source { url, key_file, volume: String::new() };
+                    match self.find_successor(stop, source).await {
+                        Ok((source, at)) => return Ok(Duty::Follows(self.upstream(source, at)?)),
+                        Err(answer) => answer,
+                    }
+                }
+            };
+            _ = reply.send(answer);
+        }
+    }
+
+    /// Returns the successor's volume, and its batch as of which its pages were this volume's.
+    async fn find_successor(&self, stop: Stop, source: Source) -> Result<(Source, Lsn), Answer> {
+        let (host, cluster) = (&self.switch.host, stop.successor.cluster);
+        if source.url.len() + source.key_file.as_ref().map_or(0, String::len) > MOST_SOURCE_BYTES {
+            return Err(Answer::Refused("the archive's URL is too long".into()));
+        }
+        let refuse = |error: ledgerline_archive::Error| Answer::Refused(error.to_string());
+        let wait = |error: ledgerline_archive::Error| Answer::Wait(error.to_string());
+        let location = self.switch.surroundings.locate(&source).map_err(Answer::Refused)?;
+        let volumes = ledgerline_archive::volumes(host, &location).await.map_err(wait)?;
+        let id = volumes.into_iter().rfind(|id| id.cluster == cluster).ok_or_else(|| {
+            Answer::Refused(format!("{} has no archive of cluster {cluster:016x}", source.url))
+        })?;
+        let archive = Archive::open(host, &location, id).await.map_err(refuse)?;
+        let read = async {
+            archive.catalog().await?.snapshot(Target::Latest).await?.page(STANDING_PAGE).await
+        };
+        let theirs = Standing::of_page(&read.await.map_err(wait)?).ok().flatten();
+        let duty = theirs.filter(|it| it.cluster == cluster).map(|it| it.duty);
+        let Some(Duty::Writes(Some(Promotion { upstream, at, .. }))) = duty else {
+            return Err(Answer::Wait("the successor's archive does not show its promotion".into()));
+        };
+        let former = upstream.source.volume.parse::<VolumeId>().ok().map(|id| id.cluster);
+        if former != Some(self.cluster) || upstream.since != stop.successor.since {
+            return Err(Answer::Refused("that cluster was last promoted from another".into()));
+        }
+        // Nothing but the record of the stop comes after the last commit.
+        let (taken, end) = (upstream.position.lsn, self.switch.engine.position());
+        if taken != stop.last && taken != end {
+            return Err(Answer::Refused(format!(
+                "the histories have parted: the successor has this log up to LSN {taken}, and here it \
+                 goes on to {}. Save what only this region has, and then restore a new standby",
+                stop.last
+            )));
+        }
+        // A refusal is better now than a standby that can never go on.
+        archive.replay(Position { lsn: at, lineage: None }, 0).await.map_err(refuse)?;
+        Ok((Source { volume: id.to_string(), ..source }, at))
+    }
+
+    /// Gives the epoch up unless it is later than the source's. Positions that pages hold, such as those of the
+    /// change log, are made of LSNs, and must go on rising after a promotion (R23).
+    pub async fn stay_ahead_of(&self, source: Lsn) -> Result<(), Ended> {
+        if self.epoch > source.epoch() {
+            return Ok(());
+        }
+        self.resign(Epoch(source.epoch().0 + EPOCHS_AHEAD)).await
+    }
+
+    async fn resign<T>(&self, least: Epoch) -> Result<T, Ended> {
+        self.switch.volume.resign(self.epoch, least).await;
+        Err(Ended)
+    }
+
+    /// Has the engine serve reads as a replica of this node's own log.
+    pub fn begin_relay(&self) -> Result<(), Ended> {
+        self.with_state(|_| {
+            let relay = || Relay { log: self.log.clone(), private: None };
+            self.switch.pages.relay.write().get_or_insert_with(relay);
+        })?;
+        self.switch.repeat_lease();
+        Ok(())
+    }
+
+    /// Logs a batch with nothing but the standing, and waits until it is durable.
+    async fn record(&self, standing: &Standing) -> Result<(), Ended> {
+        self.begin_relay()?;
+        self.append(Vec::new(), standing)?;
+        self.settle().await
+    }
+
+    /// Appends the records as one batch, together with the standing that they lead to.
+    pub fn append(&self, records: Vec<Record<'_>>, standing: &Standing) -> Result<(), Ended> {
+        let time = clock_change(self.switch.host.runtime.wall_micros());
+        let (standing, mut records) = (standing.to_change(), records);
+        records.push(Record { page: CLOCK_PAGE, change: &time });
+        records.push(Record { page: STANDING_PAGE, change: &standing });
+        let mut encoded = Vec::with_capacity(records.iter().map(|it| it.change.len() + 8).sum());
+        records.iter().for_each(|record| record.encode(&mut encoded));
+        self.with_term(|term| term.note_appended(term.log.append(term.next, &records), encoded))
+    }
+
+    /// Waits until every batch is durable.
+    pub async fn settle(&self) -> Result<(), Ended> {
+        self.until(|term| term.in_flight.is_empty()).await
+    }
+
+    pub async fn until(&self, holds: impl Fn(&Term) -> bool) -> Result<(), Ended> {
+        let look = |state: &mut State| match state.term.as_ref().filter(|it| it.id == self.id) {
+            Some(term) => holds(term).then_some(Ok(())),
+            None => Some(Err(Ended)),
+        };
+        self.switch.until(look).await
+    }
+
+    pub fn set_problem(&self, problem: Option<String>) {
+        let old = self.with_term(|it| std::mem::replace(&mut it.progress.problem, problem.clone()));
+        if let (Ok(None), Some(problem)) = (old, problem) {
+            tracing::warn!("{problem}");
+        }
+    }
+
+    pub fn with_term<T>(&self, act: impl FnOnce(&mut Term) -> T) -> Result<T, Ended> {
+        self.with_state(|state| state.term.as_mut().map(act))?.ok_or(Ended)
+    }
+
+    /// Acts only while the term is this one, and may still begin something.
+    fn with_state<T>(&self, act: impl FnOnce(&mut State) -> T) -> Result<T, Ended> {
+        let mut state = self.switch.state.lock();
+        let is_open = state.term.as_ref().is_some_and(|it| it.id == self.id && !it.is_draining);
+        if is_open { Ok(act(&mut state)) } else { Err(Ended) }
+    }
+}

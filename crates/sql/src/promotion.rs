@@ -1,0 +1,40 @@
+//! What a promoted standby does about the values that its source may have handed out since its last batch.
+
+use std::sync::Arc;
+
+use ledgerline_catalog::{CatalogCache, EngineResult, Sequence};
+use ledgerline_engine::{Counter, Engine, Isolation};
+use ledgerline_value::Result;
+
+use crate::sequence::first_position;
+
+/// A sequence skips this many values. That is 160 s of the brief's peak, where a standby lacks about two.
+pub const PROMOTION_MARGIN: i64 = 10_000_000;
+/// It skips at most this fraction of the values that it has left, so a narrow one is not used up.
+const MOST_OF_THE_REST: i128 = 10;
+
+/// Moves every sequence of every database on by the margin. No client may be using the engine.
+pub async fn skip_sequences(engine: &Arc<Engine>) -> Result<()> {
+    let client = engine.connect(0);
+    let mut txn = client.begin(Isolation::ReadCommitted);
+    let first = CatalogCache::new(crate::system_catalog());
+    let shared = first.newest(&mut txn).await?;
+    for database in shared.databases() {
+        let catalog = first.sibling(database.id).newest(&mut txn).await?;
+        let sequences = catalog.relations().filter_map(|relation| relation.sequence().cloned());
+        for sequence in Vec::from_iter(sequences) {
+            let position = txn.read_counter(sequence.counter).await.sql()?;
+            let from = position.unwrap_or(first_position(&sequence));
+            txn.set_counter(sequence.counter, skipped(&sequence, from)).await.sql()?;
+        }
+    }
+    txn.commit().await.sql()?.wait().await.sql()
+}
+
+fn skipped(sequence: &Sequence, from: Counter) -> Counter {
+    let end = if sequence.increment > 0 { sequence.max } else { sequence.min };
+    let (last, increment) = (i128::from(from.last), i128::from(sequence.increment));
+    let left = (i128::from(end) - last) / increment;
+    let steps = (left / MOST_OF_THE_REST).clamp(0, PROMOTION_MARGIN.into());
+    Counter { last: (last + steps * increment) as i64, ..from }
+}
