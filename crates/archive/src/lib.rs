@@ -9,6 +9,7 @@ mod catalog;
 mod chain;
 mod collect;
 mod error;
+mod gathering;
 mod hold;
 mod identity;
 mod layer;

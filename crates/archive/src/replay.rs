@@ -14,17 +14,16 @@ use ledgerline_protocol::archiving::Manifest;
 use parking_lot::Mutex;
 
 use crate::chain::{Link, RELISTINGS, links};
-use crate::layer::{Cursor, Entry, Layer};
+use crate::gathering::{Gathering, MOST_STRETCHES};
+use crate::layer::{Cursor, Layer};
 use crate::objects::side_by_side;
 use crate::{Archive, Error, Manifests, mixture};
 
 /// So many layers are read side by side, each in steps of so many bytes.
 const LAYERS_AT_ONCE: usize = 16;
 const STEP_BYTES: u64 = 4 << 20;
-/// Packs are compressed, so those of one call may take this fraction of its bound.
-const PACKED_SHARE: usize = 8;
-/// About what a batch takes beside its records.
-const BATCH_BYTES: usize = 64;
+/// Layers are compressed, so those of one call may take this fraction of a bound.
+const PACKED_SHARE: usize = 4;
 
 /// A batch of a volume's log, and of which history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -42,46 +41,43 @@ impl Position {
     }
 }
 
-/// Consecutive whole batches.
-#[derive(Default)]
+/// Consecutive whole batches. None may be taken after an error.
 pub struct Replay {
-    /// Each has its records encoded, as [`ledgerline_log::Records`] reads them.
-    pub batches: Vec<(Position, Vec<u8>)>,
-    /// Set if they reach the archive's end: the time by which no later commit had been acknowledged.
-    pub end: Option<i64>,
+    gathering: Gathering,
+    /// The last batch that was taken.
+    last: Lsn,
+    newest: Arc<Manifest>,
+    /// No later manifest was listed, not even one that cannot be read.
+    is_newest_known: bool,
+    has_begun: bool,
 }
 
-/// Gathers records by batch, and lets the latest batches go if they outgrow the bound.
-struct Gathering {
-    batches: BTreeMap<Lsn, Vec<u8>>,
-    /// Every record that was offered, up to this LSN, is kept.
-    upto: Lsn,
-    bytes: usize,
-    most_bytes: usize,
-}
+impl Replay {
+    /// Returns the next batch, with its records as [`ledgerline_log::Records`] reads them.
+    pub fn next_batch(&mut self) -> Result<Option<(Position, Vec<u8>)>, Error> {
+        let next = self.gathering.take().map_err(|error| {
+            Error::Unavailable(format!("a temporary file cannot be read back: {error}"))
+        })?;
+        let history = &self.newest.history;
+        match next {
+            Some((lsn, records)) if follows(lsn, self.last, history) => {
+                (self.last, self.has_begun) = (lsn, true);
+                Ok(Some((Position::in_history(lsn, history), records)))
+            }
+            None if self.has_begun || self.end().is_some() => Ok(None),
+            _ => Err(gap(self.last)),
+        }
+    }
 
-impl Gathering {
-    fn add(&mut self, entry: &Entry) {
-        if entry.is_image || entry.key.lsn > self.upto {
-            return;
-        }
-        let records = self.batches.entry(entry.key.lsn).or_default();
-        let before = records.len();
-        Record { page: entry.key.page, change: &entry.bytes }.encode(records);
-        self.bytes += records.len() - before + if before == 0 { BATCH_BYTES } else { 0 };
-        while self.bytes > self.most_bytes
-            && self.batches.len() > 1
-            && let Some((lsn, dropped)) = self.batches.pop_last()
-        {
-            self.bytes -= dropped.len() + BATCH_BYTES;
-            self.upto = Lsn(lsn.0 - 1);
-        }
+    /// Once the archive's last batch has been taken: the time by which no later commit had been acknowledged.
+    pub fn end(&self) -> Option<i64> {
+        (self.last == self.newest.id.lsn && self.is_newest_known).then_some(self.newest.time)
     }
 }
 
 impl Archive {
-    /// Returns the next batches after `from`, of about `most_bytes` at most. It returns none only at the
-    /// archive's end. After an error the same call may be made again.
+    /// Returns the next batches after `from`, and holds about `most_bytes` of them in memory at most. There
+    /// are none only at the archive's end. After an error the same call may be made again.
     pub async fn replay(&self, from: Position, most_bytes: usize) -> Result<Replay, Error> {
         let mut relistings = 0;
         loop {
@@ -96,6 +92,16 @@ impl Archive {
         }
     }
 
+    /// Fails unless the log goes on from `from`, or ends there. It reads no layer.
+    pub async fn check_log_after(&self, from: Position) -> Result<(), Error> {
+        let manifests = self.manifests().await?;
+        let newest = check_continues(&manifests, from)?;
+        if newest.id.lsn > from.lsn {
+            self.listed_layers(from.lsn, newest, &manifests).await?;
+        }
+        Ok(())
+    }
+
     async fn replay_listed(
         &self,
         from: Position,
@@ -104,39 +110,29 @@ impl Archive {
         may_use_parts: bool,
     ) -> Result<Replay, Error> {
         let newest = check_continues(manifests, from)?;
-        if newest.id.lsn == from.lsn {
-            // An older manifest must not pass for the archive's end.
-            let damaged = manifests.damaged.last_key_value().filter(|(id, _)| id.lsn > from.lsn);
-            return match damaged {
-                Some((_, error)) => Err(error.clone()),
-                None => Ok(Replay { batches: Vec::new(), end: Some(newest.time) }),
-            };
+        // An older manifest must not pass for the archive's end.
+        let unread = manifests.damaged.last_key_value().filter(|(id, _)| id.lsn > newest.id.lsn);
+        if let Some((_, error)) = unread.filter(|_| newest.id.lsn == from.lsn) {
+            return Err(error.clone());
         }
         let recent = self.recent_parts(from.lsn, most_bytes / PACKED_SHARE, manifests);
         let (links, upto) = match recent.filter(|_| may_use_parts) {
+            _ if newest.id.lsn == from.lsn => (Vec::new(), from.lsn),
             Some((links, upto)) => {
                 self.fetch_packs(&links).await?;
                 (links, upto)
             }
             None => self.listed_layers(from.lsn, newest, manifests).await?,
         };
-        let gathered = self.gather(links, upto, most_bytes).await;
+        let gathered = self.gather(links, (from.lsn, upto), most_bytes).await;
         self.clear_cache();
-        let gathered = gathered?;
-
-        let (mut last, mut batches) = (from.lsn, Vec::with_capacity(gathered.len()));
-        for (lsn, records) in gathered {
-            if !follows(lsn, last, &newest.history) {
-                return Err(gap(last));
-            }
-            batches.push((Position::in_history(lsn, &newest.history), records));
-            last = lsn;
-        }
-        if batches.is_empty() {
-            return Err(gap(last));
-        }
-        let is_whole = manifests.damaged.keys().all(|id| id.lsn <= last);
-        Ok(Replay { batches, end: (last == newest.id.lsn && is_whole).then_some(newest.time) })
+        Ok(Replay {
+            gathering: gathered?,
+            last: from.lsn,
+            newest: newest.clone(),
+            is_newest_known: unread.is_none(),
+            has_begun: false,
+        })
     }
 
     /// Returns the parts of the next manifests and the LSN that they reach, if they link up from `after`.
@@ -192,6 +188,9 @@ impl Archive {
             }
             all.extend(links(after, log.iter(), newest.id.lsn));
         }
+        if upto == after {
+            return Err(gap(after));
+        }
         Ok((all, upto))
     }
 
@@ -209,16 +208,22 @@ impl Archive {
     async fn gather(
         &self,
         mut links: Vec<Link>,
-        upto: Lsn,
+        (after, mut upto): (Lsn, Lsn),
         most_bytes: usize,
-    ) -> Result<BTreeMap<Lsn, Vec<u8>>, Error> {
-        let gathering = Gathering { batches: BTreeMap::new(), upto, bytes: 0, most_bytes };
-        let gathering = Mutex::new(gathering);
-        // The earliest layers fill the bound, and then the later ones need not be read.
+    ) -> Result<Gathering, Error> {
+        // The earliest layers that fit are read. A group has nothing more before its next layer begins.
         links.sort_by_key(|link| link.after);
+        let mut room = (most_bytes * MOST_STRETCHES / PACKED_SHARE) as u64;
+        for link in &links {
+            room = room.saturating_sub(link.layer.bytes);
+            if room == 0 && link.after > after {
+                upto = upto.min(link.after);
+            }
+        }
+        let gathering = Mutex::new(Gathering::new(upto, most_bytes));
         let scans = Vec::from_iter(links.into_iter().map(|link| self.scan(link, &gathering)));
         stream::iter(scans).buffer_unordered(LAYERS_AT_ONCE).try_collect::<()>().await?;
-        Ok(gathering.into_inner().batches)
+        Ok(gathering.into_inner())
     }
 
     async fn scan(&self, link: Link, gathering: &Mutex<Gathering>) -> Result<(), Error> {
@@ -228,8 +233,8 @@ impl Archive {
         }
         let mut cursor = Cursor::open(self, link.layer, wanted, STEP_BYTES).await?;
         while let Some(page) = cursor.page() {
-            if let Some(entry) = cursor.take(self, page).await? {
-                gathering.lock().add(&entry);
+            if let Some(entry) = cursor.take(self, page).await?.filter(|it| !it.is_image) {
+                gathering.lock().add(entry.key.lsn, Record { page, change: &entry.bytes });
             }
         }
         Ok(())
@@ -237,8 +242,8 @@ impl Archive {
 }
 
 /// Returns the newest manifest, unless its log is not one that has `from` in it.
-fn check_continues(manifests: &Manifests, from: Position) -> Result<&Manifest, Error> {
-    let newest = manifests.newest().filter(|it| it.id.lsn >= from.lsn).ok_or_else(|| {
+fn check_continues(manifests: &Manifests, from: Position) -> Result<&Arc<Manifest>, Error> {
+    let newest = manifests.line.last().filter(|it| it.id.lsn >= from.lsn).ok_or_else(|| {
         Error::NotRestorable(format!(
             "the archive ends before LSN {}, so it is an older copy, or has been emptied",
             from.lsn

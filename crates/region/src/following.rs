@@ -119,11 +119,11 @@ impl Follower<'_> {
         let (host, most_bytes) = (&leader.switch.host, leader.switch.surroundings.replay_bytes());
         loop {
             let (listed_at, from) = (host.now(), self.upstream().position);
-            let replay = archive.replay(from, most_bytes).await?;
-            for (position, records) in replay.batches {
+            let mut replay = archive.replay(from, most_bytes).await?;
+            while let Some((position, records)) = replay.next_batch()? {
                 self.append(position, &records, archive.id()).await?;
             }
-            if let Some(time) = replay.end {
+            if let Some(time) = replay.end() {
                 if leader.switch.age_of(time) > SILENT_AFTER {
                     self.check_timeline(archive.id()).await?;
                 }
@@ -137,7 +137,7 @@ impl Follower<'_> {
                 }
             }
             leader.set_problem(None);
-            if replay.end.is_some() {
+            if replay.end().is_some() {
                 host.runtime.sleep_until(listed_at + POLL_EVERY).await;
             }
         }

@@ -32,6 +32,8 @@ use crate::switch::Switch;
 pub trait Surroundings: Send + Sync {
     /// Opens the store of a source, and reads its key.
     fn locate(&self, source: &Source) -> Result<Location, String>;
+    /// Opens the store to which this cluster is backed up, if the node knows of one.
+    fn own_archive(&self) -> Option<Location>;
     /// Returns the settings of the engine that [`Self::prepare`] is given.
     fn private_engine(&self) -> ledgerline_engine::Config;
     /// Makes a promoted volume ready for clients, through a writer that none of them can reach. It may be
@@ -43,7 +45,7 @@ pub trait Surroundings: Send + Sync {
     ) -> BoxFuture<'static, Result<(), String>>;
     /// Bounds the source's log that is held in memory at once.
     fn replay_bytes(&self) -> usize {
-        256 << 20
+        64 << 20
     }
 }
 

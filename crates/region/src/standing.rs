@@ -31,8 +31,8 @@ pub enum Duty {
     Writes(Option<Promotion>),
     /// All its other pages are the source's, as of the upstream's position.
     Follows(Upstream),
-    /// It has left its source, and has yet to be made ready for commits.
-    Promotes(Promotion),
+    /// It has left its source, or is to resume after a stop, and has yet to be made ready for commits.
+    Promotes(Option<Promotion>),
     /// It has stopped writing, in favour of another region.
     Stopped(Stop),
 }

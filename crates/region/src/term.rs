@@ -6,6 +6,7 @@
 //!
 //! Each arrow is one batch, so a failover finds the volume before it or after it, and goes on from there.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -31,6 +32,8 @@ use crate::{
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(200);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const REJOIN_WITHIN: Duration = Duration::from_secs(24 * 60 * 60);
 /// A standby's epoch is raised this far above its source's, so that few of the source's failovers cost it one.
 const EPOCHS_AHEAD: u32 = 16;
 
@@ -85,11 +88,11 @@ impl Leader {
                     Duty::Stopped(stop)
                 }
                 Duty::Follows(upstream) => {
-                    Duty::Promotes(self.follow(&standing, upstream, &mut orders).await?)
+                    Duty::Promotes(Some(self.follow(&standing, upstream, &mut orders).await?))
                 }
                 Duty::Promotes(promotion) => {
-                    self.prepare(promotion.is_lossless).await?;
-                    Duty::Writes(Some(promotion))
+                    self.prepare(promotion.as_ref().is_some_and(|it| it.is_lossless)).await?;
+                    Duty::Writes(promotion)
                 }
                 Duty::Stopped(stop) => self.stand_by(stop, &mut orders).await?,
             };
@@ -162,7 +165,8 @@ impl Leader {
         let successor = tokio::select! {
             biased;
             successor = watch => successor,
-            never = self.tell_source(promotion) => match never {},
+            never = self.tell_source(promotion.as_ref()) => match never {},
+            never = self.hold_promotion(promotion.as_ref()) => match never {},
         };
         let name = successor.cluster;
         tracing::warn!("cluster {name:016x} has claimed this volume, which takes no more commits");
@@ -188,7 +192,7 @@ impl Leader {
     }
 
     /// Notes in the former source's archive how much of its log this volume has, however long that takes.
-    async fn tell_source(&self, promotion: Option<Promotion>) -> std::convert::Infallible {
+    async fn tell_source(&self, promotion: Option<&Promotion>) -> Infallible {
         if let Some(Promotion { upstream, .. }) = promotion {
             let taken = Some(upstream.position.lsn);
             let claim = Successor { taken, ..upstream.claim(self.cluster) };
@@ -196,6 +200,29 @@ impl Leader {
                 tracing::debug!("the former source cannot be told of the promotion: {why}");
                 self.switch.host.sleep(TELL_AGAIN_AFTER).await;
             }
+        }
+        std::future::pending().await
+    }
+
+    /// Keeps this volume's log since its promotion for a day at least, since the former source rejoins from there.
+    async fn hold_promotion(&self, promotion: Option<&Promotion>) -> Infallible {
+        let Switch { host, surroundings, .. } = &*self.switch;
+        let is_recent = |time| self.switch.age_of(time) < REJOIN_WITHIN;
+        while let Some(promotion) = promotion.filter(|it| it.upstream.as_of.is_some_and(is_recent))
+            && let Some(location) = surroundings.own_archive()
+        {
+            let hold = async {
+                let volumes = ledgerline_archive::volumes(host, &location).await.ok()?;
+                let id = volumes.into_iter().rfind(|id| id.cluster == self.cluster)?;
+                let archive = Archive::open(host, &location, id).await.ok()?;
+                // A hold is dated by a manifest.
+                archive.manifests().await.ok()?.newest()?;
+                archive.hold(promotion.at).await.ok()
+            };
+            if hold.await.is_some() {
+                break;
+            }
+            host.sleep(HOLD_AGAIN_AFTER).await;
         }
         std::future::pending().await
     }
@@ -255,7 +282,7 @@ impl Leader {
         loop {
             let (order, reply) = orders.recv().await.ok_or(Ended)?;
             let answer = match order {
-                Order::Promote(Manner::Forced) => return Ok(Duty::Writes(None)),
+                Order::Promote(Manner::Forced) => return Ok(Duty::Promotes(None)),
                 Order::Promote(_) => Answer::Refused(format!(
                     "this region has stopped for cluster {:016x}; run `rejoin` to follow that. If it \
                      is gone for good, --force makes this one write again, without its commits",
@@ -308,8 +335,9 @@ impl Leader {
                 stop.last
             )));
         }
-        // A refusal is better now than a standby that can never go on.
-        archive.replay(Position { lsn: at, lineage: None }, 0).await.map_err(refuse)?;
+        // The hold comes first, so that what is found is still there when it is read.
+        archive.hold(at).await.ok();
+        archive.check_log_after(Position { lsn: at, lineage: None }).await.map_err(refuse)?;
         Ok((Source { volume: id.to_string(), ..source }, at))
     }
 

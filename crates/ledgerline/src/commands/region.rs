@@ -62,7 +62,9 @@ pub async fn promote(args: PromoteArgs) -> anyhow::Result<()> {
     let Answer::Writes(Some(promotion)) =
         insist(&observer, Order::Promote(manner), args.wait).await?
     else {
-        println!("This region takes commits again. Nothing stops the one that it had stopped for.");
+        println!(
+            "This region takes commits again, and its sequences have skipped ahead. Nothing stops the region that it had stopped for."
+        );
         return Ok(());
     };
     println!("This region takes commits, {}.", region::extent(&promotion));

@@ -81,7 +81,8 @@ impl Db {
         let mut server_config = server_config(cluster, node)?;
         let store = metadata::connect(cluster, host)?;
         let volume = Volume::new(host.clone(), store.clone(), volume_config(cluster, node, url));
-        let surroundings = Arc::new(RealSurroundings { password: cluster.password()? });
+        let surroundings =
+            Arc::new(RealSurroundings { password: cluster.password()?, cluster: cluster.clone() });
         let region =
             Region::new((host.clone(), store.clone()), volume.clone(), surroundings, |pages| {
                 new_engine(cluster, node, host, pages)

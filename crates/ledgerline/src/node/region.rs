@@ -8,6 +8,7 @@ use ledgerline_engine::Engine;
 use ledgerline_host::{BoxFuture, Metrics};
 use ledgerline_region::{Duty, Region, Source, Status, Surroundings};
 
+use crate::config::Cluster;
 use crate::config::archive::location;
 use crate::config::secrets::SUPERUSER;
 
@@ -16,12 +17,17 @@ const PRIVATE_CACHE_BYTES: usize = 64 << 20;
 
 pub struct RealSurroundings {
     pub password: String,
+    pub cluster: Cluster,
 }
 
 impl Surroundings for RealSurroundings {
     fn locate(&self, source: &Source) -> Result<Location, String> {
         location(&source.url, source.key_file.as_deref().map(Path::new))
             .map_err(|error| format!("{error:#}"))
+    }
+
+    fn own_archive(&self) -> Option<Location> {
+        self.cluster.archive_location().ok()?
     }
 
     fn private_engine(&self) -> ledgerline_engine::Config {

@@ -68,7 +68,9 @@ pub(super) fn describe(status: &mut Status, of_node: &region::Status) {
 fn view(status: &region::Status) -> Region {
     let (role, upstream, promotion) = match &status.duty {
         Duty::Follows(upstream) => (RegionRole::Standby, Some(upstream), None),
-        Duty::Promotes(it) => (RegionRole::Promoting, Some(&it.upstream), Some(it)),
+        Duty::Promotes(it) => {
+            (RegionRole::Promoting, it.as_ref().map(|it| &it.upstream), it.as_ref())
+        }
         Duty::Writes(it) => (RegionRole::Primary, it.as_ref().map(|it| &it.upstream), it.as_ref()),
         Duty::Stopped(_) => (RegionRole::Stopped, None, None),
     };

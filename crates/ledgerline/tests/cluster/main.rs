@@ -29,6 +29,7 @@ mod monitoring;
 mod notify;
 mod operations;
 mod pgbouncer;
+mod regions;
 mod repair;
 mod replicas;
 mod replication;

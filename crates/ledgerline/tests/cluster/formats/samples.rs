@@ -91,6 +91,7 @@ fn every_value_in_the_archive_is_pinned() {
     pin::<archive::Marker>(&mut format, "Marker");
     pin::<archive::Term>(&mut format, "Term");
     pin::<ledgerline_protocol::archiving::Manifest>(&mut format, "Manifest");
+    pin::<ledgerline_region::Standing>(&mut format, "Standing");
     format.finish();
 }
 

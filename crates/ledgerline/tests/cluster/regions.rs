@@ -1,0 +1,217 @@
+//! A standby region on real processes: following under load, planned moves, and disasters.
+
+use ledgerline_testbed::{Cluster, complaint, connect, metric, query, until, workload};
+use serde_json::Value;
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+use crate::backups::{archived, until_archived};
+
+const SHAPE: &str = "--storage-nodes 6 --replicas 1";
+
+async fn ask(client: &Client, sql: &str) -> String {
+    query(client, sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"))
+}
+
+/// Makes a standby that has an archive of its own, and returns that archive's URL too.
+async fn standby_of(source: &Cluster, url: &str) -> (Cluster, String) {
+    until_archived(&source.writer().await, &format!("--from {url}")).await;
+    let standby = source.annex(1);
+    let own = format!("file://{}", standby.site.path("archive").display());
+    let flags = format!("--from {url} --follow --archive {own} {SHAPE}");
+    (standby.restore_from(&flags).await, own)
+}
+
+async fn region(cluster: &Cluster) -> Value {
+    serde_json::from_str::<Value>(&cluster.run("status --json").await).unwrap()["region"].take()
+}
+
+/// Asks whichever node answers, through failovers and changes of role.
+async fn read(cluster: &Cluster, sql: &str) -> String {
+    let dsn = cluster.dsn.replace("=read-write", "=any");
+    until(sql, async || query(&connect(&dsn).await.ok()?, sql).await.ok()).await
+}
+
+async fn until_shows(cluster: &Cluster, sql: &str, wanted: &str) {
+    until(sql, async || (read(cluster, sql).await == wanted).then_some(())).await;
+}
+
+/// Checks that the ledger adds up in one snapshot, and returns how many payments it has.
+async fn payments(cluster: &Cluster) -> u64 {
+    let row = read(cluster, &std::fs::read_to_string(workload("check.sql")).unwrap()).await;
+    row.strip_suffix("|0|0|0").unwrap_or_else(|| panic!("{row}")).parse().unwrap()
+}
+
+async fn kill_leader(cluster: &Cluster) {
+    let leader = cluster.until_healthy().await.writer().name.clone();
+    cluster.kill(&[&leader]).await;
+    let is_replaced = |it: &ledgerline_testbed::Status| !it.with_role("writer").is_empty();
+    cluster.until_status("another node leads", is_replaced).await;
+    cluster.start(&[&leader]).await;
+}
+
+async fn assert_read_only(cluster: &Cluster) {
+    let status = cluster.status().await;
+    assert!(!status.writable);
+    for node in status.nodes.iter().filter(|node| node.dsn.is_some()) {
+        let refusal = query(&cluster.session(node).await, "CREATE TABLE no ()").await.unwrap_err();
+        assert_eq!(refusal.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION), "{refusal:?}");
+    }
+}
+
+/// Pays one at a time until the region stops, and returns the ids that were acknowledged. Each payment is
+/// numbered in the order of the commits, so a prefix of the history has no hole.
+async fn pay_until_stopped(dsn: String, first: u64) -> Vec<u64> {
+    let (mut acknowledged, dsn) = (Vec::new(), dsn.replace("=any", "=read-write"));
+    let client = connect(&dsn).await.unwrap();
+    for id in first.. {
+        let sql = format!("INSERT INTO receipts SELECT {id}, count(*) + 1 FROM receipts");
+        match query(&client, &sql).await {
+            Ok(_) => acknowledged.push(id),
+            Err(_) => break,
+        }
+    }
+    acknowledged
+}
+
+const RECEIPTS: &str = "CREATE TABLE receipts (id bigint PRIMARY KEY, place bigint UNIQUE)";
+
+async fn receipts(cluster: &Cluster) -> u64 {
+    let row = read(cluster, "SELECT count(*), coalesce(max(place), 0) FROM receipts").await;
+    let (count, last) = row.split_once('|').unwrap();
+    assert_eq!(count, last, "the receipts are no prefix of the history");
+    count.parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_shows_prefixes_under_load_and_planned_moves_lose_no_payment() {
+    let (old, old_url, _) = archived(&format!("{SHAPE} --groups 4 --group-mb 2")).await;
+    let load = old.pay("").await;
+    let client = old.writer().await;
+    ask(&client, RECEIPTS).await;
+    ask(&client, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')").await;
+    let (new, new_url) = standby_of(&old, &old_url).await;
+    assert_read_only(&new).await;
+    assert_eq!(read(&new, "SELECT wal_status FROM pg_replication_slots").await, "lost");
+
+    // Three failovers take the source's epoch past the standby's first.
+    for (round, victim) in [&old, &new, &old, &old].into_iter().enumerate() {
+        let table = format!(
+            "CREATE TABLE t{round} AS SELECT n, md5(n::text) FROM generate_series(1, 50000) n"
+        );
+        ask(&old.writer().await, &table).await;
+        kill_leader(victim).await;
+        load.until_more(200).await;
+        let wanted = load.acknowledged();
+        until("the standby catches up", async || (payments(&new).await >= wanted).then_some(()))
+            .await;
+        assert_eq!(read(&new, &format!("SELECT count(*) FROM t{round}")).await, "50000");
+    }
+    new.run("switchover").await;
+    new.run("down").await;
+    load.until_more(200).await;
+    new.run("up --detach").await;
+    let status = new.until_healthy().await;
+    assert!(status.epoch > old.status().await.epoch);
+    assert_eq!(metric(status.writer(), "region_follows").await, 1.0);
+    assert!(region(&new).await["lag_ms"].is_u64());
+
+    // The first move is made while payments flow, and the second takes the work back.
+    let mut acknowledged = Vec::new();
+    let digest = "SELECT md5(string_agg(id::text, ',' ORDER BY id)) FROM payments";
+    for (from, to, url) in [(&old, &new, &new_url), (&new, &old, &old_url)] {
+        let payer =
+            tokio::spawn(pay_until_stopped(from.dsn.clone(), acknowledged.len() as u64 * 2));
+        let before = acknowledged.len() as u64;
+        until("receipts arrive", async || (receipts(to).await > before + 20).then_some(())).await;
+        assert!(to.run("promote --planned").await.contains("with every commit"));
+        assert!(to.run("promote --planned").await.contains("with every commit"));
+        acknowledged.extend(payer.await.unwrap());
+        assert_read_only(from).await;
+        assert!(to.status().await.writable);
+
+        let ids = Vec::from_iter(acknowledged.iter().map(u64::to_string)).join(",");
+        let found = format!("SELECT count(*) FROM receipts WHERE id = ANY ('{{{ids}}}'::bigint[])");
+        assert_eq!(read(to, &found).await, acknowledged.len().to_string());
+        // The load knows only the old region's nodes, so it waits while the work is away.
+        if to.dir == new.dir {
+            assert!(payments(to).await >= load.acknowledged());
+            assert_eq!(read(to, digest).await, read(from, digest).await);
+        }
+
+        from.run(&format!("rejoin --from {url}")).await;
+        from.run(&format!("rejoin --from {url}")).await;
+        from.until_healthy().await;
+    }
+    load.until_more(200).await;
+    load.finish().await;
+    ask(&old.writer().await, "CREATE TABLE back AS SELECT 1 AS n").await;
+    until_shows(&new, "SELECT n FROM back", "1").await;
+    assert_eq!(read(&new, digest).await, read(&old, digest).await);
+    new.run("verify").await;
+    old.run("verify").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_disaster_sequences_skip_and_the_old_region_stops_and_says_what_only_it_has() {
+    let (old, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
+    let client = old.writer().await;
+    ask(&client, RECEIPTS).await;
+    let sequences = "CREATE SEQUENCE used; SELECT nextval('used'); CREATE SEQUENCE unused;
+        CREATE SEQUENCE down INCREMENT -2; CREATE SEQUENCE narrow AS smallint";
+    ask(&client, sequences).await;
+    ask(&client, "CREATE DATABASE other").await;
+    let in_other = |dsn: &str| dsn.replace("/ledgerline?", "/other?");
+    ask(&connect(&in_other(&old.dsn)).await.unwrap(), "CREATE SEQUENCE s").await;
+    let (new, new_url) = standby_of(&old, &url).await;
+    assert!(complaint(&mut old.command("promote")).await.contains("not a standby"));
+
+    // The old region commits without pause, so it dies with commits that its archive lacks.
+    let payer = tokio::spawn(pay_until_stopped(old.dsn.clone(), 0));
+    until("receipts arrive", async || (receipts(&new).await > 20).then_some(())).await;
+    old.kill(&old.names(|_| true).await).await;
+    let acknowledged = payer.await.unwrap().len() as u64;
+    let said = new.run("promote").await;
+    assert!(
+        said.contains("with the source's commits up to 20") && said.contains("skipped"),
+        "{said}"
+    );
+    let kept = receipts(&new).await;
+    assert!(kept < acknowledged);
+
+    let writer = connect(&new.status().await.dsn).await.unwrap();
+    let drawn =
+        "SELECT nextval('used') > 10000000, nextval('unused'), nextval('down'), nextval('narrow')";
+    assert_eq!(ask(&writer, drawn).await, "t|10000001|-20000001|3277");
+    assert_eq!(
+        ask(&connect(&in_other(&new.dsn)).await.unwrap(), "SELECT nextval('s')").await,
+        "10000001"
+    );
+    ask(&writer, "CREATE TABLE later AS SELECT 1 AS n").await;
+
+    old.run("up --detach").await;
+    assert_read_only(&old).await;
+    assert!(receipts(&old).await >= acknowledged);
+    let only_here = until("the old region reports", async || {
+        Some(region(&old).await["only_here"].take()).filter(Value::is_object)
+    })
+    .await;
+    assert_eq!(only_here["after_lsn"], region(&new).await["source_lsn"]);
+    let refusal = complaint(&mut old.command(&format!("rejoin --from {new_url}"))).await;
+    assert!(refusal.contains("the histories have parted"), "{refusal}");
+    assert!(complaint(&mut old.command("promote")).await.contains("has stopped for cluster"));
+
+    // What is restored from either archive is an ordinary cluster, with that region's history alone.
+    until_archived(&writer, &format!("--from {new_url}")).await;
+    let small = "--storage-nodes 6 --replicas 0";
+    let copy = old.annex(2).restore_from(&format!("--from {new_url} {small}")).await;
+    assert_eq!(
+        (receipts(&copy).await, read(&copy, "SELECT n FROM later").await),
+        (kept, "1".into())
+    );
+    assert!(region(&copy).await.is_null());
+    drop(copy);
+    let copy = old.annex(3).restore_from(&format!("--from {url} {small}")).await;
+    assert!(receipts(&copy).await >= acknowledged);
+    ask(&copy.writer().await, "CREATE TABLE later ()").await;
+}

@@ -1,0 +1,282 @@
+//! One region's machines, with the shipped code on each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_archive::{Archive, Location, Settings, Target, Tuning};
+use ledgerline_engine::{Config, Engine};
+use ledgerline_host::{BoxFuture, Host};
+use ledgerline_meta::embedded;
+use ledgerline_protocol::origin::Origin;
+use ledgerline_protocol::reads::retention::ARCHIVE_SHARE_OF_ROOM;
+use ledgerline_region::{Answer, Duty, Order, Region, Source, Status, Surroundings};
+use ledgerline_simhost::{Machine, Sim};
+use ledgerline_storage::{Limits, Origins};
+use ledgerline_volume::origin::{self, Stage};
+use ledgerline_volume::status::Role;
+use ledgerline_volume::{Creation, FanOut, Volume};
+use parking_lot::Mutex;
+
+use crate::ledger::{self, Client, Head, Record};
+use crate::{MILLISECOND, until};
+
+const STORAGE: [&str; 6] = ["a1", "a2", "b1", "b2", "c1", "c2"];
+const DATABASES: [&str; 2] = ["db1", "db2"];
+
+/// What a seed draws for both regions.
+#[derive(Debug)]
+pub struct Shape {
+    /// Each region's archive. A test may change the key with which a standby reads one.
+    pub archives: Mutex<[Location; 2]>,
+    pub retention: Duration,
+    /// Storage holds so little log for the archive that an outage of the store leaves a gap.
+    pub leaves_gaps: bool,
+    pub replay_bytes: usize,
+    pub cache_bytes: usize,
+    pub group_bytes: u64,
+}
+
+impl Shape {
+    fn at(&self, url: &str) -> Result<Location, String> {
+        self.archives.lock().iter().find(|it| it.url == url).cloned().ok_or("no such URL".into())
+    }
+}
+
+impl Origins for Shape {
+    fn locate(&self, origin: &Origin) -> Result<Location, String> {
+        self.at(&origin.url)
+    }
+}
+
+struct Around {
+    shape: Arc<Shape>,
+    archive: Location,
+}
+
+impl Surroundings for Around {
+    fn locate(&self, source: &Source) -> Result<Location, String> {
+        self.shape.at(&source.url)
+    }
+
+    fn own_archive(&self) -> Option<Location> {
+        Some(self.archive.clone())
+    }
+
+    fn private_engine(&self) -> Config {
+        Config::with_cache(1 << 20)
+    }
+
+    fn prepare(
+        &self,
+        engine: Arc<Engine>,
+        is_lossless: bool,
+    ) -> BoxFuture<'static, Result<(), String>> {
+        Box::pin(
+            async move { ledger::prepare(engine, is_lossless).await.map_err(|it| it.to_string()) },
+        )
+    }
+
+    fn replay_bytes(&self) -> usize {
+        self.shape.replay_bytes
+    }
+}
+
+pub struct Site {
+    pub sim: Sim,
+    pub number: usize,
+    pub archive: Location,
+    shape: Arc<Shape>,
+    record: Arc<Mutex<Record>>,
+    pub machines: Vec<Machine>,
+    databases: Mutex<[Option<(Volume, Region)>; 2]>,
+}
+
+impl Site {
+    pub fn new(sim: &Sim, number: usize, shape: &Arc<Shape>, record: &Arc<Mutex<Record>>) -> Self {
+        let names = DATABASES.into_iter().chain(["meta"]).chain(STORAGE);
+        Self {
+            sim: sim.clone(),
+            number,
+            archive: shape.archives.lock()[number].clone(),
+            shape: shape.clone(),
+            record: record.clone(),
+            machines: names.map(|name| sim.machine(&format!("{name}-{number}"))).collect(),
+            databases: Mutex::default(),
+        }
+    }
+
+    fn store(&self, host: &Host) -> Arc<embedded::Client> {
+        Arc::new(embedded::Client::new(host, &format!("meta-{}:1", self.number)))
+    }
+
+    pub fn boot_all(&self) {
+        (0..self.machines.len()).for_each(|at| self.boot(at));
+    }
+
+    pub fn power_off(&self) {
+        self.machines.iter().for_each(Machine::power_off);
+    }
+
+    pub fn boot(&self, at: usize) {
+        let (process, name) = (self.machines[at].start(), self.machines[at].name().to_owned());
+        let (host, disk, address) = (process.host(), process.disk(), format!("{name}:1"));
+        if at < DATABASES.len() {
+            return self.boot_database(at, host, name);
+        } else if at == DATABASES.len() {
+            return embedded::serve(&host, disk, &address).unwrap();
+        }
+        let config = ledgerline_storage::Config {
+            machine: Default::default(),
+            zone: name[..1].to_owned(),
+            name,
+            listen: address.clone(),
+            advertise: address,
+            http_address: None,
+            own_store: None,
+            limits: Limits { journal_bytes: 8 << 20, ..Limits::tiny() },
+            archive: Some(Settings {
+                location: self.archive.clone(),
+                site: Default::default(),
+                retention: self.shape.retention,
+                tuning: Tuning { block_bytes: 4 << 10, object_bytes: 64 << 10, ..Tuning::tiny() },
+            }),
+            origins: Some(self.shape.clone()),
+        };
+        let store = self.store(&host);
+        process.host().spawn(async move {
+            ledgerline_storage::start(host, disk, store, config).await.unwrap();
+        });
+    }
+
+    fn boot_database(&self, at: usize, host: Host, name: String) {
+        let config = ledgerline_volume::Config {
+            zone: ["a", "b"][at].to_owned(),
+            listen: format!("{name}:1"),
+            advertise: format!("{name}:1"),
+            name,
+            sql_address: String::new(),
+            http_address: None,
+            last_resort: false,
+            creation: Creation {
+                groups: 3,
+                stripe_groups: None,
+                group_bytes: Some(self.shape.group_bytes),
+                storage_nodes: STORAGE.len(),
+            },
+            listed_storage: Vec::new(),
+            fan_out: FanOut::Auto,
+            repair: Default::default(),
+            cache_bytes: usize::MAX,
+            snapshot_log_bytes: if self.shape.leaves_gaps { 64 << 10 } else { 1 << 30 },
+            archive_share_of_room: if self.shape.leaves_gaps { 0.0 } else { ARCHIVE_SHARE_OF_ROOM },
+            kept_cuts: ledgerline_protocol::history::KEPT_CUTS,
+        };
+        let store = self.store(&host);
+        let volume = Volume::new(host.clone(), store.clone(), config);
+        let around = Arc::new(Around { shape: self.shape.clone(), archive: self.archive.clone() });
+        let region = Region::new((host.clone(), store), volume.clone(), around, |pages| {
+            Engine::new(host.clone(), Config::with_cache(self.shape.cache_bytes), pages)
+        });
+        volume.start(region.compute()).unwrap();
+        host.spawn(self.client(&region).keep_writing());
+        host.spawn(self.client(&region).keep_writing());
+        host.spawn(self.client(&region).keep_reading());
+        self.databases.lock()[at] = Some((volume, region));
+    }
+
+    fn client(&self, region: &Region) -> Client {
+        let (sim, record) = (self.sim.clone(), self.record.clone());
+        Client { sim, engine: region.engine(), region: self.number, record }
+    }
+
+    /// Restores this site as a standby of another.
+    pub async fn restore(&self, host: &Host, source: &Site) {
+        let find = async || {
+            let id = *ledgerline_archive::volumes(host, &source.archive).await.ok()?.first()?;
+            let archive = Archive::open(host, &source.archive, id).await.ok()?;
+            let snapshot = archive.catalog().await.ok()?.snapshot(Target::Latest).await.ok()?;
+            archive.hold(snapshot.batch().lsn).await.ok()?;
+            Some(Origin {
+                url: source.archive.url.clone(),
+                key_file: None,
+                volume: id.to_string(),
+                asked: String::new(),
+                lsn: snapshot.batch().lsn,
+                groups: snapshot.groups(),
+                geometry: archive.geometry(),
+                follows: true,
+            })
+        };
+        let (origin, store) =
+            (until(&self.sim, "the source can be restored", find).await, self.store(host));
+        self.boot(DATABASES.len());
+        while origin::begin(&*store, &origin).await.is_err() {}
+        (0..self.machines.len()).filter(|&at| at != DATABASES.len()).for_each(|at| self.boot(at));
+        let names = STORAGE.map(|name| format!("{name}-{}", self.number));
+        let is_recorded = async || {
+            let stage =
+                origin::advance((host, &*store), (&origin, &names), false, host.random()).await;
+            (stage == Ok(Stage::Recorded)).then_some(())
+        };
+        until(&self.sim, "the standby is restored", is_recorded).await;
+        until(&self.sim, "the standby has recorded its source", async || self.status()).await;
+        while origin::end(&*store).await.is_err() {}
+    }
+
+    /// Returns the running node that holds the latest epoch.
+    pub fn leader(&self) -> Option<(usize, Volume, Region)> {
+        let nodes = self.databases.lock().clone().into_iter().enumerate();
+        let running = nodes
+            .filter(|(at, _)| self.machines[*at].is_running() && !self.machines[*at].is_paused());
+        let nodes =
+            running.filter_map(|(at, node)| node.map(|(volume, region)| (at, volume, region)));
+        nodes.filter(|it| it.1.status().role == Role::Writer).max_by_key(|it| it.1.status().epoch)
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.leader()?.2.status()
+    }
+
+    pub fn duty(&self) -> Option<Duty> {
+        Some(self.status()?.duty)
+    }
+
+    /// Runs something on the leader's machine, where it ends if that is killed.
+    pub async fn on_leader<T: Send + 'static, Work: Future<Output = T> + Send + 'static>(
+        &self,
+        work: impl FnOnce(Volume, Region) -> Work,
+    ) -> Option<T> {
+        let (at, volume, region) = self.leader()?;
+        let ((done, outcome), work) = (tokio::sync::oneshot::channel(), work(volume, region));
+        self.machines[at].process()?.host().spawn(async move { _ = done.send(work.await) });
+        self.sim.timeout(15_000 * MILLISECOND, outcome).await?.ok()
+    }
+
+    /// Gives an order once, as one call of the command does.
+    pub async fn order(&self, order: Order) -> Option<Answer> {
+        self.on_leader(|_, region| async move { region.order(order).await }).await?
+    }
+
+    /// Repeats an order until it is carried out or refused.
+    pub async fn insist(&self, order: Order) -> Answer {
+        let what = format!("{order:?} is answered in region {}", self.number);
+        let answer =
+            async || self.order(order.clone()).await.filter(|it| !matches!(it, Answer::Wait(_)));
+        until(&self.sim, &what, answer).await
+    }
+
+    pub async fn head(&self) -> Head {
+        let read = async || {
+            let reading = self.on_leader(|_, region| {
+                let client = self.client(&region);
+                async move { client.read().await }
+            });
+            reading.await?.ok()
+        };
+        until(&self.sim, "the leader serves a read", read).await
+    }
+
+    pub fn forget_nodes(&self) {
+        *self.databases.lock() = Default::default();
+    }
+}
