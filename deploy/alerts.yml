@@ -34,7 +34,7 @@ groups:
 
       - alert: RecoveryWaiting
         expr: >
-          (max(ledgerline_writable) or vector(0)) == 0
+          (max(ledgerline_writable == 1 or ledgerline_region_leads) or vector(0)) == 0
           unless on () (ledgerline_oldest_commit_seconds > 2 or (ledgerline_blocked_groups > 0 and ledgerline_recovering == 0))
         for: 15s
         labels: { severity: page }
@@ -103,6 +103,23 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot merge or collect the archive's objects" }
 
+      - alert: RegionBehind
+        expr: max(ledgerline_region_lag_seconds) > 15 unless on () max(ledgerline_region_stuck) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The standby region is {{ $value | humanizeDuration }} behind its source" }
+
+      - alert: RegionStuck
+        expr: max(ledgerline_region_stuck) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The standby region cannot go on" }
+
+      - alert: RegionStopped
+        expr: max(ledgerline_region_stopped) == 1
+        labels: { severity: page }
+        annotations: { summary: "This region has stopped writing, in favour of another" }
+
       - alert: SlotBehind
         expr: ledgerline_slot_held_bytes > ledgerline_slot_bound_bytes / 4
         for: 1m
@@ -121,7 +138,7 @@ groups:
         annotations: { summary: "A subscription has stopped, and its source keeps its log meanwhile" }
 
       - alert: ReplicaRefusing
-        expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable) == 1
+        expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable == 1 or ledgerline_region_leads) == 1
         for: 30s
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is more than 1 s behind, and refuses reads" }

@@ -136,6 +136,20 @@ tests:
       - { <<: *firing, eval_time: 4m, exp_samples: [{ labels: '{alertname="ArchiveBehind"}', value: 1 }] }
       - { <<: *firing, eval_time: 7m, exp_samples: [{ labels: '{alertname="ArchiveGap"}', value: 1 }] }
 
+  - name: a standby region needs no writer, falls behind, is stuck, and at last has stopped
+    interval: 1m
+    input_series:
+      - { series: 'ledgerline_writable{instance="db-1"}', values: "0x10" }
+      - { series: 'ledgerline_region_leads{instance="db-1"}', values: "1x10" }
+      - { series: 'ledgerline_region_lag_seconds{instance="db-1"}', values: "1 4 60+60x5 0x2" }
+      - { series: 'ledgerline_region_stuck{instance="db-1"}', values: "0x4 1x2 0x2" }
+      - { series: 'ledgerline_region_stopped{instance="db-1"}', values: "0x8 1x1" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 2m, exp_samples: [] }
+      - { <<: *firing, eval_time: 4m, exp_samples: [{ labels: '{alertname="RegionBehind"}', value: 1 }] }
+      - { <<: *firing, eval_time: 7m, exp_samples: [{ labels: '{alertname="RegionStuck"}', value: 1 }] }
+      - { <<: *firing, eval_time: 10m, exp_samples: [{ labels: '{alertname="RegionStopped"}', value: 1 }] }
+
   - name: upkeep of the archive that fails once is not reported, and that keeps failing is
     interval: 1m
     input_series:

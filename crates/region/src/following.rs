@@ -42,6 +42,8 @@ struct Reached {
     advanced_at: Instant,
     /// The standby has all that the archive had at this time.
     caught_up_at: Option<Instant>,
+    /// When it last caught up with an end that was later than the one before.
+    heard_at: Option<Instant>,
 }
 
 enum Failure {
@@ -72,7 +74,12 @@ impl Leader {
     ) -> Result<Promotion, Ended> {
         self.stay_ahead_of(upstream.position.lsn).await?;
         self.begin_relay()?;
-        let reached = Reached { upstream, advanced_at: self.switch.host.now(), caught_up_at: None };
+        let reached = Reached {
+            upstream,
+            advanced_at: self.switch.host.now(),
+            caught_up_at: None,
+            heard_at: None,
+        };
         let follower = Follower { leader: self, before, reached: Mutex::new(reached) };
         // Each of these may be dropped wherever it waits, as a batch and its position are noted in one step.
         tokio::select! {
@@ -128,8 +135,11 @@ impl Follower<'_> {
                     self.check_timeline(archive.id()).await?;
                 }
                 leader.settle().await?;
-                leader.with_term(|term| term.progress.as_of = Some(time))?;
+                let before = leader.with_term(|term| term.progress.as_of.replace(time))?;
                 let mut reached = self.reached.lock();
+                if before.is_some_and(|before| before != time) {
+                    reached.heard_at = Some(listed_at);
+                }
                 reached.upstream.as_of = reached.upstream.as_of.max(Some(time));
                 reached.caught_up_at = Some(listed_at);
                 if reached.upstream.is_handed_to(leader.cluster) {
@@ -258,7 +268,9 @@ impl Follower<'_> {
             return Some(refusal);
         }
         let upstream = self.upstream();
-        let is_silent = upstream.as_of.is_none_or(|it| leader.switch.age_of(it) > SILENT_AFTER);
+        // The source's clock may be behind ours, and a new leader has yet to hear it twice.
+        let is_silent = upstream.as_of.is_none_or(|it| leader.switch.age_of(it) > SILENT_AFTER)
+            && self.reached.lock().heard_at.is_none_or(|at| host.now().since(at) > SILENT_AFTER);
         if manner == Manner::Planned && is_silent {
             return Some(Answer::Wait(
                 "the standby is behind, or the source is not running".into(),

@@ -71,7 +71,8 @@ impl Leader {
 
     fn is_just_restored(&self, state: &State) -> bool {
         let cut = state.point.as_ref().map(|point| point.lsn());
-        cut != Some(Lsn::ZERO) && cut == self.switch.volume.first_cut()
+        let has_record = state.standing.as_ref().is_some_and(|it| it.cluster == self.cluster);
+        cut != Some(Lsn::ZERO) && cut == self.switch.volume.first_cut() && !has_record
     }
 
     pub async fn run(

@@ -52,6 +52,14 @@ pub struct Superuser {
 }
 
 impl Config {
+    pub(crate) fn provenance(&self) -> ledgerline_sql::session::Provenance {
+        ledgerline_sql::session::Provenance {
+            superuser: self.superuser.name.clone(),
+            is_archive: self.superuser_password_overrides,
+            follows_region: self.follows_region.clone(),
+        }
+    }
+
     pub fn new(listen: SocketAddr, superuser: Superuser) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {

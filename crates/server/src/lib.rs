@@ -93,9 +93,8 @@ impl Server {
         let authenticator = login::Authenticator::new(&config);
         let node = SharedState::new(engine, config.max_connections);
         node.site.get_or_init(|| config.site.clone());
-        node.foreign.get_or_init(|| (config.superuser.name.clone(), config.follows_region.clone()));
+        node.provenance.get_or_init(|| config.provenance());
         if config.superuser_password_overrides {
-            config.follows_region.store(true, Ordering::SeqCst);
             node.catalogs.hide_temporaries();
         }
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;

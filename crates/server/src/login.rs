@@ -44,8 +44,8 @@ const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
 pub struct Authenticator {
     /// Makes up a steady salt for each name that is no role's, until the volume has a key for that.
     decoy_key: RandomState,
-    /// The superuser, and the verifier to use in place of its own while the flag is set.
-    overridden: (String, ScramVerifier, std::sync::Arc<std::sync::atomic::AtomicBool>),
+    /// The verifier to use in place of the superuser's own, while the data is another cluster's.
+    overridden: (ledgerline_sql::session::Provenance, ScramVerifier),
 }
 
 /// A client that has not logged in yet.
@@ -69,9 +69,9 @@ struct Startup {
 
 impl Authenticator {
     pub fn new(config: &Config) -> Authenticator {
-        let (tls, Superuser { name, password }) = (config.tls.as_ref(), &config.superuser);
+        let (tls, Superuser { password, .. }) = (config.tls.as_ref(), &config.superuser);
         let verifier = ScramVerifier::from_password(password, rand::random());
-        let overridden = (name.clone(), verifier, config.follows_region.clone());
+        let overridden = (config.provenance(), verifier);
         // Some signature algorithms, such as Ed25519, name no hash for channel binding to use.
         if let Some(tls) = tls
             && let Err(error) =
@@ -94,8 +94,8 @@ impl Authenticator {
             (0..2).flat_map(|half| self.decoy_key.hash_one((half, user)).to_le_bytes()).collect()
         };
         let decoy_salt = session.decoy_salt(user).map_or_else(own_salt, Vec::from);
-        let (role, own, overrides) = &self.overridden;
-        let overrides = role == user && overrides.load(std::sync::atomic::Ordering::SeqCst);
+        let (provenance, own) = &self.overridden;
+        let overrides = provenance.superuser == user && provenance.is_foreign();
         let verifier = if overrides { Some(own.clone()) } else { verifier };
         let ScramVerifier { iterations, salt, stored_key, server_key } =
             verifier.unwrap_or_else(|| ScramVerifier {

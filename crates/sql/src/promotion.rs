@@ -7,13 +7,14 @@ use ledgerline_engine::{Counter, Engine, Isolation};
 use ledgerline_value::Result;
 
 use crate::sequence::first_position;
+use crate::session::TRANSACTION_IDS;
 
-/// A sequence skips this many values. That is 160 s of the brief's peak, where a standby lacks about two.
+/// A sequence skips this many values. That is 160 s at 60,000 a second, where a standby lacks about two.
 pub const PROMOTION_MARGIN: i64 = 10_000_000;
 /// It skips at most this fraction of the values that it has left, so a narrow one is not used up.
 const MOST_OF_THE_REST: i128 = 10;
 
-/// Moves every sequence of every database on by the margin. No client may be using the engine.
+/// Moves every sequence of every database, and the transactions' ids, on by the margin. No client may be using the engine.
 pub async fn skip_sequences(engine: &Arc<Engine>) -> Result<()> {
     let client = engine.connect(0);
     let mut txn = client.begin(Isolation::ReadCommitted);
@@ -28,6 +29,10 @@ pub async fn skip_sequences(engine: &Arc<Engine>) -> Result<()> {
             txn.set_counter(sequence.counter, skipped(&sequence, from)).await.sql()?;
         }
     }
+    // A client that asks after a lost transaction's id must not be told another's outcome.
+    let last = txn.read_counter(TRANSACTION_IDS).await.sql()?.map_or(0, |it| it.last);
+    let ahead = Counter { last: last + PROMOTION_MARGIN, called: true };
+    txn.set_counter(TRANSACTION_IDS, ahead).await.sql()?;
     txn.commit().await.sql()?.wait().await.sql()
 }
 

@@ -328,6 +328,10 @@ impl Db {
         gauge("writable", "1 if a commit here would succeed", |db| {
             db.report(false).takes_writes().into()
         });
+        gauge("region_leads", "1 on the working leader of a region that takes no commits", |db| {
+            let report = db.report(false);
+            (report.leads_read_only && report.leads()).into()
+        });
         gauge("oldest_commit_seconds", "The wait so far of the oldest commit in flight", |db| {
             db.commit_ages.lock().oldest(Instant::now()).as_secs_f64()
         });

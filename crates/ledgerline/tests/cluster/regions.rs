@@ -94,6 +94,11 @@ async fn a_standby_shows_prefixes_under_load_and_planned_moves_lose_no_payment()
     assert_read_only(&new).await;
     assert_eq!(read(&new, "SELECT wal_status FROM pg_replication_slots").await, "lost");
 
+    let position =
+        format!("SET ledgerline.min_lsn = '{}'", ask(&client, "SHOW ledgerline.lsn").await);
+    let refusal = query(&new.writer().await, &position).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+
     // Three failovers take the source's epoch past the standby's first.
     for (round, victim) in [&old, &new, &old, &old].into_iter().enumerate() {
         let table = format!(
@@ -187,6 +192,7 @@ async fn after_a_disaster_sequences_skip_and_the_old_region_stops_and_says_what_
         ask(&connect(&in_other(&new.dsn)).await.unwrap(), "SELECT nextval('s')").await,
         "10000001"
     );
+    assert_eq!(ask(&writer, "SELECT txid_current() > 10000000").await, "t");
     ask(&writer, "CREATE TABLE later AS SELECT 1 AS n").await;
 
     old.run("up --detach").await;

@@ -38,9 +38,8 @@ pub struct SharedState {
     pub started: i64,
     /// Where the cluster runs. The server sets it before the first session.
     pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
-    /// The superuser's name, and a flag that is set while the volume has another cluster's roles and slots.
     /// The server sets it before the first session.
-    pub foreign: std::sync::OnceLock<(String, Arc<std::sync::atomic::AtomicBool>)>,
+    pub provenance: std::sync::OnceLock<super::Provenance>,
     /// Runs a task that may compute for long where it holds up no short statement. The server sets it before
     /// the first session.
     pub slow_spawner: std::sync::OnceLock<Spawner>,
@@ -143,8 +142,7 @@ pub enum Interrupt {
 impl SharedState {
     /// While this node serves another cluster's data: the role that logs in with this node's password.
     pub fn archive_superuser(&self) -> Option<&String> {
-        let (name, is_foreign) = self.foreign.get()?;
-        is_foreign.load(std::sync::atomic::Ordering::SeqCst).then_some(name)
+        self.provenance.get().filter(|it| it.is_foreign()).map(|it| &it.superuser)
     }
 
     pub fn new(engine: Arc<Engine>, max_connections: usize) -> Arc<SharedState> {
@@ -157,7 +155,7 @@ impl SharedState {
             started: datetime::now(),
             is_stranded: Default::default(),
             site: Default::default(),
-            foreign: Default::default(),
+            provenance: Default::default(),
             slow_spawner: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),

@@ -154,6 +154,10 @@ impl Context {
         {
             bail!(ACTIVE_SQL_TRANSACTION, "SET ledgerline.min_lsn must be called before any query");
         }
+        // A standby's own LSNs are above its source's, so one of those would pass at once.
+        if self.session.node.provenance.get().is_some_and(|it| it.is_standby()) {
+            bail!(FEATURE_NOT_SUPPORTED, "ledgerline.min_lsn cannot be used in a standby region");
+        }
         let engine = &self.session.node.engine;
         self.session.backend.interruptible(engine.wait_for(lsn, MIN_LSN_WAIT)).await?.map_err(
             |_| {

@@ -24,7 +24,7 @@ use crate::session::SharedState;
 use crate::system_object::{Function, builtins};
 
 /// The engine's counter. It is beyond the OIDs, and beside the one for rows' keys.
-const COUNTER: u64 = (1 << 32) + 1;
+pub(crate) const COUNTER: u64 = (1 << 32) + 1;
 /// The marks follow it in its tree, with this and their ids as their keys.
 const HORIZON_KEY: [u8; 1] = [2];
 /// The outcomes of so many ids are kept. That is half an hour's at 60,000 a second, in some 1.5 GB.
