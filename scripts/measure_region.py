@@ -2,22 +2,54 @@
 """Measures a standby region on this machine: its lag under load, its cost to the source, and promotion.
 
 Usage: scripts/measure_region.py BINARY FOLDER [--rate 60000] [--seconds 30] [--away 300]
+
+Both archives are in a local S3 server that stands for the standby's region. The source reaches it through a delay.
 """
 
 import argparse
+import asyncio
+import contextlib
 import json
+import os
 import re
 import subprocess
+import threading
 import time
 import urllib.request
 from pathlib import Path
 
+S3_SERVER = Path(__file__).resolve().parent.parent / "target/s3/versitygw"
+CREDENTIALS = {
+    "AWS_ACCESS_KEY_ID": "measure",
+    "AWS_SECRET_ACCESS_KEY": "not-a-secret",
+    "AWS_REGION": "us-east-1",
+    "NO_PROXY": "127.0.0.1",
+}
+
+
+async def delay(port: int, target: int, round_trip: float) -> None:
+    """Passes connections on to the target, each way half a round trip late."""
+
+    async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        loop = asyncio.get_running_loop()
+        with contextlib.suppress(ConnectionError):
+            while data := await reader.read(1 << 20):
+                loop.call_later(round_trip / 2, writer.write, data)
+        loop.call_later(round_trip, writer.close)
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        back, onward = await asyncio.open_connection("127.0.0.1", target)
+        await asyncio.gather(carry(reader, onward), carry(back, writer))
+
+    await (await asyncio.start_server(serve, "127.0.0.1", port, limit=1 << 20)).serve_forever()
+
 
 class Cluster:
-    def __init__(self, binary: str, folder: Path, port: int) -> None:
+    def __init__(self, binary: str, folder: Path, port: int, store_ports: tuple[int, int]) -> None:
+        """The cluster reaches the store at the first of its ports, and the other region at the second."""
         self.binary, self.folder = binary, folder
-        self.archive = f"file://{folder}-archive"
-        self.shape = f"--port {port} --archive {self.archive} --storage-nodes 6 --replicas 1"
+        own, self.archive = (f"s3://backups/{folder.name}?endpoint=http://127.0.0.1:{it}" for it in store_ports)
+        self.shape = f"--port {port} --archive {own} --storage-nodes 6 --replicas 1"
 
     def command(self, words: str) -> list[str]:
         return [self.binary, *words.split(), "--dir", str(self.folder)]
@@ -54,18 +86,20 @@ def measure(west: Cluster, east: Cluster, args: argparse.Namespace) -> None:
     print("Without a standby:", pay(west, args, args.seconds).communicate()[0], flush=True)
 
     east.timed(f"restore --from {west.archive} --follow {east.shape}")
-    url, lags = east.metrics_url(), []
+    url, source_url, lags, archive_lags = east.metrics_url(), west.metrics_url(), [], []
     load = pay(west, args, args.seconds)
     time.sleep(2)
     cpu, end = metric(url, "process_cpu_microseconds_total"), time.monotonic() + args.seconds - 2
     while time.monotonic() < end:
         lags.append(metric(url, "region_lag_seconds"))
+        archive_lags.append(metric(source_url, "archive_lag_milliseconds") / 1000)
         time.sleep(0.05)
     cores = (metric(url, "process_cpu_microseconds_total") - cpu) / 1e6 / (args.seconds - 2)
     print("With a standby:", load.communicate()[0])
     lags.sort()
     shown = [f"{name} {lags[int(share * (len(lags) - 1))]:.2f} s" for name, share in [("p50", 0.5), ("p99", 0.99), ("max", 1)]]
     print(f"Lag: {', '.join(shown)}. The standby's leader took {cores:.2f} cores.", flush=True)
+    print(f"The archive's own lag: p50 {sorted(archive_lags)[len(lags) // 2]:.2f} s, max {max(archive_lags):.2f} s.")
 
     if args.away:
         east.run("down")
@@ -92,15 +126,26 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--riders", type=int, default=1_000_000)
     parser.add_argument("--away", type=int, default=0, help="then stop the standby for so many seconds of load")
+    parser.add_argument("--round-trip-ms", type=float, default=70)
     parser.add_argument("--port", type=int, default=16_400)
     args = parser.parse_args()
-    west = Cluster(args.binary, args.folder.resolve() / "west", args.port)
-    east = Cluster(args.binary, args.folder.resolve() / "east", args.port + 200)
+    folder, near, far = args.folder.resolve(), args.port + 400, args.port + 401
+    for name in ("s3/backups", "sidecar"):
+        (folder / name).mkdir(parents=True)
+    os.environ.update(CREDENTIALS)
+    keys = ["--access", CREDENTIALS["AWS_ACCESS_KEY_ID"], "--secret", CREDENTIALS["AWS_SECRET_ACCESS_KEY"]]
+    place = f"--port 127.0.0.1:{near} --quiet --keep-alive posix --sidecar {folder}/sidecar {folder}/s3"
+    store = subprocess.Popen([S3_SERVER, *keys, *place.split()], stdout=subprocess.DEVNULL)
+    threading.Thread(target=asyncio.run, args=[delay(far, near, args.round_trip_ms / 1000)], daemon=True).start()
+    time.sleep(1)
+    west = Cluster(args.binary, folder / "west", args.port, (far, near))
+    east = Cluster(args.binary, folder / "east", args.port + 200, (near, far))
     try:
         measure(west, east, args)
     finally:
         for cluster in (east, west):
             subprocess.run(cluster.command("down"), check=False)
+        store.terminate()
 
 
 if __name__ == "__main__":
