@@ -7,6 +7,7 @@
 //! VOLUME/terms/NUMBER-NONCE
 //! VOLUME/terms/NONCE-KEYS-METADATA
 //! VOLUME/terms/successor-CLUSTER-SINCE-TAKEN
+//! VOLUME/terms/follower-TIME
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
 //! VOLUME/horizons/LSN
@@ -92,6 +93,11 @@ impl VolumeId {
     pub(crate) fn successor(self, Successor { cluster, since, taken }: Successor) -> String {
         let taken = taken.unwrap_or_default();
         format!("{}/successor-{cluster:016x}-{:016x}-{:016x}", self.terms(), since.0, taken.0)
+    }
+
+    /// Returns the name of a blank object, which says that a standby region followed at this time.
+    pub(crate) fn follower(self, time: i64) -> String {
+        format!("{}/follower-{time:016x}", self.terms())
     }
 
     pub(crate) fn manifests(self) -> String {
@@ -228,6 +234,10 @@ pub fn parse_term_site(name: &str) -> Option<(u64, SiteId)> {
 pub fn parse_successor(name: &str) -> Option<Successor> {
     let [cluster, since, taken] = numbers(name.rsplit_once("/successor-")?.1)?;
     Some(Successor { cluster, since: Lsn(since), taken: (taken > 0).then_some(Lsn(taken)) })
+}
+
+pub fn parse_follower(name: &str) -> Option<i64> {
+    numbers(name.rsplit_once("/follower-")?.1).map(|[time]| time as i64)
 }
 
 pub fn parse_horizon(name: &str) -> Option<(Lsn, u64)> {

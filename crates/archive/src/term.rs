@@ -12,8 +12,9 @@ use ledgerline_protocol::History;
 use serde::{Deserialize, Serialize};
 
 use crate::objects::{BLANK, Objects};
+use crate::successors::Standbys;
 use crate::volume::{read_value, seal_value};
-use crate::{Archive, Error, Key, SiteId, VolumeId, names, successors};
+use crate::{Archive, Error, Key, SiteId, VolumeId, names};
 
 /// Says whose log is written to a timeline, from now until the next term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,7 +90,7 @@ impl Archive {
     pub async fn check_term(&self) -> Result<(), Error> {
         let Some(own) = self.term() else { return Ok(()) };
         let listed = self.0.objects.list(&self.id().terms()).await?;
-        *self.0.successors.lock() = successors::among(listed.iter().map(|it| &it.name));
+        *self.0.standbys.lock() = Standbys::among(listed.iter().map(|it| &it.name));
         match listed.iter().filter_map(|it| names::parse_term(&it.name)).max() {
             Some((_, Some(nonce))) if nonce == own => Ok(()),
             _ => Err(Error::Displaced(self.id())),
@@ -111,8 +112,10 @@ impl Archive {
         let listed = self.0.objects.list(&self.id().terms()).await?;
         let (last, nonce) =
             listed.iter().filter_map(|it| names::parse_term(&it.name)).max().unwrap_or_default();
+        let followed_at = Standbys::among(listed.iter().map(|it| &it.name)).followed_at;
         let has_ended = |name: &String| {
             names::parse_term(name).is_some_and(|(number, _)| number < last)
+                || names::parse_follower(name).is_some_and(|time| Some(time) < followed_at)
                 || names::parse_term_site(name)
                     .zip(nonce)
                     .is_some_and(|((its, _), last)| its != last)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_host::Host;
-use ledgerline_protocol::archiving::{Manifest, ManifestId, Successor};
+use ledgerline_protocol::archiving::{Manifest, ManifestId};
 use ledgerline_protocol::{Geometry, codec};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -16,6 +16,7 @@ use crate::cache::Cache;
 use crate::names::MARKERS;
 use crate::objects::Objects;
 use crate::seal::Seal;
+use crate::successors::Standbys;
 use crate::{Error, Key, Location, VolumeId};
 
 /// An idle round adds no log, so it checks its term only now and then.
@@ -47,8 +48,8 @@ pub(crate) struct Shared {
     pub reading_ahead: futures::lock::Mutex<()>,
     /// The manifests that were listed last time, which need not be fetched again.
     pub manifests: Mutex<BTreeMap<ManifestId, Arc<Manifest>>>,
-    /// The claims that were listed with the terms last time.
-    pub successors: Mutex<Vec<Successor>>,
+    /// What was listed with the terms last time.
+    pub standbys: Mutex<Standbys>,
 }
 
 /// Lists the volumes that have been archived at a location.
@@ -106,7 +107,7 @@ impl Archive {
             cache: Mutex::default(),
             reading_ahead: futures::lock::Mutex::new(()),
             manifests: Mutex::default(),
-            successors: Mutex::default(),
+            standbys: Mutex::default(),
         }))
     }
 
@@ -156,7 +157,8 @@ impl Archive {
         let name = self.id().manifest(manifest.id);
         self.put(&name, seal_value(self.host(), self.0.key.as_ref(), &name, manifest)).await?;
         let is_idle = manifest.previous.is_some_and(|previous| previous.lsn == manifest.id.lsn);
-        if is_idle && !manifest.id.round.is_multiple_of(IDLE_ROUNDS_PER_CHECK) {
+        let is_due = manifest.id.round.is_multiple_of(IDLE_ROUNDS_PER_CHECK);
+        if is_idle && !is_due && !self.is_followed(manifest.time) {
             return Ok(());
         }
         // Whoever begins a later term will now find the manifest.

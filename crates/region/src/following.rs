@@ -225,14 +225,16 @@ impl Follower<'_> {
         }
     }
 
-    /// Keeps the source's log after the last durable position from expiring (R20).
+    /// Keeps the source's log after the last durable position from expiring (R20), and its rounds frequent.
     async fn keep_holding(&self) -> Infallible {
         let switch = &self.leader.switch;
         loop {
             let hold = async {
                 let duty = switch.status().map(|status| status.duty);
                 let Some(Duty::Follows(durable)) = duty else { return Err(Failure::Ended) };
-                Ok(self.open().await?.hold(durable.position.lsn).await?)
+                let archive = self.open().await?;
+                archive.hold(durable.position.lsn).await?;
+                Ok(archive.announce_follower().await?)
             };
             let (problem, pause) = match hold.await {
                 Ok(()) => (None, HOLD_EVERY),

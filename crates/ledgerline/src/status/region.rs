@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::{Health, NodeRole, Problem, Status};
 use crate::config::archive::Moment;
 
-/// An idle source adds to its archive every 4 s. The alert has the same limit.
+/// This outlasts a failover of the source. The alert has the same limit.
 const BEHIND_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]

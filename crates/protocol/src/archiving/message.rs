@@ -80,6 +80,9 @@ pub enum ArchiveOutcome {
         /// The standby regions that have claimed the volume (R27).
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         successors: Vec<Successor>,
+        /// A standby region reads the archive, so rounds are to be more frequent.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        is_followed: bool,
     },
     Failed(String),
     /// The node does not find the order's term to be the timeline's last, so the leader must resume

@@ -34,6 +34,10 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A round with no new slices only says that there were none, which is less pressing. It costs two
 /// requests, and a clone or an orderly stop waits for one.
 const IDLE_ROUND: Duration = Duration::from_secs(4);
+/// While a standby region follows, its lag and the wait for its claim rest on the rounds (R27). These double
+/// the requests and the parts that wait for a merge, and so are no shorter (`journal/standby-region.md`).
+const FOLLOWED_ROUND: Duration = Duration::from_millis(500);
+const FOLLOWED_IDLE_ROUND: Duration = Duration::from_secs(1);
 /// Manifests that are further apart have a pause between them, in which history does not age (R20).
 const LEAST_PAUSE_MICROS: i64 = 10_000_000;
 /// A step that has taken this long is worth explaining.
@@ -97,6 +101,7 @@ pub struct Archiving {
     /// The last round that had to leave out some group's slices.
     last_gap: Option<Lsn>,
     survey: Option<Survey>,
+    is_followed: bool,
     problem: Option<String>,
 }
 
@@ -140,6 +145,7 @@ impl Archiving {
             most_room_bytes: 0,
             last_gap: None,
             survey: None,
+            is_followed: false,
             problem: None,
         }
     }
@@ -191,7 +197,12 @@ impl Archiving {
             self.enter(now, Step::Resuming);
         }
         // A survey comes with a round's answer.
-        let period = if is_idle && self.survey.is_some() { IDLE_ROUND } else { ROUND };
+        let period = match (is_idle && self.survey.is_some(), self.is_followed) {
+            (false, false) => ROUND,
+            (true, false) => IDLE_ROUND,
+            (false, true) => FOLLOWED_ROUND,
+            (true, true) => FOLLOWED_IDLE_ROUND,
+        };
         let is_due = self.round_began.is_none_or(|began| now.since(began) >= period);
         if matches!(self.step, Step::Resting)
             && is_due
@@ -336,7 +347,10 @@ impl Archiving {
                     self.calls.suspect(now, from);
                 }
             }
-            (ArchiveOutcome::Published { survey, .. }, Step::Publishing { manifest }) => {
+            (
+                ArchiveOutcome::Published { survey, is_followed, .. },
+                Step::Publishing { manifest },
+            ) => {
                 // Idle rounds stay out of the line of manifests, so that no reader walks through them.
                 if manifest.id.lsn > self.archived.lsn {
                     (self.archived, self.previous) = (manifest.to_tails(), Some(manifest.id));
@@ -347,7 +361,7 @@ impl Archiving {
                 (self.published_as_of, self.has_given_way) = (Some(manifest.time), false);
                 self.newest_time = Some(manifest.time);
                 self.most_room_bytes = self.room_bytes;
-                self.survey = survey.or(self.survey);
+                (self.survey, self.is_followed) = (survey.or(self.survey), is_followed);
                 self.set_current_at(self.round_began.unwrap_or(now));
                 self.problem = None;
                 self.enter(now, Step::Resting);

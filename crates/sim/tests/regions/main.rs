@@ -433,6 +433,25 @@ fn a_store_that_goes_back_to_an_older_copy_misleads_no_standby() {
     });
 }
 
+/// Simulated time has no load, so this bounds only what the rounds and the polls add.
+#[test]
+fn a_followed_source_keeps_the_lag_short_and_is_quick_to_stop_even_when_idle() {
+    for_seeds(false, async |world| {
+        world.sim.sleep(3 * SECOND).await;
+        for _ in 0..50 {
+            let lag = world.sites[1].status().unwrap().lag.unwrap();
+            assert!(lag < 1500 * MILLISECOND, "{lag:?}");
+            world.sim.sleep(100 * MILLISECOND).await;
+        }
+        world.record.lock().is_resting = true;
+        world.sim.sleep(world.sim.rng().duration(10 * SECOND..20 * SECOND)).await;
+        let began = world.sim.now();
+        assert!(world.promote(1, Manner::Disaster).await.is_lossless);
+        assert!(world.sim.now() < began + 5 * SECOND);
+        world.check_history(1, |_| true).await;
+    });
+}
+
 #[test]
 fn a_wrong_key_stops_the_standby() {
     for_seeds(false, async |world| {

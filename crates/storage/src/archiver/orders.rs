@@ -193,6 +193,7 @@ impl Archiver {
         Ok(ArchiveOutcome::Published {
             survey: duties.survey,
             successors: archive.seen_successors(),
+            is_followed: archive.is_followed(manifest.time),
         })
     }
 }
