@@ -34,7 +34,7 @@ The margin is 10,000,000, which is 160 s at the peak. A `smallint` sequence woul
 | **A claim among the archive's terms** | Built. Each round lists those anyway, and recovery already waits for the archive (R22), so a region that returns finds the claim before it opens. |
 
 A planned move is then only a claim: the source logs its stop, and the standby promotes itself when it reads that. The same path makes a promotion over a live source lossless, which is why `promote` waits 2.8 s.
-The cost is that the old region is stopped only through the archive. It never asks the new one.
+The cost is that the old region is stopped only through the archive. It looks into the new one's only when `rejoin` tells it where that is.
 
 ## The lag
 All figures are from `scripts/measure_region.py`, with a `quick` build, six storage nodes in each region, and loads of 10 s, on a 32-core machine whose load average was 45 to 70.
@@ -53,7 +53,7 @@ Only when that is full are layers read again. So a volume that writes to hundred
 Merging neighbouring batches would save fsyncs, but a page would then have two changes in one record, which the filters and the cache do not expect. It was not needed.
 
 ## What the tests found
-`crates/sim/tests/regions` has ten stories of two regions, with faults on both sides and in both stores.
+`crates/sim/tests/regions` has eleven stories of two regions, with faults on both sides and in both stores.
 
 | Found by | What |
 |---|---|

@@ -304,7 +304,8 @@ impl Follower<'_> {
                 return None;
             }
             if host.now().since(advanced_at.max(from)) > STORE_PATIENCE {
-                let why = "the standby has yet to read to the end of the source's archive";
+                let why = "the standby has yet to read to the end of the source's archive; if that is \
+                           lost, add --force";
                 return (manner != Manner::Forced).then(|| Answer::Wait(why.into()));
             }
             host.sleep(ORDER_POLL).await;

@@ -7,6 +7,7 @@
 mod following;
 mod orders;
 mod ports;
+mod rejoining;
 mod standing;
 mod switch;
 mod term;

@@ -13,7 +13,7 @@ use crate::{Duty, Promotion};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     Promote(Manner),
-    /// A stopped region is to follow its successor, whose archive is here.
+    /// The region is to stop, if it has not, and to follow its successor, whose archive is here.
     Rejoin {
         url: String,
         key_file: Option<String>,
@@ -74,7 +74,8 @@ impl Switch {
             }
             Duty::Stopped(stop) => {
                 let mut claims = self.volume.successors().into_iter();
-                status.taken = claims.find(|it| it.covers(stop.successor)).and_then(|it| it.taken);
+                let claim = claims.find(|it| it.covers(stop.successor));
+                status.taken = claim.and_then(|it| it.taken).or(stop.successor.taken);
             }
             Duty::Writes(_) | Duty::Promotes(_) => {}
         }
@@ -88,15 +89,13 @@ impl Switch {
 
     pub(crate) async fn order(&self, order: Order) -> Option<Answer> {
         let orders = self.state.lock().term.as_ref()?.orders.clone();
-        if self.engine_leads.load(SeqCst) {
+        if matches!(order, Order::Promote(_)) && self.engine_leads.load(SeqCst) {
             // A leader that has been replaced must not say that the region takes commits.
             self.engine.confirm_readable().await.ok()?;
-            return Some(match (order, self.status().map(|it| it.duty)) {
-                (Order::Promote(_), Some(Duty::Writes(promotion))) => Answer::Writes(promotion),
-                (Order::Promote(_), _) => Answer::Refused("this cluster is not a standby".into()),
-                (Order::Rejoin { .. }, _) => Answer::Refused(
-                    "this cluster takes commits; promote its standby first, which stops it".into(),
-                ),
+            return Some(match self.status().map(|it| it.duty) {
+                Some(Duty::Writes(promotion)) => Answer::Writes(promotion),
+                None => Answer::Refused("this cluster is not a standby".into()),
+                Some(_) => Answer::Wait("the cluster is changing its role".into()),
             });
         }
         let (reply, answer) = oneshot::channel();

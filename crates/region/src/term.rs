@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, Location, Position, Target, VolumeId};
+use ledgerline_archive::{Archive, Location, Position, VolumeId};
 use ledgerline_engine::Engine;
 use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
 use ledgerline_log::port::{Compute, Log};
@@ -24,8 +24,7 @@ use crate::orders::Request;
 use crate::ports::{PrivateLog, Relay};
 use crate::switch::{State, Switch, Term};
 use crate::{
-    Answer, Duty, MOST_SOURCE_BYTES, Manner, Order, Promotion, STANDING_PAGE, Source, Standing,
-    Stop, Upstream,
+    Answer, Duty, Manner, Order, Promotion, STANDING_PAGE, Source, Standing, Stop, Upstream,
 };
 
 /// A writer looks this often whether its storage nodes have found a claim.
@@ -85,7 +84,8 @@ impl Leader {
             let duty = match standing.duty.clone() {
                 Duty::Writes(promotion) => {
                     let stop = self.write(&standing, promotion, &mut orders, &mut has_led).await?;
-                    Successor::merge(&mut standing.answered, self.switch.volume.successors());
+                    let claims = self.switch.volume.successors().into_iter();
+                    Successor::merge(&mut standing.answered, claims.chain([stop.successor]));
                     Duty::Stopped(stop)
                 }
                 Duty::Follows(upstream) => {
@@ -159,13 +159,12 @@ impl Leader {
                     Some(successor) => return successor,
                     None => host.sleep(WATCH_EVERY).await,
                 }
-                // Whoever repeats its order is answered without this task.
-                while orders.try_recv().is_ok() {}
             }
         };
         let successor = tokio::select! {
             biased;
             successor = watch => successor,
+            successor = self.await_successor(standing, orders) => successor.ok_or(Ended)?,
             never = self.tell_source(promotion.as_ref()) => match never {},
             never = self.hold_promotion(promotion.as_ref()) => match never {},
         };
@@ -299,47 +298,6 @@ impl Leader {
             };
             _ = reply.send(answer);
         }
-    }
-
-    /// Returns the successor's volume, and its batch as of which its pages were this volume's.
-    async fn find_successor(&self, stop: Stop, source: Source) -> Result<(Source, Lsn), Answer> {
-        let (host, cluster) = (&self.switch.host, stop.successor.cluster);
-        if source.url.len() + source.key_file.as_ref().map_or(0, String::len) > MOST_SOURCE_BYTES {
-            return Err(Answer::Refused("the archive's URL is too long".into()));
-        }
-        let refuse = |error: ledgerline_archive::Error| Answer::Refused(error.to_string());
-        let wait = |error: ledgerline_archive::Error| Answer::Wait(error.to_string());
-        let location = self.switch.surroundings.locate(&source).map_err(Answer::Refused)?;
-        let volumes = ledgerline_archive::volumes(host, &location).await.map_err(wait)?;
-        let id = volumes.into_iter().rfind(|id| id.cluster == cluster).ok_or_else(|| {
-            Answer::Refused(format!("{} has no archive of cluster {cluster:016x}", source.url))
-        })?;
-        let archive = Archive::open(host, &location, id).await.map_err(refuse)?;
-        let read = async {
-            archive.catalog().await?.snapshot(Target::Latest).await?.page(STANDING_PAGE).await
-        };
-        let theirs = Standing::of_page(&read.await.map_err(wait)?).ok().flatten();
-        let duty = theirs.filter(|it| it.cluster == cluster).map(|it| it.duty);
-        let Some(Duty::Writes(Some(Promotion { upstream, at, .. }))) = duty else {
-            return Err(Answer::Wait("the successor's archive does not show its promotion".into()));
-        };
-        let former = upstream.source.volume.parse::<VolumeId>().ok().map(|id| id.cluster);
-        if former != Some(self.cluster) || upstream.since != stop.successor.since {
-            return Err(Answer::Refused("that cluster was last promoted from another".into()));
-        }
-        // Nothing but the record of the stop comes after the last commit.
-        let (taken, end) = (upstream.position.lsn, self.switch.engine.position());
-        if taken != stop.last && taken != end {
-            return Err(Answer::Refused(format!(
-                "the histories have parted: the successor has this log up to LSN {taken}, and here it \
-                 goes on to {}. Save what only this region has, and then restore a new standby",
-                stop.last
-            )));
-        }
-        // The hold comes first, so that what is found is still there when it is read.
-        archive.hold(at).await.ok();
-        archive.check_log_after(Position { lsn: at, lineage: None }).await.map_err(refuse)?;
-        Ok((Source { volume: id.to_string(), ..source }, at))
     }
 
     /// Gives the epoch up unless it is later than the source's. Positions that pages hold, such as those of the

@@ -453,6 +453,24 @@ fn a_followed_source_keeps_the_lag_short_and_is_quick_to_stop_even_when_idle() {
 }
 
 #[test]
+fn a_source_that_no_claim_can_reach_is_stopped_by_its_successors_archive() {
+    for_seeds(false, async |world| {
+        if world.sites[0].archive.url == world.sites[1].archive.url {
+            return;
+        }
+        let order = Order::Rejoin { url: world.sites[1].archive.url.clone(), key_file: None };
+        assert!(matches!(world.sites[0].insist(order).await, Answer::Refused(_)));
+        world.chaos(3 * SECOND).await;
+        world.until_commits_in(0).await;
+        world.buckets[0].set_conditions(OUTAGE);
+        let promotion = world.promote(1, Manner::Forced).await;
+        world.until_commits_in(0).await;
+        assert!(matches!(world.rejoin(0).await, Answer::Refused(_)));
+        world.check_disaster(&promotion).await;
+    });
+}
+
+#[test]
 fn a_wrong_key_stops_the_standby() {
     for_seeds(false, async |world| {
         world.shape.archives.lock()[0].key = Some(Key::new([9; 32]));

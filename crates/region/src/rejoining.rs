@@ -1,0 +1,124 @@
+//! The old region's look into its successor's archive: whether it has been succeeded, and where to follow from.
+
+use ledgerline_archive::{Archive, Error, Location, Position, Target, VolumeId};
+use ledgerline_log::Lsn;
+use ledgerline_protocol::archiving::Successor;
+use tokio::sync::mpsc;
+
+use crate::orders::Request;
+use crate::term::Leader;
+use crate::{
+    Answer, Duty, MOST_SOURCE_BYTES, Order, Promotion, STANDING_PAGE, Source, Standing, Stop,
+};
+
+fn refuse(error: Error) -> Answer {
+    Answer::Refused(error.to_string())
+}
+
+fn wait(error: Error) -> Answer {
+    Answer::Wait(error.to_string())
+}
+
+impl Leader {
+    /// Answers a writer's orders, and returns once one leads to a successor whose claim never arrived.
+    pub async fn await_successor(
+        &self,
+        standing: &Standing,
+        orders: &mut mpsc::Receiver<Request>,
+    ) -> Option<Successor> {
+        loop {
+            let (order, reply) = orders.recv().await?;
+            // A promotion that is repeated is answered without this task.
+            let Order::Rejoin { url, key_file } = order else { continue };
+            let source = Source { url, key_file, volume: String::new() };
+            match self.find_unanswered(standing, &source).await {
+                Ok(successor) => return Some(successor),
+                Err(answer) => _ = reply.send(answer),
+            }
+        }
+    }
+
+    async fn find_unanswered(&self, own: &Standing, source: &Source) -> Result<Successor, Answer> {
+        let (location, volumes) = self.list(source).await?;
+        let mut answer = Answer::Refused(format!(
+            "this cluster takes commits, and {} shows no standby of it that has been promoted",
+            source.url
+        ));
+        for id in volumes.into_iter().filter(|id| id.cluster != self.cluster) {
+            match self.read_promotion(&location, id).await {
+                Ok((_, Some(Promotion { upstream, .. }))) => {
+                    let taken = Some(upstream.position.lsn);
+                    let claim = Successor { taken, ..upstream.claim(id.cluster) };
+                    if let Some(claim) = own.unanswered(&[claim]) {
+                        return Ok(claim);
+                    }
+                }
+                Ok((_, None)) => {}
+                Err(trouble) => answer = trouble,
+            }
+        }
+        Err(answer)
+    }
+
+    /// Returns the successor's volume, and its batch as of which its pages were this volume's.
+    pub async fn find_successor(
+        &self,
+        stop: Stop,
+        source: Source,
+    ) -> Result<(Source, Lsn), Answer> {
+        let ((location, volumes), cluster) = (self.list(&source).await?, stop.successor.cluster);
+        let id = volumes.into_iter().rfind(|id| id.cluster == cluster).ok_or_else(|| {
+            Answer::Refused(format!("{} has no archive of cluster {cluster:016x}", source.url))
+        })?;
+        let (archive, promotion) = self.read_promotion(&location, id).await?;
+        let promotion = promotion.filter(|it| it.upstream.since == stop.successor.since);
+        let Some(Promotion { upstream, at, .. }) = promotion else {
+            return Err(Answer::Wait("the successor's archive does not show its promotion".into()));
+        };
+        // Nothing but the record of the stop comes after the last commit.
+        let (taken, end) = (upstream.position.lsn, self.switch.engine.position());
+        if taken != stop.last && taken != end {
+            return Err(Answer::Refused(format!(
+                "the histories have parted: the successor has this log up to LSN {taken}, and here it \
+                 goes on to {}. This region has stopped. Save what only it has, and then restore a new \
+                 standby",
+                stop.last
+            )));
+        }
+        // The hold comes first, so that what is found is still there when it is read.
+        archive.hold(at).await.ok();
+        archive.check_log_after(Position { lsn: at, lineage: None }).await.map_err(refuse)?;
+        Ok((Source { volume: id.to_string(), ..source }, at))
+    }
+
+    async fn list(&self, source: &Source) -> Result<(Location, Vec<VolumeId>), Answer> {
+        if source.url.len() + source.key_file.as_ref().map_or(0, String::len) > MOST_SOURCE_BYTES {
+            return Err(Answer::Refused("the archive's URL is too long".into()));
+        }
+        let location = self.switch.surroundings.locate(source).map_err(Answer::Refused)?;
+        let volumes = ledgerline_archive::volumes(&self.switch.host, &location).await;
+        Ok((location, volumes.map_err(wait)?))
+    }
+
+    /// Opens another volume's archive. It has a promotion if that volume takes commits as this one's successor.
+    async fn read_promotion(
+        &self,
+        location: &Location,
+        id: VolumeId,
+    ) -> Result<(Archive, Option<Promotion>), Answer> {
+        let archive = Archive::open(&self.switch.host, location, id).await.map_err(refuse)?;
+        let read = async {
+            archive.catalog().await?.snapshot(Target::Latest).await?.page(STANDING_PAGE).await
+        };
+        let theirs = Standing::of_page(&read.await.map_err(wait)?).ok().flatten();
+        let promotion = match theirs.filter(|it| it.cluster == id.cluster).map(|it| it.duty) {
+            Some(Duty::Writes(promotion)) => promotion,
+            _ => None,
+        };
+        let is_from_here = |promotion: &Promotion| {
+            let former = promotion.upstream.source.volume.parse::<VolumeId>();
+            former.is_ok_and(|former| former.cluster == self.cluster)
+        };
+        Ok((archive, promotion.filter(is_from_here)))
+    }
+}
