@@ -37,10 +37,18 @@ A planned move is then only a claim: the source logs its stop, and the standby p
 The cost is that the old region is stopped only through the archive. It looks into the new one's only when `rejoin` tells it where that is.
 
 ## The lag
-All figures are from `scripts/measure_region.py`, with a `quick` build, six storage nodes in each region, and loads of 10 s, on a 32-core machine whose load average was 45 to 70.
-The offered rate was 60,000 a second. The archive was in versitygw beside the standby, and the source reached it through a delay of 70 ms.
+All figures are from `scripts/measure_region.py`, with a `quick` build, six storage nodes in each region, 400 groups and loads of 10 s or less. They are single runs on a crowded 32-core machine, which could not
+give the 60,000 a second that were offered. The S3 server was versitygw, beside the standby, and the source reached it through a delay of 70 ms.
 
-LAGTABLE
+| Rounds | Archive | Load average | Payments a second | Lag in s: median, most | The archive's own | Planned move of an idle source | Disaster |
+|---|---|---|---|---|---|---|---|
+| 1 s | A directory | 48 | 39,600 | 1.24, 1.76 | | 1.9 s | 2.9 s |
+| 1 s | S3, 70 ms | 70 | 51,200 | 1.56, 2.01 | 1.14, 1.72 | 15.5 s | 3.3 s |
+| 0.5 s | S3, 70 ms | 130 to 180 | 19,700 | 1.19, 1.63 | 0.95, 1.30 | 1.0 s | 3.3 s |
+| 0.5 s | S3, 70 ms | 180 | 3,000 | 0.74, 1.25 | 0.56, 0.99 | 1.6 s | 3.3 s |
+
+The rows differ in load, so they do not show what the shorter rounds gain by themselves. The target at 60,000, and the source's p99 beside a standby, are yet to be measured on a quiet machine.
+The standby's leader took 0.36 cores at 51,200 a second. Of a disaster's promotion, 2.8 s is the wait for the source to stop. The rest reads only the catalog, but was timed on volumes of under 1 GB.
 
 The floor of this design is the round, plus four or five requests of the source and three of the standby. Most of the lag is the archive's own: one node packs the groups in turn.
 Rounds shorter than half a second would not fit those requests, and each halving doubles the parts that a read-only restore asks for each page.
@@ -50,7 +58,11 @@ So under 0.5 s needs the writer's feed, with trust between two clusters' certifi
 Runs are sorted by page, and a batch needs all its pages. The first version kept the earliest 256 MB of a scan, and scanned again for the rest.
 By arithmetic that never catches up after a large restore: 16 runs of 1 GB would be read 64 times. Now what outgrows 64 MB is sorted in a temporary file of up to 8 GB.
 Only when that is full are layers read again. So a volume that writes to hundreds of groups at once, and whose standby has been away for days, may still catch up too slowly.
-Merging neighbouring batches would save fsyncs, but a page would then have two changes in one record, which the filters and the cache do not expect. It was not needed.
+Merging neighbouring batches would save fsyncs, but a page would then have two changes in one record, which the filters and the cache do not expect. It was not built.
+
+After 400 s away at 3,000 payments a second, the standby took 165 s to catch up from runs, at about 1,500 batches a second. The cost is by the batch: a lightly loaded source makes 600 small ones a second.
+Only 64 could be in flight, on a machine where one took some 40 ms to be durable. The bound is now 512. That showed no gain: side by side, after 40 s away, the two took 11.2 and 10.8 s with their restarts.
+So what limits catching up is not known, and on this machine may be the processor. The run with 64 also lagged by 3.8 s once, against 0.9 s.
 
 ## What the tests found
 `crates/sim/tests/regions` has eleven stories of two regions, with faults on both sides and in both stores.
@@ -62,7 +74,7 @@ Merging neighbouring batches would save fsyncs, but a page would then have two c
 | Reading | A lost transaction's id could be drawn again, so `pg_xact_status` could have called a lost payment committed. Ids skip too. |
 | Reading | A forced resumption skipped no sequence. It now goes through the steps of a promotion. |
 
-Planted bugs 82 (a hole in one group is passed over) and 83 (a region opens before it looks for a claim) are caught by the first and second seeds.
+Planted bugs 82 (a hole in one group is passed over) and 83 (a region opens before it looks for a claim) are caught by the second seed and the first.
 
 ## What stands in the way
 - The two regions' simulation has no referee of its own for quorums, and no old disks or cloned metadata. The single region's seeds do not run the new crate.

@@ -19,8 +19,9 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 const HOLD_EVERY: Duration = Duration::from_secs(60 * 60);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(10);
-/// These bound the batches that are not yet durable (R3).
-const MAX_BATCHES_IN_FLIGHT: usize = 64;
+/// These bound the batches that are not yet durable (R3). A lightly loaded source makes a thousand small ones a
+/// second, and a standby that catches up needs several times that rate.
+const MAX_BATCHES_IN_FLIGHT: usize = 512;
 const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
 /// A source that runs sees a claim in one round of its archive, and has archived its stop in the next.
 const STOP_GRACE: Duration = Duration::from_millis(2800);
