@@ -273,11 +273,7 @@ impl Engine {
         let view = self.views.current();
         let counters = &self.counters;
         let (commits_ordered, commits_in_flight) = match &view.state {
-            State::Writer(writer) => {
-                let durable = writer.progress.durable_commit();
-                let ordered = writer.last_commit();
-                (ordered.0, ordered.since(durable))
-            }
+            State::Writer(writer) => writer.count_transactions(),
             _ => (0, 0),
         };
         Stats {
@@ -329,6 +325,15 @@ impl Engine {
             && self.host.timeout(patience, wait_until(&self.refreshed, is_settled)).await.is_none()
         {
         }
+    }
+
+    /// Says whether requests that had all arrived by then may read here. A replica first waits for a later word
+    /// from the writer, unless it has one (R10). Their snapshot must be taken afterwards.
+    pub async fn admit_arrivals(&self, arrived: Instant) -> bool {
+        if !self.is_writer() && !self.is_fresh_since(arrived) {
+            self.await_freshness(arrived, Duration::ZERO).await;
+        }
+        self.is_writer() || self.check_fresh(arrived).is_ok()
     }
 
     /// Whether this is a replica that may soon be too stale to read from.

@@ -30,13 +30,13 @@ impl Pages for StandbyPages {
         self.inner.read(page, at)
     }
 
-    fn may_hold(
+    fn probe(
         &self,
         page: PageId,
         key: KeyHash,
         at: ReadPoint,
-    ) -> BoxFuture<'static, Result<bool, ReadError>> {
-        self.inner.may_hold(page, key, at)
+    ) -> BoxFuture<'static, Result<Option<Page>, ReadError>> {
+        self.inner.probe(page, key, at)
     }
 
     fn request(&self, host: &Host, request: PageRequest) {

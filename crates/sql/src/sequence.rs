@@ -24,7 +24,31 @@ pub struct Drawn {
     last: Option<(Oid, u32)>,
 }
 
+impl FromIterator<((Oid, u32), i64)> for Drawn {
+    /// Takes what [`Drawn::values`] gave.
+    fn from_iter<I: IntoIterator<Item = ((Oid, u32), i64)>>(values: I) -> Self {
+        let values = Vec::from_iter(values);
+        let current: FxHashMap<_, _> = values.iter().copied().collect();
+        let last = values.last().filter(|_| values.len() > current.len()).map(|&(last, _)| last);
+        Self { current: Arc::new(current), last }
+    }
+}
+
 impl Drawn {
+    /// Takes a value that the session has drawn from the sequence with this oid and lap.
+    pub(crate) fn note(&mut self, sequence: (Oid, u32), value: i64) {
+        Arc::make_mut(&mut self.current).insert(sequence, value);
+        self.last = Some(sequence);
+    }
+
+    /// Gives each sequence's value, and then once more that of the one which `lastval` means.
+    #[inline]
+    pub(crate) fn values(&self) -> impl Iterator<Item = ((Oid, u32), i64)> {
+        let Drawn { current, last } = self;
+        let last = last.and_then(|last| current.get_key_value(&last));
+        current.iter().chain(last).map(|(&sequence, &value)| (sequence, value))
+    }
+
     /// For sequences whose creation was rolled back.
     pub(crate) fn forget(&mut self, oids: &[Oid]) {
         if !oids.is_empty() {
@@ -120,11 +144,22 @@ fn may_draw_identity(cx: &Context, sequence: &Sequence) -> bool {
     })
 }
 
+fn require_drawing(cx: &Context, relation: &Relation, sequence: &Sequence) -> Result<()> {
+    if may_draw_identity(cx, sequence) {
+        return Ok(());
+    }
+    require_any(cx, relation, Privileges::USAGE.with(Privileges::UPDATE))
+}
+
+/// Returns a sequence as the session's catalog has it, if the role may draw from it.
+pub(crate) fn for_drawing(cx: &Context, oid: Oid) -> Result<Sequence> {
+    let (relation, sequence) = definition(cx.catalog.relation(oid).cloned(), oid)?;
+    require_drawing(cx, &relation, &sequence).map(|()| sequence)
+}
+
 pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
     let (relation, sequence) = open(cx, oid, "nextval").await?;
-    if !may_draw_identity(cx, &sequence) {
-        require_any(cx, &relation, Privileges::USAGE.with(Privileges::UPDATE))?;
-    }
+    require_drawing(cx, &relation, &sequence)?;
     let step = |position| next_after(&sequence, position);
     let Some(value) = cx.txn.next_counter(sequence.counter, step).await.sql()? else {
         let (end, bound) = if sequence.increment > 0 {
@@ -138,8 +173,7 @@ pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
             relation.name
         );
     };
-    Arc::make_mut(&mut cx.session.drawn.current).insert((oid, sequence.lap), value);
-    cx.session.drawn.last = Some((oid, sequence.lap));
+    cx.session.drawn.note((oid, sequence.lap), value);
     Ok(value)
 }
 
@@ -192,7 +226,7 @@ pub(crate) async fn last_value(cx: &mut Context, oid: Oid) -> Result<Option<i64>
 }
 
 /// The value that follows a position, or `None` at the end.
-fn next_after(sequence: &Sequence, position: Option<Counter>) -> Option<i64> {
+pub(crate) fn next_after(sequence: &Sequence, position: Option<Counter>) -> Option<i64> {
     let position = position.unwrap_or(first_position(sequence));
     if !position.called {
         return Some(position.last);

@@ -1,5 +1,7 @@
 //! Cache misses.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -22,6 +24,8 @@ const RELOADS: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_
 /// Reading ahead stops while this fraction of the cache is on its way, or this many pages if that is more.
 const READ_AHEAD_SHARE: usize = 16;
 const LEAST_READ_AHEAD: usize = 8;
+/// In a volume of so many times the cache, a leaf is seldom wanted again before it is evicted.
+const LARGE_VOLUME_CACHES: usize = 16;
 
 /// Stands in for a page that is on its way.
 ///
@@ -107,7 +111,24 @@ impl Cache {
     pub async fn load(self: &Arc<Self>, id: PageId, pin: bool) -> Result<()> {
         let (waiter, outcome) = oneshot::channel();
         let _waiting = self.start_load(id, Some(waiter), pin).map(Waiting);
-        WaitEvent::Page.during(outcome).await.map_or(Ok(()), Err)
+        self.wait_for_storage(outcome).await.map_or(Ok(()), Err)
+    }
+
+    /// Awaits storage's answer, and counts the wait unless the answer had come already.
+    pub async fn wait_for_storage<T>(&self, answer: impl Future<Output = T>) -> T {
+        let (mut answer, mut began) = (pin!(WaitEvent::Page.during(answer)), None);
+        let noting_start = poll_fn(|task| {
+            let polled = answer.as_mut().poll(task);
+            if polled.is_pending() {
+                began.get_or_insert_with(|| self.host.now());
+            }
+            polled
+        });
+        let answer = noting_start.await;
+        if let Some(began) = began {
+            self.counters.storage_waits.observe(self.host.now().since(began));
+        }
+        answer
     }
 
     /// Works like `load`, but outlasts an outage: an ordered commit cannot be given up.
@@ -156,7 +177,7 @@ impl Cache {
         .await?;
         self.counters.cache_misses.inc();
         usage::count_page_read();
-        checked(WaitEvent::Page.during(self.pages.read(id, point)).await?)
+        checked(self.wait_for_storage(self.pages.read(id, point)).await?)
     }
 
     /// Sends for the page unless it is cached or on its way. Gives the load's demand, unless the
@@ -221,6 +242,10 @@ impl Cache {
         let page = page.map_err(Error::from).and_then(checked);
         if let Ok(page) = &page {
             self.counters.cache_misses.inc();
+            // A new writer would otherwise read a leaf for each random key until its cache was full.
+            if id.0 as usize / LARGE_VOLUME_CACHES > self.capacity_in_pages() {
+                self.admission.presume_losses();
+            }
             self.make_room(1);
             self.note_miss(page);
         }
@@ -264,7 +289,7 @@ impl Cache {
     }
 }
 
-fn checked(page: Page) -> Result<Page> {
+pub(super) fn checked(page: Page) -> Result<Page> {
     page.check()?;
     // The applier would take it for empty, and find otherwise only once a commit to it was ordered.
     if page.lsn() == ledgerline_log::Lsn::ZERO && !page.is_empty() {

@@ -52,6 +52,7 @@ pub(crate) struct Locks {
     counters: Arc<Counters>,
     table: Table,
     pub reserved_ranges: ReservedRanges,
+    pub group_turns: crate::Padded<crate::transaction::Turns>,
     runs: Box<Runs>,
     spillers: Spillers,
     /// Counts the strong locks on objects that are held or wanted, by the hash of their names.
@@ -63,7 +64,7 @@ pub(crate) struct Locks {
     /// Until when, by the host's clock, a deadlock counts as recent.
     wary_until: AtomicU64,
     /// Whether a holder can run while someone spins.
-    parallel: bool,
+    pub parallel: bool,
 }
 
 /// One client, as the holder of locks.
@@ -193,6 +194,7 @@ impl Locks {
             counters,
             table: Table::new(),
             reserved_ranges: ReservedRanges::default(),
+            group_turns: Default::default(),
             runs: Box::default(),
             spillers: Spillers::default(),
             strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),
