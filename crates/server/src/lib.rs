@@ -46,6 +46,7 @@ use tokio::task::JoinHandle;
 
 pub use config::{Certificate, Config, Superuser, Tls};
 pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
+pub use ledgerline_sql::{PROMOTION_MARGIN, skip_sequences};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use links::Yield;
 pub use login_record::LOGIN_LOG;
@@ -98,8 +99,8 @@ impl Server {
         let authenticator = login::Authenticator::new(&config);
         let node = SharedState::new(engine, config.max_connections);
         node.site.get_or_init(|| config.site.clone());
+        node.provenance.get_or_init(|| config.provenance());
         if config.superuser_password_overrides {
-            node.archive_superuser.get_or_init(|| config.superuser.name.clone());
             node.catalogs.hide_temporaries();
         }
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;

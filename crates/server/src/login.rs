@@ -39,8 +39,8 @@ const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
 pub struct Authenticator {
     /// Makes up a steady salt for each name that is no role's, until the volume has a key for that.
     decoy_key: RandomState,
-    /// A role, and the verifier to use in place of its own.
-    overridden: Option<(String, ScramVerifier)>,
+    /// The verifier to use in place of the superuser's own, while the data is another cluster's.
+    overridden: (ledgerline_sql::session::Provenance, ScramVerifier),
 }
 
 /// A client that has not logged in yet.
@@ -75,9 +75,9 @@ struct Startup {
 
 impl Authenticator {
     pub fn new(config: &Config) -> Authenticator {
-        let (tls, Superuser { name, password }) = (config.tls.as_ref(), &config.superuser);
-        let overridden = (config.superuser_password_overrides)
-            .then(|| (name.clone(), ScramVerifier::from_password(password, rand::random())));
+        let (tls, Superuser { password, .. }) = (config.tls.as_ref(), &config.superuser);
+        let verifier = ScramVerifier::from_password(password, rand::random());
+        let overridden = (config.provenance(), verifier);
         // Some signature algorithms, such as Ed25519, name no hash for channel binding to use.
         if let Some(tls) = tls
             && let Err(error) =
@@ -100,8 +100,9 @@ impl Authenticator {
             (0..2).flat_map(|half| self.decoy_key.hash_one((half, user)).to_le_bytes()).collect()
         };
         let decoy_salt = session.decoy_salt(user).map_or_else(own_salt, Vec::from);
-        let overridden = self.overridden.as_ref().filter(|(role, _)| role == user);
-        let verifier = overridden.map(|(_, verifier)| verifier.clone()).or(verifier);
+        let (provenance, own) = &self.overridden;
+        let overrides = provenance.superuser == user && provenance.is_foreign();
+        let verifier = if overrides { Some(own.clone()) } else { verifier };
         let ScramVerifier { iterations, salt, stored_key, server_key } =
             verifier.unwrap_or_else(|| ScramVerifier {
                 iterations: SCRAM_ITERATIONS as u32,

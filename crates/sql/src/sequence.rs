@@ -237,6 +237,6 @@ pub(crate) fn next_after(sequence: &Sequence, position: Option<Counter>) -> Opti
     next.filter(|next| (sequence.min..=sequence.max).contains(next)).or(wrapped)
 }
 
-fn first_position(sequence: &Sequence) -> Counter {
+pub(crate) fn first_position(sequence: &Sequence) -> Counter {
     Counter { last: sequence.first, called: false }
 }

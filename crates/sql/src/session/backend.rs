@@ -42,8 +42,8 @@ pub struct SharedState {
     pub started: i64,
     /// Where the cluster runs. The server sets it before the first session.
     pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
-    /// Set on a node that serves another cluster's archive: the role that logs in with this node's password.
-    pub archive_superuser: std::sync::OnceLock<String>,
+    /// The server sets it before the first session.
+    pub provenance: std::sync::OnceLock<super::Provenance>,
     /// Runs a task that may compute for long where it holds up no short statement. The server sets it before
     /// the first session.
     pub slow_spawner: std::sync::OnceLock<Spawner>,
@@ -152,6 +152,11 @@ pub enum Interrupt {
 }
 
 impl SharedState {
+    /// While this node serves another cluster's data: the role that logs in with this node's password.
+    pub fn archive_superuser(&self) -> Option<&String> {
+        self.provenance.get().filter(|it| it.is_foreign()).map(|it| &it.superuser)
+    }
+
     pub fn new(engine: Arc<Engine>, max_connections: usize) -> Arc<SharedState> {
         Arc::new(SharedState {
             notifications: notify::Queue::new(engine.memory()),
@@ -162,7 +167,7 @@ impl SharedState {
             started: datetime::now(),
             is_stranded: Default::default(),
             site: Default::default(),
-            archive_superuser: Default::default(),
+            provenance: Default::default(),
             slow_spawner: Default::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),
