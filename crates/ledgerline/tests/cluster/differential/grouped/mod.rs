@@ -57,9 +57,9 @@ async fn start(flags: &str) -> Servers {
     for way in [Way::Ungrouped, Way::Postgres] {
         connect(&servers, way, "ledgerline").await.must("CREATE ROLE ann; CREATE ROLE bob").await;
     }
-    let ballast = ("CREATE TABLE public.ballast (id int PRIMARY KEY, pad text);
-        INSERT INTO public.ballast SELECT g, repeat('x', 1500) FROM generate_series(1, 2000) g");
-    connect(&servers, Way::Ungrouped, "ledgerline").await.must(&ballast).await;
+    let ballast = "CREATE TABLE public.ballast (id int PRIMARY KEY, pad text);
+        INSERT INTO public.ballast SELECT g, repeat('x', 1500) FROM generate_series(1, 2000) g";
+    connect(&servers, Way::Ungrouped, "ledgerline").await.must(ballast).await;
     servers
 }
 

@@ -53,7 +53,7 @@ struct Run<'a> {
     history: &'a History,
     record: RefCell<Record>,
     beat: Notify,
-    /// How many sessions are waiting for replies.
+    /// How many sessions are waiting for the replies to calls.
     busy: Cell<usize>,
     next_tag: Cell<usize>,
     is_over: Cell<bool>,
@@ -140,12 +140,14 @@ impl Run<'_> {
             };
             let mut requests: Vec<Request> =
                 entries.iter().map(|entry| entry.request.clone()).collect();
-            if matches!(session.habit, Habit::Migrates | Habit::Blocks) {
+            let opens_block = matches!(session.habit, Habit::Migrates | Habit::Blocks);
+            if opens_block {
                 requests.push(vec![Call::simple("ROLLBACK")]);
             }
-            self.busy.update(|count| count + 1);
+            // The beat goes on during a block, so that groups meet its locks.
+            self.busy.update(|count| count + usize::from(!opens_block));
             let replies = connection.pipeline(&requests).await;
-            self.busy.update(|count| count - 1);
+            self.busy.update(|count| count - usize::from(!opens_block));
             let has_lost_writer = replies
                 .iter()
                 .any(|it| it.ended.is_none() || it.state().as_deref() == Some("25006"));
@@ -246,14 +248,14 @@ impl Run<'_> {
             };
             entry.request.push(dice.pick(statements).call_among_others(0, style, dice));
         }
-        if !self.history.is_serial && dice.chance(0.3) {
+        if !self.history.is_serial && dice.chance(0.6) {
             entry.request.push(Call::unnamed(format!(
                 "DELETE FROM s.rooms WHERE id = {}",
                 self.next_tag.get() / 100
             )));
         }
         if dice.chance(0.5) {
-            entry.request.push(Call::unnamed("DO 'BEGIN PERFORM pg_sleep(0.01); END'"));
+            entry.request.push(Call::unnamed("DO 'BEGIN PERFORM pg_sleep(0.03); END'"));
         }
         entry.request.push(Call::unnamed("COMMIT"));
         entry
