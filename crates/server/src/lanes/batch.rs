@@ -37,6 +37,8 @@ pub struct Batch {
     pub backend: Arc<Backend>,
     /// The connection's earlier commits, which must not have been lost when these calls run.
     pub follows: Ticket,
+    /// The requests had all arrived by this time, on the engine's clock.
+    pub arrived: ledgerline_host::Instant,
     /// A copy of the requests.
     pub input: Vec<u8>,
     pub calls: Vec<Call>,
@@ -75,6 +77,7 @@ impl Batch {
             stage: Stage::Empty,
             backend,
             follows: Ticket::default(),
+            arrived: Default::default(),
             input: Vec::new(),
             calls: Vec::new(),
             statements: Vec::new(),
@@ -164,16 +167,12 @@ impl Batch {
         is_decided
     }
 
-    /// Hands the batch back to its connection. Gives the connection's waker if that can wait until the
-    /// replies may leave.
-    pub fn decide(&mut self) -> Option<Waker> {
+    /// Hands the batch back to its connection, and adds its waker to those that are due at once, or to those
+    /// that can wait until the replies may leave.
+    pub fn decide(&mut self, urgent: &mut Vec<Waker>, sleepers: &mut Vec<Waker>) {
         self.stage = Stage::Decided;
-        let waker = self.waker.take()?;
-        if self.is_in_a_hurry || self.answered < self.calls.len() {
-            waker.wake();
-            return None;
-        }
-        Some(waker)
+        let is_urgent = self.is_in_a_hurry || self.answered < self.calls.len();
+        if is_urgent { urgent } else { sleepers }.extend(self.waker.take());
     }
 }
 

@@ -20,19 +20,21 @@ use super::compile::{Compiled, Entry};
 use super::limits::PassTimer;
 use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
 use super::registry::contained;
+use super::turns::TurnHistory;
 use super::{Answer, Fate, GroupCall};
 use crate::group::Reason;
 use crate::monitor::{GroupTally, StatementTally};
 use crate::session::requests::decode_parameter;
 use crate::session::{Backend, Formats, Session, SharedState, Tag};
 
-/// Parked calls keep the group's table locks and notice no cancel, so they leave after either of these.
+/// Parked calls keep the group's table locks, so they leave after so many waves, or so long in all. A shorter
+/// wait would only add to the load of slow storage, since the calls then ask for their rows again.
 const MAX_WAVES: usize = 8;
-const MAX_FETCH: Duration = Duration::from_millis(100);
+const MAX_PARKED: Duration = Duration::from_millis(400);
+/// How soon the parked calls leave if one of them is canceled.
+const INTERRUPT_POLL: Duration = Duration::from_millis(20);
 /// The engine refuses the rows that keep changing, so this is only a safeguard.
 const MAX_RUNS_OF_WAVE: usize = 6;
-/// After a wave has had to run again, so many take their turn before they run.
-const CAUTIOUS_WAVES: u32 = 64;
 
 /// Runs one group after another. Its futures must not be dropped before they are ready.
 pub struct GroupRunner {
@@ -47,13 +49,14 @@ pub struct GroupRunner {
     entropy: Entropy,
     /// How many waves the group has had.
     waves: usize,
+    parked_for: Duration,
     /// That of the last wave, once it has committed.
     ticket: Ticket,
     cold_counter: Option<ColdCounter>,
     tally: GroupTally,
     /// When the group began, and what its thread had used by then.
     began: (Instant, Usage),
-    cautious_waves: u32,
+    turns: TurnHistory,
 }
 
 impl GroupRunner {
@@ -73,11 +76,12 @@ impl GroupRunner {
             required: Vec::new(),
             entropy: Entropy::new(),
             waves: 0,
+            parked_for: Duration::ZERO,
             ticket: Ticket::default(),
             cold_counter: None,
             tally: GroupTally::default(),
             began: (Instant::now(), Usage::now()),
-            cautious_waves: 0,
+            turns: TurnHistory::default(),
         }
     }
 
@@ -86,7 +90,7 @@ impl GroupRunner {
         if self.waves > 0 && self.has_parked() {
             self.finish(Reason::GivenUp);
         }
-        self.waves = 0;
+        (self.waves, self.parked_for) = (0, Duration::ZERO);
         self.calls.clear();
         self.statements.clear();
         self.required.clear();
@@ -201,8 +205,7 @@ impl GroupRunner {
     /// Fetches the rows that the parked calls lack, and runs those calls. Call it for as long as any is parked.
     pub async fn resume(&mut self) -> Ticket {
         let wave = async {
-            let fetched = tokio::time::timeout(MAX_FETCH, self.fetch()).await;
-            fetched.map_err(|_| Halt::Leave(Reason::SlowStorage))??;
+            self.fetch().await?;
             self.wave().await
         };
         let outcome = contain(pin!(wave)).await;
@@ -275,37 +278,59 @@ impl GroupRunner {
     }
 
     async fn fetch(&mut self) -> Result<(), Halt> {
-        let txn = &mut self.session.cx.txn;
-        self.group.read_needed(txn).await?;
-        match self.cold_counter.take() {
-            Some(counter) => counter.warm(txn).await,
-            None => Ok(()),
+        let Self { session, group, cold_counter, calls, parked_for, .. } = self;
+        let mut fetching = pin!(async {
+            group.read_needed(&mut session.cx.txn).await?;
+            match cold_counter.take() {
+                Some(counter) => counter.warm(&mut session.cx.txn).await,
+                None => Ok(()),
+            }
+        });
+        loop {
+            let began = tokio::time::Instant::now();
+            let fetched = tokio::time::timeout(INTERRUPT_POLL, fetching.as_mut()).await;
+            *parked_for += began.elapsed();
+            match fetched {
+                Ok(outcome) => return outcome,
+                Err(_) if calls.has_interrupted_waiter() => {
+                    return Err(Halt::Leave(Reason::Canceled));
+                }
+                Err(_) if *parked_for >= MAX_PARKED => {
+                    return Err(Halt::Leave(Reason::SlowStorage));
+                }
+                Err(_) => {}
+            }
         }
     }
 
     /// Runs the calls that wait until all that they have read is current, and commits them.
     async fn wave(&mut self) -> Result<(), Halt> {
-        let Self { session, group, spare, statements, calls, entropy, cautious_waves, .. } = self;
-        let draws = statements.iter().any(|compiled| compiled.needs.draws);
+        let Self { session, group, spare, statements, calls, entropy, turns, .. } = self;
         let timer = spare.timer.clone();
-        let machine = &mut Machine::new(&mut session.cx, group, spare, !draws);
+        let machine = &mut Machine::new(&mut session.cx, group, spare);
         if self.waves == 0 {
             entropy.resume();
             timer.time(|| calls.run(machine, statements, Mode::Rehearsal));
             machine.group.read_cached()?;
         }
-        // A wave that runs again draws again, and the values of its first run would often be lost.
-        if draws || *cautious_waves > 0 {
-            *cautious_waves = cautious_waves.saturating_sub(1);
+        let asked = Instant::now();
+        let mut has_turn = machine.take_wanted_locks().await?;
+        if !has_turn && turns.expects_staleness() {
             machine.group.take_turn(&mut machine.cx.txn).await?;
+            has_turn = true;
         }
+        let began = Instant::now();
         let results = calls.results.len();
-        for _ in 0..MAX_RUNS_OF_WAVE {
+        for reruns in 0..MAX_RUNS_OF_WAVE {
             entropy.resume();
             timer.time(|| calls.run(machine, statements, Mode::Real));
             let committed = commit(machine, &timer).await;
             if let Ok(Some(ticket)) = committed {
                 self.ticket = ticket;
+                match has_turn {
+                    true => turns.note_run_in_turn(began - asked, began.elapsed(), calls.all.len()),
+                    false => turns.note_run_outside(reruns > 0),
+                }
                 calls.keep_wave(machine, &mut self.tally);
                 self.cold_counter = machine.cold_counter.take();
                 return Ok(());
@@ -314,7 +339,6 @@ impl GroupRunner {
             calls.results.truncate(results);
             calls.replace_state(State::Ran, State::Waiting);
             committed?;
-            *cautious_waves = CAUTIOUS_WAVES;
         }
         Err(Halt::Leave(Reason::Contention))
     }
@@ -345,6 +369,7 @@ impl GroupRunner {
         self.group.end(&cx.txn);
         cx.txn.rollback_in_place();
         self.cold_counter = None;
+        self.spare.wanted_locks.clear();
         self.calls.replace_state(State::Waiting, State::Left(why));
         self.calls.replace_state(State::Ran, State::Left(why));
 
@@ -356,14 +381,17 @@ impl GroupRunner {
                 State::Left(why) => {
                     tallies[call.statement]
                         .add_left(Some(why).filter(|why| *why != Reason::Follows));
-                    troubles[call.statement] += u32::from(why != Reason::Follows);
+                    troubles[call.statement] += u64::from(why != Reason::Follows);
                 }
                 _ => tallies[call.statement].add_grouped(call.count, call.began),
             }
         }
+        let is_congested = self.turns.take_congestion();
         let now = self.calls.all.last().map_or(0, |call| call.began);
         for ((compiled, tally), left) in self.statements.iter().zip(&tallies).zip(troubles) {
-            compiled.note_outcomes(tally.grouped() as u32, left, now);
+            if left + tally.grouped() > 0 {
+                compiled.note_group(left > tally.grouped() || is_congested, now);
+            }
         }
         let cost = (self.began.0.elapsed(), self.began.1.elapsed());
         self.tally.publish(&mut cx.session, &tallies, cost);
