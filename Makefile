@@ -72,6 +72,10 @@ check-record: build ## A few minutes of random faults under load, judged against
 	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record
 	$(PYTHON) checks/record/check.py target/record
 	$(PYTHON) checks/record/doctor.py target/record
+	rm -rf target/record
+	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record --gateway --faults plain,gateway,switchover,switchover,kill-writer
+	$(PYTHON) checks/record/check.py target/record
+	$(PYTHON) checks/record/doctor.py target/record
 
 check-upgrade: ## Move a loaded cluster, a node at a time, to a build whose messages differ
 	@scripts/setup.sh test

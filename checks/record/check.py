@@ -6,7 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 from events import Event, load
-from rules import bursts, incidents, notifications, reads, streams, writes, xids
+from rules import bursts, gateway, incidents, notifications, reads, streams, writes, xids
 from rules.findings import RULES, Findings
 from rules.history import History
 
@@ -17,6 +17,8 @@ def check(record: list[Event]) -> Findings:
         return found
     incidents.errors(found)
     incidents.reports(found)
+    gateway.sessions(found)
+    gateway.switchovers(found)
     if not found.need(found.of["audit"], "vacuous", "no audit"):
         return found
     writes.serial_order(found)

@@ -8,7 +8,8 @@ from typing import Any
 
 from check import check
 from events import Event, load
-from rules.findings import RULES
+from rules.findings import RULES, Findings
+from rules.gateway import troubles
 
 Record = list[Event]
 Test = Callable[[Event], object]
@@ -135,7 +136,7 @@ DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
     ("keys", "a row has no parent", lambda r: pick(r, "keys").update(breaches=[["orphan in c1", 3]])),
     ("deposed", "a replica's death deposes the writer", lambda r: r.append(dict(type="kept", before="db-1", after="db-2"))),
     ("answer", "an owner reports a wrong count", lambda r: r.append(dict(type="answer", expected=3, got=2))),
-    ("crash", "a node exits by itself", lambda r: r.append(dict(type="fault", what="exited"))),
+    ("crash", "a node exits by itself", lambda r: r.append(dict(type="fault", what="exited", end=0))),
     ("stuck", "a client never ends", lambda r: r.append(dict(type="hung"))),
     ("restore", "a restore is refused", lambda r: pick(r, "restore").update(type="restore-refused")),
     ("verify", "a check from the command line fails", lambda r: pick(r, "tool").update(code=1)),
@@ -143,18 +144,47 @@ DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
 ]
 
 
+def keeper(record: Record, test: Test = bool) -> Event:
+    """A step that succeeded, and that no fault came near."""
+    spans = troubles(Findings(record))
+    return pick(record, "keeper", lambda e: e["outcome"] == "ok" and test(e) and not any(span.meets(e["since"], e["end"]) for span in spans))
+
+
+def move_tied_session(record: Record) -> None:
+    last = {e["conn"]: e for e in record if "process" in e and e["type"] == "keeper"}
+    keeper(record, lambda e: e is not last[e["conn"]]).update(tie="advisory lock", process="another")
+
+
+def notice_switchover(record: Record) -> None:
+    spans = troubles(Findings(record))
+    steady = pick(record, "look", lambda e: e["conn"].startswith("steady") and not any(span.meets(e["start"] - 0.1, e["end"]) for span in spans), at=0)
+    steady.update(outcome="failed", code="57P01")
+    record += [dict(type="begin", name="switchover", end=steady["start"] - 0.01), dict(type="healed", end=steady["end"])]
+
+
+# These need a record that was made with --gateway.
+GATEWAY_DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
+    ("session-changed", "a session has lost a setting", lambda r: keeper(r)["wrong"].append(["SHOW TimeZone", "Asia/Tokyo", "UTC"])),
+    ("tie-moved", "a session moves with an advisory lock", move_tied_session),
+    ("idle-lost", "an idle session ends", lambda r: keeper(r, lambda e: not e["tie"]).update(outcome="failed", code="57P01", has_ended=True)),
+    ("noticed", "a switchover ends a session", notice_switchover),
+    ("cancel", "a cancel is lost", lambda r: keeper(r, lambda e: "cancelled" in e).update(cancelled=False)),
+]
+
+
 def main() -> None:
     original = load(Path(sys.argv[1]))
     if check(original).broken:
         sys.exit("the record must pass as it is")
-    assert {rule for rule, *_ in DOCTORS} == set(RULES), "each rule needs a case"
+    assert {rule for rule, *_ in DOCTORS + GATEWAY_DOCTORS} == set(RULES), "each rule needs a case"
+    doctors = DOCTORS + GATEWAY_DOCTORS * any(e["type"] == "keeper" for e in original)
     frozen, missed = pickle.dumps(original), 0
-    for rule, what, doctor in DOCTORS:
+    for rule, what, doctor in doctors:
         doctor(record := pickle.loads(frozen))
         broken = sorted({name for name, _ in check(record).broken})
         missed += rule not in broken
         print("caught" if rule in broken else "MISSED", f"{what}: {' '.join(broken)}", flush=True)
-    print(f"{len(DOCTORS) - missed} of {len(DOCTORS)} caught")
+    print(f"{len(doctors) - missed} of {len(doctors)} caught")
     sys.exit(bool(missed))
 
 

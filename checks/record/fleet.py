@@ -48,6 +48,7 @@ class Fleet(Networked):
         self.stopped: set[str] = set()
         self.shaped: set[str] = set()
         self.failed: set[str] = set()
+        self.through_gateway: dict[str, str] = {}  # how clients reach the writer and the replicas, if there is a gateway
 
     def prepare(self) -> None:
         self.wire()
@@ -70,6 +71,16 @@ class Fleet(Networked):
         self.dsns = {name: f"host={host} {login}" for name, host in hosts.items()}
         self.dsns["writer"] = f"host={','.join(hosts.values())} target_session_attrs=read-write {login}"
 
+    def add_gateway(self) -> None:
+        """It has a namespace of its own, so that it can be cut off from nodes. It is not among `all`, which are the cluster's members."""
+        ip = f"10.77.{len(self.nodes) + 9}.2"
+        self.nodes["gateway"] = {"name": "gateway", "role": "gateway", "zone": "", "ip": ip, "data_dir": False}
+        self.plug_in("gateway")
+        shell(self.binary, "certs", "--out", self.dir / "secrets", "--gateway", "gateway", "--hosts", ip)
+        self.start("gateway")
+        login = self.dsns["db-1"].split(" ", 2)[2] + f" sslmode=verify-full sslrootcert={self.dir}/secrets/ca.pem channel_binding=require"
+        self.through_gateway = {"writer": f"host={ip} port=6432 {login}", "replicas": f"host={ip} port=6433 {login}"}
+
     def data_dir(self, name: str) -> Path:
         return self.dir / "data" / name
 
@@ -78,6 +89,9 @@ class Fleet(Networked):
         shell("mount", "-o", "loop,discard,commit=60,noauto_da_alloc", self.root / f"{name}.img", self.data_dir(name))
 
     def command(self, name: str) -> list[Any]:
+        if name == "gateway":
+            nodes, listen = ",".join(f"{self.nodes[db]['ip']}:5432" for db in self.dbs), f"{self.nodes[name]['ip']}:6432"
+            return [self.binary, "gateway", "--secrets", self.dir / "secrets/gateways/gateway", "--nodes", nodes, "--listen", listen, "--threads", "2"]
         return [self.binary, "node", name, *self.where] if name == "meta" else super().command(name)
 
     def tool(self, *words: str) -> subprocess.CompletedProcess[str]:
@@ -202,7 +216,7 @@ class Fleet(Networked):
             shell(*self.inside(self.shaped.pop()), "tc", "qdisc", "del", "dev", "eth0", "root")
         while self.stopped:
             self.children[self.stopped.pop()].send_signal(signal.SIGCONT)
-        self.start(*self.all)
+        self.start(*self.all, *["gateway"] * bool(self.through_gateway))
 
     def down(self) -> None:
         super().down()

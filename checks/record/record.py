@@ -18,9 +18,11 @@ import strikes
 from events import Log
 from fleet import Fleet, until
 from network import enter_own_namespaces
-from workload import bursts, canceller, crowd, databases, ddl, definitions, family, listener, marker, owner, reader, stream, transfers, turns
+from workload import bursts, canceller, crowd, databases, ddl, definitions, family, keeper, listener, marker, owner, reader, stream, transfers, turns
 from workload.client import Client, Run
 from workload.schema import fetch
+
+KEEPERS = [f"keeper{i}" for i in range(12)]
 
 
 def options() -> argparse.Namespace:
@@ -47,12 +49,15 @@ def options() -> argparse.Namespace:
     parser.add_argument("--keep", action="store_true", help="keep the disks and the archive")
     parser.add_argument("--etcd", action="store_true", help="three real members, one in each zone; `etcd` in --faults names their faults")
     parser.add_argument("--disk-mb", type=int, default=0, help="an ext4 for each folder; `disks` in --faults names their faults")
+    parser.add_argument("--gateway", action="store_true", help="clients go through one; `gateway` in --faults names its faults")
     parser.add_argument("--last-resort", action="store_true", help="for db-3")
     args = parser.parse_args()
     args.without = args.without.split(",")
     args.faults = [name for word in args.faults.split(",") for name in strikes.GROUPS.get(word, [word])]
     if unknown := set(args.faults) - set(strikes.ALL):
         parser.error(f"no such fault: {', '.join(unknown)}")
+    if not args.gateway and set(args.faults) & set(strikes.GATEWAY):
+        parser.error("a gateway's faults need --gateway")
     return args
 
 
@@ -84,6 +89,15 @@ def team(args: argparse.Namespace, run: Run, dbs: list[str]) -> list[Client]:
         canceller.Canceller("cancel", run),
         stream.Stream("stream", run),
     ]
+    if args.gateway:
+        clients += [
+            reader.Reader("read-replicas", run, "replicas"),
+            reader.Reader("long-replicas", run, "replicas", hold=3),
+            bursts.Lookups("steady-looks", run, "replicas"),
+            *(bursts.Bursts(f"steady-burst{i}", run) for i in range(2)),
+            *(transfers.SteadyTransfers(f"steady{i}", run) for i in range(2)),
+            *(keeper.Keeper(name, run, "replicas" if i % 4 == 3 else "writer") for i, name in enumerate(KEEPERS)),
+        ]
     return [client for client in clients if client.name not in args.without]
 
 
@@ -102,6 +116,7 @@ def strike_and_heal(args: argparse.Namespace, f: Fleet, r: random.Random) -> Non
             if not until(writable, 45):
                 f.log.put("stuck", status=f.tool("status").stdout)
                 break
+            f.log.put("healed")
     if not until(f.healthy, 60):
         f.log.put("unhealthy", status=f.tool("status").stdout)
 
@@ -137,7 +152,11 @@ def main() -> None:
         databases.create(f.dsns["writer"], args.without)
         for i in range(args.definitions):
             databases.execute(f.dsns["writer"], *definitions.schema(f"defs{i}"))
-        dsns = f.dsns | {"family": f.dsns["writer"] + " dbname=family", "mirror": f.dsns["db-1"] + " dbname=mirror"}
+        if args.gateway:
+            f.add_gateway()
+            databases.execute(f.dsns["writer"], *keeper.SCHEMA, *map(keeper.role, KEEPERS))
+        dsns = f.dsns | f.through_gateway | {"direct": f.dsns["writer"]}
+        dsns |= {"family": dsns["writer"] + " dbname=family", "mirror": f.dsns["db-1"] + " dbname=mirror"}
         run = Run(args.out, args.seed, dsns, args.keys, args.big, args.persist)
         for number, client in enumerate(team(args, run, f.dbs)):
             workers[client.name] = multiprocessing.get_context("fork").Process(target=client.main, args=[number], name=client.name, daemon=True)

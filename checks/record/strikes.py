@@ -19,8 +19,9 @@ PLAIN = """kill-writer pause-writer term-writer switchover cut-writer cut-writer
 DISKS = "power-all power-zone power-thin power-in-recovery fail-disk fail-all-disks hang-disk hang-quorum fill-disk fill-quorum".split()
 ETCD = "etcd-member etcd-member-and-writer writer-without-etcd etcd-restart".split()
 SEATS = "zone-for-good drain declare-lost flap pile".split()
-GROUPS = {"plain": PLAIN, "disks": DISKS, "etcd": ETCD, "seats": SEATS, "none": []}
-ALL = PLAIN + DISKS + ETCD + SEATS + "empty-etcd old-etcd empty-meta old-meta group-away power-in-repair rebuild archive-full archive-hung".split()
+GATEWAY = "kill-gateway term-gateway pause-gateway cut-gateway writer-and-gateway switchover-and-gateway".split()
+GROUPS = {"plain": PLAIN, "gateway": GATEWAY, "disks": DISKS, "etcd": ETCD, "seats": SEATS, "none": []}
+ALL = PLAIN + GATEWAY + DISKS + ETCD + SEATS + "empty-etcd old-etcd empty-meta old-meta group-away power-in-repair rebuild archive-full archive-hung".split()
 # These are healed as soon as they have struck.
 BRIEF = """switchover no-quorum kill-all reboot-all empty-disk old-disk power-all power-in-recovery fail-all-disks power-in-repair rebuild
     power-thin""".split()
@@ -77,7 +78,8 @@ class Strike:
         return met
 
     def commits(self) -> bool:
-        with suppress(psycopg.Error), psycopg.connect(self.f.dsns["writer"], autocommit=True, options="-c statement_timeout=2s") as link:
+        dsn = (self.f.dsns | self.f.through_gateway)["writer"]
+        with suppress(psycopg.Error), psycopg.connect(dsn, autocommit=True, options="-c statement_timeout=2s") as link:
             link.execute("NOTIFY probe; SELECT pg_current_xact_id()")
             return True
         return False
@@ -167,6 +169,33 @@ class Strike:
         """With 12 storage nodes, every copy of some groups: their pages cannot be read, while the writer stays confirmed."""
         self.kill_or_pause(*self.r.choice([self.f.stores[:6], self.f.stores[6:]]))
         self.wait(6, 14)
+
+    # The gateway
+
+    def kill_gateway(self) -> None:
+        self.f.kill("gateway")
+
+    def term_gateway(self) -> None:
+        self.f.kill("gateway", how=signal.SIGTERM)
+
+    def pause_gateway(self) -> None:
+        self.f.pause("gateway")
+
+    def cut_gateway(self) -> None:
+        senders, receivers = self.r.sample([["gateway"], self.r.choice([[self.writer], [self.replica], self.f.dbs])], 2)
+        self.f.cut(senders, receivers, how=self.r.choice(["drop_all", "refuse", "drop_some"]), one_way=self.r.random() < 0.4)
+        self.wait(0, 5)
+
+    def writer_and_gateway(self) -> None:
+        """The gateway goes while it holds requests, or moves sessions."""
+        self.kill_or_pause(self.writer)
+        self.wait(0, 1.5)
+        self.kill_or_pause("gateway")
+
+    def switchover_and_gateway(self) -> None:
+        """The gateway hears nothing of a switchover until it is over."""
+        self.f.pause("gateway")
+        self.switchover()
 
     # Changes of voters, with nine or more storage nodes
 

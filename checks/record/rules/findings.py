@@ -37,6 +37,11 @@ RULES = {
     "stuck": "commits resume, repair ends, and no client hangs",
     "keys": "every snapshot keeps foreign and unique keys",
     "deposed": "a fault of a replica or of one etcd member does not depose the writer",
+    "session-changed": "a session on a gateway keeps its settings, prepared statements and all else that it holds, or ends",
+    "tie-moved": "a session with state that cannot move, or whose password has changed, stays on its node",
+    "idle-lost": "an idle session on a gateway outlives its node",
+    "noticed": "a switchover gives a gateway's clients no error",
+    "cancel": "a cancel through a gateway reaches its statement",
     "vacuous": "the run did enough to be judged",
 }
 

@@ -153,3 +153,9 @@ class Transfers(Client):
                     if result.ntuples:
                         e["got"] = [int(n) for n in (result.get_value(0, 0) or b"").strip(b"{}").split(b",")]
         e.update(end=now(), outcome="failed" if "code" in e or tag == b"ROLLBACK" else "ok")
+
+
+class SteadyTransfers(Transfers):
+    """Its transactions are short, and it neither abandons them nor gives them a timeout."""
+
+    STYLES = [style for style in Transfers.STYLES if style not in ("abandon", "script")]
