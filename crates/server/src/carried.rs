@@ -15,17 +15,20 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
+use ledgerline_host::real::PendingSlot;
 use ledgerline_host::real::client_socket::Signs;
 use ledgerline_link::{
     Channel, ChannelId, MAX_STATE_BYTES, Note, Opening, Purpose, Signal, Tie, state_cost,
 };
-use ledgerline_sql::session::{Clearance, Session, Told, cannot_move};
+use ledgerline_sql::session::{Clearance, Interrupt, Session, Told, cannot_move};
 use ledgerline_value::Result;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::balancer::LoopAssignment;
 use crate::client::Client;
 use crate::links::Gateway;
 use crate::login::Handshake;
+use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::replies::Replies;
 use crate::requests::Frame;
@@ -58,16 +61,45 @@ struct Counted(Channel, Arc<AtomicU64>);
 /// A client's machine, which only its gateway can probe.
 pub struct Behind(Arc<Gateway>, ChannelId);
 
-/// Logs in the client of a new channel, in the lane and within the limits of any other login.
+/// Gives a new channel its session, and then a connection.
 pub fn start(channel: Channel, opening: Opening, gateway: Arc<Gateway>, shared: Arc<Shared>) {
     // A client on the gateway's own machine is known by that machine's address.
     let is_beside = opening.client.ip().to_canonical().is_loopback();
     let machine = if is_beside { gateway.address.ip() } else { opening.client.ip() };
-    let mut attempt = Attempt::new(SocketAddr::new(machine, opening.client.port()));
-    let (slot, queue) = shared.logins.enter(machine);
-    queue.events().clone().spawn(async move {
-        let assignment = shared.loops.balancer.assign_for_login();
-        assignment.take_seat(gateway.seat);
+    let attempt = Attempt::new(SocketAddr::new(machine, opening.client.port()));
+    let assignment = shared.loops.balancer.assign_for_login();
+    assignment.take_seat(gateway.seat);
+    let newcomer = Newcomer { channel, opening, attempt, gateway, shared, assignment };
+    if newcomer.opening.resumes {
+        // No stranger can cause this, and a request is waiting for it. So it runs where that will.
+        newcomer.assignment.events.clone().spawn(async move {
+            let shared = newcomer.shared.clone();
+            let _turn = shared.links.resumes.0.acquire().await;
+            Box::pin(newcomer.admit(None)).await;
+        });
+    } else {
+        // A login runs in the lane, and within the limits, of any other.
+        newcomer.shared.loops.chores.clone().spawn(async move {
+            let (slot, queue) = newcomer.shared.logins.enter_in_turn(machine).await;
+            queue.events().clone().spawn(Box::pin(newcomer.admit(Some((slot, queue)))));
+        });
+    }
+}
+
+/// A channel that has no session yet.
+struct Newcomer {
+    channel: Channel,
+    opening: Opening,
+    attempt: Attempt,
+    gateway: Arc<Gateway>,
+    shared: Arc<Shared>,
+    assignment: Arc<LoopAssignment>,
+}
+
+impl Newcomer {
+    /// `place` is its place among the logins, which a session that resumes does not have.
+    async fn admit(self, place: Option<(PendingSlot, Arc<LoginQueue>)>) {
+        let Newcomer { channel, opening, mut attempt, gateway, shared, assignment } = self;
         let received = Arc::<AtomicU64>::default();
         let behind = Peer::Behind(Arc::new(Behind(gateway.clone(), channel.id())));
         let handshake = Handshake::carried(
@@ -78,10 +110,17 @@ pub fn start(channel: Channel, opening: Opening, gateway: Arc<Gateway>, shared: 
         let Opening { session, client, purpose, resumes, .. } = opening;
         let names = format!("{session} {client} {purpose:?} ");
         let bearer = [names.as_bytes(), &gateway.certificate].concat();
-        let (arrival, resuming) = (slot.arrival(), resumes.then_some(&*bearer));
-        let steps = login::admit_carried(handshake, resuming, &mut attempt, &shared, &assignment);
-        let steps = Box::pin(queue.run(arrival, shared.config.login_timeout, steps));
-        let (mut handshake, mut session) = match slot.during(steps).await {
+        let (limit, resuming) = (shared.config.login_timeout, resumes.then_some(&*bearer));
+        let steps =
+            Box::pin(login::admit_carried(handshake, resuming, &mut attempt, &shared, &assignment));
+        let outcome = match place {
+            Some((slot, queue)) => {
+                let arrival = slot.arrival();
+                slot.during(queue.run(arrival, limit, steps)).await
+            }
+            None => Some(tokio::time::timeout(limit, steps).await.ok()),
+        };
+        let (mut handshake, mut session) = match outcome {
             None => return attempt.record("too many clients are logging in"),
             Some(None) => return attempt.record("the client took too long"),
             Some(Some(None)) => return,
@@ -105,7 +144,7 @@ pub fn start(channel: Channel, opening: Opening, gateway: Arc<Gateway>, shared: 
             is_released: false,
         }));
         connection::start(handshake, session, None, &shared, &assignment);
-    });
+    }
 }
 
 impl Carried {
@@ -163,6 +202,10 @@ impl Carried {
             Note::Returned(piece).put(&mut client.replies.0);
         }
         client.queue_replies(Clearance::default());
+        if is_sent_away {
+            // The node's own interrupt will not find the session any more, and held replies must not wait for good.
+            session.backend().interrupt(Interrupt::Terminate);
+        }
         self.is_released = true;
         Some(Poll::Ready(Ok(None)))
     }
@@ -213,7 +256,10 @@ pub async fn return_unread(socket: &mut Socket) {
     poll_fn(|task| {
         loop {
             socket.send(task);
-            if !socket.is_drained() {
+            // An outbox that has given up on a reply has dropped the note of release with it.
+            if socket.outbox.is_sealed() {
+                return Poll::Ready(());
+            } else if !socket.is_drained() {
                 return Poll::Pending;
             }
             if !matches!(ready!(socket.poll_read(task, &mut input, RETURN_BYTES)), Ok(1..)) {
