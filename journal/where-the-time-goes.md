@@ -40,7 +40,7 @@ Each paying machine counted its own range of keys. Each row is one run of 10 to 
 | **Storage machines that had answered the median batch:** the first; half; 90%; the last, ms | 6.7; 8.7; 12.2; 22 | 17.7; 23.5; 27.4; 63 | 2.7 |
 | The long tail, from 90% to the last | 10 | 36 | |
 | **The writer's 8 cores,** %: in the node; in the tunnel and the rest; stolen; idle | 57; 16; 3; 22 | 55; 13; 10; 21 | |
-| Its CPU for a payment; what it sent | 76 µs; 115 MB/s | 73 µs; 65 MB/s | The log is about 14 MB/s, or 85 for six copies |
+| Its CPU for a payment; what it sent | 76 µs; 115 MB/s | 73 µs; 65 MB/s | The log is 190 bytes a payment, or 68 MB/s for six copies |
 | **A storage machine,** %: in the node; in the tunnel and the rest; stolen; idle | 12; 17; 8; 64 | 4; 9; 3; 86 | |
 | Its disk was busy, % | 13 | 3 | |
 | **The tenth of machines that answered last,** against the faster half: stolen, % | 31 against 3.5 | 12 against 2.0 | |
@@ -54,7 +54,7 @@ Each paying machine counted its own range of keys. Each row is one run of 10 to 
   We did not time the inside of the tunnel. On the small fleet its two processes took 1.1 cores of the writer's machine.
 - **The last machines are slower, and have no more work.** A commit needs only the fourth copy in each group, so their tail costs little while all zones are up.
 - **On the large fleet the writer's stages feed on each other.** Batches are paced at half of their recent wait, a larger batch takes longer to plan, ship and count, and that lengthens the wait. Shipping and counting, which share a thread, took 69% of its time.
-- **Plain clients cost packets.** The writer's machine handled 120,000 to 130,000 a second and no more, and the floor's p99 is 147 ms with them. Only a gateway can change that.
+- **Plain clients cost packets.** The writer's machine handled 120,000 to 130,000 a second and no more, and the floor's p99 is 147 ms with them. Only [a gateway](gateway.md) can change that.
 - **Look-ups queue behind their connection's misses.** A page read took 8 to 16 ms, while replicas were half idle.
 
 So the order of work is: fewer packets (the gateway), less of the writer's CPU (grouped calls), misses that share a round trip (cold keys), and then fewer bytes and less serial work for each batch.
@@ -65,3 +65,41 @@ So the order of work is: fewer packets (the gateway), less of the writer's CPU (
 
 ## After the gateway, grouped calls and shared probes
 **Question.** On the small fleet, do plain clients keep up through gateways, how far is a commit now from the floor, and do keys in any order keep up on a cold ledger? One machine has no limit on packets, so it cannot say.
+
+**Answer, at bc4d157c.** Plain clients now keep up, at 1.7 times the floor's p99. Random keys nearly keep up, and look-ups on a cold ledger do not.
+This was another cluster of the same shape, with clients' machines of 8 cores, each with a gateway of three threads. **Its hosts were not the first one's, and the old build was not run on it,** so only the floor ties the two together.
+Each line is one run of 6 to 24 s. Every acknowledged payment was found. The large fleet was not run again.
+
+| Ledger | Load, a second | p50; p99, ms | The floor, just before or after | Writer's µs a payment | Its packets a second |
+|---|---|---|---|---|---|
+| New, 2 million riders | 60,000 from 4,000 plain clients, through gateways | **12.8; 22.4** | 7.5; 13.2 | 40 | 33,000 |
+| | The same again | 14.3; 27.1 | 8.5; 16.0 | 43 | 34,000 |
+| | 60,000 from 2,000 plain clients, directly | 17.7; 56 | | 47 | 143,000 |
+| | 60,000 on 16 pipelining connections | 31; 545 | 18.5; 54 | | |
+| | 120,000 from 4,000, through gateways | Fell behind, at 112,800 | | 32 | 22,000 |
+| | 60,000 beside 100,000 plain look-ups, through gateways | 22; 39. Look-ups 30; 479, and 14; 30 on the best machine | | 45 | 47,000 |
+| | A switchover under 60,000 from 2,000, through gateways | No error or reconnection. The longest wait was 342 | | | |
+| Aged, rising keys | **60,000 pipelined, from one range, as in the table above** | **9.7; 20.6** | 12.8; 96 | 35 | 44,000 |
+| | 100,000 plain look-ups through gateways, beside 30,000 payments | Look-ups fell behind, at 80,200. Payments 32; 186 | | | 33,000 |
+| Aged, random keys | 60,000 on 32 pipelining connections | Fell behind, at 55,900 | | 73 | 54,000 |
+| | 60,000 from 4,000 plain clients beside 50,000 look-ups, through gateways | Fell behind, at 50,900. Look-ups 26; 86 | | 80 | 81,000 |
+
+The second line for rising keys was meant to be the whole main job. One paying machine began 20 s late, after the others had finished, and we did not find out why. The writer lost 1.7 cores to its host in that run.
+
+| The run from one range | Before | After |
+|---|---|---|
+| Batching; planning; shipping, mean ms | 2.0; 1.8; 1.5 | 1.2; 0.5; 0.4 |
+| The quorum | 9.7 | 4.2 |
+| Counting and waking | 3.8 | 0.3 |
+| Storage machines that had answered the median batch: the first; half; 90%; the last, ms | 6.7; 8.7; 12.2; 22 | 2.1; 2.8; 5.3; 8.0 |
+| The writer's cores, %: in the node; in the tunnel and the rest; stolen; idle | 57; 16; 3; 22 | 27; 15; 1; 53 |
+| A storage machine, the same | 12; 17; 8; 64 | 11; 16; 6; 67 |
+| The last tenth of machines against the faster half: stolen, % | 31 against 3.5 | 12 against 1.4 |
+
+**Wrong guess: that the bytes leaving the writer were the queue.** It sent the same 116 MB/s afterwards, and the first machine answered in one round trip. The writer's cores were 22% idle before and 53% after,
+so the likelier cause is that the tunnel and the log's threads were waiting for a core. A better host would look the same.
+
+### What stands in the way
+- **Random keys wait for probes, one group at a time.** All but one of 26,024 groups were parked. Each loop finished 65 a second, of 108 calls each, while a probe took 9 ms and the writer was 29% idle.
+- **Look-ups on a cold ledger** fall behind while replicas are 57% idle, so they wait too. This run cannot say whether for pages or for the writer's word.
+- **At 120,000,** 4,000 clients with one call each allow a wait of 33 ms at most, and the writer's host took a core. It was 30% idle, and sent 152 MB/s.

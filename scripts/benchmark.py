@@ -72,6 +72,8 @@ SCENARIOS = {
     "crowd": "--rate {rate} --clients 5000 --lookup-rate {lookups} --lookup-clients 5000",
     "flat": "",
     "pipelined": "--pipeline 8 --clients 256",
+    "pipelined-deep": "--pipeline 32 --clients 256",
+    "open-pipelined": "--rate {rate} --pipeline 64 --clients 256",
     "hot-one": "--hot one",
     "hot-none": "--hot none",
     "statements": "--statements",

@@ -161,6 +161,8 @@ def main() -> None:
         start = max(report["started_unix"] for report in reports) + settings["warmup"]
         end = min(report["started_unix"] for report in reports) + settings["warmup"] + settings["seconds"]
         print(f"\n## {name}")
+        if (spread := settings["seconds"] - (end - start)) > 1:
+            print(f"\nThe machines began up to {spread:.0f} s apart, so their rates do not add up. Give them longer to log in.")
         show_requests(reports)
         usages = [machine.during(start, end) for machine in machines]
         show_machines(usages)
