@@ -212,6 +212,11 @@ impl MemoryVolume {
         self.store.holds_reads.send_replace(holds);
     }
 
+    /// Has the page reads and probes that begin from now on fail, or succeed again.
+    pub fn fail_reads(&self, fails: bool) {
+        self.store.floor.store(if fails { u64::MAX } else { 0 }, Release);
+    }
+
     /// Returns how many page reads and probes have not been answered.
     pub fn reads_held(&self) -> usize {
         self.store.holds_reads.receiver_count()

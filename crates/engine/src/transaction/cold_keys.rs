@@ -61,6 +61,8 @@ struct KeyProbe {
     value: Option<Blob>,
     /// `None` once it has come. The mutex only makes the transaction `Sync`.
     answer: Option<Mutex<Probe>>,
+    /// Whether it was sent before its transaction began.
+    is_early: bool,
 }
 
 impl ColdKeys {
@@ -122,6 +124,7 @@ impl KeyProbe {
             lsn: found.lsn,
             value: None,
             answer,
+            is_early: false,
         })
     }
 
@@ -133,8 +136,12 @@ impl KeyProbe {
         let base = &view.base;
         if let Some(answer) = self.answer.take() {
             self.hint.leaf().inspect(|&leaf| base.cache.count_used_probe(leaf));
-            let answer = base.cache.wait_for_storage(answer.into_inner()).await?;
-            let Some(probed) = answer else { return Ok(None) };
+            let probed = match base.cache.wait_for_storage(answer.into_inner()).await {
+                Ok(Some(probed)) => probed,
+                // An early probe may have failed in an outage that was over before its transaction began.
+                Err(error) if !self.is_early => return Err(error),
+                Ok(None) | Err(_) => return Ok(None),
+            };
             self.lsn = if probed.value.is_some() { probed.lsn } else { self.lsn.max(probed.lsn) };
             self.value = probed.value;
         }
@@ -185,6 +192,7 @@ impl Transaction {
             let has_room =
                 cold_keys.later_probes.len() < MAX_LATER_PROBES && key.len() <= MAX_KEPT_KEY_BYTES;
             let probe = has_room.then(|| KeyProbe::begin(&view, tree, key, found)).flatten();
+            let probe = probe.map(|probe| KeyProbe { is_early: true, ..probe });
             probe.map(|probe| cold_keys.later_probes.push_back(probe)).is_some()
         });
         cold_keys.patience =

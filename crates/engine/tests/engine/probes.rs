@@ -278,6 +278,17 @@ async fn a_probe_for_a_later_transaction_serves_it_unless_the_key_has_been_writt
 }
 
 #[tokio::test]
+async fn a_probe_that_failed_before_its_transaction_began_does_not_fail_that() {
+    let mut index = Index::load(10, Config { always_probes: true, ..CONFIG }).await;
+    let key = index.rng.random();
+    index.volume.fail_reads(true);
+    let mut client = index.foresee_later(key);
+    index.volume.fail_reads(false);
+    client.restart(Isolation::ReadCommitted);
+    assert_eq!(client.insert(index.tree, &key, &VALUE).await, Ok(None));
+}
+
+#[tokio::test]
 async fn a_probe_of_an_earlier_term_proves_nothing() {
     let config = || Config { always_probes: true, ..CONFIG };
     let mut index = Index::load(11, config()).await;
