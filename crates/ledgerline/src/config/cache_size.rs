@@ -14,6 +14,18 @@ const LOCAL_MB: RangeInclusive<u64> = LEAST_MB..=16_384;
 const MODEST_MB: u64 = 2048;
 /// A smaller share of a machine than this leaves storage its own default.
 const LEAST_STORAGE_MB: u64 = 256;
+/// Beside its cache, a storage node that archives needs this, and a byte for every so many that it stores.
+const STORAGE_BASE_MB: u64 = 1600;
+const STORED_PER_MEMORY: u64 = 1024;
+
+/// What a storage node can tell of where it runs.
+#[derive(Clone, Copy)]
+struct Machine {
+    memory_mb: u64,
+    disk_mb: u64,
+    /// Whether that memory may also be counted by nodes that go by other hosts' names.
+    may_have_strangers: bool,
+}
 
 impl Cluster {
     pub fn cache_bytes(&self, node: &Node) -> usize {
@@ -23,19 +35,32 @@ impl Cluster {
 
     /// `None` stands for storage's own default.
     pub fn storage_cache_bytes(&self, node: &Node) -> Option<usize> {
-        let default = || self.storage_share_mb(node, memory_mb()?);
+        let default = || {
+            let disk = rustix::fs::statvfs(node.data.as_ref()?).ok()?;
+            let machine = Machine {
+                memory_mb: memory_mb()?,
+                disk_mb: disk.f_blocks.saturating_mul(disk.f_frsize) >> 20,
+                may_have_strangers: is_container_without_limit(Path::new("/")),
+            };
+            self.storage_share_mb(node, machine)
+        };
         Some((self.storage_cache_mb.map(u64::from).or_else(default)? as usize) << 20)
     }
 
     /// A machine's storage nodes share a third of its memory, since random keys need filters in proportion
-    /// to the data. Beside a database node they share a sixteenth, and on loopback the default stays.
-    fn storage_share_mb(&self, node: &Node, memory_mb: u64) -> Option<u64> {
+    /// to the data. Beside a database node, or others that cannot be counted, they share a sixteenth. On
+    /// loopback the default stays.
+    fn storage_share_mb(&self, node: &Node, machine: Machine) -> Option<u64> {
         let address = node.advertised();
         let here = |role| {
             self.with_role(role).filter(|it| it.advertised().host == address.host).count() as u64
         };
-        let share =
-            memory_mb / if here(Role::Db) > 0 { 16 } else { 3 } / here(Role::Storage).max(1);
+        // Flags list no nodes.
+        let has_machine =
+            here(Role::Storage) > 0 && here(Role::Db) == 0 && !machine.may_have_strangers;
+        let own_mb = machine.memory_mb / here(Role::Storage).max(1);
+        let spare_mb = own_mb.saturating_sub(STORAGE_BASE_MB + machine.disk_mb / STORED_PER_MEMORY);
+        let share = spare_mb.min(own_mb / if has_machine { 3 } else { 16 });
         (!address.is_loopback() && share > LEAST_STORAGE_MB).then_some(share)
     }
 
@@ -57,6 +82,12 @@ impl Cluster {
         // On loopback the whole cluster is on this machine, and flags do not say how large it is.
         if address.is_loopback() { share.min(MODEST_MB) } else { share }
     }
+}
+
+/// A machine's own root group has no such file.
+fn is_container_without_limit(root: &Path) -> bool {
+    let limit = std::fs::read_to_string(root.join("sys/fs/cgroup/memory.max"));
+    limit.is_ok_and(|limit| limit.trim() == "max")
 }
 
 fn memory_mb() -> Option<u64> {
@@ -101,11 +132,34 @@ mod tests {
             ["alone", "shared", "shared", "mixed", "127.0.0.1"].map(|host| ("storage", host));
         let file = stores.map(node).concat() + &node(("db", "mixed"));
         let cluster: Cluster = toml::from_str(&file).unwrap();
-        let shares = |memory| {
-            Vec::from_iter(cluster.nodes[..5].iter().map(|it| cluster.storage_share_mb(it, memory)))
+        let shares = |cluster_known: &Cluster, machine| {
+            let share = |node| cluster_known.storage_share_mb(node, machine);
+            Vec::from_iter(cluster.nodes[..5].iter().map(share))
         };
-        assert_eq!(shares(49_152), [Some(16_384), Some(8192), Some(8192), Some(3072), None]);
-        assert_eq!(shares(1200), [Some(400), None, None, None, None]);
+        let large = Machine { memory_mb: 49_152, disk_mb: 1 << 20, may_have_strangers: false };
+        assert_eq!(
+            shares(&cluster, large),
+            [Some(16_384), Some(8192), Some(8192), Some(3072), None]
+        );
+        // Neither flags nor containers' names say which nodes share a machine.
+        assert_eq!(shares(&Cluster::default(), large)[..4], [Some(3072); 4]);
+        assert_eq!(shares(&cluster, Machine { may_have_strangers: true, ..large })[0], Some(3072));
+        // These have only what the manual asks for, with an archive.
+        for (memory_mb, disk_mb) in [(1800, 0), (1800 + 8 * 1024, 8 << 20)] {
+            assert_eq!(shares(&cluster, Machine { memory_mb, disk_mb, ..large }), [None; 5]);
+        }
+    }
+
+    #[test]
+    fn only_a_container_has_a_limit_at_its_root() {
+        let root = tempfile::tempdir().unwrap();
+        let groups = root.path().join("sys/fs/cgroup");
+        std::fs::create_dir_all(&groups).unwrap();
+        assert!(!is_container_without_limit(root.path()));
+        for (limit, is_without) in [("max\n", true), ("4294967296\n", false)] {
+            std::fs::write(groups.join("memory.max"), limit).unwrap();
+            assert_eq!(is_container_without_limit(root.path()), is_without);
+        }
     }
 
     #[test]
