@@ -88,3 +88,15 @@ A model that had written none of these read them.
 | The simulator's change log expects a short commit to be padded | As strict, since it still demands an exact length. Padding hides an error within a commit's first 64 bytes. |
 | Two expected failures of `congested_repair.rs` became one test, with the stricter of their limits | As strict. Its first timing takes 49 s of the 50 that it allows. |
 | The doctor forges a missing notification only where that leaves a gap | As strict. The rule that it tests is unchanged. |
+
+## The changes that came with home copies for probes
+A model that had not written them read them.
+
+| Change | Verdict |
+|---|---|
+| `probes_wait_for_the_two_near_copies_until_those_are_silent` became two tests of homes | Sound, since the rule changed. They keep the bound and the move from a silent copy, and add that all probes end well and that other homes are not held up. The move is allowed 500 ms where it had 20, but for over 1,000 probes to finish. The next test still holds it to 8 ms. |
+| `probes_return_at_once_to_a_copy_that_was_silent_for_a_moment` and `probes_do_not_wait_behind_page_reads` no longer name the near copies | As strict. The timings are the same. |
+| Storage's test leader demands the exact answer to a probe, and the exact page | Stricter: it allowed any false positive. A quarter of the probes go as older releases send them. |
+| `probe_all` counts page reads in place of denials | Sound. A false positive now costs a read, so the old bound of 20% moved to reads. That no page is read twice is no longer exact: a loss of under a fifth of the filters would pass. |
+| `a_damaged_layer_denies_no_key_and_filters_are_true_after_its_repair` drops its count of denials | As strict, since every absent key must now be denied. Neither form shows that filters are in use after the repair. |
+| The function's case of `pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_order` waited for one read, not six | Weaker: it passed with no foresight at all. It demands six again. Compiled routines belong to a thread, and the watchdog gives a loop to another after a poll of 2 to 4 ms, which is the likely cause. So that case has up to 12 rounds, each with all answers checked. The model that wrote this row wrote that repair. |

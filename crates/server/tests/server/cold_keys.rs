@@ -1,6 +1,10 @@
 //! Statements that want many keys of tables which are far larger than the cache.
 
-use crate::node::{Node, until};
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use crate::node::{Node, PATIENCE, until};
 use crate::raw::{self, Raw};
 
 const SCHEMA: &str = "
@@ -137,29 +141,76 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
             raw.query("SET ledgerline.group_calls = off").await;
             raw.exchange(&[raw::parse(&name, statement), raw::sync()]).await;
         }
-        warm_up(&mut raw, "SELECT 1", turn).await;
-        // A function's last calls show which of its statements usually run.
-        for key in ["1", "2", "3"] {
-            let request = [raw::bind("", &name, &[key]), raw::execute("", 0), raw::sync()];
-            assert_eq!(raw.exchange(&request).await, expected.exchange(&request).await);
-        }
-        // Each key comes twice, so that what was sent for early is out of date by its turn. One is no number.
-        let keys = (1..40)
-            .chain(1..40)
-            .map(|nth| if nth == 30 { "x".into() } else { (nth * step).to_string() });
-        let request = |key: String| {
-            [raw::bind("", &name, &[&key]), raw::execute("", 0), raw::sync()].concat()
-        };
-        let requests = Vec::from_iter(keys.map(request));
-        cold.volume.hold_reads(true);
-        raw.send(&requests.concat()).await;
-        // A function's keys are foreseen only if the thread has it compiled, which this cannot ensure.
-        let least = if statement.contains("rename") { 1 } else { MANY };
-        until(async || cold.volume.reads_held() >= least).await;
-        cold.volume.hold_reads(false);
-        expected.send(&requests.concat()).await;
-        for _ in &requests {
-            assert_eq!(raw.replies().await, expected.replies().await, "{statement}");
+        // A function's keys are foreseen only by a thread that has run it, and any poll of over 2 ms may cost the
+        // loop its thread. Spare threads are used again, so each soon has.
+        let mut spare_rounds = if statement.contains("rename") { 11 } else { 0 };
+        loop {
+            warm_up(&mut raw, "SELECT 1", turn).await;
+            // A function's last calls show which of its statements usually run.
+            for key in ["1", "2", "3"] {
+                let request = [raw::bind("", &name, &[key]), raw::execute("", 0), raw::sync()];
+                assert_eq!(raw.exchange(&request).await, expected.exchange(&request).await);
+            }
+            // Each key comes twice, so that what was sent for early is out of date by its turn. One is no number.
+            let key = |nth| match nth {
+                30 => "x".into(),
+                _ => (nth * step + spare_rounds * 40).to_string(),
+            };
+            let request = |key: String| {
+                [raw::bind("", &name, &[&key]), raw::execute("", 0), raw::sync()].concat()
+            };
+            let requests = Vec::from_iter((1..40).chain(1..40).map(key).map(request));
+            cold.volume.hold_reads(true);
+            raw.send(&requests.concat()).await;
+            let side_by_side = until(async || cold.volume.reads_held() >= MANY);
+            let patience = if spare_rounds > 0 { Duration::from_secs(2) } else { PATIENCE };
+            let was_side_by_side = timeout(patience, side_by_side).await.is_ok();
+            cold.volume.hold_reads(false);
+            expected.send(&requests.concat()).await;
+            for _ in &requests {
+                assert_eq!(raw.replies().await, expected.replies().await, "{statement}");
+            }
+            if was_side_by_side {
+                break;
+            }
+            assert!(spare_rounds > 0, "{statement} waited for its rows one by one");
+            spare_rounds -= 1;
         }
     }
+}
+
+#[tokio::test]
+async fn looking_ahead_runs_no_volatile_function() {
+    let [cached, cold] = cached_and_cold().await;
+    let (mut expected, mut raw) = (cached.raw().await, cold.raw().await);
+    let setup = "CREATE SEQUENCE draws; SET ledgerline.group_calls = off; SELECT setseed(0.5);
+        CREATE FUNCTION draw(id int) RETURNS int LANGUAGE sql AS $$ SELECT id + nextval('draws')::int $$;
+        CREATE FUNCTION name_of(owner int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE other int := draw(owner); BEGIN
+            PERFORM FROM owners WHERE id = other; RETURN (SELECT name FROM owners WHERE id = owner); END $$";
+    let statements = [
+        "SELECT name_of(draw($1))",
+        "SELECT name_of($1)",
+        "INSERT INTO owners VALUES (20000 * nextval('draws') + $1::int, 'new') RETURNING id",
+        "INSERT INTO owners VALUES (-(random() * 1e9)::int - $1::int, 'new') RETURNING id",
+    ];
+    for raw in [&mut raw, &mut expected] {
+        assert!(!raw.query(setup).await.contains("ERROR"));
+    }
+    for (turn, statement) in statements.into_iter().enumerate() {
+        warm_up(&mut raw, "SELECT 1", turn).await;
+        let request = |nth: i32| {
+            let key = (nth * 463).to_string();
+            [raw::bind("", "", &[&key]), raw::execute("", 0), raw::sync()].concat()
+        };
+        let requests = [raw::parse("", statement), (1..40).flat_map(request).collect()].concat();
+        for raw in [&mut raw, &mut expected] {
+            raw.send(&requests).await;
+        }
+        for _ in 1..40 {
+            let replies = raw.replies().await;
+            assert!(!replies.contains("ERROR"), "{statement}: {replies}");
+            assert_eq!(replies, expected.replies().await, "{statement}");
+        }
+    }
+    assert!(raw.query("SELECT nextval('draws')").await.contains("(157)"));
 }
