@@ -99,13 +99,19 @@ and each page that answers a probe, with the log.
 | A row that a probe brings is trusted despite a delete in flight | **Not by the simulator** in the few hundred seeds that ran. A test of the engine stages it, and fails with the bug. |
 | A probe is trusted in a later term | A test of the engine. It was not hunted in the simulator. |
 
+## A connection's batch was the next queue
+On separate machines, random keys reached 56,000 payments a second of 60,000, with a third of the writer idle. Every group was parked, with 108 calls on average, 65 a second on each of 8 loops.
+A lane may have 64 parked groups, so lanes were not the limit. But a connection has one batch out at a time, of at most 64 calls. For 16 connections and 18 ms a batch, that is 57,000 a second.
+So the batch after one that waited for storage may have 256 calls. In the server's test, 576 cold calls then take at most four parked groups, where they took nine. **It has not been timed on separate machines.**
+Several batches in flight for one connection were not built: a later one would have to wait for each earlier one's fate. The price of the larger batch is a longer poll, which may cost the loop its thread.
+
 ## What still stands in the way
 - **A group waits for the slowest of its reads, and gives up after 100 ms.** With reads of 40 to 50 ms, a sixth of the calls left their groups and were probed again.
 - **Bytes written were not reduced.** Nothing here touches them but that fewer page reads call for fewer merges.
 - After a storage node's start, its probes read pages until the lap ends. At 4 TB that is some 200 GB on each of 18 nodes, or about 20 minutes by arithmetic.
 - Page reads still prefer the reader's zone, and spill to the others only at 40 outstanding.
 - Only Binds of prepared statements are foreseen, and not `CALL`, a range with a bound, or a default such as `gen_random_uuid()`. Those rely on groups.
-- A function's keys are foreseen only from the thread's cache of compiled routines. In the server's test that sometimes lacked a function which had just run, for a reason that was not found. So that test checks only a function's answers.
+- A function's keys are foreseen only from the thread's cache of compiled routines. A loop that the watchdog has just given to a new thread foresees none until that has run the function twice.
 - No failover was timed under this load.
 
     scripts/benchmark.py --riders 100000 --rides 600 --cache-mb 75 --keys random --round-trip-ms 2 --lookups 50000 --seconds 600 steady-links steady kill

@@ -49,6 +49,8 @@ pub struct Batch {
     first: usize,
     pub added: usize,
     pub answered: usize,
+    /// Whether some of the calls have had to wait for their rows.
+    pub was_parked: bool,
     /// How many of the answered requests wrote.
     pub commits: u32,
     pub replies: Replies,
@@ -85,6 +87,7 @@ impl Batch {
             first: 0,
             added: 0,
             answered: 0,
+            was_parked: false,
             commits: 0,
             replies: Replies::default(),
             ticket: Ticket::default(),
@@ -99,7 +102,7 @@ impl Batch {
         self.calls.clear();
         self.input.shrink_to(MAX_IDLE_BYTES);
         self.replies.0.shrink_to(MAX_IDLE_BYTES);
-        (self.added, self.answered, self.commits) = (0, 0, 0);
+        (self.added, self.answered, self.commits, self.was_parked) = (0, 0, 0, false);
         (self.stage, self.modifies, self.is_in_a_hurry) = (Stage::Empty, false, false);
     }
 
@@ -140,7 +143,7 @@ impl Batch {
             let answer = match runner.fate(self.first + self.answered) {
                 Fate::Answered(answer) => answer,
                 Fate::Parked => {
-                    is_decided = false;
+                    (is_decided, self.was_parked) = (false, true);
                     break;
                 }
                 Fate::Left => break,

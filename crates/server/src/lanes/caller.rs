@@ -23,6 +23,9 @@ use crate::requests::Fields;
 
 /// A batch takes no further request once it has so many calls or bytes.
 const MAX_BATCH_CALLS: usize = 64;
+/// The bound after a batch that waited for storage. A connection has one batch out at a time, so this is all that
+/// it can get done in a round trip.
+const MAX_COLD_BATCH_CALLS: usize = 256;
 const MAX_BATCH_BYTES: usize = 32 << 10;
 /// Bounds the prepared statements that a connection remembers between its batches.
 const MAX_KNOWN_STATEMENTS: usize = 8;
@@ -65,6 +68,8 @@ pub struct Caller {
     ordinary_run: u32,
     /// Whether the last batch had several calls, so that the next probably will.
     had_backlog: bool,
+    /// Whether the last batch waited for storage, so that the next probably will.
+    was_cold: bool,
     /// The client has closed its side, which the ordinary way will find too.
     has_input_ended: bool,
     /// Whether a group has answered a request since the connection last asked.
@@ -265,6 +270,7 @@ impl Caller {
             session.resume_ungrouped();
         }
         (self.sent_bytes, self.ordinary_run, self.had_backlog) = (0, 0, batch.answered > 1);
+        self.was_cold = batch.was_parked && batch.answered == batch.calls.len();
         batch.clear();
         if self.known.as_ref().is_some_and(|known| known.changes_unnamed)
             || batch.statements.len() > MAX_KNOWN_STATEMENTS
@@ -282,6 +288,7 @@ impl Caller {
         session: &mut Session,
         client: &mut Client,
     ) -> Stop {
+        let most_calls = if self.was_cold { MAX_COLD_BATCH_CALLS } else { MAX_BATCH_CALLS };
         loop {
             let input = &client.input[self.sent_bytes..];
             let request = match requests::find(input) {
@@ -289,7 +296,7 @@ impl Caller {
                 Err(NoRequest::Other) => return Stop::Blocked,
                 Err(short) => return Stop::NeedsInput(short),
             };
-            if batch.calls.len() >= MAX_BATCH_CALLS || batch.input.len() >= MAX_BATCH_BYTES {
+            if batch.calls.len() >= most_calls || batch.input.len() >= MAX_BATCH_BYTES {
                 client.backlog.grew(std::time::Instant::now());
                 return Stop::Blocked;
             }

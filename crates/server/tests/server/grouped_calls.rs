@@ -295,6 +295,23 @@ async fn a_pipelines_cold_rows_share_a_round_trip_while_other_calls_go_on() {
 }
 
 #[tokio::test]
+async fn a_deep_pipeline_of_cold_calls_takes_few_round_trips_and_keeps_its_order() {
+    let loader = ledger().await;
+    let node = loader.successor(ledgerline_server::engine_config(64 << 20));
+    let mut raw = client(&node).await;
+    let parked = || metric(&node, "ledgerline_parked_groups_total");
+    let before = (parked(), grouped(&node));
+    // Each account is credited twice, and the accounts go from leaf to leaf.
+    raw.send(&Vec::from_iter((2..578).flat_map(|at| credit(at / 2 * 34, 1)))).await;
+    for at in 2..578 {
+        assert_eq!(raw.replies().await, answer(101 + at % 2));
+    }
+    assert_eq!(grouped(&node) - before.1, 576);
+    // Batches of 64 would take nine.
+    assert!((1..=4).contains(&(parked() - before.0)), "{}", parked() - before.0);
+}
+
+#[tokio::test]
 async fn a_call_that_waits_for_a_page_can_be_cancelled_or_terminated() {
     let loader = ledger().await;
     let node = loader.successor(ledgerline_server::engine_config(64 << 20));
