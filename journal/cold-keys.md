@@ -99,6 +99,11 @@ and each page that answers a probe, with the log.
 | A row that a probe brings is trusted despite a delete in flight | **Not by the simulator** in the few hundred seeds that ran. A test of the engine stages it, and fails with the bug. |
 | A probe is trusted in a later term | A test of the engine. It was not hunted in the simulator. |
 
+A model that had not written this tried it on real processes, with a writer's cache of 4 MB. Six pipelined clients sent 920,000 calls, with groups always on and off, and each
+answer was compared with the client's own record. They were new random payments, 150,000 retries, and inserts, deletes and reads of UUID keys. Meanwhile storage nodes were killed, paused and
+wiped 27 times, and the writer was killed 8 times. No answer was wrong, nothing was lost, and `verify` found no problem.
+With one storage node of six paused for 5 s, a probe's mean went from 1.2 to 1.3 ms, and hedges from 291 to 309. The machine was crowded, and the load 500 payments a second.
+
 ## A connection's batch was the next queue
 On separate machines, random keys reached 56,000 payments a second of 60,000, with a third of the writer idle. Every group was parked, with 108 calls on average, 65 a second on each of 8 loops.
 A lane may have 64 parked groups, so lanes were not the limit. But a connection has one batch out at a time, of at most 64 calls. For 16 connections and 18 ms a batch, that is 57,000 a second.
