@@ -89,7 +89,8 @@ A model that had written none of these read them.
 | Two expected failures of `congested_repair.rs` became one test, with the stricter of their limits | As strict. Its first timing takes 49 s of the 50 that it allows. |
 | The doctor forges a missing notification only where that leaves a gap | As strict. The rule that it tests is unchanged. |
 
-## A change that awaits its reader
+## Changes that await their reader
 | Change | Its author's view |
 |---|---|
 | `urgent_repair_is_not_held_up_for_long_by_lost_messages` shares its steps with a new test (W9221) | Its timings, faults, limit and audit are as they were. |
+| The expected failure for W580 inserts 500 kB, and not 250 | It had stopped failing, as in all eight timings the fill now leaves room for 250 kB. Inserts of 400 to 750 kB stay refused in all eight, and fit within 5 s once the small commits stop. So the bug remains, and the test asks more than it did. |

@@ -1,7 +1,7 @@
 # W580: the room of scattered deleted rows waits on a node that is never idle (open)
 
 ## How it showed
-This is what remains of [W540](W540-deleted-rows-wait-for-a-nearly-full-disk.md). With its workload and one tiny commit every second, the insert of 250 kB stays refused.
+This is what remains of [W540](W540-deleted-rows-wait-for-a-nearly-full-disk.md). With its workload and one tiny commit every second, an insert of 500 kB stays refused.
 
 ## Cause
 A node with some spare room folds deletions only if it has had no log for `flush_age`, and has less spare than a quarter of what it holds. Tiny commits keep it from being idle,

@@ -442,7 +442,7 @@ fn an_idle_node_folds_scattered_deletions_only_if_room_is_tight_and_then_comes_t
 }
 
 /// A known limit (W580): the small commits take too little to use up the spare room, and leave no node idle.
-/// With some timings the fill ends a batch early, and the insert then fits.
+/// The fill may end a batch early, so the insert is as large as two.
 #[test]
 #[should_panic(expected = "inserts stay refused")]
 fn scattered_deletions_make_room_for_a_large_insert_while_small_commits_go_on() {
@@ -450,7 +450,7 @@ fn scattered_deletions_make_room_for_a_large_insert_while_small_commits_go_on() 
         let filled = Filled::new(stage, 32 << 20, 3, 1000).await;
         filled.delete_scattered_half(stage).await;
         let mut refusals = 0;
-        while let Err(error) = insert(stage, filled.kept, 9_000_000..9_000_250, 1000).await {
+        while let Err(error) = insert(stage, filled.kept, 9_000_000..9_000_500, 1000).await {
             assert_eq!(error, Error::DiskFull);
             refusals += 1;
             assert!(refusals < 100, "inserts stay refused");
