@@ -151,7 +151,7 @@ impl Plan {
                 .ok(),
             load: Load::Scripted,
             has_groups: GROUP_SEEDS.contains(&seed)
-                || COLD_SEEDS.contains(&seed) && seed % 4 == 0
+                || COLD_SEEDS.contains(&seed) && seed.is_multiple_of(4)
                 || std::env::var("LEDGERLINE_GROUP_CALLS").is_ok_and(|mode| mode == "always"),
             think_time: Duration::from_millis(200),
             scheduling: Scheduling::default(),

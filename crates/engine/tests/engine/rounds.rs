@@ -23,6 +23,8 @@ const PADDINGS: [usize; 5] = [0, 0, 200, 1300, 2680];
 /// By the tree's position and the key.
 type Model = BTreeMap<(usize, Vec<u8>), Vec<u8>>;
 type Write = (usize, Vec<u8>, Option<Vec<u8>>);
+/// A write whose tree is named by its id.
+type Named<'w> = (TreeId, &'w [u8], Option<&'w [u8]>);
 
 #[derive(Clone)]
 struct Trees {
@@ -66,14 +68,14 @@ fn draw_writes(rng: &mut StdRng, client: u8, is_group: bool) -> Vec<Write> {
 
 async fn commit_alone(
     writer: &Arc<Engine>,
-    writes: Vec<(TreeId, &[u8], Option<&[u8]>)>,
+    writes: Vec<Named<'_>>,
     is_unlocked: bool,
 ) -> Result<()> {
     let mut transaction = begin(writer);
     for (tree, key, value) in writes {
         match value {
             _ if is_unlocked => transaction.write_unlocked(tree, key, value).await?,
-            None => _ = transaction.delete(tree, key).await?,
+            None => transaction.delete(tree, key).await?,
             Some(value) if transaction.insert(tree, key, value).await?.is_some() => {
                 transaction.put(tree, key, value).await?;
             }
@@ -83,10 +85,7 @@ async fn commit_alone(
     transaction.commit().await?.wait().await.map(drop)
 }
 
-async fn commit_in_group(
-    writer: &Arc<Engine>,
-    writes: Vec<(TreeId, &[u8], Option<&[u8]>)>,
-) -> Result<()> {
+async fn commit_in_group(writer: &Arc<Engine>, writes: Vec<Named<'_>>) -> Result<()> {
     let (mut transaction, mut group) = (begin(writer), Group::default());
     group.begin(&mut transaction, false)?;
     let named = Vec::from_iter(writes.iter().map(|it| group.row(it.0, it.1, Purpose::Read)));
@@ -199,7 +198,10 @@ async fn play(seed: u64) {
             })
         });
         volume.stall_after(rng.random_range(50..200));
-        eventually(|| volume.is_stalled() || clients.iter().any(|it| it.is_finished())).await;
+        let has_failed = || {
+            clients.iter().any(|it| it.is_finished()) || auditors.iter().any(|it| it.is_finished())
+        };
+        eventually(|| volume.is_stalled() || has_failed()).await;
         is_over.store(true, Relaxed);
         volume.promote(&successor);
         volume.set_stalled(false);
