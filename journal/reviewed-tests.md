@@ -98,6 +98,7 @@ A model that had not written the first read it. It wrote the second itself, and 
 | The test of catalogs' keys asks for each key by a statement of its own, and no longer by `LATERAL` | A name from an outer row is no longer a key (W9321). It still demands an `Index Cond`, and the same rows as a scan for every key. |
 
 ## A change that awaits its reader
+## Changes that await their reader
 | Change | Its author's view |
 |---|---|
 | `urgent_repair_is_not_held_up_for_long_by_lost_messages` shares its steps with a new test (W9221) | Its timings, faults, limit and audit are as they were. |
@@ -113,3 +114,4 @@ A model that had not written them read them.
 | `probe_all` counts page reads in place of denials | Sound. A false positive now costs a read, so the old bound of 20% moved to reads. That no page is read twice is no longer exact: a loss of under a fifth of the filters would pass. |
 | `a_damaged_layer_denies_no_key_and_filters_are_true_after_its_repair` drops its count of denials | As strict, since every absent key must now be denied. Neither form shows that filters are in use after the repair. |
 | The function's case of `pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_order` waited for one read, not six | Weaker: it passed with no foresight at all. It demands six again. Compiled routines belong to a thread, and the watchdog gives a loop to another after a poll of 2 to 4 ms, which is the likely cause. So that case has up to 12 rounds, each with all answers checked. The model that wrote this row wrote that repair. |
+| The expected failure for W580 inserts 500 kB, and not 250 | It had stopped failing, as in all eight timings the fill now leaves room for 250 kB. Inserts of 400 to 750 kB stay refused in all eight, and fit within 5 s once the small commits stop. So the bug remains, and the test asks more than it did. |
