@@ -49,8 +49,9 @@ struct Sequence {
     returned: u32,
     /// Whether some transaction has dropped it. Logging its position could then bring it back.
     may_be_dropped: bool,
-    /// Whether `current` was drawn, and not set or stored.
-    has_stepped: bool,
+    /// How many of the values up to `current` have been drawn since it was last set, stored or shown. Only
+    /// those can be given back: whoever was shown a position counts on all later values being past it.
+    unshown: usize,
     /// The last values up to `current`, newest first, if they have been given back and are to be drawn again.
     unused: Vec<i64>,
 }
@@ -176,7 +177,7 @@ impl Transaction {
                 (sequence.commit, sequence.covered) = further;
             }
             sequence.covered -= 1;
-            (sequence.current, sequence.has_stepped) = (Some(next), true);
+            (sequence.current, sequence.unshown) = (Some(next), sequence.unshown.saturating_add(1));
         }
         self.seen.add_commit(sequence.commit);
         Ok(next.map(|next| next.last))
@@ -192,7 +193,9 @@ impl Transaction {
     ) {
         let Some(writer) = &self.writer else { return };
         let mut shard = writer.sequences.shard(id).lock();
-        let Some(sequence) = shard.get_mut(&id).filter(|it| it.has_stepped) else { return };
+        let Some(sequence) = shard.get_mut(&id).filter(|it| it.unused.len() < it.unshown) else {
+            return;
+        };
         let position = Some(Counter { last: value, called: true });
         let is_newest = match sequence.unused.last() {
             Some(&following) => step(position) == Some(following),
@@ -217,9 +220,17 @@ impl Transaction {
 
     /// Reads a counter without stepping it. A replica sees the value that was logged last.
     pub async fn read_counter(&mut self, id: u64) -> Result<Option<Counter>> {
+        self.read_position(id, false).await
+    }
+
+    async fn read_position(&mut self, id: u64, is_shown: bool) -> Result<Option<Counter>> {
         if let Some(writer) = &self.writer
-            && let Some(sequence) = writer.sequences.shard(id).lock().get(&id)
+            && let Some(sequence) = writer.sequences.shard(id).lock().get_mut(&id)
         {
+            if is_shown {
+                sequence.unshown = 0;
+                sequence.unused.clear();
+            }
             self.seen.add_commit(sequence.commit);
             return Ok(sequence.current);
         }
@@ -232,7 +243,7 @@ impl Transaction {
         if self.writer.is_none() {
             self.client.counters_seen_ahead().lock().insert(id);
         } else if !self.client.counters_seen_ahead().lock().contains(&id) {
-            return self.read_counter(id).await;
+            return self.read_position(id, true).await;
         }
         let (stored, returned) = self.read_stored(id).await?;
         Ok(returned.map(|it| it.ahead).or(stored))

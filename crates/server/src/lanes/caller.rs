@@ -212,7 +212,8 @@ impl Caller {
                 batch.arrived = batch.backend.client.engine().host().now();
             }
             if is_new {
-                (batch.stage, batch.follows) = (Stage::Queued, session.begin_grouped());
+                let follows = session.begin_grouped(&batch.statements[batch.calls[0].statement]);
+                (batch.stage, batch.follows) = (Stage::Queued, follows);
                 self.sent_at = Some(now);
             }
             let is_pipelined = client.note_calls_out(batch.modifies) || !is_new;

@@ -56,7 +56,7 @@ pub struct GroupRunner {
     tally: GroupTally,
     /// When the group began, and what its thread had used by then.
     began: (Instant, Usage),
-    turns: TurnHistory,
+    pub(super) turns: TurnHistory,
 }
 
 impl GroupRunner {

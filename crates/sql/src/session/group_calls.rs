@@ -52,7 +52,6 @@ impl Session {
     /// Call when a group has answered a call, before the session handles a later message. Of several
     /// such calls it needs only the last, and the last that was not [`Sent::Prepared`].
     pub fn note_grouped(&mut self, call: &GroupCall, sent: Sent) {
-        self.start_request();
         let state = &mut self.cx.session;
         for (sequence, value) in state.backend.grouped_draws.lock().drain(..) {
             state.drawn.note(sequence, value);
@@ -65,9 +64,21 @@ impl Session {
             self.keep_prepared("", call.statement.clone(), false).ok();
         }
         self.cx.session.has_seen_writer |= !self.cx.is_standby();
+        self.show_grouped(call, false);
+    }
+
+    /// Shows a call in `pg_stat_activity`. One that is out in a group counts as an open transaction, which
+    /// began no later than its `now()`: readers take the oldest such time as the one up to which all rows are in.
+    pub(super) fn show_grouped(&mut self, call: &GroupCall, is_out: bool) {
+        self.start_request();
         let (text, now) = (&call.statement.text, Some(self.cx.env.statement_time));
         let mut activity = self.cx.session.backend.activity.lock();
-        (activity.query_started, activity.state_changed, activity.has_failed) = (now, now, false);
+        (activity.state, activity.transaction_started) =
+            if is_out { ("active", now) } else { ("idle", None) };
+        (activity.state_changed, activity.has_failed) = (now, false);
+        if is_out {
+            activity.query_started = now;
+        }
         if !self.text.as_ref().is_some_and(|known| Arc::ptr_eq(known, text)) {
             self.text = Some(text.clone()).filter(|text| text.len() <= super::MAX_IDLE_TEXT_BYTES);
             let start = || text[..text.floor_char_boundary(super::MAX_IDLE_TEXT_BYTES)].into();

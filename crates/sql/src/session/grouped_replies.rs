@@ -5,6 +5,7 @@ use ledgerline_log::prefetch::WorkingSet;
 use tokio::time::Instant;
 
 use super::{Block, Clearance, Interrupt, Session};
+use crate::group::GroupCall;
 
 impl Session {
     /// Whether a request that begins now would rest on nothing of the session's but its settings, and would
@@ -36,7 +37,8 @@ impl Session {
     /// Call as calls go to a group. It discards a cancel that came while the session was idle, and gives
     /// the ticket of the session's earlier commits. The calls must not run if that has failed (R2).
     #[inline]
-    pub fn begin_grouped(&mut self) -> Ticket {
+    pub fn begin_grouped(&mut self, first: &GroupCall) -> Ticket {
+        self.show_grouped(first, true);
         let state = &mut self.cx.session;
         if self.wait_ended_by.is_none() {
             state.backend.forget_cancel();
@@ -67,6 +69,10 @@ impl Session {
 
     /// Call when the next request is one that has left its group. A cancel that came meanwhile was for it.
     pub fn resume_ungrouped(&mut self) {
+        // A gateway may take the request elsewhere, so it need not run here.
+        let mut activity = self.cx.session.backend.activity.lock();
+        (activity.state, activity.transaction_started) = ("idle", None);
+        drop(activity);
         if self.backend().check_interrupt().is_err() {
             self.wait_ended_by = Some(Interrupt::Cancel);
         }

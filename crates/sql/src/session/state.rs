@@ -150,9 +150,12 @@ impl Context {
 
     /// Call when `path` or the time zone has changed.
     pub(crate) fn update_scope(&mut self) {
-        let time_zone = self.session.settings.get("TimeZone");
+        let (settings, env) = (&self.session.settings, &self.env);
+        // What is compiled for groups has the bodies of `SECURITY DEFINER` routines in it, and to their
+        // owners the setting may name other schemas than it does to this role.
+        let path = (&self.path, &settings.search_path);
         self.session.naming =
-            HASH_KEY.hash_one((&self.path, time_zone, self.env.iso_intervals, self.env.day_first));
+            HASH_KEY.hash_one((path, settings.get("TimeZone"), env.iso_intervals, env.day_first));
     }
 }
 

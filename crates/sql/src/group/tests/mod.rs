@@ -1,6 +1,7 @@
 //! Groups against the ordinary path, with the runner driven by hand.
 
 mod races;
+mod rests;
 mod twins;
 
 use std::sync::Arc;
@@ -283,4 +284,70 @@ async fn a_call_that_computes_for_long_leaves() {
     assert_eq!(client.call_in_group(&call, &params(&[&long])).await, None);
     let why = client.query("SELECT last_left_because FROM ledgerline_grouped_statements").await;
     assert_eq!(why[0], "its group took too long");
+}
+
+#[tokio::test]
+async fn a_definer_follows_the_search_path_of_each_caller() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut admin = Client::log_in(&node, "admin").await;
+    for schema in ["admin", "red", "blue"] {
+        let table = format!("CREATE TABLE {schema}.tenant (id int PRIMARY KEY, name text)");
+        let row = format!("INSERT INTO {schema}.tenant VALUES (1, '{schema}')");
+        admin.query(&format!("CREATE SCHEMA {schema}; {table}; {row}")).await;
+    }
+    admin
+        .query(
+            "CREATE ROLE app LOGIN;
+            CREATE FUNCTION public.whose() RETURNS text LANGUAGE plpgsql SECURITY DEFINER
+                AS 'BEGIN RETURN (SELECT name FROM tenant WHERE id = 1); END'",
+        )
+        .await;
+    // The caller may use none of those schemas, so to it all these paths are the same.
+    let mut clients = Vec::new();
+    for (first, expected) in [("red", "red"), ("blue", "blue"), ("\"$user\"", "admin")] {
+        let mut client = Client::log_in(&node, "app").await;
+        client.query(&format!("SET search_path = {first}, public")).await;
+        client.prepare("SELECT whose()").await;
+        let call = client.0.group_call("SELECT whose()").unwrap();
+        assert_eq!(client.call("SELECT whose()", &Vec::new()).await[0], expected);
+        assert_eq!(client.call_in_group(&call, &Vec::new()).await.unwrap()[0], expected);
+        clients.push(client);
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_a_sequence_has_shown_is_not_drawn_afterwards() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut client = Client::log_in(&node, "admin").await;
+    client.query("CREATE TABLE events (id serial PRIMARY KEY, n int CHECK (n > 0))").await;
+    let insert = "INSERT INTO events (n) VALUES ($1) RETURNING id";
+    client.prepare(insert).await;
+    let call = client.0.group_call(insert).unwrap();
+    assert_eq!(client.call_in_group(&call, &params(&[&0])).await, None);
+    assert_eq!(client.call_in_group(&call, &params(&[&1])).await.unwrap()[0], "1");
+    assert_eq!(client.call_in_group(&call, &params(&[&0])).await, None);
+    let shown: i64 = client.query("SELECT last_value FROM events_id_seq").await[0].parse().unwrap();
+    assert_eq!(client.call(insert, &params(&[&1])).await[0], (shown + 1).to_string());
+}
+
+#[tokio::test]
+async fn a_call_that_is_out_in_a_group_shows_as_an_open_transaction() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let (mut watcher, mut caller) =
+        (Client::log_in(&node, "admin").await, Client::log_in(&node, "admin").await);
+    let (text, pid) = ("SELECT now()", caller.0.backend().pid);
+    caller.prepare(text).await;
+    caller.0.become_idle(|_, _| {});
+    let call = caller.0.group_call(text).unwrap();
+    let shown = format!("SELECT state, query, xact_start FROM pg_stat_activity WHERE pid = {pid}");
+
+    caller.0.begin_grouped(&call);
+    let while_out = watcher.query(&shown).await;
+    let start = while_out[0].strip_prefix("active|SELECT now()|").expect(&while_out[0]);
+    let now = &caller.call_in_group(&call, &Vec::new()).await.unwrap()[0];
+    assert_eq!(watcher.query(&format!("SELECT '{start}'::timestamptz <= '{now}'")).await[0], "t");
+    assert_eq!(watcher.query(&shown).await[0], "idle|SELECT now()|null");
+    caller.0.begin_grouped(&call);
+    caller.0.resume_ungrouped();
+    assert_eq!(watcher.query(&shown).await[0], "idle|SELECT now()|null");
 }
