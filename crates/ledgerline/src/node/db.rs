@@ -35,7 +35,7 @@ use super::traffic::{self, History, Stages};
 use crate::config::metadata;
 use crate::config::secrets::SUPERUSER;
 use crate::config::{Cluster, DEFAULT_GROUPS, FanOut, Node, Standbys};
-use crate::status::{DbReport, Observer};
+use crate::status::{DbReport, Observer, region};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
@@ -152,8 +152,11 @@ impl Db {
                 last_served = Instant::now();
             }
             self.server.set_stranded(last_served.elapsed() >= STRANDED_AFTER);
-            self.server
-                .set_sick(!self.engine.is_writer() && self.volume.status().sickness.is_some());
+            let is_unfit = || {
+                self.volume.status().sickness.is_some()
+                    || region::has_stopped(self.region.status().as_ref())
+            };
+            self.server.set_sick(!self.engine.is_writer() && is_unfit());
             let stats = self.engine.stats();
             let (ordered, in_flight) = (stats.commits_ordered, stats.commits_in_flight);
             self.commit_ages.lock().sample(Instant::now(), ordered, in_flight);

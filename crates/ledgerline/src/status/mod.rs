@@ -150,9 +150,7 @@ impl DbReport {
 
     /// Whether a load balancer should send reads here. A sick replica still serves those who come.
     pub fn takes_reads(&self) -> bool {
-        // A region that has stopped would show its last state for ever.
-        let duty = self.region.as_ref().map(|region| &region.duty);
-        if matches!(duty, Some(ledgerline_region::Duty::Stopped(_))) {
+        if region::has_stopped(self.region.as_ref()) {
             return false;
         }
         (self.is_fresh_replica() || self.leads_read_only && self.leads())

@@ -153,3 +153,8 @@ fn problems(status: &region::Status, region: &Region) -> Vec<Problem> {
     }
     found
 }
+
+/// Whether the region would show its last state for ever, so that no reader should be sent there.
+pub fn has_stopped(status: Option<&region::Status>) -> bool {
+    status.is_some_and(|it| matches!(it.duty, Duty::Stopped(_)))
+}
