@@ -88,3 +88,10 @@ A model that had written none of these read them.
 | The simulator's change log expects a short commit to be padded | As strict, since it still demands an exact length. Padding hides an error within a commit's first 64 bytes. |
 | Two expected failures of `congested_repair.rs` became one test, with the stricter of their limits | As strict. Its first timing takes 49 s of the 50 that it allows. |
 | The doctor forges a missing notification only where that leaves a gap | As strict. The rule that it tests is unchanged. |
+
+## The change that came with standby regions
+A model that had not written it checked it on real processes.
+
+| Change | Verdict |
+|---|---|
+| `a_standby_shows_prefixes_under_load_and_planned_moves_lose_no_payment` no longer compared the two regions' payments after the move back | The old comparison was wrong. In four moves back under that load, the new writer had every payment of the stopped region with its time, and 526 to 1,606 more, all made after the move began. But the change was a little weaker: a payment that was committed without an answer, lost in the move and made again would have passed. The test now compares after that move too, over the payments from before it, and by whole rows. |

@@ -73,6 +73,9 @@ So what limits catching up is not known, and on this machine may be the processo
 | The measurement | An idle source lists its terms every 16 s, so a planned move took 15.5 s. A standby now announces itself, and a followed source looks every round. |
 | Reading | A lost transaction's id could be drawn again, so `pg_xact_status` could have called a lost payment committed. Ids skip too. |
 | Reading | A forced resumption skipped no sequence. It now goes through the steps of a promotion. |
+| A tester who had not written it, on real processes | Two ways to two writers ([W9270](bugs/W9270-a-lapsed-claim-never-stops-the-source.md), [W9271](bugs/W9271-a-standby-of-a-standby-is-promoted.md)), and a gateway that read from a stopped region ([W9272](bugs/W9272-a-gateway-reads-from-a-stopped-region.md)). |
+
+The same tester timed an ordinary failover, from the writer's SIGKILL to the next commit, three times each on a crowded machine. The median was 0.14 s with the bucket up, and 0.51 s with it paused or gone. Before this work it was 0.14, 0.51 and 0.48 s.
 
 Planted bugs 82 (a hole in one group is passed over) and 83 (a region opens before it looks for a claim) are caught by the second seed and the first.
 

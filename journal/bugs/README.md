@@ -872,6 +872,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W7101: the wait passes before the writer tries the new archive](W7101-the-wait-passes-before-the-writer-tries-the-new-archive.md) | **Open** |
 | [W8450: an upgraded cluster waits for its own archive](W8450-an-upgraded-cluster-waits-for-its-own-archive.md) | Mended |
 | [W8451: `init-archive` initializes another cluster](W8451-init-archive-initializes-another-cluster.md) | Mended |
+| [W9270: a claim that has lapsed never stops the source again](W9270-a-lapsed-claim-never-stops-the-source.md) | Mended |
+| [W9271: a standby of a standby is promoted beside the writer](W9271-a-standby-of-a-standby-is-promoted.md) | Mended |
+| [W9272: a gateway reads from a region that has stopped](W9272-a-gateway-reads-from-a-stopped-region.md) | Mended |
 
 ## Partitions
 | Bug | Status |

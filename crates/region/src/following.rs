@@ -129,7 +129,7 @@ impl Follower<'_> {
             let (listed_at, from) = (host.now(), self.upstream().position);
             let mut replay = archive.replay(from, most_bytes).await?;
             while let Some((position, records)) = replay.next_batch()? {
-                self.append(position, &records, archive.id()).await?;
+                self.append(position, &records).await?;
             }
             if let Some(time) = replay.end() {
                 if leader.switch.age_of(time) > SILENT_AFTER {
@@ -168,7 +168,7 @@ impl Follower<'_> {
     }
 
     /// Appends one batch of the source's, with the position that it leads to.
-    async fn append(&self, at: Position, encoded: &[u8], source: VolumeId) -> Result<(), Failure> {
+    async fn append(&self, at: Position, encoded: &[u8]) -> Result<(), Failure> {
         let mut upstream = Upstream { position: at, ..self.upstream() };
         let mut records = Vec::new();
         for record in Records(encoded) {
@@ -176,11 +176,8 @@ impl Follower<'_> {
             match record? {
                 Record { page: CLOCK_PAGE, change } => upstream.as_of = time_in(change)?,
                 Record { page: STANDING_PAGE, change } => {
-                    let theirs = Standing::of_change(change)?;
-                    upstream.stopped_for = match theirs.filter(|it| it.cluster == source.cluster) {
-                        Some(Standing { duty: Duty::Stopped(stop), .. }) => Some(stop.successor),
-                        _ => None,
-                    };
+                    upstream
+                        .note_source(self.leader.cluster, Standing::of_change(change)?.as_ref());
                 }
                 record => records.push(record),
             }
@@ -324,6 +321,13 @@ impl Follower<'_> {
                  gone for good, add --force",
                 other.cluster
             )));
+        }
+        if self.upstream().source_follows {
+            return Some(Answer::Refused(
+                "the source is a standby itself, and nothing would stop the region that takes commits. \
+                 Promote the source first. If both are gone for good, add --force"
+                    .into(),
+            ));
         }
         let problem = self.leader.with_term(|term| term.progress.problem.clone()).ok()??;
         Some(Answer::Refused(format!(

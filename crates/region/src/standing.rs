@@ -3,7 +3,7 @@
 //! The record is one page, so it is cut, copied and repaired with the batch that wrote it. It names its
 //! cluster, and means nothing in a volume that was restored from that one.
 
-use ledgerline_archive::Position;
+use ledgerline_archive::{Position, VolumeId};
 use ledgerline_log::page::{Cell, Change};
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 use ledgerline_protocol::archiving::Successor;
@@ -51,7 +51,7 @@ pub struct Source {
 #[serde(deny_unknown_fields)]
 pub struct Upstream {
     pub source: Source,
-    /// This volume's own LSN at which it began to follow.
+    /// Names its claim: this volume's own LSN at which it began to follow, plus one for each claim that has lapsed.
     pub since: Lsn,
     /// The source's last batch that this volume has.
     pub position: Position,
@@ -59,6 +59,8 @@ pub struct Upstream {
     pub as_of: Option<i64>,
     /// Set if the source, as of the position, has stopped writing in favour of this claim.
     pub stopped_for: Option<Successor>,
+    /// The source, as of the position, is a standby itself, so a claim on it would stop no writer.
+    pub source_follows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,23 @@ impl Upstream {
 
     pub fn is_handed_to(&self, cluster: u64) -> bool {
         self.stopped_for.is_some_and(|it| it.covers(self.claim(cluster)))
+    }
+
+    /// Takes note of the source's own record, as of the position.
+    pub(crate) fn note_source(&mut self, cluster: u64, theirs: Option<&Standing>) {
+        let source = self.source.volume.parse::<VolumeId>().ok().map(|id| id.cluster);
+        let theirs = theirs.filter(|it| Some(it.cluster) == source);
+        (self.stopped_for, self.source_follows) = match theirs.map(|it| &it.duty) {
+            Some(Duty::Stopped(stop)) => (Some(stop.successor), false),
+            duty => (None, matches!(duty, Some(Duty::Follows(_)))),
+        };
+        // A claim stops the source only once. The next is named from the log alone, so that every leader
+        // of this volume gives it the same name.
+        let claim = self.claim(cluster);
+        let lapsed = theirs.and_then(|it| it.answered.iter().find(|it| it.covers(claim)));
+        if let Some(lapsed) = lapsed.filter(|_| !self.is_handed_to(cluster)) {
+            self.since = lapsed.since.next();
+        }
     }
 }
 

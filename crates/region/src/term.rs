@@ -123,7 +123,10 @@ impl Leader {
         if let Some(origin) = origin.filter(|origin| origin.follows) {
             let source =
                 Source { url: origin.url, key_file: origin.key_file, volume: origin.volume };
-            standing.duty = Duty::Follows(self.upstream(source, origin.lsn)?);
+            let mut upstream = self.upstream(source, origin.lsn)?;
+            // The page still has the source's record, and an idle source may never write it again.
+            self.with_state(|state| upstream.note_source(self.cluster, state.standing.as_ref()))?;
+            standing.duty = Duty::Follows(upstream);
             self.record(&standing).await?;
         }
         Ok(standing)
@@ -132,7 +135,14 @@ impl Leader {
     fn upstream(&self, source: Source, lsn: Lsn) -> Result<Upstream, Ended> {
         let (since, position) =
             (self.with_term(|term| term.next)?, Position { lsn, lineage: None });
-        Ok(Upstream { source, since, position, as_of: None, stopped_for: None })
+        Ok(Upstream {
+            source,
+            since,
+            position,
+            as_of: None,
+            stopped_for: None,
+            source_follows: false,
+        })
     }
 
     /// Lets the engine take commits until a standby claims the volume, and then drains it.

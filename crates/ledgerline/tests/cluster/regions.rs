@@ -1,6 +1,6 @@
 //! A standby region on real processes: following under load, planned moves, and disasters.
 
-use ledgerline_testbed::{Cluster, complaint, connect, metric, query, until, workload};
+use ledgerline_testbed::{Cluster, Signal, complaint, connect, metric, query, until, workload};
 use serde_json::Value;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -123,12 +123,13 @@ async fn a_standby_shows_prefixes_under_load_and_planned_moves_lose_no_payment()
 
     // The first move is made while payments flow, and the second takes the work back.
     let mut acknowledged = Vec::new();
-    let digest = "SELECT md5(string_agg(id::text, ',' ORDER BY id)) FROM payments";
+    let digest = "SELECT md5(string_agg(p::text, ',' ORDER BY id)) FROM payments p";
     for (from, to, url) in [(&old, &new, &new_url), (&new, &old, &old_url)] {
         let payer =
             tokio::spawn(pay_until_stopped(from.dsn.clone(), acknowledged.len() as u64 * 2));
         let before = acknowledged.len() as u64;
         until("receipts arrive", async || (receipts(to).await > before + 20).then_some(())).await;
+        let moved_at = read(to, "SELECT clock_timestamp()").await;
         assert!(to.run("promote --planned").await.contains("with every commit"));
         assert!(to.run("promote --planned").await.contains("with every commit"));
         acknowledged.extend(payer.await.unwrap());
@@ -138,10 +139,14 @@ async fn a_standby_shows_prefixes_under_load_and_planned_moves_lose_no_payment()
         let ids = Vec::from_iter(acknowledged.iter().map(u64::to_string)).join(",");
         let found = format!("SELECT count(*) FROM receipts WHERE id = ANY ('{{{ids}}}'::bigint[])");
         assert_eq!(read(to, &found).await, acknowledged.len().to_string());
-        // The load knows only the old region's nodes, so it waits while the work is away.
+        // The load knows only the old region's nodes. So it waits while the work is away, and pays again
+        // as soon as that is back. A payment that was lost and made again would have a later time.
         if to.dir == new.dir {
             assert!(payments(to).await >= load.acknowledged());
             assert_eq!(read(to, digest).await, read(from, digest).await);
+        } else {
+            let earlier = format!("{digest} WHERE paid_at < '{moved_at}'");
+            assert_eq!(read(to, &earlier).await, read(from, digest).await);
         }
 
         from.run(&format!("rejoin --from {url}")).await;
@@ -220,4 +225,72 @@ async fn after_a_disaster_sequences_skip_and_the_old_region_stops_and_says_what_
     let copy = old.annex(3).restore_from(&format!("--from {url} {small}")).await;
     assert!(receipts(&copy).await >= acknowledged);
     ask(&copy.writer().await, "CREATE TABLE later ()").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_whose_move_was_called_off_can_still_stop_its_source() {
+    let (old, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
+    let (new, new_url) = standby_of(&old, &url).await;
+
+    // The standby is lost after its claim, and before the source, which is paused, can stop.
+    let (source, standby) = (old.names(|_| true).await, new.names(|it| it.dsn.is_some()).await);
+    source.iter().for_each(|name| old.signal(name, Signal::STOP));
+    let said = complaint(&mut new.command("promote --planned --wait 1")).await;
+    assert!(said.contains("has been asked to stop"), "{said}");
+    new.kill(&standby).await;
+    source.iter().for_each(|name| old.signal(name, Signal::CONT));
+    until("the source stops", async || (region(&old).await["role"] == "stopped").then_some(()))
+        .await;
+    old.run("promote --force").await;
+    let client = old.writer().await;
+    ask(&client, "CREATE TABLE later AS SELECT 1 AS n").await;
+    until_archived(&client, &format!("--from {url}")).await;
+
+    new.run("up --detach").await;
+    until_shows(&new, "SELECT n FROM later", "1").await;
+    assert_eq!(region(&new).await["role"], "standby");
+    assert!(new.run("promote --planned").await.contains("with every commit"));
+    assert_read_only(&old).await;
+    old.run(&format!("rejoin --from {new_url}")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_of_a_standby_makes_no_claim_until_its_source_takes_commits() {
+    let (first, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
+    let (second, second_url) = standby_of(&first, &url).await;
+    ask(&first.writer().await, "CREATE TABLE t AS SELECT 1 AS n").await;
+    until_shows(&second, "SELECT n FROM t", "1").await;
+    until_archived(&second.writer().await, &format!("--from {second_url}")).await;
+    let third = first.annex(2).restore_from(&format!("--from {second_url} --follow {SHAPE}")).await;
+
+    for order in ["promote", "promote --planned"] {
+        let refusal = complaint(&mut third.command(order)).await;
+        assert!(refusal.contains("the source is a standby itself"), "{refusal}");
+    }
+    assert!(second.run("promote --planned").await.contains("with every commit"));
+    let writer = connect(&second.status().await.dsn).await.unwrap();
+    ask(&writer, "INSERT INTO t VALUES (2)").await;
+    until_shows(&third, "SELECT sum(n) FROM t", "3").await;
+    assert!(third.run("promote --planned").await.contains("with every commit"));
+    assert_read_only(&second).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_sends_no_reader_to_a_region_that_has_stopped() {
+    let (old, url, _) = archived(&format!("{SHAPE} --groups 4 --gateway")).await;
+    let (new, new_url) = standby_of(&old, &url).await;
+    let readers = old.status().await.gateway.unwrap().replicas_dsn;
+    let reader = connect(&readers).await.unwrap();
+    ask(&reader, "SELECT 1").await;
+
+    new.run("promote --planned").await;
+    ask(&connect(&new.status().await.dsn).await.unwrap(), "CREATE TABLE later ()").await;
+    let wait = std::time::Duration::from_secs(3);
+    until("the gateway holds logins", async || {
+        tokio::time::timeout(wait, connect(&readers)).await.err()
+    })
+    .await;
+
+    old.run(&format!("rejoin --from {new_url}")).await;
+    until("the session reads again", async || query(&reader, "TABLE later").await.ok()).await;
 }
