@@ -115,3 +115,10 @@ A model that had not written them read them.
 | `a_damaged_layer_denies_no_key_and_filters_are_true_after_its_repair` drops its count of denials | As strict, since every absent key must now be denied. Neither form shows that filters are in use after the repair. |
 | The function's case of `pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_order` waited for one read, not six | Weaker: it passed with no foresight at all. It demands six again. Compiled routines belong to a thread, and the watchdog gives a loop to another after a poll of 2 to 4 ms, which is the likely cause. So that case has up to 12 rounds, each with all answers checked. The model that wrote this row wrote that repair. |
 | The expected failure for W580 inserts 500 kB, and not 250 | It had stopped failing, as in all eight timings the fill now leaves room for 250 kB. Inserts of 400 to 750 kB stay refused in all eight, and fit within 5 s once the small commits stop. So the bug remains, and the test asks more than it did. |
+
+## The change that came with standby regions
+A model that had not written it checked it on real processes.
+
+| Change | Verdict |
+|---|---|
+| `a_standby_shows_prefixes_under_load_and_planned_moves_lose_no_payment` no longer compared the two regions' payments after the move back | The old comparison was wrong. In four moves back under that load, the new writer had every payment of the stopped region with its time, and 526 to 1,606 more, all made after the move began. But the change was a little weaker: a payment that was committed without an answer, lost in the move and made again would have passed. The test now compares after that move too, over the payments from before it, and by whole rows. |
