@@ -31,10 +31,10 @@ The first crowd passed, and the server's counter showed that it had tested littl
 
 | Step | Share of the crowd's requests that were grouped |
 |---|---|
-| At first. Half the routines returned `concat_ws(…)`, which groups lack | 3% |
+| At first. Most routines returned `concat_ws(…)`, which groups lack | 3% |
 | Without it | 4% |
 | Sessions send together, once the last calls are over | 11% |
-| Half the histories avoid what makes a call leave, and a routine that has just failed is called less | 17 to 36% |
+| Half the histories avoid what makes a call leave, and a routine that has just failed is called less | 17 to 41% |
 
 The second row was a convoy. Calls that had left queued for the purse's lock, each group was refused that row, and all its calls joined the queue.
 One connection has about 43% grouped. A quarter of its calls fail on purpose.
@@ -65,8 +65,11 @@ A seventeenth was **not caught**, in 9 histories: the row of an update whose con
 `READ COMMITTED` allows the result. The three in bold each showed a hole in the test. In the worst, sessions waited for each open block to end, so groups hardly ever met a held lock.
 
 ## What they found
-No wrong answer, lost call or call out of order. The last long runs had 500 new histories on one connection, in which 66,733 calls were grouped,
-and 42 crowds with 18 failovers, in which over 12,000 were.
+No wrong answer, lost call or call out of order. The last long runs had 620 new histories on one connection, in which 83,300 calls were grouped,
+and 63 crowds with 27 failovers, in which over 19,000 were.
+
+With `LEDGERLINE_GROUP_CALLS=always`, 77 cluster tests passed: those that compare with PostgreSQL, the drivers', the tools', and some of replication and switchovers.
+So did 825 of 828 of the server's, without its very long statements. Two ran out of their minute in one large statement. The third, of pipelined cold reads, also failed without the variable.
 
 | Finding | Outcome |
 |---|---|
@@ -84,4 +87,4 @@ and 42 crowds with 18 failovers, in which over 12,000 were.
 
 ## The record of requests
 [The record](../checks/record/README.md) gained clients that pipeline prepared calls and look-ups, and rules for their order and freshness. Its older transfers notify, so no group takes them.
-With `--group-calls always` it demands that the nodes' counters show grouped calls. Most of those are look-ups.
+With `--group-calls always` it demands that the nodes' counters show grouped calls. Most of those are look-ups. Two such runs, with 41 strikes in all, passed without a gateway.
