@@ -1,6 +1,8 @@
 //! The port for PostgreSQL clients: sockets, login and the wire protocol.
 //!
 #![doc = include_str!("../README.md")]
+// Proving that a moved session's login is `Send` passes through a commit, and all the DDL that one may run.
+#![recursion_limit = "256"]
 
 mod balancer;
 mod carried;
