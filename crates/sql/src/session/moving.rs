@@ -298,17 +298,13 @@ impl Session {
 
     /// Checks a ticket against the newest roles, and logs in as its role.
     async fn redeem(&mut self, bearer: &[u8], signed: &[u8]) -> Result<SessionTicket> {
-        let void =
-            || cannot_move("its password, its role or the gateway's certificate has changed");
+        let void = || cannot_move(ticket::VOID);
         let user = ticket::claimed_user(signed).ok_or_else(void)?;
         self.verifier(user).await?;
         let catalog = self.cx.catalog.clone();
         let role = catalog.role_named(user).ok_or_else(void)?;
-        let key = TicketKey::derive(&catalog, role, bearer);
-        let ticket = key.and_then(|key| key.open(signed)).ok_or_else(void)?;
-        if ticket.expires < datetime::now() {
-            return Err(cannot_move("its ticket has expired"));
-        }
+        let key = TicketKey::derive(&catalog, role, bearer).ok_or_else(void)?;
+        let ticket = key.open(signed, datetime::now()).map_err(cannot_move)?;
         let (session_role, chosen_role) = ticket.settings.roles();
         if chosen_role.is_some_and(|chosen| !catalog.is_member_of(session_role, chosen)) {
             return Err(void());

@@ -14,6 +14,9 @@ use crate::settings::MovedSettings;
 /// A ticket is good for an hour, in microseconds.
 pub(super) const LIFE: i64 = 3_600_000_000;
 const SIGNATURE_BYTES: usize = 32;
+/// These complete "the session cannot move because …".
+pub(super) const VOID: &str = "its password, its role or the gateway's certificate has changed";
+const EXPIRED: &str = "its ticket has expired";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct SessionTicket {
@@ -73,15 +76,36 @@ impl TicketKey {
         signed
     }
 
-    /// Gives the ticket, if this key has signed it.
-    pub fn open(&self, signed: &[u8]) -> Option<SessionTicket> {
-        let (body, signature) = signed.split_last_chunk::<SIGNATURE_BYTES>()?;
-        hmac::verify(&self.key(), body, signature).ok()?;
-        postcard::from_bytes(body).ok()
+    /// Gives the ticket if this key has signed it and it is good at `now`, and otherwise the reason.
+    pub fn open(&self, signed: &[u8], now: i64) -> Result<SessionTicket, &'static str> {
+        let (body, signature) = signed.split_last_chunk::<SIGNATURE_BYTES>().ok_or(VOID)?;
+        hmac::verify(&self.key(), body, signature).or(Err(VOID))?;
+        let ticket: SessionTicket = postcard::from_bytes(body).or(Err(VOID))?;
+        if ticket.expires < now { Err(EXPIRED) } else { Ok(ticket) }
     }
 }
 
 /// Gives the role that a ticket claims to be for, which decides the key to check it with.
 pub(super) fn claimed_user(signed: &[u8]) -> Option<&str> {
     postcard::from_bytes(signed).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ticket_expires_and_takes_no_later_end_from_its_bearer() {
+        let key = TicketKey(hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, b"secret"), b"role"));
+        // Zeros are a ticket whose every field is empty.
+        let mut ticket: SessionTicket = postcard::from_bytes(&[0; 32]).unwrap();
+        ticket.expires = LIFE;
+        let signed = key.sign(&ticket);
+        assert_eq!(key.open(&signed, LIFE).err(), None);
+        assert_eq!(key.open(&signed, LIFE + 1).err(), Some(EXPIRED));
+
+        ticket.expires = 2 * LIFE;
+        let extended = [&encode(&ticket), &signed[signed.len() - SIGNATURE_BYTES..]].concat();
+        assert_eq!(key.open(&extended, LIFE + 1).err(), Some(VOID));
+    }
 }
