@@ -88,3 +88,10 @@ A model that had written none of these read them.
 | The simulator's change log expects a short commit to be padded | As strict, since it still demands an exact length. Padding hides an error within a commit's first 64 bytes. |
 | Two expected failures of `congested_repair.rs` became one test, with the stricter of their limits | As strict. Its first timing takes 49 s of the 50 that it allows. |
 | The doctor forges a missing notification only where that leaves a gap | As strict. The rule that it tests is unchanged. |
+
+## The gateway's generated test
+A model that had not written the change read it.
+
+| Change | Verdict |
+|---|---|
+| A session's node is recorded when it becomes unable to move, and no longer only at its last check | Stricter. The old form blamed a move that came before the tie, which is allowed. The tie and the reading are one request, so no move fits between them. The assertion now also covers a session under `SET ROLE`, and a move that goes uncounted only makes the test's minimum harder to reach. |

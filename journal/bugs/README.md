@@ -1033,3 +1033,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W8851: a replica that fills a small quota is named sick](W8851-a-replica-that-fills-a-small-quota-is-named-sick.md) | **Open** |
 | [W8650: the empty groups that should end a tie left it](W8650-empty-groups-left-a-tie.md) | Fixed |
 | [W8651: the start of a load made a node late](W8651-the-start-of-a-load-made-a-node-late.md) | Fixed |
+
+## The gateway
+| Bug | Status |
+|---|---|
+| [W9120: a failed `COPY` left a gateway's session busy](W9120-a-failed-copy-left-a-session-busy.md) | Mended |
+| [W9121: a long request that was half sent had an unknown outcome](W9121-a-half-sent-request-had-an-unknown-outcome.md) | Mended |

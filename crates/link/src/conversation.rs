@@ -12,8 +12,10 @@ use bytes::{Buf, BytesMut};
 use crate::{CancelKey, MAX_STATE_BYTES, NOTE, Note, Tie, Violation, state_cost};
 
 const HEADER_BYTES: usize = 5;
-/// A node returns what it had read ahead and what was under way, which is far less.
-const MAX_RETURNED_BYTES: u64 = 8 << 20;
+/// A node gives up no session of which it has read more bytes than this without running them.
+pub const MAX_UNRUN_BYTES: usize = 8 << 20;
+/// It returns those, and what was under way, which is far less.
+const MAX_RETURNED_BYTES: u64 = MAX_UNRUN_BYTES as u64 + (1 << 20);
 
 const ERROR: u8 = b'E';
 const KEY_DATA: u8 = b'K';

@@ -9,7 +9,7 @@ mod mux;
 mod note;
 pub mod startup;
 
-pub use conversation::{Conversation, Outcome, Position};
+pub use conversation::{Conversation, MAX_UNRUN_BYTES, Outcome, Position};
 pub use driver::{Channel, Link};
 pub use message::{CancelKey, LINK_REQUEST, Opening, Purpose, Signal, Standing, VERSION};
 pub use mux::{ChannelId, Event, Mux, Side};

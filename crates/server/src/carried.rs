@@ -18,7 +18,8 @@ use bytes::BytesMut;
 use ledgerline_host::real::PendingSlot;
 use ledgerline_host::real::client_socket::Signs;
 use ledgerline_link::{
-    Channel, ChannelId, MAX_STATE_BYTES, Note, Opening, Purpose, Signal, Tie, state_cost,
+    Channel, ChannelId, MAX_STATE_BYTES, MAX_UNRUN_BYTES, Note, Opening, Purpose, Signal, Tie,
+    state_cost,
 };
 use ledgerline_sql::session::{Clearance, Interrupt, Session, Told, cannot_move};
 use ledgerline_value::Result;
@@ -193,7 +194,9 @@ impl Carried {
             return None;
         }
         self.rest(session, client);
-        if let Some(reason) = self.tie(session) {
+        let too_long = (client.unread_bytes() > MAX_UNRUN_BYTES)
+            .then_some("it has begun to send a request of over 8 MB");
+        if let Some(reason) = self.tie(session).or(too_long) {
             // It goes on for as long as a connection without a gateway could, unless it is there to write.
             return (is_misplaced && !is_ended).then(|| Poll::Ready(Err(cannot_move(reason))));
         }

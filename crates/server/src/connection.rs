@@ -236,6 +236,15 @@ impl Connection<'_> {
                 }
                 continue;
             }
+            // These ask for nothing here, and no Sync need follow them, so the session stays idle.
+            if is_between_requests
+                && matches!(
+                    frame.kind,
+                    kind::FLUSH | kind::COPY_DATA | kind::COPY_DONE | kind::COPY_FAIL
+                )
+            {
+                continue;
+            }
             let ends_request = matches!(frame.kind, kind::QUERY | kind::SYNC | kind::FUNCTION_CALL);
             self.caller.note_ordinary(is_between_requests);
             if std::mem::replace(&mut is_between_requests, ends_request)
