@@ -122,3 +122,10 @@ A model that had not written it checked it on real processes.
 | Change | Verdict |
 |---|---|
 | `a_standby_shows_prefixes_under_load_and_planned_moves_lose_no_payment` no longer compared the two regions' payments after the move back | The old comparison was wrong. In four moves back under that load, the new writer had every payment of the stopped region with its time, and 526 to 1,606 more, all made after the move began. But the change was a little weaker: a payment that was committed without an answer, lost in the move and made again would have passed. The test now compares after that move too, over the payments from before it, and by whole rows. |
+
+## The gateway's generated test
+A model that had not written the change read it.
+
+| Change | Verdict |
+|---|---|
+| A session's node is recorded when it becomes unable to move, and no longer only at its last check | Stricter. The old form blamed a move that came before the tie, which is allowed. The tie and the reading are one request, so no move fits between them. The assertion now also covers a session under `SET ROLE`, and a move that goes uncounted only makes the test's minimum harder to reach. |
