@@ -116,6 +116,10 @@ impl Outbox {
     #[inline]
     pub fn push(&mut self, replies: &mut Replies, clearance: Clearance) {
         let commits = clearance.has_commit.into();
+        // A group's replies come here only once they are durable, so their time says nothing of execution.
+        if let Some(began) = self.timed_request.filter(|_| clearance.has_commit) {
+            self.stages.execution.observe(began.elapsed());
+        }
         self.push_commits(replies, clearance, commits);
     }
 
@@ -137,9 +141,6 @@ impl Outbox {
         } else {
             let since = Instant::now();
             let began = self.timed_request.take_if(|_| clearance.has_commit);
-            if let Some(began) = began {
-                self.stages.execution.observe(began.elapsed());
-            }
             let (give_up, is_canceled) = (give_up_time(&clearance, since), clearance.is_canceled);
             self.holds.push_back(Hold {
                 length,

@@ -135,8 +135,11 @@ impl Caller {
         let is_on = match mode {
             _ if !may_run => false,
             GroupCalls::Off => false,
+            // Groups save a replica about a quarter of its CPU, but its look-ups then wait several times as long
+            // (journal/grouped-calls.md). A replica that is short of cores can be set to `always`.
             GroupCalls::UnderLoad => {
-                assignment.lane.is_open() || self.had_backlog || self.has_backlog(&client.input)
+                (assignment.lane.is_open() || self.had_backlog || self.has_backlog(&client.input))
+                    && session.backend().client.engine().is_writer()
             }
             GroupCalls::Always => true,
         };

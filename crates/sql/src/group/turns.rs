@@ -8,9 +8,9 @@ use std::time::Duration;
 /// After so many waves in a row have had to run again, the next ones take their turn first.
 const STALE_STREAK: u32 = 3;
 const CAUTIOUS_WAVES: u32 = 64;
-/// The ordinary path takes about three times as long for a call. So it is faster, on the cores that are
-/// waiting, once a group waits for this many times its own turn.
-const CROWDED_TURNS: u32 = 4;
+/// Most groups wait for this part of their own turn once the turn is taken for about 70% of the time. It then
+/// bounds the rate, while the ordinary path could use the cores that are waiting.
+const CROWDED_DIVISOR: u32 = 2;
 /// Calls that are shorter than this are held up by the busy row's lock on the ordinary path too.
 const LONG_CALL: Duration = Duration::from_micros(15);
 
@@ -36,7 +36,7 @@ impl TurnHistory {
     }
 
     pub fn note_run_in_turn(&mut self, waited: Duration, held: Duration, calls: usize) {
-        self.is_congested |= waited > held * CROWDED_TURNS && held > LONG_CALL * calls as u32;
+        self.is_congested |= waited > held / CROWDED_DIVISOR && held > LONG_CALL * calls as u32;
     }
 
     /// Whether the last group's calls would have been served sooner on the ordinary path.

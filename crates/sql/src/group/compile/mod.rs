@@ -26,7 +26,7 @@ use crate::routine::ProcedureCall;
 use crate::session::{Scope, Statement};
 use crate::statement::plan_cache::statement::Kind;
 
-/// A statement rests once so many groups in a row have served it worse than the ordinary path would.
+/// A statement rests once the groups that served it worse than the ordinary path would outnumber the others by so many.
 /// One bad moment must not do that: under a load that needs groups, even a short rest leaves a long queue.
 const MAX_BAD_GROUPS: u32 = 32;
 const REST_MICROS: [i64; 2] = [1_000_000, 32_000_000];
@@ -199,9 +199,7 @@ impl Compiled {
     /// Takes whether a group has served its calls badly. A rest that did not help is followed by a longer one.
     pub(super) fn note_group(&self, is_bad: bool, now: i64) {
         if !is_bad {
-            if self.bad_groups.load(Relaxed) > 0 {
-                self.bad_groups.store(0, Relaxed);
-            }
+            _ = self.bad_groups.fetch_update(Relaxed, Relaxed, |bad| bad.checked_sub(1));
         } else if self.bad_groups.fetch_add(1, Relaxed) == MAX_BAD_GROUPS {
             let (last, ended) = (self.rest_micros.load(Relaxed), self.rests_until.load(Relaxed));
             let [least, most] = REST_MICROS;

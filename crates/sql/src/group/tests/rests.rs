@@ -9,7 +9,7 @@ use super::*;
 use crate::group::turns::TurnHistory;
 
 const SECOND: i64 = 1_000_000;
-/// So many bad groups in a row are borne.
+/// So many more bad groups than good ones are borne.
 const BORNE: usize = 32;
 /// How long a group of ten calls waited for its turn, and then held it.
 type Turn = [Duration; 2];
@@ -54,18 +54,21 @@ fn only_long_calls_that_queue_for_the_turn_are_congested() {
     };
     assert_eq!(is_congested(CROWDED, 10), (true, false));
     assert_eq!(is_congested(CROWDED, 100), (false, false));
-    assert_eq!(is_congested([CROWDED[1]; 2], 10), (false, false));
+    assert_eq!(is_congested([CROWDED[1]; 2], 10), (true, false));
+    assert_eq!(is_congested([CROWDED[1] / 4, CROWDED[1]], 10), (false, false));
 }
 
 #[tokio::test]
-async fn a_statement_rests_after_a_run_of_bad_groups() {
+async fn a_statement_rests_once_its_bad_groups_outnumber_the_good() {
     for (key, turn) in [("1", Some(CROWDED)), ("no number", None)] {
         let (mut client, call) = bumper().await;
-        for good_group_follows in [true, false] {
-            for _ in 0..BORNE {
-                assert!(!run(&mut client, &call, key, turn).await);
-            }
-            assert!(!good_group_follows || !run(&mut client, &call, "1", None).await);
+        // A good group makes up for only one bad one.
+        for _ in 0..BORNE {
+            assert!(!run(&mut client, &call, key, turn).await);
+        }
+        for _ in 0..BORNE {
+            assert!(!run(&mut client, &call, "1", None).await);
+            assert!(!run(&mut client, &call, key, turn).await);
         }
         assert!(run(&mut client, &call, key, turn).await);
         assert!(!rests_at(&call, datetime::now() + SECOND));
