@@ -1036,3 +1036,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9020: a grouped `SECURITY DEFINER` routine used another session's `search_path`](W9020-a-grouped-definer-used-another-sessions-path.md) | Mended |
 | [W9021: a sequence gave out a value that it had shown as its last](W9021-a-sequence-gave-a-value-that-it-had-shown.md) | Mended |
 | [W9022: a session whose call was in a group showed as idle](W9022-a-call-in-a-group-showed-as-idle.md) | Mended |
+| [W9023: a value could be given back to a sequence that had been set since](W9023-a-value-was-given-back-after-setval.md) | Mended |

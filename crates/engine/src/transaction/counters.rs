@@ -29,6 +29,10 @@ pub struct Counter {
     pub called: bool,
 }
 
+/// Tells the values that were drawn before a counter was set from those that were drawn after.
+#[derive(Clone, Copy, Default)]
+pub struct StepMark(CommitNumber);
+
 /// The counters that a term has used.
 #[derive(Default)]
 pub(crate) struct Sequences([Padded<Mutex<FxHashMap<u64, Sequence>>>; SHARDS]);
@@ -52,6 +56,8 @@ struct Sequence {
     /// How many of the values up to `current` have been drawn since it was last set, stored or shown. Only
     /// those can be given back: whoever was shown a position counts on all later values being past it.
     unshown: usize,
+    /// The commit that last set it in this term.
+    set_by: CommitNumber,
     /// The last values up to `current`, newest first, if they have been given back and are to be drawn again.
     unused: Vec<i64>,
 }
@@ -183,12 +189,18 @@ impl Transaction {
         Ok(next.map(|next| next.last))
     }
 
+    /// Call straight after drawing a value that may be given back.
+    #[inline]
+    pub fn step_mark(&self) -> StepMark {
+        StepMark(self.seen.commit)
+    }
+
     /// Has a value that this transaction drew, and that nobody has seen or stored, drawn again. Give several
     /// back newest first. It does nothing if a later one is in use, so values are still drawn in order.
     pub fn give_back_step(
         &self,
         id: u64,
-        value: i64,
+        (value, mark): (i64, StepMark),
         step: impl Fn(Option<Counter>) -> Option<i64>,
     ) {
         let Some(writer) = &self.writer else { return };
@@ -201,7 +213,8 @@ impl Transaction {
             Some(&following) => step(position) == Some(following),
             None => sequence.current == position,
         };
-        if is_newest {
+        // If the counter has been set back since, this value may now be another's.
+        if is_newest && mark.0 >= sequence.set_by {
             sequence.unused.push(value);
         }
     }
@@ -213,7 +226,10 @@ impl Transaction {
         let mut shard = handle.sequences.shard(id).lock();
         let commit = log(&handle.writer, id, to, true)?;
         self.client.counters_seen_ahead().lock().remove(&id);
-        shard.insert(id, Sequence { current: Some(to), commit, ..Sequence::default() });
+        shard.insert(
+            id,
+            Sequence { current: Some(to), commit, set_by: commit, ..Sequence::default() },
+        );
         self.seen.add_commit(commit);
         Ok(())
     }
@@ -300,4 +316,26 @@ fn log(writer: &Arc<Writer>, id: u64, to: Counter, may_be_returned: bool) -> Res
 
 fn write(writes: &mut Writes, key: &[u8], value: Option<&[u8]>) {
     writes.push(RowKey::new(TreeId::COUNTERS, key), value, Hint::default());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Isolation;
+
+    #[tokio::test]
+    async fn a_value_from_before_the_counter_was_set_is_not_taken_back() {
+        let engine = crate::testing::writer();
+        let [mut first, mut second] =
+            [0, 1].map(|id| engine.connect(id).begin(Isolation::ReadCommitted));
+        let step = |at: Option<Counter>| Some(at.map_or(1, |at| at.last + 1));
+        assert_eq!(first.next_counter(7, step).await.unwrap(), Some(1));
+        let mark = first.step_mark();
+        second.set_counter(7, Counter { last: 0, called: true }).await.unwrap();
+        assert_eq!(second.next_counter(7, step).await.unwrap(), Some(1));
+        first.give_back_step(7, (1, mark), step);
+        assert_eq!(first.next_counter(7, step).await.unwrap(), Some(2));
+        first.give_back_step(7, (2, first.step_mark()), step);
+        assert_eq!(second.next_counter(7, step).await.unwrap(), Some(2));
+    }
 }

@@ -42,8 +42,8 @@ use crate::{
     Client, Error, KeyPrefetch, LockMode, LockName, Result, RowLock, Snapshot, Ticket, Wait,
 };
 
-pub use counters::Counter;
 pub(crate) use counters::Sequences;
+pub use counters::{Counter, StepMark};
 pub use cursor::Cursor;
 pub use follow::Followed;
 pub use fork::ForkReads;

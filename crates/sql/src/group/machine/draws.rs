@@ -5,7 +5,7 @@ use std::cell::Cell;
 
 use futures::FutureExt;
 use ledgerline_catalog::{Oid, Sequence};
-use ledgerline_engine::{Counter, GroupRow, RowLock, Transaction};
+use ledgerline_engine::{Counter, GroupRow, RowLock, StepMark, Transaction};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -20,6 +20,7 @@ pub(in crate::group) struct Draw<'c> {
     pub number: usize,
     pub sequence: Option<(Oid, &'c Sequence)>,
     pub value: i64,
+    mark: StepMark,
 }
 
 impl Draw<'_> {
@@ -37,7 +38,7 @@ impl Draw<'_> {
 
 impl<'c> Machine<'c> {
     pub(super) fn draw(&mut self, sequence: Option<(Oid, &'c Sequence)>) -> Outcome<i64> {
-        let draw = Draw { number: self.number, sequence, value: 0 };
+        let draw = Draw { number: self.number, sequence, value: 0, mark: StepMark::default() };
         if sequence.is_some() {
             self.require_guards();
         }
@@ -51,7 +52,7 @@ impl<'c> Machine<'c> {
         };
         let value = drawn?.ok_or(FAILS)?;
         self.foreseen.clear();
-        self.effects.draws.push(Draw { value, ..draw });
+        self.effects.draws.push(Draw { value, mark: self.cx.txn.step_mark(), ..draw });
         Ok(value)
     }
 
@@ -105,7 +106,8 @@ impl<'c> Machine<'c> {
     /// Gives back the values from this place in the list on, so that a call which runs again leaves no gap.
     pub(super) fn give_back_draws(&mut self, from: usize) {
         for draw in self.effects.draws.drain(from..).rev() {
-            self.cx.txn.give_back_step(draw.counter(), draw.value, |position| draw.step(position));
+            let step = |position| draw.step(position);
+            self.cx.txn.give_back_step(draw.counter(), (draw.value, draw.mark), step);
         }
     }
 }
@@ -117,10 +119,10 @@ impl ColdCounter {
     /// Waits until it can be drawn from at once.
     pub async fn warm(self, txn: &mut Transaction) -> Outcome<()> {
         let sequence = self.0.as_ref().map(|(oid, sequence)| (*oid, sequence));
-        let draw = Draw { number: 0, sequence, value: 0 };
+        let draw = Draw { number: 0, sequence, value: 0, mark: StepMark::default() };
         let step = |position| draw.step(position);
         if let Some(value) = txn.next_counter(draw.counter(), step).await? {
-            txn.give_back_step(draw.counter(), value, step);
+            txn.give_back_step(draw.counter(), (value, txn.step_mark()), step);
         }
         Ok(())
     }
