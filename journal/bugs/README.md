@@ -1049,3 +1049,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 |---|---|
 | [W9120: a failed `COPY` left a gateway's session busy](W9120-a-failed-copy-left-a-session-busy.md) | Mended |
 | [W9121: a long request that was half sent had an unknown outcome](W9121-a-half-sent-request-had-an-unknown-outcome.md) | Mended |
+| [W9023: a value could be given back to a sequence that had been set since](W9023-a-value-was-given-back-after-setval.md) | Mended |
