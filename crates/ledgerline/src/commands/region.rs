@@ -8,14 +8,15 @@ use ledgerline_region::{Answer, Manner, Order};
 use ledgerline_server::PROMOTION_MARGIN;
 use tokio::time::sleep;
 
-use crate::config::Locate;
 use crate::config::archive::{absolute, checked_url};
+use crate::config::{Address, Locate};
 use crate::status::control::{ControlReply, ControlRequest};
 use crate::status::{Observer, region};
 
 const POLL: Duration = Duration::from_millis(50);
 /// A promotion's call lasts while the standby catches up.
 const CALL_LIMIT: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -97,10 +98,13 @@ async fn insist(observer: &Observer, order: Order, seconds: u32) -> anyhow::Resu
     let (mut explained, mut leader) = (began, None);
     loop {
         if leader.is_none() {
-            leader = observer.observe(false).await.writer().map(|node| node.address.clone());
+            leader = find_leader(observer).await;
         }
         let reply = match &leader {
-            Some(address) => observer.caller.call(address, &request, CALL_LIMIT).await,
+            Some(address) => tokio::select! {
+                reply = observer.caller.call(address, &request, CALL_LIMIT) => reply,
+                () = until_replaced(observer, address) => None,
+            },
             None => None,
         };
         let why = match reply {
@@ -120,5 +124,19 @@ async fn insist(observer: &Observer, order: Order, seconds: u32) -> anyhow::Resu
             explained = Instant::now();
         }
         sleep(POLL).await;
+    }
+}
+
+async fn find_leader(observer: &Observer) -> Option<Address> {
+    observer.observe(false).await.writer().map(|node| node.address.clone())
+}
+
+/// Returns once another node leads. A leader that hangs does not end the call that it has taken.
+async fn until_replaced(observer: &Observer, leader: &Address) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        if find_leader(observer).await.is_some_and(|now| now != *leader) {
+            return;
+        }
     }
 }

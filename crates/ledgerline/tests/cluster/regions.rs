@@ -294,3 +294,28 @@ async fn a_gateway_sends_no_reader_to_a_region_that_has_stopped() {
     old.run(&format!("rejoin --from {new_url}")).await;
     until("the session reads again", async || query(&reader, "TABLE later").await.ok()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promote_leaves_a_leader_that_hangs_for_its_successor() {
+    let (old, url, archive) = archived(&format!("{SHAPE} --groups 4")).await;
+    let (new, _) = standby_of(&old, &url).await;
+    let leader = new.until_healthy().await.writer().name.clone();
+    let is_claimed = async || {
+        let volumes = std::fs::read_dir(&archive).unwrap().flatten();
+        let terms = volumes.filter_map(|it| std::fs::read_dir(it.path().join("terms")).ok());
+        terms.flatten().flatten().find(|it| it.file_name().to_string_lossy().contains("successor"))
+    };
+
+    // The source is paused, so the command is still calling the leader when that hangs. It would give
+    // up before one call's limit of 15 s has passed.
+    let source = old.names(|_| true).await;
+    source.iter().for_each(|name| old.signal(name, Signal::STOP));
+    let hang = async {
+        until("the claim is made", is_claimed).await;
+        new.signal(&leader, Signal::STOP);
+        source.iter().for_each(|name| old.signal(name, Signal::CONT));
+    };
+    let (said, ()) = tokio::join!(new.run("promote --planned --wait 14"), hang);
+    new.signal(&leader, Signal::CONT);
+    assert!(said.contains("with every commit"), "{said}");
+}
