@@ -278,8 +278,11 @@ async fn a_standby_of_a_standby_makes_no_claim_until_its_source_takes_commits() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_sends_no_reader_to_a_region_that_has_stopped() {
     let (old, url, _) = archived(&format!("{SHAPE} --groups 4 --gateway")).await;
+    // The promotion changes the first superuser's password, so a session of that role could not move.
+    ask(&old.writer().await, "CREATE ROLE reader SUPERUSER LOGIN PASSWORD 'reads'").await;
     let (new, new_url) = standby_of(&old, &url).await;
-    let readers = old.status().await.gateway.unwrap().replicas_dsn;
+    let dsn = old.status().await.gateway.unwrap().replicas_dsn;
+    let readers = format!("postgresql://reader:reads@{}", dsn.split_once('@').unwrap().1);
     let reader = connect(&readers).await.unwrap();
     ask(&reader, "SELECT 1").await;
 
