@@ -278,8 +278,11 @@ async fn a_standby_of_a_standby_makes_no_claim_until_its_source_takes_commits() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_sends_no_reader_to_a_region_that_has_stopped() {
     let (old, url, _) = archived(&format!("{SHAPE} --groups 4 --gateway")).await;
+    // The promotion changes the first superuser's password, so a session of that role could not move.
+    ask(&old.writer().await, "CREATE ROLE reader SUPERUSER LOGIN PASSWORD 'reads'").await;
     let (new, new_url) = standby_of(&old, &url).await;
-    let readers = old.status().await.gateway.unwrap().replicas_dsn;
+    let dsn = old.status().await.gateway.unwrap().replicas_dsn;
+    let readers = format!("postgresql://reader:reads@{}", dsn.split_once('@').unwrap().1);
     let reader = connect(&readers).await.unwrap();
     ask(&reader, "SELECT 1").await;
 
@@ -293,4 +296,29 @@ async fn a_gateway_sends_no_reader_to_a_region_that_has_stopped() {
 
     old.run(&format!("rejoin --from {new_url}")).await;
     until("the session reads again", async || query(&reader, "TABLE later").await.ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promote_leaves_a_leader_that_hangs_for_its_successor() {
+    let (old, url, archive) = archived(&format!("{SHAPE} --groups 4")).await;
+    let (new, _) = standby_of(&old, &url).await;
+    let leader = new.until_healthy().await.writer().name.clone();
+    let is_claimed = async || {
+        let volumes = std::fs::read_dir(&archive).unwrap().flatten();
+        let terms = volumes.filter_map(|it| std::fs::read_dir(it.path().join("terms")).ok());
+        terms.flatten().flatten().find(|it| it.file_name().to_string_lossy().contains("successor"))
+    };
+
+    // The source is paused, so the command is still calling the leader when that hangs. It would give
+    // up before one call's limit of 15 s has passed.
+    let source = old.names(|_| true).await;
+    source.iter().for_each(|name| old.signal(name, Signal::STOP));
+    let hang = async {
+        until("the claim is made", is_claimed).await;
+        new.signal(&leader, Signal::STOP);
+        source.iter().for_each(|name| old.signal(name, Signal::CONT));
+    };
+    let (said, ()) = tokio::join!(new.run("promote --planned --wait 14"), hang);
+    new.signal(&leader, Signal::CONT);
+    assert!(said.contains("with every commit"), "{said}");
 }
