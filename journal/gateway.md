@@ -63,4 +63,5 @@ but the crowded machine could not show a gain. The next steps would be to check 
 The generated test has 16 writing sessions with a model each, four readers, and twelve faults. A run commits 16,000 to 30,000 writes, has about 1,000 of unknown outcome, and sees 60 to 90 moves.
 Two planted bugs were each found in their first run: a gateway that says "rolled back" in place of 08007, and the ten seconds' wait above.
 
-No test waits the hour after which a ticket expires. The link has generated tests of its two state machines, with bad input, but no target in `fuzz/`.
+A unit test checks that a ticket expires. Renewal has no test. It was tried once, on a cluster whose processes were shown a later time: idle sessions moved after 80 minutes, and were refused after a jump of two more hours.
+The link has generated tests of its two state machines, with bad input, but no target in `fuzz/`.
