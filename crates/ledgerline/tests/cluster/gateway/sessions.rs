@@ -178,14 +178,15 @@ async fn log_in(
     (client, handle, tokio::spawn(connection).abort_handle())
 }
 
-/// Logs in, and then sends `bytes` behind the driver's back.
-async fn having_sent(cluster: &Cluster, bytes: &[u8]) -> Connection {
+/// Logs in, and then sends `bytes` behind the driver's back, by the handle that it returns.
+async fn having_sent(cluster: &Cluster, bytes: &[u8]) -> (Connection, TcpStream) {
     let config: Config = cluster.dsn.parse().unwrap();
     let (socket, handle) =
         split(TcpStream::connect(("127.0.0.1", config.get_ports()[0])).await.unwrap());
     let (client, connection) = config.connect_raw(socket, NoTls).await.unwrap();
-    TcpStream::from_std(handle).unwrap().write_all(bytes).await.unwrap();
-    Connection { client, ending: tokio::spawn(connection) }
+    let mut handle = TcpStream::from_std(handle).unwrap();
+    handle.write_all(bytes).await.unwrap();
+    (Connection { client, ending: tokio::spawn(connection) }, handle)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -193,7 +194,7 @@ async fn what_trails_a_failed_copy_or_a_sync_leaves_the_session_free_to_move() {
     let cluster = Cluster::up(SMALL).await;
     let mut sessions = Vec::new();
     for bytes in [&b"d\0\0\0\x061\nc\0\0\0\x04"[..], b"f\0\0\0\x05\0", b"H\0\0\0\x04"] {
-        sessions.push(having_sent(&cluster, bytes).await);
+        sessions.push(having_sent(&cluster, bytes).await.0);
     }
     cluster.run("switchover").await;
     for session in sessions {
@@ -206,8 +207,10 @@ async fn a_half_sent_request_that_is_too_long_to_move_is_known_not_to_have_run()
     let cluster = Cluster::up(SMALL).await;
     // The sockets and the window hold far less than this, so the node has read over 8 MB.
     let half = [&b"Q"[..], &(80u32 << 20).to_be_bytes(), &vec![b' '; 40 << 20]].concat();
-    let session = having_sent(&cluster, &half).await;
+    let (session, mut socket) = having_sent(&cluster, &half).await;
     cluster.run("switchover").await;
+    // The node finds that it is the wrong one when it next reads, which may have been already.
+    socket.write_all(b" ").await.ok();
     let error = timeout(SOON, session.ending).await.unwrap().unwrap().unwrap_err();
     let said = error.as_db_error().unwrap();
     assert!(said.code().code() == "57P01" && said.to_string().contains("over 8 MB"), "{said}");
