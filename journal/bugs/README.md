@@ -1039,3 +1039,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 |---|---|
 | [W9120: a failed `COPY` left a gateway's session busy](W9120-a-failed-copy-left-a-session-busy.md) | Mended |
 | [W9121: a long request that was half sent had an unknown outcome](W9121-a-half-sent-request-had-an-unknown-outcome.md) | Mended |
+| [W9122: the gateway's generated test missed a connection's last error](W9122-the-test-missed-a-connections-last-error.md) | Mended |

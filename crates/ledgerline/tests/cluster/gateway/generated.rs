@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Config, Error, NoTls, Statement};
+use tokio_postgres::{Config, Error, Statement};
 
 use super::{Connection, SMALL};
 
@@ -186,7 +186,7 @@ impl Session {
         let cancel = async {
             loop {
                 sleep(Duration::from_millis(20)).await;
-                client.cancel_token().cancel_query(NoTls).await.ok();
+                self.connection.cancel().await;
             }
         };
         // The library does not wait until a cancel has been taken, so a late one needs something to strike.
@@ -300,6 +300,7 @@ impl Session {
     async fn fail(self, error: Error, began: Instant, record: &Record) {
         use Fault::*;
         let (took, shown) = (began.elapsed(), format!("{error:?}"));
+        let tail = self.connection.tail.clone();
         let said = self.connection.last_words(error).await;
         let is_gateway_dead = record.has_had(&[KillGateway], self.opened);
         let is_planned = record.has_had(&[Switchover, StopWriter], began);
@@ -309,13 +310,13 @@ impl Session {
             || self.tie.is_some()
                 && record.has_had(&[Switchover, StopWriter, KillWriter, PauseWriter], self.opened);
         assert!(is_excused, "after {took:?}: {shown}, {said:?}; {:?}", record.faults.lock());
-        let told = match said {
-            Some(said) if *said.code() == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Told::Unknown,
-            Some(said) => {
+        let told = match said.map(|said| said.code().clone()).or_else(|| tail.fatal_state()) {
+            Some(state) if state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Told::Unknown,
+            Some(state) => {
                 assert!(
-                    ["40", "57"].contains(&&said.code().code()[..2])
-                        || *said.code() == SqlState::READ_ONLY_SQL_TRANSACTION,
-                    "{said:?}"
+                    ["40", "57"].contains(&&state.code()[..2])
+                        || state == SqlState::READ_ONLY_SQL_TRANSACTION,
+                    "{state:?}: {shown}"
                 );
                 Told::Failed
             }

@@ -183,10 +183,10 @@ async fn having_sent(cluster: &Cluster, bytes: &[u8]) -> (Connection, TcpStream)
     let config: Config = cluster.dsn.parse().unwrap();
     let (socket, handle) =
         split(TcpStream::connect(("127.0.0.1", config.get_ports()[0])).await.unwrap());
-    let (client, connection) = config.connect_raw(socket, NoTls).await.unwrap();
+    let connection = Connection::log_in(&config, socket).await.unwrap();
     let mut handle = TcpStream::from_std(handle).unwrap();
     handle.write_all(bytes).await.unwrap();
-    (Connection { client, ending: tokio::spawn(connection) }, handle)
+    (connection, handle)
 }
 
 #[tokio::test(flavor = "multi_thread")]
