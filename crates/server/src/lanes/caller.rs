@@ -366,6 +366,10 @@ impl Caller {
                 }
             };
             let call = &batch.statements[statement];
+            // The session is not asked again for as long as none of its calls leaves.
+            if known.mode != GroupCalls::Always && call.is_resting() {
+                return None;
+            }
             if matches!(messages, Messages::Extended { max_rows: 1.., .. })
                 && !call.may_be_cut_short()
             {

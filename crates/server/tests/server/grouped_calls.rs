@@ -171,6 +171,41 @@ async fn by_default_a_lone_call_runs_by_itself_and_a_backlog_in_groups() {
 }
 
 #[tokio::test]
+async fn a_statement_rests_also_for_a_connection_whose_calls_never_leave() {
+    let node = ledger().await;
+    let (mut steady, mut spoiler) = (client_in(&node, "under_load").await, client(&node).await);
+    let mut grouped_of_backlog = async || {
+        let before = grouped(&node);
+        steady.send(&credit(2, 0).repeat(40)).await;
+        for _ in 0..40 {
+            assert_eq!(steady.replies().await, answer(100));
+        }
+        grouped(&node) - before
+    };
+    assert!(grouped_of_backlog().await > 0);
+    // The first rest lasts a second, which a crowded machine may miss.
+    until(async || {
+        for _ in 0..100 {
+            assert!(spoiler.exchange(&[credit(1, -1000)]).await.contains("23514"));
+        }
+        grouped_of_backlog().await == 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn by_default_a_replica_runs_a_backlog_of_look_ups_one_by_one() {
+    let node = ledger().await;
+    let replica = node.replica();
+    let mut raw = client_in(&replica, "under_load").await;
+    raw.send(&balance(2).repeat(200)).await;
+    for _ in 0..200 {
+        assert_eq!(raw.replies().await, answer(100));
+    }
+    assert_eq!(grouped(&replica), 0);
+}
+
+#[tokio::test]
 async fn no_grouped_reply_leaves_before_what_it_saw_is_durable() {
     let node = ledger().await;
     let (mut payer, mut reader) = (client(&node).await, client(&node).await);

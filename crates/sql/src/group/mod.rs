@@ -55,6 +55,12 @@ impl GroupCall {
         self.compiled.needs.modifies
     }
 
+    /// Whether groups have served it badly of late, so that only `always` should group it.
+    #[inline]
+    pub fn is_resting(&self) -> bool {
+        self.compiled.is_resting(value::datetime::now)
+    }
+
     /// Whether it has the same effects however few of its rows the client fetches.
     pub fn may_be_cut_short(&self) -> bool {
         let compile::Entry::Plan(sql) = &self.compiled.entry else { return true };
