@@ -90,18 +90,12 @@ A model that had written none of these read them.
 | The doctor forges a missing notification only where that leaves a gap | As strict. The rule that it tests is unchanged. |
 
 ## The changes that came with reading less
-A model that had not written the first read it. It wrote the second itself, and no other has read that.
+A model that had not written the first read it. It wrote the second itself, which [another has read](#a-second-reading-after-the-merge).
 
 | Change | Verdict |
 |---|---|
 | The generated comparison of short cuts wraps a window's aggregate in `trim_scale`, after one failure on `min(n)` over a `RANGE` frame | Sound for `min` and `max`, and now narrowed to them, since it also hid the scales of sums, means and variances. **The row that failed was not seen again:** without the wrapping, three seeds passed, and so did the shapes of the commit before. So the case was rebuilt on the test's table, after updates like the test's own, which make equal values of different scales. Of 840 such queries 82 differed, as in `-2.0` against PostgreSQL's `-2.00`. In every differing row both values were equal and came from the same group of peers, whose order is open. None differed under a full order. |
 | The test of catalogs' keys asks for each key by a statement of its own, and no longer by `LATERAL` | A name from an outer row is no longer a key (W9321). It still demands an `Index Cond`, and the same rows as a scan for every key. |
-
-## A change that awaits its reader
-## Changes that await their reader
-| Change | Its author's view |
-|---|---|
-| `urgent_repair_is_not_held_up_for_long_by_lost_messages` shares its steps with a new test (W9221) | Its timings, faults, limit and audit are as they were. |
 
 ## The changes that came with home copies for probes
 A model that had not written them read them.
@@ -129,3 +123,18 @@ A model that had not written the change read it.
 | Change | Verdict |
 |---|---|
 | A session's node is recorded when it becomes unable to move, and no longer only at its last check | Stricter. The old form blamed a move that came before the tie, which is allowed. The tie and the reading are one request, so no move fits between them. The assertion now also covers a session under `SET ROLE`, and a move that goes uncounted only makes the test's minimum harder to reach. |
+
+## A second reading, after the merge
+A model that had written none of these read them, and did not run them. None can hide a lost commit. Three notice less than they did.
+
+| Change | Verdict |
+|---|---|
+| The crowd of grouped calls excuses failovers that nobody asked for | As strict about losses: receipts, order, stream and replay are judged as before. A writer that crashes still fails it, since the cluster must be healthy again, and in a trial an aborted writer left it degraded. **Weaker about stalls.** One of the five histories without a fault may fail over, where two in about 400 did, and a pass prints nothing and keeps no log. In the other four such a failover is not counted. So a rare stall that groups cause would pass, and load is only the likely cause of the two. |
+| The gateway's generated test reads the last error from the socket (W9122) | As strict. The bytes count only if the driver has no error, they must hold a `FATAL`, and its code is judged by the same rules against the table. Silence still fails. |
+| The regions' payments are compared after the move back | Stricter, by whole rows. The load does not reach the new region, so only the receipts test commits that are in flight during that move. |
+| The stopped region's gateway test reads as another role | As strict for W9272, with the same assertions. The first superuser's sessions may end, as the manual says, and no test now shows how. |
+| The expected failure for W580 inserts 500 kB | Sound: a fix must do more. But nothing demands that 250 kB fit, as they now do. |
+| `urgent_repair_is_not_held_up_for_long_by_lost_messages` shares its steps (W9221) | The same timings, faults, limit and audit. The new test adds a limit of 25 s on four timings, with no audit. |
+| The function's case of cold keys has up to 12 rounds | Stricter than one read, and **weaker** than six at the first try: foresight that works once in twelve passes. No foresight fails, since reads are not added up over rounds. Every answer is compared. |
+| `trim_scale` wraps only `min` and `max` | Sound. Their values are still compared. Under a full order the scale of `max` is too, but not that of `min`. |
+| Catalogs' keys are asked for one a statement (W9321) | As strict for names. **Weaker** for oids, which may still come from an outer row: the test no longer tries that, and the other tests of short cuts do for three of the seven keys. Its old queries were run by hand on the merged build. All 15 gave a scan's rows, and the seven of oids used their keys. |
