@@ -26,6 +26,10 @@ Each passed. They used TLS with `channel_binding=require`, and a build with the 
 
 The doctor's 44 forgeries of the third run were all caught. The waits include those for rows' locks and for a core, so they say nothing of a quiet machine.
 
+An optimised build of the merged code then passed two runs of 150 s and 26 strikes each, side by side: 223,703 requests sent directly, with the default grouping (seed 507075),
+and 239,396 with a gateway and grouping `always` (seed 121402). The second saw 63 moves, a longest wait of 612 ms in its three switchovers, and no failover without a fault.
+The doctor's 39 and 44 forgeries were all caught.
+
 ## What it found
 **Clients waited ten seconds for their last error.** When a writer that was cut off ended its sessions, half of the carried ones heard of it only after the node's time for draining.
 No rule saw this: it showed in the timeline, and was first blamed on cancels. It is fixed, and the longest such wait in two later runs was 6.5 s, in faults that themselves last seconds.
