@@ -57,7 +57,7 @@ One trial had a quiet 32-core EPYC and release builds, with 2 million riders and
 | Plain clients at 60,000 a second | 105 µs | 74 µs |
 | One client | | Unchanged |
 
-**So the peak did not rise there, and both targets were missed.** Only 18 cores were busy, and no thread was saturated. The ceiling is the applier's rounds or the groups' turn, and it is not yet known which.
+**So the peak did not rise there, and both targets were missed.** Only 18 cores were busy, and no thread was saturated. The ceiling is the applier's rounds or the groups' turn, and [a later trial](grouped-calls-on-32-cores.md) found that it is the turn.
 
 ## What went wrong
 - **One holder of a busy row could have ended all grouping.** At first a locked row was simply refused. Every call on a fee account would then leave and queue for its lock, that queue

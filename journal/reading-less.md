@@ -76,3 +76,6 @@ Groups of calls refuse lists of rows, several lists, skipping and windows, so th
 ## Not done
 A frame with `EXCLUDE`, and sums of floats or intervals, are still summed afresh. One early period that never ends makes the search of a range start from it. A join by a range is still guessed to give far too many rows.
 A catalog takes one key, and no list of them. An oid from an outer row is looked up each time, so 50,000 look-ups in `pg_type` take about four times as long as the hash table did.
+
+Two first pages of joins, over data that was clustered unfavourably, now choose an incremental sort, and took about 2.5 times as long as before, once the builds' difference is allowed for.
+The estimate of a join by look-ups also ignores the inner filter. Neither is fixed.

@@ -5,6 +5,8 @@ A crowd's batches linger up to twice as long where storage is slow, and a round 
 
 **None of this was timed on separate machines, and together it cannot halve a commit.** We expect about a millisecond of 9.7. The rest is mostly the writer's way out, which is bound by bytes.
 
+[A later run](where-the-time-goes.md) with grouped calls sent as many bytes and had no such queue, so the writer was more probably short of cores.
+
 ## The path
 | Stage | ms | Hops | Threads woken | System calls |
 |---|---|---|---|---|

@@ -100,6 +100,7 @@ The second line for rising keys was meant to be the whole main job. One paying m
 so the likelier cause is that the tunnel and the log's threads were waiting for a core. A better host would look the same.
 
 ### What stands in the way
-- **Random keys wait for probes, one group at a time.** All but one of 26,024 groups were parked. Each loop finished 65 a second, of 108 calls each, while a probe took 9 ms and the writer was 29% idle.
+- **Random keys wait for probes.** All but one of 26,024 groups were parked, a probe took 9 ms, and the writer was 29% idle. We first blamed the lanes, but they allow 64 parked groups.
+  A connection had one batch of 64 calls out at a time, and now has up to 256 after a parked one. That was not timed here, and cannot help plain clients, of whom 4,000 allow a wait of 67 ms.
 - **Look-ups on a cold ledger** fall behind while replicas are 57% idle, so they wait too. This run cannot say whether for pages or for the writer's word.
 - **At 120,000,** 4,000 clients with one call each allow a wait of 33 ms at most, and the writer's host took a core. It was 30% idle, and sent 152 MB/s.
