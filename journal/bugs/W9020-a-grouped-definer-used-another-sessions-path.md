@@ -11,7 +11,8 @@ which the role may not use. It was enough for a plan, since a definer's body is 
 for groups holds the bodies too. The generated tests missed it, since it takes two paths that differ only for the owner.
 
 ## Fix
-A scope also has the setting as it is written.
+A scope also has the setting as it is written, in a field of its own. At first it was hashed with the resolved path, and a bound `CREATE TABLE … AS` was then
+refused after a change of the text that named the same schemas.
 
 ## Cost
 Sessions that write the same path differently no longer share plans.

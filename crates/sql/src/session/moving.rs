@@ -150,6 +150,7 @@ impl Session {
             earlier_replies: _,
             has_seen_writer: _,
             naming: _,
+            written_path: _,
             // Only the node's own sessions have these.
             is_subscriber: _,
             excused_checks: _,

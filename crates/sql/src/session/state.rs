@@ -55,6 +55,9 @@ pub struct State {
     pub(crate) has_seen_writer: bool,
     /// A keyed hash of the role, the search path and the time zone.
     pub(super) naming: u64,
+    /// A keyed hash of the search path as it is written. What is compiled for groups has the bodies of
+    /// `SECURITY DEFINER` routines in it, and to their owners that text may name other schemas.
+    pub(super) written_path: u64,
     pub(crate) prepared: PreparedStatements,
     pub(crate) portals: Portals,
     pub(crate) listener: Option<Box<Listener>>,
@@ -104,6 +107,7 @@ pub(super) struct StatementState {
 pub struct Scope {
     catalog: u64,
     pub(super) naming: u64,
+    written_path: u64,
     in_immutable: bool,
 }
 
@@ -118,7 +122,8 @@ impl Context {
     #[inline]
     pub(crate) fn scope(&self) -> Scope {
         let catalog = self.plan_generation();
-        Scope { catalog, naming: self.session.naming, in_immutable: self.calls.in_immutable }
+        let (naming, written_path) = (self.session.naming, self.session.written_path);
+        Scope { catalog, naming, written_path, in_immutable: self.calls.in_immutable }
     }
 
     /// Makes the context of a worker, which reads with `txn` and can evaluate built-in functions.
@@ -151,11 +156,10 @@ impl Context {
     /// Call when `path` or the time zone has changed.
     pub(crate) fn update_scope(&mut self) {
         let (settings, env) = (&self.session.settings, &self.env);
-        // What is compiled for groups has the bodies of `SECURITY DEFINER` routines in it, and to their
-        // owners the setting may name other schemas than it does to this role.
-        let path = (&self.path, &settings.search_path);
+        let time_zone = settings.get("TimeZone");
         self.session.naming =
-            HASH_KEY.hash_one((path, settings.get("TimeZone"), env.iso_intervals, env.day_first));
+            HASH_KEY.hash_one((&self.path, time_zone, env.iso_intervals, env.day_first));
+        self.session.written_path = HASH_KEY.hash_one(&self.session.settings.search_path);
     }
 }
 
@@ -182,6 +186,7 @@ impl State {
             earlier_replies: Ticket::default(),
             has_seen_writer: false,
             naming: 0,
+            written_path: 0,
             prepared: PreparedStatements::default(),
             portals: Portals::default(),
             listener: None,
