@@ -29,9 +29,19 @@ Nothing in a site that is put back whole shows it, so the evidence must come fro
   Take two runs from one copy of the stopped site. In the first the site simply starts. In the second it starts, commits, is polled, and is put back to that copy.
   Every disk and the metadata are then the same in both, and so is the consumer's next request. So the answers are the same, and one that refuses the second run loses every slot at each restart.
   An operator's `overrule-archive` does show that commits were undone, and could lose the slots. That was not tried: the cut would have to record it, in a field that stops nodes of 0.2.0.
-- The refusal rests on chance. It misses if the new term has covered the position before the consumer first returns: one time in 2,000 for each GB of changes by then.
-  That is 2³⁰ positions of 2⁴¹, and `check_start` has no other evidence. To close it, each slot would store how far it has been sent, before each send, and refuse any start beyond that.
-  It would add a commit to every send, and refuse a consumer that names a later position in order to skip, which PostgreSQL allows. It would still miss one whose slot another consumer has read since. It was not built.
+- A consumer whose slot another has streamed since. The drawn start then still refuses it, but for one time in 2,000 for each GB of changes.
+
+## Taking chance out of it
+The drawn start alone missed if the new term had covered the position before the consumer first returned: 2³⁰ positions of 2⁴¹ for each GB.
+
+| Option | Outcome |
+|---|---|
+| Accept only a position at which a commit ends | Not built. Consumers add a message's length to positions, and keepalives name others. |
+| A slot stores how far it has been sent, before each send | Not built. It adds a commit to every send, and refuses every consumer that skips ahead. |
+| A slot stores each *term* in which it is streamed, and refuses a start in a later one | One commit for each term. But a connector that takes a new snapshot on an old slot would be refused after any failover. |
+| The same, but only across a cut that is marked as unproven | **Chosen.** Disks cannot be put back under a machine that remembers them, so such a site always makes that cut. |
+
+A power cut makes one too. A consumer that skips ahead on its first return after that gets an error, whose hint is to advance the slot. Peeking records nothing, so an operator's look does not disarm the check.
 
 ## Test
 `an_epoch_that_is_used_again_does_not_repeat_its_positions` in `crates/ledgerline/tests/cluster/replication/put_back.rs`,

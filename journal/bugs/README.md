@@ -767,7 +767,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [L20: a slow consumer that reads and confirms all the time is cut off after a minute, and its slot does not move](L20-slow-consumer-is-cut-off-and-its-slot-never-moves.md) | Mended |
 | [L21: the way back stops at the first update of a keyless table with a `json` column](L21-way-back-stops-at-a-keyless-table-with-json.md) | Mended |
 | [L22: following "Run any on Ledgerline first" for a dropped column stops the import](L22-dropping-a-column-on-ledgerline-first-stops-an-import.md) | Mended |
-| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | **Partly open** |
+| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | Fixed, for consumers that name a position |
 | [N118: A PostgreSQL subscriber is stuck for good if the writer fails as a first copy ends](N118-a-lost-reply-stops-a-subscriber-for-good.md) | Mended |
 | [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | Mended |
 | [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | Mended |

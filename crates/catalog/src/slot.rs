@@ -1,6 +1,7 @@
 //! A replication slot, as it is stored. Slots change with every report of their consumers, so they
 //! are no objects of the catalog, and have a tree of their own.
 
+use ledgerline_log::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::Captured;
@@ -24,6 +25,9 @@ pub struct Slot {
     /// Whether its client has dropped it, and may not have heard so (`sql/src/replication/lingering.rs`).
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub is_dropped: bool,
+    /// No stream has sent a position of a later term than this. Catalog 9 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_term: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_host::{BoxFuture, Host, Instant};
 
 use crate::page::KeyHash;
-use crate::{GroupId, Lsn, Page, PageId, Record};
+use crate::{Epoch, GroupId, Lsn, Page, PageId, Record};
 
 /// Bounds one batch's records, so that it fits one message. It also limits a transaction's size.
 pub const MAX_BATCH_BYTES: usize = 48 << 20;
@@ -189,6 +189,10 @@ pub trait Log: Send + Sync {
     }
     /// Whether this batch lies between the cut of one term and the start of the next.
     fn is_annulled(&self, _batch: Lsn) -> bool {
+        false
+    }
+    /// Whether a term after `earlier`, up to `later`, opened on disks that may have been put back.
+    fn may_have_gone_back(&self, _earlier: Epoch, _later: Epoch) -> bool {
         false
     }
 }

@@ -7,7 +7,7 @@ use ledgerline_engine::Engine;
 use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{Load, Log, PageRequest, Pages, ReadError, Room};
-use ledgerline_log::{Lsn, Page, PageId, ReadPoint, Record};
+use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use parking_lot::RwLock;
 
 use crate::switch::Switch;
@@ -124,5 +124,9 @@ impl Log for PrivateLog {
 
     fn is_annulled(&self, batch: Lsn) -> bool {
         self.inner.is_annulled(batch)
+    }
+
+    fn may_have_gone_back(&self, earlier: Epoch, later: Epoch) -> bool {
+        self.inner.may_have_gone_back(earlier, later)
     }
 }

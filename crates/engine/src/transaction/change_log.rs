@@ -5,7 +5,7 @@
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use ledgerline_log::{Lsn, Malformed};
+use ledgerline_log::{Epoch, Lsn, Malformed};
 
 use super::Transaction;
 use crate::changes::{ChangeBlock, Overflow, block_key, decode_length};
@@ -106,11 +106,27 @@ impl Transaction {
     /// what is durable, so one that stands there has commits that were lost, as when every disk is put back.
     /// No later change may have been trimmed.
     pub async fn is_annulled(&mut self, snapshot: &Snapshot, position: u64) -> Result<bool> {
-        let batch = match self.first_block_after(snapshot, position).await? {
+        let batch = self.batch_at(snapshot, position).await?;
+        Ok(self.writer()?.log.is_annulled(batch))
+    }
+
+    /// Whether the disks may have been put back after the term `since`, and before `position` was reached.
+    /// No later change may have been trimmed.
+    pub async fn may_have_gone_back(
+        &mut self,
+        snapshot: &Snapshot,
+        since: Epoch,
+        position: u64,
+    ) -> Result<bool> {
+        let batch = self.batch_at(snapshot, position).await?;
+        Ok(self.writer()?.log.may_have_gone_back(since, batch.epoch()))
+    }
+
+    async fn batch_at(&mut self, snapshot: &Snapshot, position: u64) -> Result<Lsn> {
+        Ok(Lsn(match self.first_block_after(snapshot, position).await? {
             Some(next) => next.after.0.min(position.saturating_sub(next.offset)),
             None => position.saturating_sub(self.changes_length(snapshot).await?),
-        };
-        Ok(self.writer()?.log.is_annulled(Lsn(batch)))
+        }))
     }
 
     /// Gives only that block's first piece.

@@ -58,6 +58,7 @@ impl Context {
             confirmed,
             cluster: begin_aside(&node).cluster(),
             is_dropped: false,
+            last_term: None,
         };
         let hold = self.edit_slots(|cx, slots| add(cx, slots, slot)).await?;
 
@@ -66,10 +67,11 @@ impl Context {
         self.outwait_all_writers().await?;
         let (position, snapshot) = backend.interruptible(position_with_snapshot(&node)).await??;
 
+        let term = self.term_to_record(snapshot.batch());
         self.commit_to_slots(|slots| {
             let slot = hold.find_in(slots)?;
             require_whole(slot)?;
-            (slot.state, slot.confirmed) = (SlotState::Ready, position);
+            (slot.state, slot.confirmed, slot.last_term) = (SlotState::Ready, position, term);
             Ok(())
         })
         .await?;

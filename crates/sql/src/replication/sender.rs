@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut};
 use futures::FutureExt;
+use ledgerline_log::Epoch;
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
 use super::decoder::Decoder;
@@ -28,6 +29,8 @@ struct Sender<'a, O> {
     progress: Progress,
     /// The slot's position in the volume.
     stored: u64,
+    /// The last term that the slot records.
+    term: Option<Epoch>,
     /// The position in the last keepalive.
     announced: u64,
     /// How long the consumer may be silent.
@@ -75,6 +78,7 @@ impl Session {
             out,
             progress: Progress { sent: decoder.position, ..Progress::default() },
             stored: slot.confirmed,
+            term: slot.last_term,
             announced: 0,
             timeout: timeout.filter(|&limit| limit > 0).map(Duration::from_millis),
             heard: Instant::now(),
@@ -116,6 +120,11 @@ impl<O: Output> Sender<'_, O> {
                 exhausted_at =
                     newest.filter(|&(durable, _)| !has_more && self.decoder.batch >= durable);
                 self.progress.is_caught_up |= !has_more;
+                let term = self.cx.term_to_record(self.decoder.batch);
+                if let Some(term) = term.filter(|_| term > self.term) {
+                    self.cx.record_slots_term(&self.hold, term).await?;
+                    self.term = Some(term);
+                }
                 self.send(&messages).await?;
             }
             self.hold.show(Some(self.progress));

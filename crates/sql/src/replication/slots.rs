@@ -9,6 +9,7 @@ use std::sync::Arc;
 use ledgerline_catalog::encoding::{decode, encode};
 use ledgerline_catalog::{DatabaseId, EngineResult, Slot, SlotState};
 use ledgerline_engine::{Isolation, RowLock, Snapshot, Transaction, TreeId, Wait};
+use ledgerline_log::{Epoch, Lsn};
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, bail, error};
 
@@ -222,6 +223,21 @@ impl Context {
             require_whole(slot)?;
             slot.confirmed = slot.confirmed.max(position);
             Ok(slot.confirmed)
+        })
+        .await
+    }
+
+    /// Gives the batch's term, unless an earlier release may still read the slots.
+    pub(super) fn term_to_record(&self, batch: Lsn) -> Option<Epoch> {
+        self.catalog.shuts_out_earlier_releases().then(|| batch.epoch())
+    }
+
+    /// Call before a stream sends its first position of a term (R23).
+    pub(super) async fn record_slots_term(&mut self, hold: &Hold, term: Epoch) -> Result<()> {
+        self.edit_slots(|_, slots| {
+            let slot = hold.find_in(slots)?;
+            slot.last_term = slot.last_term.max(Some(term));
+            Ok(())
         })
         .await
     }

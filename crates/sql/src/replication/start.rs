@@ -3,7 +3,7 @@
 use ledgerline_catalog::encoding::{decode, encode};
 use ledgerline_catalog::{EngineResult, Slot};
 use ledgerline_engine::{COMMIT_SPACING, Transaction, TreeId};
-use ledgerline_value::{PgLsn, Result, error};
+use ledgerline_value::{PgLsn, Result, SqlError, error};
 
 use super::create::{MAX_SLOTS, position_with_snapshot};
 use super::slots::{Locked, begin_aside};
@@ -37,12 +37,19 @@ pub(super) async fn check_start(node: &SharedState, slot: &Slot, start: u64) -> 
         }
         Result::<_>::Ok(true)
     };
+    // An undone term's positions can come again by chance. But this slot would know if it had sent them.
+    let may_be_undone = async || match slot.last_term {
+        Some(sent) => begin_aside(node).may_have_gone_back(&snapshot, sent, last).await.sql(),
+        None => Ok(false),
+    };
     let fault = if start > newest {
         format!("is ahead of this volume's position {}", PgLsn(newest))
     } else if last > slot.confirmed && is_foreign().await?
         || read_refused(&mut begin_aside(node)).await?.contains(&(slot.id, start))
     {
         "is not in this volume's history".into()
+    } else if last > slot.confirmed && may_be_undone().await? {
+        return Err(never_sent(slot, start));
     } else {
         return Ok(());
     };
@@ -52,6 +59,16 @@ pub(super) async fn check_start(node: &SharedState, slot: &Slot, start: u64) -> 
         PgLsn(start)
     )
     .with_hint("The consumer has followed another volume. Start it from a new copy."))
+}
+
+fn never_sent(slot: &Slot, start: u64) -> SqlError {
+    let (name, start) = (&slot.name, PgLsn(start));
+    error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "requested starting point {start} was never sent from replication slot \"{name}\""
+    )
+    .with_detail("The storage machines have restarted since the slot was last used. If their disks were restored from snapshots, the consumer has commits that this volume lacks.")
+    .with_hint(format!("Start the consumer from a new copy. If it means to skip to that point, first run pg_replication_slot_advance('{name}', '{start}')."))
 }
 
 async fn read_refused(txn: &mut Transaction) -> Result<Vec<Start>> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::{Load, Log, Room, Tails};
-use ledgerline_log::{Lsn, ReadPoint, Record};
+use ledgerline_log::{Epoch, Lsn, ReadPoint, Record};
 use ledgerline_protocol::commit::batching::Batch;
 use ledgerline_protocol::{Geometry, History};
 use parking_lot::Mutex;
@@ -103,5 +103,10 @@ impl Log for Appender {
 
     fn is_annulled(&self, batch: Lsn) -> bool {
         self.history.is_annulled(batch) || self.history.is_skipped(batch)
+    }
+
+    fn may_have_gone_back(&self, earlier: Epoch, later: Epoch) -> bool {
+        let mut unproven = self.history.cuts().iter().filter(|cut| cut.is_unproven);
+        unproven.any(|cut| earlier < cut.epoch && cut.epoch <= later)
     }
 }

@@ -11,7 +11,8 @@ async fn an_epoch_that_is_used_again_does_not_repeat_its_positions() {
         query(&writer, sql).await.unwrap();
         query(&writer, "SELECT pg_current_wal_lsn()").await.unwrap()
     };
-    run_to_position("SELECT pg_create_logical_replication_slot('s', 'test_decoding')").await;
+    let create = "SELECT pg_create_logical_replication_slot(name, 'test_decoding')";
+    run_to_position(&format!("{create} FROM unnest('{{s,skips}}'::text[]) name")).await;
     let kept = run_to_position("CREATE TABLE t (id int); INSERT INTO t VALUES (1)").await;
     let storage = cluster.names(|node| node.role == "storage").await;
     let disks = || storage.iter().map(String::as_str).chain(["meta"]);
@@ -33,18 +34,33 @@ async fn an_epoch_that_is_used_again_does_not_repeat_its_positions() {
     if !settled.await.writable {
         cluster.run(&format!("vouch {}", storage.join(" "))).await;
     }
+    // This stands for an undone position that the new term has reached by chance.
+    let repeated = run_to_position("INSERT INTO t VALUES (50)").await;
     let end = run_to_position("INSERT INTO t SELECT generate_series(100, 199)").await;
 
-    let stream_from = async |start: &str| {
+    let stream = async |slot: &str, start: &str, end: &str| {
         let mut command = Command::new("pg_recvlogical");
-        command.args(["-d", &cluster.dsn, "-S", "s", "--start", "-n", "-f", "-"]);
-        let output = run(command.args(["-I", start, "-E", &end])).await;
+        command.args(["-d", &cluster.dsn, "-S", slot, "--start", "-n", "-f", "-"]);
+        let output = run(command.args(["-I", start, "-E", end])).await;
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     };
-    let printed = stream_from(&undone).await;
+    let printed = stream("s", &undone, &end).await;
     assert!(printed.contains("has followed another volume"), "{printed}");
-    let printed = stream_from(&kept).await;
-    assert!(printed.contains("id[integer]:199"), "{printed}");
+    for slot in ["s", "s", "skips"] {
+        let printed = stream(slot, &repeated, &end).await;
+        assert!(printed.contains("was never sent from replication slot"), "{printed}");
+    }
+    let printed = stream("s", &kept, &end).await;
+    assert!(printed.contains("id[integer]:50") && printed.contains(":199"), "{printed}");
+
+    // A slot that has sent this term's positions takes any of them, and so does one that was advanced.
+    let passed = run_to_position("INSERT INTO t VALUES (200)").await;
+    let end = run_to_position("INSERT INTO t VALUES (201)").await;
+    run_to_position(&format!("SELECT pg_replication_slot_advance('skips', '{passed}')")).await;
+    for slot in ["s", "skips"] {
+        let printed = stream(slot, &passed, &end).await;
+        assert!(printed.contains("id[integer]:201") && !printed.contains(":200"), "{printed}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
