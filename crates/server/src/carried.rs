@@ -75,7 +75,7 @@ pub fn start(channel: Channel, opening: Opening, gateway: Arc<Gateway>, shared: 
         // No stranger can cause this, and a request is waiting for it. So it runs where that will.
         newcomer.assignment.events.clone().spawn(async move {
             let shared = newcomer.shared.clone();
-            let _turn = shared.links.resumes.0.acquire().await;
+            let _turn = shared.links.resumes.all.acquire().await;
             Box::pin(newcomer.admit(None)).await;
         });
     } else {

@@ -39,6 +39,9 @@ const YIELD_LIMIT: Duration = Duration::from_millis(200);
 const YIELD_POLL: Duration = Duration::from_millis(2);
 /// A session waits a few round trips to be taken up, so it takes this many at once to keep the loops busy.
 const MAX_RESUMES: usize = 1024;
+/// A session's state is read whole before its ticket is checked. So only a few at once may be larger than this.
+pub const SMALL_STATE_BYTES: usize = 64 << 10;
+const MAX_LARGE_RESUMES: usize = 16;
 /// A link whose heartbeats go unacknowledged for as long as a client's keepalives may is closed.
 const SILENCE_LIMIT: Duration = Duration::from_secs(75);
 
@@ -62,11 +65,14 @@ pub struct Links {
 }
 
 /// Bounds the sessions that are being taken up at once. The rest wait, in order.
-pub struct Resumes(pub Semaphore);
+pub struct Resumes {
+    pub all: Semaphore,
+    pub large: Semaphore,
+}
 
 impl Default for Resumes {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_RESUMES))
+        Self { all: Semaphore::new(MAX_RESUMES), large: Semaphore::new(MAX_LARGE_RESUMES) }
     }
 }
 

@@ -22,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::balancer::{LoopAssignment, MovableStream};
 use crate::carried::Carried;
-use crate::links::{self, Arrival};
+use crate::links::{self, Arrival, SMALL_STATE_BYTES};
 use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::loops::Loop;
@@ -307,6 +307,10 @@ impl Handshake {
         attempt: &Attempt,
         shared: &Shared,
     ) -> Result<Session> {
+        let _room = match self.first_length().await? > SMALL_STATE_BYTES {
+            true => shared.links.resumes.large.acquire().await.ok(),
+            false => None,
+        };
         let state = self.first_message(MAX_STATE_BYTES).await?;
         let parts = decode_state(&state).map_err(violation)?;
         self.state_costs =
@@ -348,15 +352,21 @@ impl Handshake {
     /// Reads a message that has no type byte, as a client's first ones do. It has at least four
     /// bytes.
     async fn first_message(&mut self, limit: usize) -> Result<BytesMut> {
+        let length = self.first_length().await?;
+        if !(8..=limit).contains(&length) {
+            return Err(violation("invalid length of startup packet"));
+        }
+        while self.input.len() < length {
+            self.read_more().await?;
+        }
+        Ok(self.input.split_to(length).split_off(4))
+    }
+
+    async fn first_length(&mut self) -> Result<usize> {
         loop {
-            match self.input.first_chunk().map(|length| u32::from_be_bytes(*length) as usize) {
-                Some(length) if !(8..=limit).contains(&length) => {
-                    return Err(violation("invalid length of startup packet"));
-                }
-                Some(length) if self.input.len() >= length => {
-                    return Ok(self.input.split_to(length).split_off(4));
-                }
-                _ => self.read_more().await?,
+            match self.input.first_chunk() {
+                Some(length) => return Ok(u32::from_be_bytes(*length) as usize),
+                None => self.read_more().await?,
             }
         }
     }

@@ -3,7 +3,10 @@
 use std::future::poll_fn;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use ledgerline_host::real::Tls;
 use ledgerline_link::{
     Channel, Conversation, LINK_REQUEST, Link, Opening, Outcome, Position, Purpose, Side,
@@ -136,6 +139,34 @@ async fn a_gateway_is_neither_a_node_nor_a_role_that_has_not_logged_in_through_i
     let line = "peer=192.0.2.7 port=51234";
     until("the refusals are logged", async || cluster.log("db-1").contains(line).then_some(()))
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_reads_only_a_few_large_states_at_once_and_small_ones_pass_them() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let secrets = cluster.dir.join("secrets");
+    succeed(ledgerline("certs --gateway one --out").arg(&secrets)).await;
+    let config: Config = cluster.dsn.parse().unwrap();
+    let tls = identity(&secrets, &secrets.join("gateways/one/gateway"));
+    let link = link(config.get_ports()[0], &tls).await.unwrap();
+    let client = "192.0.2.7:51234".parse().unwrap();
+    let opening =
+        Opening { session: 7, client, is_secure: false, purpose: Purpose::Writes, resumes: false };
+    let state = state_after_login(&link, &opening, config).await;
+
+    // Each announces 8 MB, and stops after 1.
+    let unfinished = [&8_000_000u32.to_be_bytes()[..], &[0; 1 << 20]].concat();
+    let channels =
+        Vec::from_iter((0..40).map(|_| link.open(&Opening { resumes: true, ..opening.clone() })));
+    let mut sends = FuturesUnordered::from_iter(channels.iter().map(async |channel| {
+        let mut rest = &unfinished[..];
+        while !rest.is_empty() {
+            rest = &rest[poll_fn(|task| channel.poll_send(task, rest)).await.unwrap()..];
+        }
+    }));
+    assert_eq!(sends.by_ref().take(16).count().await, 16);
+    assert!(resumes(&link, &opening, &state).await);
+    assert!(tokio::time::timeout(Duration::from_millis(500), sends.next()).await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]
