@@ -1,6 +1,5 @@
 //! What a node's sessions know of each other: who is there, doing what, and how to stop them.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicUsize, Ordering};
@@ -16,6 +15,7 @@ use ledgerline_value::interrupt::Watch;
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
+use super::census::Census;
 use super::outcome::Request;
 use super::transaction::exported::Exports;
 use crate::ddl::temporary::Tidying;
@@ -48,9 +48,12 @@ pub struct SharedState {
     /// the first session.
     pub slow_spawner: std::sync::OnceLock<Spawner>,
     pub(crate) tidying: Mutex<Tidying>,
-    backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
+    /// This is persistent, so that a walk over tens of thousands holds up no login.
+    backends: Mutex<imbl::OrdMap<i32, Arc<Backend>>>,
     /// How many of `backends` are carried. It changes only under their lock.
     carried: AtomicUsize,
+    /// Counts `backends`, and changes only under their lock.
+    census: Mutex<Census>,
     next_pid: AtomicI32,
     pub(crate) samples: crate::statistics::Samples,
     pub(super) exports: Exports,
@@ -172,6 +175,7 @@ impl SharedState {
             tidying: Mutex::default(),
             backends: Mutex::default(),
             carried: AtomicUsize::new(0),
+            census: Mutex::default(),
             next_pid: AtomicI32::new(1),
             samples: Default::default(),
             exports: Exports::default(),
@@ -185,7 +189,8 @@ impl SharedState {
     }
 
     pub fn backends(&self) -> Vec<Arc<Backend>> {
-        self.backends.lock().values().cloned().collect()
+        let backends = self.backends.lock().clone();
+        backends.values().cloned().collect()
     }
 
     pub fn backend(&self, pid: i32) -> Option<Arc<Backend>> {
@@ -270,16 +275,7 @@ impl SharedState {
         if !role.superuser && count + SUPERUSER_RESERVED_CONNECTIONS >= limit {
             bail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for superusers");
         }
-        let is_full = |limit: Option<u32>, counts: &dyn Fn(&Activity) -> bool| {
-            let counted = backends.values().filter(|it| counts(&it.activity.lock()));
-            !role.superuser && limit.is_some_and(|limit| counted.count() >= limit as usize)
-        };
-        if is_full(role.connection_limit, &|it| it.role == role.oid) {
-            bail!(TOO_MANY_CONNECTIONS, "too many connections for role \"{}\"", role.name);
-        }
-        if is_full(database.connection_limit, &|it| it.database == database.id) {
-            bail!(TOO_MANY_CONNECTIONS, "too many connections for database \"{}\"", database.name);
-        }
+        self.census.lock().enter(backend.pid, role, database)?;
         backends.insert(backend.pid, backend.clone());
         self.carried.fetch_add(is_carried.into(), Ordering::Relaxed);
         Ok(())
@@ -297,6 +293,7 @@ impl SharedState {
 
     pub(crate) fn forget(&self, pid: i32) {
         let mut backends = self.backends.lock();
+        self.census.lock().leave(pid);
         if backends.remove(&pid).is_some_and(|backend| backend.is_carried.load(Ordering::Relaxed)) {
             self.carried.fetch_sub(1, Ordering::Relaxed);
         }

@@ -3,6 +3,7 @@
 //! crates/server/README.md argues that it keeps rule R2.
 
 pub(crate) mod backend;
+mod census;
 pub(crate) mod clearance;
 pub(crate) mod cursor;
 pub(crate) mod databases;
