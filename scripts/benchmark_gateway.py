@@ -135,8 +135,9 @@ class Rig:
         row |= {name: max(part[name] for part in parts) for name in ("p50_ms", "p99_ms", "max_ms")}
         row |= {name: sum(part[name] for part in parts) for name in ("refused", "failed", "reconnects")}
         if args.fault:
-            timeline = zip(*(result["timeline"] for result in results), strict=False)
-            row["p99_by_second"] = [max(second["payments"]["p99_ms"] or 0 for second in seconds) for seconds in timeline]
+            timeline = list(zip(*(result["timeline"] for result in results), strict=False))
+            for name in "p50", "p99":
+                row[f"{name}_by_second"] = [round(max(second["payments"][f"{name}_ms"] or 0 for second in seconds)) for seconds in timeline]
         else:
             names = "packets_in", "packets_out", "writer_us", "proxy_us"
             row |= {name: round((end - start) / done, 2) for name, start, end in zip(names, before, after, strict=True)}

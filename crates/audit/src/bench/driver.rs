@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::LocalSet;
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,8 @@ use super::tally::Meter;
 use super::workload::{Verdict, Workload};
 use crate::client::{Connection, Error, Target};
 
+/// A login takes seven round trips, so thousands in turn would take longer than a run.
+const LOGINS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
@@ -68,16 +71,14 @@ impl Crowd {
                 Client::new(self.clone(), thread, number, workload(number), delay.clone())
             })
             .collect();
-        let mut connections = Vec::new();
-        for client in &mut clients {
-            match client.connect_patiently().await {
-                Ok(connection) => connections.push(connection),
-                Err(error) => {
-                    self.ready.send(Err(error)).ok();
-                    return Ok(());
-                }
+        let logins = stream::iter(clients.iter_mut().map(Client::connect_patiently));
+        let connections: Vec<_> = match logins.buffered(LOGINS_AT_ONCE).try_collect().await {
+            Ok(connections) => connections,
+            Err(error) => {
+                self.ready.send(Err(error)).ok();
+                return Ok(());
             }
-        }
+        };
         self.ready.send(Ok(())).ok();
         let mut span = self.span.clone();
         let Ok(Some((start, end))) = span.wait_for(Option::is_some).await.map(|span| *span) else {
