@@ -11,4 +11,5 @@ pub mod promptness;
 pub mod relief;
 pub mod repair;
 pub mod roster;
+pub mod stand_ins;
 pub mod standby;

@@ -21,8 +21,8 @@ use crate::trust::generation::Voters;
 use crate::{Layout, NodeId};
 
 /// How long a group that cannot commit waits for its voters, and any group for a silent learner.
-/// It is longer than a restart takes, even beside a standby: a needless change of seats can leave a
-/// node in every group (R13).
+/// It is longer than a restart takes: a needless change of seats can leave a node in every group (R13).
+/// Where it cannot, [standbys are seated sooner](super::stand_ins).
 pub(crate) const URGENT_GRACE: Duration = Duration::from_secs(2);
 /// Machines that replace a zone arrive one by one; the first must not be given everything.
 const ARRIVALS_SETTLE: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@ use crate::layout::Member;
 /// A slow node looks prompt whenever load slows the others too, and is not timed once it has no busy seat. Were it
 /// then given its seats back, to even out the load, commits would soon wait for it again.
 const AVOIDED_AFTER_DELAYING: Duration = Duration::from_secs(300);
-const AVOIDED_WHILE_SLOW: Duration = Duration::from_secs(1);
+pub(super) const AVOIDED_WHILE_SLOW: Duration = Duration::from_secs(1);
 /// Bounds the messages that a review adds, however many nodes of a large fleet are late.
 const MOST_ECHOES: usize = 24;
 

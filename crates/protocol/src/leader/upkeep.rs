@@ -7,11 +7,13 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::{Lsn, PAGE_SIZE};
 
+use super::timing::AVOIDED_WHILE_SLOW;
 use super::{Action, Leader, Phase, is_due};
 use crate::commit::relay::Relays;
 use crate::fleet::relief::Relief;
 use crate::fleet::repair::UNTYING_GROUPS;
 use crate::fleet::roster::Condition;
+use crate::fleet::stand_ins::StandIns;
 use crate::fleet::standby::room::{Evictions, SpareRoom};
 use crate::fleet::{catch_up, placement};
 use crate::history::{Cut, KEPT_FOR_ABSENT_VOTERS};
@@ -251,6 +253,13 @@ impl Leader {
                 );
                 if next.groups != self.state.layout.groups {
                     self.due.promotion = now + PROMOTION_INTERVAL;
+                }
+            }
+            if self.is_open() && self.waited(now) > REVIEW {
+                let stand_ins = StandIns { now, facts: self.facts(), repair: &self.repair, recent };
+                for node in stand_ins.plan(&mut next, &self.changes) {
+                    // Repair then leaves these learners alone, and the node's segments become standbys.
+                    self.roster.avoid_until(node, now + AVOIDED_WHILE_SLOW);
                 }
             }
             let VolumeState { layout, history, .. } = &self.state;

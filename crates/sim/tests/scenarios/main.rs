@@ -49,6 +49,7 @@ mod slow_voters;
 mod slow_voters_and_losses;
 mod snapshots;
 mod stage;
+mod stand_ins;
 mod standbys;
 mod stewardship;
 mod storms;
