@@ -22,6 +22,8 @@ const TICK: Duration = Duration::from_millis(50);
 const DOUBTED_TICKS: u32 = 6;
 /// A link is given up after this much silence, or as soon as its node is doubted and has a successor.
 const LOST_TICKS: u32 = 200;
+/// A replica's is given up after this much, if its readers have another node to go to.
+const SPARE_REPLICA_TICKS: u32 = 40;
 /// Sessions that wait for a node are woken this often, to see whether they have waited too long.
 const TICKS_BETWEEN_REMINDERS: u32 = 10;
 
@@ -143,17 +145,23 @@ impl Table {
         let is_heard = |entry: &Entry| entry.silent_ticks < DOUBTED_TICKS;
         let is_replica = |entry: &Entry| is_heard(entry) && entry.standing == Standing::Replica;
         let has_replica = self.entries.iter().any(is_replica);
+        let is_writer = |entry: &Entry| {
+            is_heard(entry)
+                && matches!(entry.standing, Standing::Writer { epoch } if Some(epoch) == newest)
+        };
+        let serves_reads = has_replica || self.entries.iter().any(is_writer);
         let mut has_changed = false;
         for entry in &self.entries {
-            let is_writer = is_heard(entry)
-                && matches!(entry.standing, Standing::Writer { epoch } if Some(epoch) == newest);
+            let is_writer = is_writer(entry);
             let takes_reads = if has_replica { is_replica(entry) } else { is_writer };
             for (purpose, suits) in [(Purpose::Writes, is_writer), (Purpose::Reads, takes_reads)] {
                 has_changed |= entry.route.suits[purpose as usize].swap(suits, Relaxed) != suits;
             }
             let is_replaced = !is_heard(entry) && entry.led.is_some() && entry.led < newest;
             let is_unused = entry.route.identity.as_ref().is_some_and(|it| it.strong_count() == 0);
-            if is_replaced || is_unused || entry.silent_ticks >= LOST_TICKS {
+            let is_spare = serves_reads && entry.led.is_none();
+            let patience = if is_spare { SPARE_REPLICA_TICKS } else { LOST_TICKS };
+            if is_replaced || is_unused || entry.silent_ticks >= patience {
                 entry.route.given_up.notify_one();
             }
         }

@@ -75,9 +75,12 @@ fn a_brief_silence_never_makes_a_later_loss_need_an_operator() {
         lose_a_zone(stage).await;
         let left = [stage.storage_in(1), stage.storage_in(2)].concat();
         let silent = rng.pick(&left);
+        let shape = || (members(stage).len(), stage.recorded().unwrap().layout.in_every_group());
+        let before = shape();
         silent.pause();
         stage.append(0..u64::from(stage.plan.groups));
         stage.wait((300 + rng.below(1200) as u32) * MILLISECOND).await;
+        assert_eq!(shape(), before, "no tie arises, and no groups are added to end one");
         silent.resume();
         stage.wait(rng.any_scale(SECOND)).await;
         rng.pick(&left).power_off();

@@ -304,3 +304,24 @@ async fn a_reader_falls_back_to_the_writer_and_returns_and_its_cancels_follow_it
     cluster.start(&[replica]).await;
     cancel_on("t").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_replica_soon_fails_its_busy_readers_and_keeps_no_idle_one() {
+    let cluster = Cluster::up(&format!("{SMALL} --replicas 1")).await;
+    let status = cluster.until_healthy().await;
+    let on_the_replica = async || {
+        let reader = connect(&status.gateway.as_ref().unwrap().replicas_dsn).await.unwrap();
+        (query(&reader, "SELECT pg_is_in_recovery()").await.unwrap() == "t").then_some(reader)
+    };
+    let busy = until("a reader is on the replica", on_the_replica).await;
+    let idle = until("another is", on_the_replica).await;
+    let fall_silent = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.signal(&status.with_role("replica")[0].name, Signal::STOP);
+        std::time::Instant::now()
+    };
+    let (slept, since) = tokio::join!(query(&busy, "SELECT pg_sleep(60)"), fall_silent);
+    assert!(slept.is_err() && since.elapsed() < Duration::from_secs(9));
+    assert_eq!(query(&idle, "SELECT pg_is_in_recovery()").await.unwrap(), "f");
+    cluster.signal(&status.with_role("replica")[0].name, Signal::CONT);
+}
