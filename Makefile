@@ -19,7 +19,7 @@ endif
 # `check` also skips the very long statements, which take a hundred seconds by themselves.
 LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
 
-.PHONY: run demo stop build build-pgo package check t test test-grouped test-spilled known-bugs check-promises check-record check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
+.PHONY: run demo stop build build-pgo package check t test test-grouped test-spilled known-bugs check-promises check-record bad-day check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -76,6 +76,11 @@ check-record: build ## A few minutes of random faults under load, judged against
 	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record --gateway --faults plain,gateway,switchover,switchover,kill-writer
 	$(PYTHON) checks/record/check.py target/record
 	$(PYTHON) checks/record/doctor.py target/record
+
+bad-day: build ## Under load, lose the writer's zone, a disk and a node, scaled down to four minutes. Needs root
+	@scripts/setup.sh test
+	rm -rf target/bad-day
+	scripts/bad_day.py here --binary $(LEDGERLINE) --out target/bad-day
 
 check-upgrade: ## Move a loaded cluster, a node at a time, to a build whose messages differ
 	@scripts/setup.sh test

@@ -45,7 +45,7 @@ def plan(args: argparse.Namespace) -> None:
             elif number >= LARGE_DATABASE_NODES:
                 lines.append("last_resort = true")
     (args.out / "cluster.toml").write_text("\n".join(lines) + "\n")
-    (args.out / "hosts.json").write_text(json.dumps({"etcd": args.etcd, "s3": args.s3, "gateways": args.gateways}))
+    (args.out / "hosts.json").write_text(json.dumps({"etcd": args.etcd, "s3": args.s3, "gateways": args.gateways, "gateway_flags": args.gateway_flags}))
 
 
 def etcd_command(host: str, members: list[str]) -> list[str]:
@@ -58,6 +58,15 @@ def etcd_command(host: str, members: list[str]) -> list[str]:
     return command
 
 
+def spawn(command: list[str], directory: Path, log: Path, variables: dict[str, str]) -> subprocess.Popen[bytes]:
+    """Starts a program in the background, and leaves its process id in a file that is named for its log."""
+    environment = {"LEDGERLINE_LOG": "warn,ledgerline=info,acknowledgments=debug"} | os.environ | S3_CREDENTIALS | variables
+    with log.open("a") as output:
+        process = subprocess.Popen(command, cwd=directory, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+    (directory / f"{log.stem}.pid").write_text(str(process.pid))
+    return process
+
+
 def start(args: argparse.Namespace) -> None:
     """Starts in the background whatever the plan gives this host. With --node-only, that is just its node, as after a fault."""
     shutil.copytree(args.plan, args.data, dirs_exist_ok=True)
@@ -65,34 +74,32 @@ def start(args: argparse.Namespace) -> None:
     hosts = json.loads((args.data / "hosts.json").read_text())
     nodes = tomllib.loads((args.data / "cluster.toml").read_text())["node"]
     role = next((node["role"] for node in nodes if node["name"] == args.host), "client")
-    environment = os.environ | S3_CREDENTIALS | {"LEDGERLINE_LOG": "warn,ledgerline=info,acknowledgments=debug"}
 
-    def spawn(command: list[str], log: Path) -> None:
-        with log.open("a") as output:
-            process = subprocess.Popen(command, cwd=args.data, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
-        (args.data / f"{log.stem}.pid").write_text(str(process.pid))
+    def run(command: list[str], log: Path) -> None:
+        spawn(command, args.data, log, {})
 
     if role != "client":
-        spawn(["ledgerline", "node", "--config", "cluster.toml", args.host], (args.results if role == "db" else args.data) / "node.log")
+        run(["ledgerline", "node", "--config", "cluster.toml", args.host], (args.results if role == "db" else args.data) / "node.log")
     if args.node_only:
         return
-    if role == "storage":
-        spawn(["floor", "store", "-listen", ":7600", "-file", "floor-journal"], args.data / "floor.log")
+    if role == "storage" and args.floor:
+        run(["floor", "store", "-listen", ":7600", "-file", "floor-journal"], args.data / "floor.log")
     if args.host in hosts["gateways"]:
         databases = ",".join(f"{node['name']}:5432" for node in nodes if node["role"] == "db")
-        spawn(["ledgerline", "gateway", "--secrets", f"secrets/gateways/{args.host}", "--nodes", databases], args.results / "gateway.log")
+        flags = ["--secrets", f"secrets/gateways/{args.host}", "--nodes", databases, *hosts["gateway_flags"].split()]
+        run(["ledgerline", "gateway", *flags], args.results / "gateway.log")
     if args.host in hosts["etcd"]:
         role = "etcd"
-        spawn(etcd_command(args.host, hosts["etcd"]), args.data / "etcd.log")
+        run(etcd_command(args.host, hosts["etcd"]), args.data / "etcd.log")
     if args.host == hosts["s3"]:
         role = "s3"
         for directory in ("s3/backups", "sidecar"):
             (args.data / directory).mkdir(parents=True, exist_ok=True)
         access = ["--access", S3_CREDENTIALS["AWS_ACCESS_KEY_ID"], "--secret", S3_CREDENTIALS["AWS_SECRET_ACCESS_KEY"]]
         serving = ["--port", f":{S3_PORT}", "--quiet", "--keep-alive", "posix", "--sidecar", str(args.data / "sidecar"), str(args.data / "s3")]
-        spawn(["versitygw", *access, *serving], args.data / "s3.log")
+        run(["versitygw", *access, *serving], args.data / "s3.log")
     meter = Path(__file__).resolve().with_name("machines_meter.py")
-    spawn([sys.executable, str(meter), args.host, role, str(args.results / "meter.jsonl")], args.data / "meter.log")
+    run([sys.executable, str(meter), args.host, role, str(args.results / "meter.jsonl")], args.data / "meter.log")
 
 
 def host_list(text: str) -> list[str]:
@@ -103,24 +110,32 @@ def absolute(text: str) -> Path:
     return Path(text).resolve()
 
 
+def add_plan_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--out", type=absolute, required=True)
+    parser.add_argument("--binary", default="ledgerline")
+    for role in ("etcd", "db", "storage"):
+        parser.add_argument(f"--{role}", type=host_list, required=True)
+    parser.add_argument("--s3", help="the host of the archive's bucket")
+    parser.add_argument("--gateways", type=host_list, default=[], help="the clients' hosts that run a gateway, on ports 6432 and 6433")
+    parser.add_argument("--gateway-flags", default="", help="further flags for each gateway")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a line for the cluster's file")
+
+
+def add_start_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--host", required=True)
+    parser.add_argument("--node-only", action="store_true")
+    parser.add_argument("--no-floor", dest="floor", action="store_false", help="leave the floor's store out")
+    for directory in ("plan", "data", "results"):
+        parser.add_argument(f"--{directory}", type=absolute, required=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
-    planning = commands.add_parser("plan", help=plan.__doc__)
-    planning.set_defaults(run=plan)
-    planning.add_argument("--out", type=absolute, required=True)
-    planning.add_argument("--binary", default="ledgerline")
-    for role in ("etcd", "db", "storage"):
-        planning.add_argument(f"--{role}", type=host_list, required=True)
-    planning.add_argument("--s3", help="the host of the archive's bucket")
-    planning.add_argument("--gateways", type=host_list, default=[], help="the clients' hosts that run a gateway, on ports 6432 and 6433")
-    planning.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a line for the cluster's file")
-    starting = commands.add_parser("start", help=start.__doc__)
-    starting.set_defaults(run=start)
-    starting.add_argument("--host", required=True)
-    starting.add_argument("--node-only", action="store_true")
-    for directory in ("plan", "data", "results"):
-        starting.add_argument(f"--{directory}", type=absolute, required=True)
+    for step, add_options in (plan, add_plan_options), (start, add_start_options):
+        command = commands.add_parser(step.__name__, help=step.__doc__)
+        command.set_defaults(run=step)
+        add_options(command)
     args = parser.parse_args()
     args.run(args)
 
