@@ -76,6 +76,11 @@ check-record: build ## A few minutes of random faults under load, judged against
 	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record --gateway --faults plain,gateway,switchover,switchover,kill-writer
 	$(PYTHON) checks/record/check.py target/record
 	$(PYTHON) checks/record/doctor.py target/record
+	rm -rf target/record
+	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record --gateway --standby --group-calls always \
+		--first writers-zone,standby-and-writer,zone-and-node,switchover --faults plain,gateway,standby,standby --seconds 120
+	$(PYTHON) checks/record/check.py target/record
+	$(PYTHON) checks/record/doctor.py target/record
 
 bad-day: build ## Under load, lose the writer's zone, a disk and a node, scaled down to four minutes. Needs root
 	@scripts/setup.sh test

@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 from functools import partial
 
 import psycopg
@@ -53,6 +54,38 @@ def mirror(f: Fleet) -> None:
             f.log.put("hung", clients=["mirror"], activity=repr(fetch(other, "SELECT * FROM pg_stat_subscription_stats")))
 
 
+def await_standby(f: Fleet) -> None:
+    """Waits until each of the standby's nodes shows a commit that is made now."""
+    assert f.standby
+    name = f"passed_{time.monotonic_ns()}"
+    with psycopg.connect(f.dsns["writer"], autocommit=True) as link:
+        link.execute(f"CREATE SCHEMA {name}")
+
+    def shows(dsn: str) -> bool:
+        with suppress(psycopg.Error), psycopg.connect(dsn, autocommit=True) as link:
+            return bool(fetch(link, f"SELECT 1 FROM pg_namespace WHERE nspname = '{name}'"))
+        return False
+
+    for node, dsn in f.standby.dsns.items():
+        if not until(partial(shows, dsn), 60):
+            f.log.put("hung", clients=[node], activity=f.standby.tool("status").stdout)
+
+
+def standby(f: Fleet) -> None:
+    """After a planned move, the new region must have every commit."""
+    assert f.standby
+    await_standby(f)
+    dsn = f.standby.promote(f.dsns["writer"], [f.dsns[node] for node in f.dbs])
+    start = time.monotonic()
+    try:
+        f.log.put("audit", **contents(dsn), start=start, node="promoted")
+        with psycopg.connect(dsn, autocommit=True) as link:
+            f.log.put("moved", ids=[number for (number,) in fetch(link, "SELECT id FROM moving")])
+    except psycopg.Error as error:
+        f.log.put("hung", clients=["promoted"], activity=str(error))
+    f.standby.record(f.standby.tool("verify"))
+
+
 def restores(f: Fleet, r: random.Random) -> None:
     """To four of the marker's moments: one as a whole cluster, and the others read-only."""
     marks = [e for e in load(f.root, "marker") if e["type"] == "mark"][-40 if "archive_retention" in f.settings else 8 :]
@@ -75,7 +108,7 @@ def restores(f: Fleet, r: random.Random) -> None:
 
 
 def logs(f: Fleet) -> None:
-    for path in f.dir.glob("logs/*"):
+    for path in f.root.glob("*/logs/*"):
         for line in path.read_text(errors="replace").splitlines():
             if "panicked" in line or "internal error" in line:
                 f.log.put("panic", node=path.stem, line=line[:400])

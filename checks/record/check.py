@@ -6,7 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 from events import Event, load
-from rules import bursts, gateway, incidents, notifications, reads, streams, writes, xids
+from rules import bursts, gateway, incidents, notifications, reads, standby, streams, writes, xids
 from rules.findings import RULES, Findings
 from rules.history import History
 
@@ -31,6 +31,7 @@ def check(record: list[Event]) -> Findings:
     bursts.own_order(found, history)
     bursts.looks(found, history)
     bursts.were_grouped(found)
+    standby.followed_and_took_over(found)
     counts = found.counts
     found.need(counts["transfer:ok"] + counts["owner:ok"] >= 200 and counts["read"] >= 100, "vacuous", "too little was done")
     return found

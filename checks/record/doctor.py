@@ -10,6 +10,7 @@ from check import check
 from events import Event, load
 from rules.findings import RULES, Findings
 from rules.gateway import troubles
+from rules.standby import is_standby
 
 Record = list[Event]
 Test = Callable[[Event], object]
@@ -172,12 +173,40 @@ GATEWAY_DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
 ]
 
 
+def standby_read(record: Record, at: float = 0.5) -> Event:
+    return pick(record, "read", lambda e: "ledger" not in e and is_standby(e), at)
+
+
+def freeze_standby(record: Record) -> None:
+    first = dict(standby_read(record, 0))
+    record[:] = [e for e in record if not (e["type"] == "read" and is_standby(e) and "ledger" in e)]
+    for e in record:
+        if e["type"] == "read" and is_standby(e):
+            show(e, first)
+
+
+def promote_too_early(record: Record) -> None:
+    pick(record, "audit", lambda e: e["node"] == "promoted").update({k: standby_read(record)[k] for k in ("accounts", "heads", "pots")})
+
+
+# These need a record that was made with --standby.
+STANDBY_DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
+    ("torn", "a standby shows half a transfer", lambda r: standby_read(r)["accounts"].__setitem__(0, standby_read(r, 0.3)["accounts"][0])),
+    ("shown-then-lost", "a standby shows a commit that is not in history", lambda r: add(standby_read(r)["accounts"][3], 1)),
+    ("vacuous", "a standby stands still", freeze_standby),
+    ("stale", "the promoted region lacks old commits", promote_too_early),
+    ("two-regions", "the old region commits after the move", lambda r: pick(r, "move-write", lambda e: e["is_after"]).update(outcome="ok")),
+    ("lost", "a planned move loses the last commit before it", lambda r: pick(r, "moved")["ids"].pop()),
+]
+
+
 def main() -> None:
     original = load(Path(sys.argv[1]))
     if check(original).broken:
         sys.exit("the record must pass as it is")
-    assert {rule for rule, *_ in DOCTORS + GATEWAY_DOCTORS} == set(RULES), "each rule needs a case"
+    assert {rule for rule, *_ in DOCTORS + GATEWAY_DOCTORS + STANDBY_DOCTORS} == set(RULES), "each rule needs a case"
     doctors = DOCTORS + GATEWAY_DOCTORS * any(e["type"] == "keeper" for e in original)
+    doctors += STANDBY_DOCTORS * any(e["type"] == "moved" for e in original)
     frozen, missed = pickle.dumps(original), 0
     for rule, what, doctor in doctors:
         doctor(record := pickle.loads(frozen))

@@ -16,6 +16,7 @@ sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
 import cluster
 from events import Log
 from network import Networked, shell
+from standby import Standby
 
 NO_DIAL = """add set ip links no_dial { type ipv4_addr . ipv4_addr; }
 add rule ip links forward ip saddr . ip daddr @no_dial tcp flags & (syn | ack) == syn drop
@@ -49,6 +50,7 @@ class Fleet(Networked):
         self.shaped: set[str] = set()
         self.failed: set[str] = set()
         self.through_gateway: dict[str, str] = {}  # how clients reach the writer and the replicas, if there is a gateway
+        self.standby: Standby | None = None
 
     def prepare(self) -> None:
         self.wire()
@@ -73,7 +75,7 @@ class Fleet(Networked):
 
     def add_gateway(self) -> None:
         """It has a namespace of its own, so that it can be cut off from nodes. It is not among `all`, which are the cluster's members."""
-        ip = f"10.77.{len(self.nodes) + 9}.2"
+        ip = f"10.66.{len(self.nodes) + 9}.2"
         self.nodes["gateway"] = {"name": "gateway", "role": "gateway", "zone": "", "ip": ip, "data_dir": False}
         self.plug_in("gateway")
         shell(self.binary, "certs", "--out", self.dir / "secrets", "--gateway", "gateway", "--hosts", ip)
@@ -217,6 +219,8 @@ class Fleet(Networked):
         while self.stopped:
             self.children[self.stopped.pop()].send_signal(signal.SIGCONT)
         self.start(*self.all, *["gateway"] * bool(self.through_gateway))
+        if self.standby:
+            self.standby.heal()
 
     def down(self) -> None:
         super().down()

@@ -14,6 +14,7 @@ import psycopg
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
 import audits
+import standby
 import strikes
 from events import Log
 from fleet import Fleet, until
@@ -30,6 +31,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--binary", required=True)
     parser.add_argument("--out", required=True, type=lambda text: Path(text).resolve(), help="a folder that does not exist yet")
     parser.add_argument("--faults", default="plain,empty-meta", help=f"any of {', '.join([*strikes.GROUPS, *strikes.ALL])}")
+    parser.add_argument("--first", default="none", help="faults that strike in this order before any is drawn, so that no run lacks them")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=int, default=90)
     parser.add_argument("--stores", type=int, default=6)
@@ -50,14 +52,20 @@ def options() -> argparse.Namespace:
     parser.add_argument("--etcd", action="store_true", help="three real members, one in each zone; `etcd` in --faults names their faults")
     parser.add_argument("--disk-mb", type=int, default=0, help="an ext4 for each folder; `disks` in --faults names their faults")
     parser.add_argument("--gateway", action="store_true", help="clients go through one; `gateway` in --faults names its faults")
+    parser.add_argument("--standby", action="store_true", help="a standby region is read, and promoted at the end; `standby` in --faults names its faults")
     parser.add_argument("--last-resort", action="store_true", help="for db-3")
     args = parser.parse_args()
     args.without = args.without.split(",")
-    args.faults = [name for word in args.faults.split(",") for name in strikes.GROUPS.get(word, [word])]
-    if unknown := set(args.faults) - set(strikes.ALL):
+    args.first, args.faults = ([name for word in words.split(",") for name in strikes.GROUPS.get(word, [word])] for words in (args.first, args.faults))
+    named = {*args.first, *args.faults}
+    if unknown := named - set(strikes.ALL):
         parser.error(f"no such fault: {', '.join(unknown)}")
-    if not args.gateway and set(args.faults) & set(strikes.GATEWAY):
+    if not args.gateway and named & set(strikes.GATEWAY):
         parser.error("a gateway's faults need --gateway")
+    if not args.standby and named & set(strikes.STANDBY):
+        parser.error("a standby's faults need --standby")
+    if args.standby and "archive" in args.without:
+        parser.error("a standby needs the archive")
     return args
 
 
@@ -98,6 +106,8 @@ def team(args: argparse.Namespace, run: Run, dbs: list[str]) -> list[Client]:
             *(transfers.SteadyTransfers(f"steady{i}", run) for i in range(2)),
             *(keeper.Keeper(name, run, "replicas" if i % 4 == 3 else "writer") for i, name in enumerate(KEEPERS)),
         ]
+    if args.standby:
+        clients += [reader.Reader(f"{kind}-{node}", run, node, hold) for node in standby.NODES for kind, hold in (("read", 0), ("long", 5))]
     return [client for client in clients if client.name not in args.without]
 
 
@@ -106,12 +116,12 @@ def strike_and_heal(args: argparse.Namespace, f: Fleet, r: random.Random) -> Non
         f.start(*f.all)
         return f.status()["writable"]
 
-    end = time.monotonic() + args.seconds
-    while time.monotonic() < end:
+    end, first = time.monotonic() + args.seconds, list(args.first)
+    while first or time.monotonic() < end:
         time.sleep(r.uniform(1.5, 4))
         f.record_grouped_calls()
-        if args.faults:
-            strikes.Strike(r.choice(args.faults), f, r).run(args.hold)
+        if first or args.faults:
+            strikes.Strike(first.pop(0) if first else r.choice(args.faults), f, r).run(args.hold)
             f.heal()
             if not until(writable, 45):
                 f.log.put("stuck", status=f.tool("status").stdout)
@@ -139,7 +149,7 @@ def main() -> None:
     enter_own_namespaces()
     args.out.mkdir(parents=True)
     r, log, settings = random.Random(args.seed), Log(args.out, "run"), cluster_settings(args)
-    log.put("settings", settings=settings, argv=sys.argv[1:], seed=args.seed, without=args.without, group_calls=args.group_calls)
+    log.put("settings", settings=settings, argv=sys.argv[1:], seed=args.seed, without=args.without, group_calls=args.group_calls, standby=args.standby)
     if args.group_calls:
         os.environ["LEDGERLINE_GROUP_CALLS"] = args.group_calls
     shape = dict(replicas=2, storage_nodes=args.stores, disk_mb=args.disk_mb, last_resort=3 if args.last_resort else 0)
@@ -156,6 +166,11 @@ def main() -> None:
             f.add_gateway()
             databases.execute(f.dsns["writer"], *keeper.SCHEMA, *map(keeper.role, KEEPERS))
         dsns = f.dsns | f.through_gateway | {"direct": f.dsns["writer"]}
+        if args.standby:
+            f.standby = standby.Standby(args.binary, args.out, f.memory / "standby", log)
+            assert until(lambda: (f.status().get("archive") or {}).get("lsn"), 60), "nothing was archived"
+            dsns |= f.standby.follow(settings["archive"])
+            audits.await_standby(f)
         dsns |= {"family": dsns["writer"] + " dbname=family", "mirror": f.dsns["db-1"] + " dbname=mirror"}
         run = Run(args.out, args.seed, dsns, args.keys, args.big, args.persist)
         for number, client in enumerate(team(args, run, f.dbs)):
@@ -169,6 +184,8 @@ def main() -> None:
         f.record_tool(f.tool("verify"))
         if "archive" not in args.without:
             f.record_tool(f.tool("backups", "--verify"))
+        if args.standby:
+            audits.standby(f)
         log.put("final", epoch=f.status().get("epoch"))
         f.start(*f.all)  # records any node that has exited by itself
         f.kill(*f.all)  # the archive's disk stays mounted
@@ -177,6 +194,8 @@ def main() -> None:
     finally:
         for worker in workers.values():
             worker.kill()
+        if f.standby:
+            f.standby.down(args.keep)
         f.down()
         audits.logs(f)
         if not args.keep:

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from time import monotonic as now
+from typing import Any
 
 import psycopg
 
@@ -20,19 +21,21 @@ DISKS = "power-all power-zone power-thin power-in-recovery fail-disk fail-all-di
 ETCD = "etcd-member etcd-member-and-writer writer-without-etcd etcd-restart".split()
 SEATS = "zone-for-good drain declare-lost flap pile".split()
 GATEWAY = "kill-gateway term-gateway pause-gateway cut-gateway writer-and-gateway switchover-and-gateway".split()
-GROUPS = {"plain": PLAIN, "gateway": GATEWAY, "disks": DISKS, "etcd": ETCD, "seats": SEATS, "none": []}
-ALL = PLAIN + GATEWAY + DISKS + ETCD + SEATS + "empty-etcd old-etcd empty-meta old-meta group-away power-in-repair rebuild archive-full archive-hung".split()
+STANDBY = "standby-databases standby-zone standby-all standby-and-writer".split()
+GROUPS = {"plain": PLAIN, "gateway": GATEWAY, "standby": STANDBY, "disks": DISKS, "etcd": ETCD, "seats": SEATS, "none": []}
+ALL = PLAIN + GATEWAY + STANDBY + DISKS + ETCD + SEATS
+ALL += "writers-zone empty-etcd old-etcd empty-meta old-meta group-away power-in-repair rebuild archive-full archive-hung".split()
 # These are healed as soon as they have struck.
 BRIEF = """switchover no-quorum kill-all reboot-all empty-disk old-disk power-all power-in-recovery fail-all-disks power-in-repair rebuild
     power-thin""".split()
 # Commits must go on while these last.
-SURVIVABLE = {*PLAIN, *ETCD, "empty-meta", "archive-full", "archive-hung", "power-zone", "fail-disk", "hang-disk", "fill-disk"} - {
+SURVIVABLE = {*PLAIN, *ETCD, *STANDBY, "writers-zone", "empty-meta", "archive-full", "archive-hung", "power-zone", "fail-disk", "hang-disk", "fill-disk"} - {
     "zone-and-node",
     "maze",
     "meta",
 }
 # None of these may cost the writer its role.
-HARMLESS = "cut-replica", "kill-replica", "pause-replica", "etcd-member"
+HARMLESS = "cut-replica", "kill-replica", "pause-replica", "etcd-member", "standby-databases", "standby-zone", "standby-all"
 # On top of an unfinished repair these would go beyond the promises. They wait so many seconds for its end, or are left out.
 NEED_HEALTH = dict.fromkeys(
     "kill-all reboot-all empty-disk old-disk damage empty-meta old-meta power-all power-in-recovery fail-all-disks power-thin".split(), 5
@@ -156,6 +159,10 @@ class Strike:
         else:
             self.kill_or_pause(*self.in_zone)
 
+    def writers_zone(self) -> None:
+        self.in_zone = [n for n in self.f.all if self.f.nodes[n]["zone"] == self.f.nodes[self.writer]["zone"]]
+        self.zone()
+
     def zone_and_node(self) -> None:
         f = self.f
         wipe = until(f.healthy, 5) and self.r.random() < 0.5
@@ -196,6 +203,30 @@ class Strike:
         """The gateway hears nothing of a switchover until it is over."""
         self.f.pause("gateway")
         self.switchover()
+
+    # The standby region
+
+    def stop_in_standby(self, chosen: Callable[[dict[str, Any]], object]) -> None:
+        assert self.f.standby
+        nodes = [node for node in self.f.standby.nodes() if node["pid"] and chosen(node)]
+        self.f.standby.stop(nodes, self.r.choice([signal.SIGKILL, signal.SIGSTOP]))
+
+    def standby_databases(self) -> None:
+        """One of its two applies the source's log."""
+        names = self.r.sample(["db-1", "db-2"], self.r.choice([1, 1, 2]))
+        self.stop_in_standby(lambda node: node["name"] in names)
+
+    def standby_zone(self) -> None:
+        zone = self.r.choice("abc")
+        self.stop_in_standby(lambda node: node["zone"] == zone)
+
+    def standby_all(self) -> None:
+        self.stop_in_standby(bool)
+
+    def standby_and_writer(self) -> None:
+        """The standby must pick the log up again across a cut of the source's."""
+        self.standby_databases()
+        self.thin_commit()
 
     # Changes of voters, with nine or more storage nodes
 

@@ -42,6 +42,7 @@ RULES = {
     "idle-lost": "an idle session on a gateway outlives its node",
     "noticed": "a switchover gives a gateway's clients no error",
     "cancel": "a cancel through a gateway reaches its statement",
+    "two-regions": "after a planned move, the old region takes no commit",
     "vacuous": "the run did enough to be judged",
 }
 

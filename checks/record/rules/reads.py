@@ -5,6 +5,7 @@ from itertools import pairwise
 from events import Event
 from rules.findings import Findings
 from rules.history import ACCOUNTS, OPENING, POT, History
+from rules.standby import is_standby
 
 Vector = tuple[int, ...]  # a version for each counter
 
@@ -31,7 +32,7 @@ def prefixes(found: Findings, history: History) -> None:
         vector = tuple(s[0] for s in seen)
         vectors.add(vector)
         first_missing, last_shown = min(acked[c][v + 1] for c, v in enumerate(vector)), max(latest[c][v] for c, v in enumerate(vector))
-        need(first_missing >= e["start"] or e["node"] == "mirror", "stale", who, "by", e["start"] - first_missing)
+        need(first_missing >= e["start"] or e["node"] == "mirror" or is_standby(e), "stale", who, "by", e["start"] - first_missing)
         need(last_shown <= e["end"], "future", who, "by", last_shown - e["end"])
         need(first_missing >= last_shown, "not-prefix", who)
         if e["type"] == "read":

@@ -18,6 +18,7 @@ class Reader(Client):
     def __init__(self, name: str, run: Run, node: str, hold: float = 0) -> None:
         super().__init__(name, run, node)
         self.hold = hold  # the longest that it keeps a snapshot, in seconds
+        self.is_in_source = not node.startswith("standby")  # a standby has its own positions, and hears of outcomes late
 
     def connected(self) -> None:
         self.query(f"SET max_parallel_workers_per_gather = {self.r.choice([0, 2])}; SET min_parallel_table_scan_size = '64kB'")
@@ -27,7 +28,7 @@ class Reader(Client):
         e: Event = dict(node=self.node, start=now())
         deep = self.hold or r.random() < 0.08
         try:
-            if r.random() < 0.1 and self.run.lsn.value:
+            if r.random() < 0.1 and self.run.lsn.value and self.is_in_source:
                 self.query(f"SET ledgerline.min_lsn = '{self.run.lsn.value.decode()}'")
             if deep:
                 self.query(f"BEGIN ISOLATION LEVEL REPEATABLE READ {r.choice(['READ ONLY', ''])}")
@@ -44,7 +45,7 @@ class Reader(Client):
         finally:
             if "accounts" in e:
                 self.put("read", **e)
-        if r.random() < 0.2 and (xids := [x for x in self.run.xids if x]):
+        if r.random() < 0.2 and self.is_in_source and (xids := [x for x in self.run.xids if x]):
             start = now()
             self.put("status", node=self.node, start=start, answers=self.query(f"SELECT x, pg_xact_status(x::text::xid8) FROM unnest(ARRAY{xids}) x"))
 
