@@ -8,6 +8,8 @@
 
 use std::time::Instant;
 
+use ledgerline_testbed::Node;
+
 use super::routines::{Prepared, Routine, SETTINGS};
 use super::schema::Schema;
 use super::values::Dice;
@@ -37,18 +39,38 @@ async fn grouped_calls_of_many_connections_have_a_serial_order() {
     let servers = super::start("--replicas 1").await;
     create_database(&servers, Way::Ungrouped, DATABASE).await;
     create_database(&servers, Way::Postgres, DATABASE).await;
-    let (mut sent, mut grouped, mut unplanned, mut failed) = (0, 0, 0, Vec::new());
+    let (mut sent, mut grouped, mut starved) = (0, 0, 0);
+    let (mut unplanned, mut failed) = (Vec::new(), Vec::new());
     for seed in histories(HISTORIES) {
         let history = History::new(seed);
         let (status, began) = (servers.cluster.until_healthy().await, Instant::now());
         let before = grouped_calls(status.writer()).await;
+        let logged: Vec<_> =
+            status.nodes.iter().map(|node| servers.cluster.log(&node.name).len()).collect();
         let mut record = history.record(&servers).await;
-        if servers.cluster.until_healthy().await.epoch == status.epoch {
+        let failovers = servers.cluster.until_healthy().await.epoch - status.epoch;
+        let planned = u64::from(history.failover.is_some());
+        if failovers == 0 {
             sent += record.entries.len();
             grouped += grouped_calls(status.writer()).await - before;
-        } else if history.failover.is_none() {
+        } else if failovers > planned {
+            let news = |(node, length): (&Node, usize)| {
+                format!("--- {}\n{}", node.name, &servers.cluster.log(&node.name)[length..])
+            };
+            let logs: String = status.nodes.iter().zip(logged).map(news).collect();
+            let is_starved =
+                |line: &&str| line.contains("handing over") && line.contains("starved of CPU");
+            // A writer that other programs keep from its cores must hand over. Nothing else excuses a failover.
+            if failovers > planned + logs.lines().filter(is_starved).count() as u64 {
+                println!(
+                    "History {seed} had {failovers} failovers, while the nodes logged:\n{logs}"
+                );
+                unplanned.push(seed);
+            } else {
+                println!("History {seed} had a writer that was starved of CPU");
+                starved += 1;
+            }
             record.failover = Some(began);
-            unplanned += 1;
         }
         let verdict = match judge::judge(&servers, &history, &record).await {
             Ok(order) if history.is_serial => {
@@ -64,11 +86,11 @@ async fn grouped_calls_of_many_connections_have_a_serial_order() {
     super::print_obstacles(&servers).await;
     println!("{grouped} calls were grouped, of {sent} requests in histories without a failover");
     assert!(failed.is_empty(), "these histories differ, as printed above: {failed:?}");
-    // A machine that starves the writer for a second causes one, but groups must not.
     assert!(
-        unplanned <= 1 + histories(HISTORIES).count() / 20,
-        "{unplanned} failovers were not asked for"
+        unplanned.is_empty(),
+        "these histories had failovers that nobody asked for: {unplanned:?}"
     );
+    assert!(starved <= 1 + histories(HISTORIES).count() / 20, "{starved} writers were starved");
     assert!(histories(HISTORIES).count() == 1 || grouped * 100 >= sent * MIN_GROUPED_PERCENT);
 }
 
