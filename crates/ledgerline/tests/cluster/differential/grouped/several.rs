@@ -135,7 +135,7 @@ impl Writer<'_> {
             4 => format!("{} INTO v_amount", self.several_reads()),
             // The loop's rows are those of its snapshot, whatever its body writes.
             5 => format!(
-                "FOR v_row IN SELECT amount FROM {} WHERE {} LOOP v_count := coalesce(v_count, 0) + v_row.amount % 50; PERFORM add_{0}({}, 1); END LOOP",
+                "FOR v_row IN SELECT amount FROM {} WHERE {} LOOP v_count := coalesce(v_count, 0) + coalesce(v_row.amount % 50, 1000); PERFORM add_{0}({}, 1); END LOOP",
                 table.name,
                 self.listed_rows(table),
                 self.key_values(table)
