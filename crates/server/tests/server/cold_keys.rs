@@ -143,7 +143,9 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
         }
         // A function's keys are foreseen only by a thread that has run it, and any poll of over 2 ms may cost the
         // loop its thread. Spare threads are used again, so each soon has.
-        let mut spare_rounds = if statement.contains("rename") { 11 } else { 0 };
+        // It must then work in three of the rounds, so that one lucky round does not pass.
+        let (mut spare_rounds, mut wanted) =
+            if statement.contains("rename") { (11, 3) } else { (0, 1) };
         loop {
             warm_up(&mut raw, "SELECT 1", turn).await;
             // A function's last calls show which of its statements usually run.
@@ -170,7 +172,8 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
             for _ in &requests {
                 assert_eq!(raw.replies().await, expected.replies().await, "{statement}");
             }
-            if was_side_by_side {
+            wanted -= u32::from(was_side_by_side);
+            if wanted == 0 {
                 break;
             }
             assert!(spare_rounds > 0, "{statement} waited for its rows one by one");

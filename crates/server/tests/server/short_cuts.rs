@@ -345,6 +345,16 @@ async fn a_catalog_finds_by_a_key_just_the_rows_that_a_scan_finds() {
             assert!(plan.contains(&format!("Index Cond: ({key} = ")), "{plan}");
             let found = text(&client, &values.lines().map(find).collect::<String>()).await;
             assert!(sorted(&found) == sorted(&all), "{catalog} by {key}");
+            // Unlike a name, an oid is a key also when it comes from an outer row.
+            if key.ends_with("id") {
+                let sql = format!(
+                    "SELECT found FROM (SELECT DISTINCT {key} k FROM {catalog}) keys,
+                     LATERAL (SELECT c::text found FROM {catalog} c WHERE c.{key} = k OFFSET 0) c ORDER BY 1"
+                );
+                let plan = text(&client, &format!("EXPLAIN {sql}")).await;
+                assert!(plan.contains(&format!("Index Cond: ({key} = ")), "{plan}");
+                assert!(text(&client, &sql).await == all, "{sql}");
+            }
         }
     }
 }
