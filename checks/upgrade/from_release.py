@@ -43,6 +43,8 @@ WRONG_BALANCES = """
     ) moved USING (id) WHERE balance <> coalesce(sum, 0)"""
 # What a failover, a conflict or a restart may give.
 EXPECTED_ERRORS = re.compile(r"lost|08...|57P0.|40001|40P01|25006|55006")
+# An upgraded cluster may record what an old release cannot read, such as a cut after a reboot. Old nodes then stop with this.
+LATER_METADATA = 'the metadata under "volume" is malformed: unknown field'
 
 failures: list[str] = []
 began = time.monotonic()
@@ -341,9 +343,12 @@ def judge_going_back(cluster: Cluster) -> None:
         raise AssertionError("the old release has opened the upgraded volume")
 
     cluster.binaries = dict.fromkeys(cluster.nodes, cluster.old)
-    cluster.start(*cluster.nodes)
-    require(until(is_refused), "the old release does not say why it refuses the volume")
-    cluster.stop(signal.SIGKILL, *cluster.nodes)
+    starts = {name: run(cluster.old, "start", name, "--dir", cluster.folder) for name in sorted(cluster.nodes, key=lambda name: name != "meta")}
+    refusals = [start.stderr for start in starts.values() if start.returncode]
+    for refusal in refusals:
+        require(LATER_METADATA in refusal, f"the old release fails to start for another reason: {refusal}")
+    # The wait is as long either way, so that an old node which opens the volume late is still noticed.
+    require(until(is_refused) or refusals, "the old release does not say why it refuses the volume")
 
 
 def judge_restores(load: Load, root: Path, moments: list[float], port: int) -> None:

@@ -89,8 +89,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--port", type=int, default=18400)
     parser.add_argument("--rate", type=int, default=5000, help="payments a second, and as many look-ups")
+    parser.add_argument("--binary", type=Path, help="this tree's program, if it is built already")
+    parser.add_argument("--next", type=Path, help="the second build, likewise")
     args = parser.parse_args()
-    old, new = build(ROOT), build_next_release()
+    old = args.binary.resolve() if args.binary else build(ROOT)
+    new = args.next.resolve() if args.next else build_next_release()
     with tempfile.TemporaryDirectory(dir=ROOT / "target") as scratch:
         folder, report = Path(scratch) / "cluster", Path(scratch) / "report.json"
         try:
