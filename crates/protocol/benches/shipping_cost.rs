@@ -28,31 +28,50 @@ const BOOT: Boot =
 const PACE: Duration = Duration::from_millis(5);
 const RECORDS: u64 = 1200;
 const RECORD: [u8; 34] = [0; 34];
-const BATCHES: usize = 1000;
+const BATCHES: usize = 400;
 
 fn main() {
-    println!(
-        "stripe  nodes  us a batch  us in the worst 1% of ticks  messages out  bytes out  bytes in"
-    );
+    println!("               us for a batch         us for a tick     us for   for a batch");
+    println!("stripe  nodes  shipping  counting     usual  worst 5%   a report  messages  bytes out  bytes in");
     for stripe_groups in [4, GROUPS] {
-        for nodes in [12, 24, 48, 99, 300, 999] {
+        for nodes in [12, 24, 48, 99, 474, 999] {
             let mut writer = Writer::new(Geometry { stripe_groups, group_pages: 1 << 20 }, nodes);
-            let mut costs: Vec<Cost> = (0..BATCHES).map(|_| writer.two_batches()).collect();
-            costs.sort_by_key(|cost| cost.time);
-            let Cost { time, messages, sent, received } = costs[BATCHES / 2];
-            let [messages, sent, received] = [messages, sent, received].map(|count| count / 2);
-            let (micros, worst) =
-                (time.as_micros() / 2, costs[BATCHES * 99 / 100].time.as_micros());
+            let costs: Vec<Cost> = (0..BATCHES).map(|_| writer.two_batches()).collect();
+            let percentile = |percent: usize, of: &dyn Fn(&Cost) -> usize| {
+                let mut values = Vec::from_iter(costs.iter().map(of));
+                values.sort_unstable();
+                values[BATCHES * percent / 100]
+            };
+            let micros = |percent, work: Work| {
+                percentile(percent, &|cost| cost.times[work as usize].as_micros() as usize)
+            };
+            let [shipping, counting] = [Work::Shipping, Work::Counting].map(|it| micros(50, it) / 2);
+            let (tick, review) = (micros(50, Work::Tick), micros(95, Work::Tick));
+            let report = micros(50, Work::Report);
+            let messages = percentile(50, &|cost| cost.messages) / 2;
+            let sent = percentile(50, &|cost| cost.sent) / 2;
+            let received = percentile(50, &|cost| cost.received) / 2;
             println!(
-                "{stripe_groups:6} {nodes:6} {micros:11} {worst:28} {messages:13} {sent:10} {received:9}"
+                "{stripe_groups:6} {nodes:6} {shipping:9} {counting:9} {tick:9} {review:9} {report:10} \
+                 {messages:9} {sent:10} {received:9}"
             );
         }
     }
 }
 
+#[derive(Clone, Copy)]
+enum Work {
+    Shipping,
+    Counting,
+    /// One tick in ten has a review of the fleet.
+    Tick,
+    /// What the leader's driver asks for five times a second.
+    Report,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Cost {
-    time: Duration,
+    times: [Duration; 4],
     messages: usize,
     sent: usize,
     received: usize,
@@ -125,11 +144,15 @@ impl Writer {
                 let geometry = self.leader.state().layout.geometry;
                 let batch =
                     Batch::new(geometry, tails, lsn, &Vec::from_iter((0..RECORDS).map(record)));
-                self.timed(|leader, now| leader.append(now, batch));
+                self.timed(Work::Shipping, |leader, now| leader.append(now, batch));
             }
             self.exchange();
         }
-        self.timed(Leader::tick);
+        self.timed(Work::Tick, Leader::tick);
+        self.timed(Work::Report, |leader, now| {
+            let room = (leader.room_beside_standbys(now), leader.room_without_standbys(now));
+            std::hint::black_box((leader.status(now), leader.room(now), room));
+        });
         self.exchange();
         std::mem::take(&mut self.cost)
     }
@@ -139,14 +162,14 @@ impl Writer {
         clippy::disallowed_types,
         reason = "this measures real time"
     )]
-    fn timed(&mut self, work: impl FnOnce(&mut Leader, Instant)) {
+    fn timed(&mut self, kind: Work, work: impl FnOnce(&mut Leader, Instant)) {
         let started = std::time::Instant::now();
         work(&mut self.leader, self.now);
-        self.cost.time += started.elapsed();
+        self.cost.times[kind as usize] += started.elapsed();
     }
 
     fn exchange(&mut self) {
-        self.timed(Leader::flush);
+        self.timed(Work::Shipping, Leader::flush);
         while let Some(action) = self.leader.poll_action() {
             match action {
                 Action::Send { frame, .. } => {
@@ -155,7 +178,7 @@ impl Writer {
                     let Some(reply) = self.answer(&frame) else { continue };
                     let reply = codec::encode(&reply);
                     self.cost.received += reply.len();
-                    self.timed(|leader, now| {
+                    self.timed(Work::Counting, |leader, now| {
                         leader.handle_reply(now, codec::decode(&reply).expect("it was encoded"));
                         leader.flush(now);
                     });

@@ -111,7 +111,7 @@ impl Relays {
         let mut relays = Self::default();
         for nodes in lanes.values().flat_map(|lane| shares(lane)) {
             let root = relays.add(now, nodes, None);
-            if nodes.len() > FLAT_UP_TO_NODES {
+            if nodes.len() > crate::race!("DEEP", 20) as usize {
                 // Reversed, so that the lane's relay is not also a branch's.
                 for chunk in nodes.chunks(nodes.len().isqrt() + 1) {
                     let subtree = relays.add(
@@ -274,6 +274,6 @@ impl Relays {
 
 /// The parts of a lane, each of which the writer reaches with one message.
 fn shares(lane: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
-    let relays = lane.len().div_ceil(FLAT_UP_TO_NODES).min(MAX_RELAYS_PER_LANE);
+    let relays = lane.len().div_ceil(crate::race!("FLAT", 20) as usize).min(crate::race!("RELAYS", 3) as usize);
     lane.chunks(lane.len().div_ceil(relays))
 }

@@ -68,6 +68,11 @@ impl PageClient {
         self.state.lock().term.as_ref().is_some_and(|term| term.log.has_outgrown_groups())
     }
 
+    /// The interval that an engine on this node would keep between batches.
+    pub fn pace(&self) -> std::time::Duration {
+        self.state.lock().term.as_ref().map(|term| term.log.pace()).unwrap_or_default()
+    }
+
     /// Ships a batch that adds a cell of about `bytes` to each page. `None` if not the writer.
     pub fn append(&self, pages: impl IntoIterator<Item = u64>, bytes: usize) -> Option<Lsn> {
         let mut state = self.state.lock();

@@ -56,5 +56,6 @@ mod stripes;
 mod ties;
 mod traffic;
 mod unaided;
+mod wide;
 mod witnesses;
 mod written_off;
