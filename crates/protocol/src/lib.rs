@@ -28,11 +28,3 @@ pub use durable::DurablePoint;
 pub use history::{History, View};
 pub use layout::{Geometry, Layout, NodeId, SegmentId};
 pub use trust::generation::Generation;
-
-#[macro_export]
-macro_rules! race {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *IT
-    }};
-}

@@ -17,12 +17,11 @@ use crate::{Layout, NodeId, View, codec};
 
 /// The most nodes that [`FanOut::Auto`] sends to directly; see `journal/fan-out.md`.
 pub(crate) const DIRECT_UP_TO_NODES: usize = 24;
-/// The most nodes that one relay sends to itself. A larger lane is shared among several relays, and a
-/// share that is still larger gets a second level of them, for what goes to many of its nodes.
-const FLAT_UP_TO_NODES: usize = 20;
-/// Bounds a lane's relays. With this many, a batch costs the writer no more messages than a fleet
-/// that it sends to directly.
-const MAX_RELAYS_PER_LANE: usize = 3;
+/// A lane is shared among relays of about this many nodes each. They do not pass frames to further relays,
+/// since each hop adds a round trip, and a machine that may stall, to every copy (`journal/wide-batches.md`).
+const NODES_PER_RELAY: usize = 20;
+/// Bounds the messages that a batch costs the writer. Beyond 600 nodes, each relay serves more.
+const MAX_RELAYS_PER_LANE: usize = 5;
 /// The duty passes round this many nodes of a branch, so that their connections stay warm.
 const CANDIDATES: usize = 3;
 /// A node that its relays have brought nothing from for this long is tried directly as well.
@@ -63,9 +62,6 @@ pub type Frames = FxHashMap<NodeId, Bytes>;
 #[derive(Clone, Debug)]
 struct Tree {
     nodes: Vec<NodeId>,
-    /// Indexes of subtrees that share `nodes` out, or none if the relay sends to each node itself.
-    subtrees: Vec<usize>,
-    parent: Option<usize>,
     relay: NodeId,
     turn: usize,
     /// Since when nothing has come back through the relay, although something went out.
@@ -87,12 +83,34 @@ impl Tree {
         tracing::debug!(from = ?self.relay, to = ?relay, "routing around a slow relay");
         self.relay = relay;
     }
+
+    /// Takes the frames of this tree's nodes, and returns the relay with its one frame for them all.
+    fn pack(
+        &mut self,
+        layout: &Layout,
+        frames: &mut Frames,
+        expecting: Option<Instant>,
+    ) -> Option<(NodeId, Bytes)> {
+        let mut branches = Vec::with_capacity(self.nodes.len().min(frames.len()));
+        for (node, frame) in self.nodes.iter().filter_map(|node| frames.remove_entry(node)) {
+            self.waiting_since = self.waiting_since.or(expecting);
+            if node != self.relay {
+                self.unproven_since = self.unproven_since.or(expecting);
+            }
+            branches.push(Branch { address: layout.nodes[&node].address.clone(), frame });
+        }
+        if branches.is_empty() {
+            return None;
+        }
+        let body = RequestBody::Relay(branches);
+        Some((self.relay, codec::encode(&Request { to: self.relay, view: View::default(), body })))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Relays {
     trees: Vec<Tree>,
-    /// The smallest tree that holds each node, and when the node last answered through it.
+    /// The tree that holds each node, and when the node last answered through it.
     leaves: FxHashMap<NodeId, (usize, Instant)>,
     /// The nodes whose slices are sent directly, and since when. There are at most [`BYPASSED_AT_ONCE`].
     detours: BTreeMap<NodeId, Instant>,
@@ -110,50 +128,27 @@ impl Relays {
         }
         let mut relays = Self::default();
         for nodes in lanes.values().flat_map(|lane| shares(lane)) {
-            let root = relays.add(now, nodes, None);
-            if nodes.len() > crate::race!("DEEP", 20) as usize {
-                // Reversed, so that the lane's relay is not also a branch's.
-                for chunk in nodes.chunks(nodes.len().isqrt() + 1) {
-                    let subtree = relays.add(
-                        now,
-                        &chunk.iter().rev().copied().collect::<Vec<_>>(),
-                        Some(root),
-                    );
-                    relays.trees[root].subtrees.push(subtree);
-                }
-            }
+            let index = relays.trees.len();
+            relays.leaves.extend(nodes.iter().map(|&node| (node, (index, now))));
+            relays.trees.push(Tree {
+                nodes: nodes.to_vec(),
+                relay: nodes[0],
+                turn: 0,
+                waiting_since: None,
+                unproven_since: None,
+            });
         }
         Some(relays)
     }
 
-    fn add(&mut self, now: Instant, nodes: &[NodeId], parent: Option<usize>) -> usize {
-        let index = self.trees.len();
-        self.leaves.extend(nodes.iter().map(|&node| (node, (index, now))));
-        let (nodes, relay) = (nodes.to_vec(), nodes[0]);
-        self.trees.push(Tree {
-            nodes,
-            subtrees: Vec::new(),
-            parent,
-            relay,
-            turn: 0,
-            waiting_since: None,
-            unproven_since: None,
-        });
-        index
-    }
-
-    /// Notes that a reply of `node` came back through its relays, so they work.
+    /// Notes that a reply of `node` came back through its relay, so that works.
     pub fn handle_relayed(&mut self, now: Instant, node: NodeId) {
-        let Some((leaf, reached)) = self.leaves.get_mut(&node) else { return };
+        let Some((index, reached)) = self.leaves.get_mut(&node) else { return };
         *reached = now;
-        let mut next = Some(*leaf);
-        while let Some(index) = next {
-            let tree = &mut self.trees[index];
-            tree.waiting_since = None;
-            if tree.relay != node {
-                tree.unproven_since = None;
-            }
-            next = tree.parent;
+        let tree = &mut self.trees[*index];
+        tree.waiting_since = None;
+        if tree.relay != node {
+            tree.unproven_since = None;
         }
     }
 
@@ -173,12 +168,11 @@ impl Relays {
         }
     }
 
-    /// Whether one of the node's relays has answered for `patience` without it. To a leader that is slow
+    /// Whether the node's relay has answered for `patience` without it. To a leader that is slow
     /// to read, they are late together, and sending to each directly would only slow it more.
     fn is_behind_its_relay(&self, node: NodeId, patience: Duration) -> bool {
-        let Some(&(leaf, reached)) = self.leaves.get(&node) else { return false };
-        std::iter::successors(Some(leaf), |&index| self.trees[index].parent)
-            .any(|index| self.leaves[&self.trees[index].relay].1.since(reached) > patience)
+        let Some(&(index, reached)) = self.leaves.get(&node) else { return false };
+        self.leaves[&self.trees[index].relay].1.since(reached) > patience
     }
 
     /// The nodes whose slices are to be sent directly.
@@ -223,7 +217,7 @@ impl Relays {
             || self.detours.contains_key(&node)
     }
 
-    /// Packs one frame for each of many nodes into one for each first relay. `expecting` is when they
+    /// Packs one frame for each of many nodes into one for each relay. `expecting` is when they
     /// were sent, if they will be answered.
     pub fn route(
         &mut self,
@@ -231,49 +225,12 @@ impl Relays {
         mut frames: Frames,
         expecting: Option<Instant>,
     ) -> Vec<(NodeId, Bytes)> {
-        let roots: Vec<usize> =
-            (0..self.trees.len()).filter(|&index| self.trees[index].parent.is_none()).collect();
-        roots
-            .into_iter()
-            .filter_map(|root| self.pack(layout, root, &mut frames, expecting))
-            .collect()
-    }
-
-    fn pack(
-        &mut self,
-        layout: &Layout,
-        index: usize,
-        frames: &mut Frames,
-        expecting: Option<Instant>,
-    ) -> Option<(NodeId, Bytes)> {
-        let tree = &self.trees[index];
-        let recipients = || tree.nodes.iter().filter(|node| frames.contains_key(node)).count();
-        let is_flat = tree.subtrees.is_empty() || recipients() <= tree.subtrees.len();
-        let parts: Vec<(NodeId, Bytes)> = if is_flat {
-            tree.nodes.iter().filter_map(|node| frames.remove_entry(node)).collect()
-        } else {
-            let subtrees = tree.subtrees.clone().into_iter();
-            subtrees.filter_map(|subtree| self.pack(layout, subtree, frames, expecting)).collect()
-        };
-        if parts.is_empty() {
-            return None;
-        }
-        let tree = &mut self.trees[index];
-        tree.waiting_since = tree.waiting_since.or(expecting);
-        if parts.iter().any(|&(node, _)| node != tree.relay) {
-            tree.unproven_since = tree.unproven_since.or(expecting);
-        }
-        let branch = |(node, frame): (NodeId, Bytes)| Branch {
-            address: layout.nodes[&node].address.clone(),
-            frame,
-        };
-        let body = RequestBody::Relay(parts.into_iter().map(branch).collect());
-        Some((tree.relay, codec::encode(&Request { to: tree.relay, view: View::default(), body })))
+        self.trees.iter_mut().filter_map(|tree| tree.pack(layout, &mut frames, expecting)).collect()
     }
 }
 
 /// The parts of a lane, each of which the writer reaches with one message.
 fn shares(lane: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
-    let relays = lane.len().div_ceil(crate::race!("FLAT", 20) as usize).min(crate::race!("RELAYS", 3) as usize);
+    let relays = lane.len().div_ceil(NODES_PER_RELAY).min(MAX_RELAYS_PER_LANE);
     lane.chunks(lane.len().div_ceil(relays))
 }

@@ -84,7 +84,6 @@ pub struct Shipping {
     highest_page: PageId,
     mean_wait: Duration,
     longest_wait: Duration,
-    recent_waits: VecDeque<Duration>,
 }
 
 impl Shipping {
@@ -103,7 +102,6 @@ impl Shipping {
             highest_page: PageId(0),
             mean_wait,
             longest_wait,
-            recent_waits: VecDeque::new(),
         }
     }
 
@@ -159,8 +157,6 @@ impl Shipping {
         let wait = now.since(appended);
         self.mean_wait = (self.mean_wait * 31 + wait.min(MOST_PATIENCE)) / 32;
         self.longest_wait = self.longest_wait.max(wait);
-        self.recent_waits.truncate(7);
-        self.recent_waits.push_front(wait);
         Some(batch)
     }
 
@@ -256,10 +252,6 @@ impl Shipping {
     /// How long recent batches took to become durable.
     pub fn mean_wait(&self) -> Duration {
         self.mean_wait
-    }
-
-    pub fn standing_wait(&self) -> Duration {
-        self.recent_waits.iter().copied().min().unwrap_or_default()
     }
 
     /// How long an answer may take before something is taken to be wrong with its route.

@@ -79,13 +79,8 @@ pub fn add_stripes(layout: &mut Layout, stripes: u32, preferred: impl Fn(NodeId)
     for _ in 0..stripes * layout.geometry.stripe_groups {
         let mut members: Vec<Member> = Vec::new();
         for zone in zones.iter().flat_map(|zone| [zone; COPIES_PER_ZONE]) {
-            let lane = Vec::from_iter(placer.zones[zone].iter().filter(|it| usize::from(it.1) == members.len() % 2).map(|it| it.0));
-            let (g, pairs) = (layout.groups.len(), lane.len().max(1));
-            let node = match crate::race!("PLACE", 0) {
-                0 => placer.best(layout, zone, &members, |_| true).expect("each zone has two nodes"),
-                1 => lane[g % pairs],
-                _ => lane[[g, g / pairs, g + g / pairs][members.len() / 2] % pairs],
-            };
+            let node =
+                placer.best(layout, zone, &members, |_| true).expect("each zone has two nodes");
             placer.shift(None, node);
             members.push(Member::new(layout.new_segment(node)));
         }

@@ -56,7 +56,7 @@ impl Leader {
         let by_size = SLOWEST_PACE_BY_SIZE.min(PACE_PER_NODE * self.recipients.width() as u32);
         match &self.phase {
             Phase::Open(shipping) if self.relays_batches() => {
-                (if crate::race!("LEAST", 0) == 1 { shipping.standing_wait() } else { shipping.mean_wait() } / crate::race!("FLIGHT", 2) as u32).clamp(by_size, SLOWEST_PACE)
+                (shipping.mean_wait() / RELAYED_BATCHES_IN_FLIGHT).clamp(by_size, SLOWEST_PACE)
             }
             _ => by_size,
         }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::{CAPACITY, Cell, sample_change};
@@ -69,7 +70,7 @@ impl PageClient {
     }
 
     /// The interval that an engine on this node would keep between batches.
-    pub fn pace(&self) -> std::time::Duration {
+    pub fn pace(&self) -> Duration {
         self.state.lock().term.as_ref().map(|term| term.log.pace()).unwrap_or_default()
     }
 

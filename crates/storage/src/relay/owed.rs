@@ -46,15 +46,13 @@ impl Owed {
 
     /// Returns how long the reply may be held.
     pub fn handle_reply(&mut self, now: Instant, branch: BranchId) -> Duration {
-        let straggler = Duration::from_micros(ledgerline_protocol::race!("STRAGGLER", 1000));
         // Replies that nobody asked for, as of nodes that fill holes, tend to come in crowds.
-        let Some(paid) = self.oldest.remove(&branch) else { return straggler };
+        let Some(paid) = self.oldest.remove(&branch) else { return STRAGGLER_WAIT };
         let is_awaited =
             |debt: &&Debt| debt.request <= paid.request && now.since(debt.since) < SILENT_AFTER;
         match self.oldest.values().filter(is_awaited).count() {
             0 => Duration::ZERO,
-            awaited if ledgerline_protocol::race!("LAST", 1000) as usize * awaited <= paid.branches => Duration::ZERO,
-            awaited if 2 * awaited <= paid.branches => straggler,
+            awaited if 2 * awaited <= paid.branches => STRAGGLER_WAIT,
             _ => MAJORITY_WAIT,
         }
     }
