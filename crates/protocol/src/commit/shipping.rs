@@ -4,16 +4,18 @@
 //! own: it fills the hole from its peers, and no commit waits for it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, PageId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::batching::Batch;
 use super::quorum::Quorum;
-use crate::layout::{Member, Segment};
+use crate::layout::{COPIES, Segment};
 use crate::message::Shipment;
 use crate::{DurablePoint, Layout, NodeId};
 
@@ -37,6 +39,9 @@ const JOURNAL_BYTES_PER_SLICE: u64 = 64;
 const JOURNAL_BYTES_PER_BATCH: u64 = 4096;
 /// A batch larger than the window goes alone, and may still fit. It is given this long to.
 const OVERSIZE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The waits of so many batches are remembered.
+const RECENT_WAITS: usize = 4;
 
 /// What each node is to be sent.
 pub type Parcels = FxHashMap<NodeId, Vec<Shipment>>;
@@ -84,6 +89,8 @@ pub struct Shipping {
     highest_page: PageId,
     mean_wait: Duration,
     longest_wait: Duration,
+    /// The newest is first.
+    recent_waits: VecDeque<Duration>,
 }
 
 impl Shipping {
@@ -102,6 +109,7 @@ impl Shipping {
             highest_page: PageId(0),
             mean_wait,
             longest_wait,
+            recent_waits: VecDeque::new(),
         }
     }
 
@@ -157,6 +165,8 @@ impl Shipping {
         let wait = now.since(appended);
         self.mean_wait = (self.mean_wait * 31 + wait.min(MOST_PATIENCE)) / 32;
         self.longest_wait = self.longest_wait.max(wait);
+        self.recent_waits.truncate(RECENT_WAITS - 1);
+        self.recent_waits.push_front(wait);
         Some(batch)
     }
 
@@ -249,9 +259,10 @@ impl Shipping {
         late
     }
 
-    /// How long recent batches took to become durable.
-    pub fn mean_wait(&self) -> Duration {
-        self.mean_wait
+    /// How long batches are taking to become durable. The mean alone would remember a stall for a hundred
+    /// batches, so it counts only as far as one of the last few bears it out.
+    pub fn usual_wait(&self) -> Duration {
+        self.mean_wait.min(self.recent_waits.iter().copied().max().unwrap_or_default())
     }
 
     /// How long an answer may take before something is taken to be wrong with its route.
@@ -299,23 +310,37 @@ fn pack(
     parcels: &mut Parcels,
     mut wanted: impl FnMut(GroupId, Segment) -> bool,
 ) {
-    let share = 2 * crate::layout::COPIES * batch.encoded_len()
-        / layout.nodes.len().max(2 * crate::layout::COPIES);
-    let mut shares: FxHashMap<NodeId, Vec<u8>> = FxHashMap::default();
+    // All nodes' shares lie in one buffer, since a large fleet has hundreds with a slice or two each.
+    let mut copies = Vec::with_capacity(COPIES * batch.header.groups as usize);
+    let most_nodes = layout.nodes.len().min(copies.capacity());
+    let mut share_of = FxHashMap::with_capacity_and_hasher(most_nodes, FxBuildHasher);
+    let mut shares: Vec<(NodeId, Range<usize>)> = Vec::with_capacity(most_nodes);
     for (group, slice) in batch.slices() {
-        let segments =
-            layout.groups.get(group.index()).into_iter().flatten().flat_map(Member::segments);
-        for segment in segments.filter(|&segment| wanted(group, segment)) {
-            shares
-                .entry(segment.node)
-                .or_insert_with(|| Vec::with_capacity(share))
-                .extend_from_slice(slice);
+        for member in layout.groups.get(group.index()).into_iter().flatten() {
+            for segment in member.segments().filter(|&segment| wanted(group, segment)) {
+                let share = *share_of.entry(segment.node).or_insert_with(|| {
+                    shares.push((segment.node, 0..0));
+                    shares.len() - 1
+                });
+                shares[share].1.end += slice.len();
+                copies.push((share, slice));
+            }
         }
     }
-    for (node, slices) in shares {
-        parcels
-            .entry(node)
-            .or_default()
-            .push(Shipment { header: batch.header, slices: slices.into() });
+    let mut length = 0;
+    for (_, range) in &mut shares {
+        (*range, length) = (length..length, length + range.end);
+    }
+    let mut buffer = vec![0; length];
+    for (share, slice) in copies {
+        let range = &mut shares[share].1;
+        buffer[range.end..][..slice.len()].copy_from_slice(slice);
+        range.end += slice.len();
+    }
+    let buffer = Bytes::from(buffer);
+    parcels.reserve(shares.len().saturating_sub(parcels.len()));
+    for (node, range) in shares {
+        let shipment = Shipment { header: batch.header, slices: buffer.slice(range) };
+        parcels.entry(node).or_insert_with(|| Vec::with_capacity(1)).push(shipment);
     }
 }

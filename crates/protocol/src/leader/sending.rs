@@ -56,7 +56,7 @@ impl Leader {
         let by_size = SLOWEST_PACE_BY_SIZE.min(PACE_PER_NODE * self.recipients.width() as u32);
         match &self.phase {
             Phase::Open(shipping) if self.relays_batches() => {
-                (shipping.mean_wait() / RELAYED_BATCHES_IN_FLIGHT).clamp(by_size, SLOWEST_PACE)
+                (shipping.usual_wait() / RELAYED_BATCHES_IN_FLIGHT).clamp(by_size, SLOWEST_PACE)
             }
             _ => by_size,
         }
