@@ -32,7 +32,9 @@ const BATCHES: usize = 400;
 
 fn main() {
     println!("               us for a batch         us for a tick     us for   for a batch");
-    println!("stripe  nodes  shipping  counting     usual  worst 5%   a report  messages  bytes out  bytes in");
+    println!(
+        "stripe  nodes  shipping  counting     usual  worst 5%   a report  messages  bytes out  bytes in"
+    );
     for stripe_groups in [4, GROUPS] {
         for nodes in [12, 24, 48, 99, 474, 999] {
             let mut writer = Writer::new(Geometry { stripe_groups, group_pages: 1 << 20 }, nodes);
@@ -45,7 +47,8 @@ fn main() {
             let micros = |percent, work: Work| {
                 percentile(percent, &|cost| cost.times[work as usize].as_micros() as usize)
             };
-            let [shipping, counting] = [Work::Shipping, Work::Counting].map(|it| micros(50, it) / 2);
+            let [shipping, counting] =
+                [Work::Shipping, Work::Counting].map(|it| micros(50, it) / 2);
             let (tick, review) = (micros(50, Work::Tick), micros(95, Work::Tick));
             let report = micros(50, Work::Report);
             let messages = percentile(50, &|cost| cost.messages) / 2;

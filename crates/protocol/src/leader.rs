@@ -3,6 +3,7 @@
 //! This file routes events to the rules' own state machines. `sending` has what goes out to storage
 //! nodes, and `upkeep` what goes to the metadata store.
 
+mod calm;
 mod ferry;
 mod panel;
 mod recipients;
@@ -182,6 +183,8 @@ struct Due {
     review: Instant,
     marks: Instant,
     promotion: Instant,
+    /// Until then every review plans a layout.
+    calm: Instant,
     /// Until then even narrow batches go through relays.
     direct_batches: Instant,
 }
@@ -378,6 +381,9 @@ impl Leader {
     pub fn handle_registrations(&mut self, registrations: BTreeMap<String, Registration>) {
         self.roster.handle_registrations(&self.state.layout, &registrations);
         self.expect_nodes(registrations.keys());
+        if self.registrations != registrations {
+            self.keep_planning(self.due.last_tick);
+        }
         self.registrations = registrations;
         self.configure_archiving();
     }

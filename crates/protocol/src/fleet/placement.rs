@@ -4,6 +4,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
+
 use crate::layout::{COPIES_PER_ZONE, MAX_GROUPS, Member, Members, Node, ZONES};
 use crate::metadata::Registration;
 use crate::{Geometry, Layout, NodeId, SegmentId};
@@ -93,7 +95,7 @@ pub fn add_stripes(layout: &mut Layout, stripes: u32, preferred: impl Fn(NodeId)
 pub struct Placer {
     /// Each node with its lane.
     zones: BTreeMap<String, Vec<(NodeId, u8)>>,
-    loads: BTreeMap<NodeId, u32>,
+    loads: FxHashMap<NodeId, u32>,
 }
 
 fn heir(member: &Member) -> NodeId {
@@ -107,9 +109,13 @@ impl Placer {
 
     /// As [`Self::new`], but a node's load counts only its segments of the first so many groups.
     pub fn of_first(groups: usize, layout: &Layout, usable: impl Fn(NodeId) -> bool) -> Self {
-        let mut placer = Self { zones: BTreeMap::new(), loads: BTreeMap::new() };
+        let mut placer = Self { zones: BTreeMap::new(), loads: FxHashMap::default() };
+        placer.loads.reserve(layout.nodes.len());
         for (&id, node) in layout.nodes.iter().filter(|(id, _)| usable(**id)) {
-            placer.zones.entry(node.zone.clone()).or_default().push((id, node.lane));
+            match placer.zones.get_mut(&node.zone) {
+                Some(zone) => zone.push((id, node.lane)),
+                None => _ = placer.zones.insert(node.zone.clone(), vec![(id, node.lane)]),
+            }
         }
         for member in layout.groups.iter().take(groups).flatten() {
             placer.shift(None, heir(member));

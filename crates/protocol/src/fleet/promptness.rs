@@ -13,7 +13,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::commit::quorum::Quorum;
 use crate::layout::{COPIES_PER_ZONE, Member, Members, Segment, WRITE_QUORUM};
@@ -118,7 +118,7 @@ pub struct Promptness {
     written: Vec<(Lsn, Option<Instant>)>,
     late: BTreeMap<NodeId, Lateness>,
     late_since: BTreeMap<NodeId, Instant>,
-    prompt: BTreeSet<NodeId>,
+    prompt: FxHashSet<NodeId>,
     /// The nodes whose last few samples were late, which is known sooner than a verdict.
     lagging: BTreeSet<NodeId>,
     /// The zones in which some node keeps up. Any other zone may just be far away.
@@ -169,7 +169,7 @@ impl Promptness {
         self.note_writes(now, layout, durable);
         self.forget_stale(now, layout);
         let timed = self.timings.iter().filter(|&(&node, _)| is_up(node));
-        let speeds = BTreeMap::from_iter(
+        let speeds = FxHashMap::from_iter(
             timed.filter_map(|(&node, timings)| Some((node, timings.speed()?))),
         );
         let usual_times = self.usual_times(now, layout, &speeds);
@@ -245,17 +245,19 @@ impl Promptness {
         &self,
         now: Instant,
         layout: &Layout,
-        speeds: &BTreeMap<NodeId, Speed>,
-    ) -> BTreeMap<NodeId, Duration> {
+        speeds: &FxHashMap<NodeId, Speed>,
+    ) -> FxHashMap<NodeId, Duration> {
         let mut medians = Vec::from_iter(speeds.values().map(|speed| speed.of_late));
         medians.sort_unstable();
         let of_fleet =
             medians.get(medians.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        let mut usual = BTreeMap::from_iter(speeds.keys().map(|&node| (node, of_fleet)));
+        let mut usual = FxHashMap::from_iter(speeds.keys().map(|&node| (node, of_fleet)));
+        let mut times = Vec::new();
         for (_, members) in layout.iter().filter(|&(group, _)| self.was_written(now, group, FRESH))
         {
             let voters = members.iter().filter_map(|member| speeds.get(&member.voter.node));
-            let mut times = Vec::from_iter(voters.map(|speed| speed.of_late));
+            times.clear();
+            times.extend(voters.map(|speed| speed.of_late));
             if times.len() < WRITE_QUORUM {
                 continue;
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::GroupId;
 use ledgerline_log::port::Tails;
+use rustc_hash::FxHashSet;
 
 use super::membership::Changes;
 use super::placement;
@@ -91,7 +92,8 @@ impl Repair {
         registrations: &BTreeMap<String, Registration>,
         former: &Voters,
     ) {
-        let zones: BTreeSet<String> = next.nodes.values().map(|node| node.zone.clone()).collect();
+        let zones: FxHashSet<&String> = next.nodes.values().map(|node| &node.zone).collect();
+        let zones: FxHashSet<String> = zones.into_iter().cloned().collect();
         for (name, entry) in registrations.iter().filter(|(_, entry)| zones.contains(&entry.zone)) {
             match next.nodes.get_mut(&entry.id) {
                 Some(_) if roster.outlives(now, entry.id, entry.boot) => {}
@@ -103,7 +105,7 @@ impl Repair {
                 }
             }
         }
-        let placed: BTreeSet<NodeId> = next
+        let placed: FxHashSet<NodeId> = next
             .groups
             .iter()
             .flatten()

@@ -1,12 +1,13 @@
 //! The leader's account of the fleet.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::Room;
 use ledgerline_log::{GroupId, Lsn, PAGE_SIZE};
+use rustc_hash::FxHashMap;
 
 use super::{Leader, Phase};
 use crate::NodeId;
@@ -28,7 +29,7 @@ impl Leader {
     pub fn status(&self, now: Instant) -> FleetStatus {
         let layout = &self.state.layout;
         // Count each node's segments, and each group's reachable voters.
-        let mut nodes: BTreeMap<NodeId, StorageStatus> =
+        let mut nodes: FxHashMap<NodeId, StorageStatus> =
             layout.nodes.keys().map(|&node| (node, self.storage_status(now, node))).collect();
         let mut copies = Vec::with_capacity(layout.groups.len());
         for (group, members) in layout.iter() {
@@ -36,14 +37,16 @@ impl Leader {
             let is_behind = |segment: Segment| self.quorum.complete(segment.id) < expected;
             let is_ready = |it: Segment| !is_behind(it) && self.roster.answers(now, it.node);
             let has_pages = expected > Lsn::ZERO;
+            let has_standbys = members.iter().any(|member| member.standby.is_some());
             for (index, member) in members.iter().enumerate() {
                 for segment in member.segments() {
                     let node =
                         nodes.get_mut(&segment.node).expect("a node with a segment is listed");
                     node.filled += u32::from(self.quorum.complete(segment.id) > Lsn::ZERO);
                     if segment == member.voter {
-                        let zone = layout.sibling(members, index).into_iter().chain([index]);
-                        let has_standby = zone.filter_map(|at| members[at].standby).any(is_ready);
+                        let zone = || layout.sibling(members, index).into_iter().chain([index]);
+                        let has_standby = has_standbys
+                            && zone().filter_map(|at| members[at].standby).any(is_ready);
                         node.segments += 1;
                         node.segments_behind += u32::from(is_behind(segment));
                         node.without_standby += u32::from(has_pages && !has_standby);
@@ -62,7 +65,7 @@ impl Leader {
         }
         let mut storage: Vec<StorageStatus> = nodes.into_values().collect();
         storage.iter_mut().for_each(|it| it.catching_up &= it.segments_behind > 0);
-        storage.sort_by(|a, b| a.name.cmp(&b.name));
+        storage.sort_unstable_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
         // Add what concerns the volume as a whole.
         let (recovery_step, durable) = match &self.phase {
             Phase::Recovering(recovery) => {
@@ -74,7 +77,8 @@ impl Leader {
         let relays = self.relays_batches();
         let blockage = self.blockage(now);
         let headroom_bytes = self.headroom().saturating_mul(PAGE_SIZE as u64);
-        let short_of_room = layout.groups.iter().any(|members| self.is_short_of_room(now, members));
+        let short_of_room = storage.iter().any(|node| node.health.short_of_room)
+            && layout.groups.iter().any(|members| self.is_short_of_room(now, members));
         FleetStatus {
             recovery_step,
             durable,
@@ -120,25 +124,27 @@ impl Leader {
     /// What every group can take on four of its copies. All of it may go to one group, and so to one disk.
     pub fn room(&self, now: Instant) -> Room {
         let mut room = Room::UNLIMITED;
+        let (mut healths, mut rooms) = (Vec::new(), Vec::new());
         for members in &self.state.layout.groups {
-            let voters = members.iter().map(|member| member.voter.node);
-            let answers = |&node: &NodeId| self.roster.answers(now, node);
+            let voters = members.map(|it| (it.voter.node, self.roster.answers(now, it.voter.node)));
             // With too few copies, commits are still ordered, and wait for the silent ones to return.
-            let is_blocked = voters.clone().filter(answers).count() < WRITE_QUORUM;
-            let health_of = |node| {
+            let is_blocked = voters.iter().filter(|(_, answers)| *answers).count() < WRITE_QUORUM;
+            let health_of = |(node, answers)| {
                 let contact = self.roster.get(node)?;
                 let is_awaited =
                     is_blocked && !contact.condemned && contact.health.journal_bytes > 0;
-                (answers(&node) || is_awaited).then_some(contact.health)
+                (answers || is_awaited).then_some(contact.health)
             };
-            let healths: Vec<_> = voters.filter_map(health_of).collect();
-            let on_quorum = |kept_share: u64| {
+            healths.clear();
+            healths.extend(voters.into_iter().filter_map(health_of));
+            let mut on_quorum = |kept_share: u64| {
                 let on_disk = |health: &Health| match health.journal_bytes {
                     // It has sent no acknowledgment yet.
                     0 => u64::MAX,
                     journal => health.usable_bytes.saturating_sub(journal / kept_share),
                 };
-                let mut rooms: Vec<_> = healths.iter().map(on_disk).collect();
+                rooms.clear();
+                rooms.extend(healths.iter().map(on_disk));
                 rooms.sort_unstable_by_key(|&bytes| Reverse(bytes));
                 // Copies that have never been heard will be much like these.
                 rooms.get(WRITE_QUORUM - 1).or(rooms.first()).copied().unwrap_or(u64::MAX)

@@ -136,7 +136,8 @@ impl Leader {
             self.due.catch_up = true;
             self.note_who_has_caught_up(now);
         }
-        if self.proposed.is_none() {
+        let needs_plan = self.needs_plan(now);
+        if self.proposed.is_none() && (needs_plan || now >= self.due.marks) {
             let layout = self.next_layout(now);
             if layout != self.state.layout || now >= self.due.marks {
                 self.propose(now, self.state.history.clone(), layout);
@@ -266,13 +267,11 @@ impl Leader {
             self.standbys.plan(now, &mut next, facts, &self.repair, &self.changes, recent);
         }
         let usurpers = self.roster.usurpers(now, &next);
-        let lacks_room =
-            self.headroom() < wanted_headroom(next.geometry).max(capacity(&next) / SPARE_SHARE);
         let lacks_witnesses = (self.phase.target())
             .is_some_and(|tails| self.repair.needs_empty_groups(now, &next, &self.roster, tails));
         if self.is_open()
             && may_change_voters
-            && (lacks_room || lacks_witnesses || capacity(&next) < self.wanted_capacity)
+            && (self.lacks_groups() || lacks_witnesses)
             && let homes = self.homes_for_new_groups(now, &next, &usurpers)
             && placement::add_stripes(&mut next, 1, |node| homes.contains(&node))
         {
@@ -285,6 +284,13 @@ impl Leader {
             next.version += 1;
         }
         next
+    }
+
+    /// Whether the volume should grow, to keep its headroom or for commits that wait.
+    pub(super) fn lacks_groups(&self) -> bool {
+        let layout = &self.state.layout;
+        self.headroom() < wanted_headroom(layout.geometry).max(capacity(layout) / SPARE_SHARE)
+            || capacity(layout) < self.wanted_capacity
     }
 
     /// Taking a late node's seats can leave its neighbours in every group, and the loss of one of those would
@@ -425,6 +431,7 @@ impl Leader {
                 Witnesses::new(self.state.generation, self.state.former_voters.clone());
         }
         if before.layout.version != self.state.layout.version {
+            self.keep_planning(now);
             if before.layout.nodes != self.state.layout.nodes {
                 self.relays = Relays::plan(now, self.fan_out, &self.state.layout);
             }

@@ -3,14 +3,14 @@
 //! A write may be larger than what the disks have spare, and no node can see that by itself. So the leader
 //! counts that much as taken, and drops standbys for it. It also moves seats from the nodes that lack it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+use rustc_hash::FxHashMap;
 
 use super::Leader;
 use crate::NodeId;
-use crate::layout::{Members, WRITE_QUORUM};
+use crate::layout::{COPIES, Members, WRITE_QUORUM};
 use crate::message::Health;
 
 /// Long enough for a client to try again.
@@ -55,27 +55,29 @@ impl Leader {
     /// Estimates the room for growth that every group would have on four copies, if there were no standbys.
     pub fn room_without_standbys(&self, now: Instant) -> u64 {
         let groups = &self.state.layout.groups;
-        let (mut segments, mut standbys) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+        // Each node's segments, and how many of those are standbys.
+        let mut counts = FxHashMap::<_, (u64, u64)>::default();
         for member in groups.iter().flatten() {
             for segment in member.segments() {
-                *segments.entry(segment.node).or_default() += 1;
-                *standbys.entry(segment.node).or_default() +=
-                    u64::from(member.standby == Some(segment));
+                let (segments, standbys) = counts.entry(segment.node).or_default();
+                *segments += 1;
+                *standbys += u64::from(member.standby == Some(segment));
             }
         }
         let making_room = Vec::from_iter(self.standbys.nodes_making_room(now));
-        let on_node = |node| {
+        let on_node = |(node, (segments, standbys))| {
             // A standby that has just gone shows neither in the layout nor as room.
             if making_room.contains(&node) {
-                return Some(u64::MAX);
+                return Some((node, u64::MAX));
             }
-            let mean = self.roster.get(node)?.health.live_bytes / segments.get(&node)?;
-            Some(self.spare_bytes(now, node)?.saturating_add(mean * standbys.get(&node)?))
+            let mean = self.roster.get(node)?.health.live_bytes / segments;
+            Some((node, self.spare_bytes(now, node)?.saturating_add(mean * standbys)))
         };
+        let rooms: FxHashMap<NodeId, u64> = counts.into_iter().filter_map(on_node).collect();
         let on_quorum = |members: &Members| {
-            let mut rooms = Vec::from_iter(members.iter().filter_map(|it| on_node(it.voter.node)));
+            let mut rooms = members.map(|it| rooms.get(&it.voter.node).copied().unwrap_or(0));
             rooms.sort_unstable();
-            rooms.into_iter().nth_back(WRITE_QUORUM - 1).unwrap_or(0)
+            rooms[COPIES - WRITE_QUORUM]
         };
         groups.iter().map(on_quorum).min().unwrap_or(0)
     }

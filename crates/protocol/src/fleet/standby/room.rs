@@ -9,6 +9,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
+use rustc_hash::FxHashMap;
 
 use crate::fleet::roster::Roster;
 use crate::layout::Members;
@@ -53,7 +54,7 @@ impl<'a> SpareRoom<'a> {
         evictions.retain(|_, at| now.since(*at) < REST);
         let (sizes, claimed, freed) = Default::default();
         let mut room = Self { now, roster, sizes, claimed, freed, wanted, evictions };
-        let (mut filled, mut unfilled) = (BTreeMap::<NodeId, u64>::new(), Vec::new());
+        let (mut filled, mut unfilled) = (FxHashMap::<NodeId, u64>::default(), Vec::new());
         for (group, members) in layout.iter() {
             for segment in members.iter().flat_map(|member| member.segments()) {
                 match quorum.complete(segment.id) {
