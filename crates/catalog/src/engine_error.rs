@@ -41,6 +41,11 @@ pub fn engine_error(cause: Error) -> SqlError {
             return error!(INSUFFICIENT_RESOURCES, "{cause}")
                 .with_hint("Retry once the store is back. Reads and DELETE still work.");
         }
+        Error::VolumeFull => {
+            return error!(PROGRAM_LIMIT_EXCEEDED, "{cause}").with_hint(
+                "Reads, DELETE, TRUNCATE and DROP still work, and freed pages are used again.",
+            );
+        }
         Error::TemporaryFile(std::io::ErrorKind::StorageFull) => state::DISK_FULL,
         Error::TemporaryFile(_) => state::IO_ERROR,
         Error::DiskFull => {

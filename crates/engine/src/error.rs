@@ -45,6 +45,9 @@ pub enum Error {
     /// 53000
     #[error("the volume cannot grow while the metadata store is unreachable")]
     CannotGrow,
+    /// 54000
+    #[error("the volume has no room for this write, and cannot grow beyond 32 TiB")]
+    VolumeFull,
     /// 53200
     #[error("the node's {} MB of memory for clients are used up", .0.limit_bytes >> 20)]
     OutOfMemory(Exhausted),

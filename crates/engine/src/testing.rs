@@ -56,6 +56,8 @@ struct Nodes {
     has_standbys: bool,
     largest_batch_bytes: usize,
     outgrown: bool,
+    /// Stands in for the pages that a volume of the greatest size has.
+    most_pages: Option<u64>,
     /// `None` for [`DEFAULT_PACE`].
     pace: Option<Duration>,
     /// Appended, and not yet durable.
@@ -276,6 +278,11 @@ impl MemoryVolume {
         self.nodes.lock().outgrown = outgrown;
     }
 
+    /// Has the volume end for good after so many usable pages.
+    pub fn set_most_pages(&self, pages: u64) {
+        self.nodes.lock().most_pages = Some(pages);
+    }
+
     /// Returns how many pages have cells or are in a tree, and so take room in storage.
     pub fn pages_with_contents(&self) -> usize {
         let store = self.store.pages.lock();
@@ -368,6 +375,22 @@ impl Log for EpochLog {
 
     fn has_outgrown_groups(&self) -> bool {
         self.0.nodes.lock().outgrown
+    }
+
+    fn has_ample_headroom(&self) -> bool {
+        self.0.nodes.lock().most_pages.is_none()
+    }
+
+    fn usable_pages(&self) -> u64 {
+        self.0.nodes.lock().most_pages.unwrap_or(u64::MAX)
+    }
+
+    fn most_usable_pages(&self) -> u64 {
+        self.usable_pages()
+    }
+
+    fn pages_for_upkeep(&self) -> u64 {
+        self.0.nodes.lock().most_pages.map_or(0, |pages| pages / 4)
     }
 }
 

@@ -135,6 +135,10 @@ pub enum Load {
     },
 }
 
+/// The most pages that may be promised to commits. Trees store page ids in 32 bits, so a volume ends at 32 TiB.
+/// Its last 2 GiB are kept for deletions, and for work whose need is not foreseen.
+pub const MAX_USABLE_PAGES: u64 = (1 << 32) - (2 << 30) / crate::PAGE_SIZE as u64;
+
 /// The right to extend the log, for one epoch.
 pub trait Log: Send + Sync {
     /// Ships a batch without waiting. `lsn` follows the last one given, and `records` has at least
@@ -174,6 +178,10 @@ pub trait Log: Send + Sync {
     /// more, for work whose need is not foreseen. It never falls.
     fn usable_pages(&self) -> u64 {
         u64::MAX
+    }
+    /// The usable pages never grow past this.
+    fn most_usable_pages(&self) -> u64 {
+        MAX_USABLE_PAGES
     }
     /// So many more may be promised to work that adds no rows, such as a deletion or a truncation.
     fn pages_for_upkeep(&self) -> u64 {

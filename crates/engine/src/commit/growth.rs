@@ -129,14 +129,17 @@ impl Drop for Allowance {
 }
 
 impl Writer {
-    /// Asks for groups that hold so many pages, and waits a moment for them. Fails if they cannot be recorded,
-    /// or have been awaited for too long.
+    /// Asks for groups that hold so many pages, and waits a moment for them. Fails if no volume holds
+    /// so many, or if the groups cannot be recorded, or have been awaited for too long.
     pub(super) async fn await_groups(
         &self,
         pages: u64,
         since: Instant,
         client: &Client,
     ) -> Result<()> {
+        if pages > self.log.most_usable_pages() {
+            return Err(Error::VolumeFull);
+        }
         if !self.log.ask_for_pages(pages) || self.host.now().since(since) >= MAX_GROWTH_WAIT {
             return Err(Error::CannotGrow);
         }

@@ -89,6 +89,38 @@ async fn a_load_stops_where_the_volume_cannot_grow() {
 }
 
 #[tokio::test]
+async fn a_volume_of_the_greatest_size_refuses_rows_until_some_are_deleted() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let mut setup = begin(&writer);
+    let tree = setup.create_tree().await.unwrap();
+    setup.commit().await.unwrap().wait().await.unwrap();
+    volume.set_most_pages(200);
+    let write = async |row: u32, value: Option<&[u8]>| {
+        let (mut transaction, key) = (begin(&writer), row.to_be_bytes());
+        match value {
+            Some(value) => transaction.put(tree, &key, value).await?,
+            None => transaction.delete(tree, &key).await?,
+        }
+        transaction.commit().await?.wait().await
+    };
+    let mut rows = 0;
+    let refusal = loop {
+        match write(rows, Some(&[0; 30_000])).await {
+            Ok(()) => rows += 1,
+            Err(error) => break error,
+        }
+        assert!(rows < 50, "the volume has passed its end");
+    };
+    assert!(refusal == Error::VolumeFull && rows > 30, "{refusal} after {rows} rows");
+    assert_eq!(all_rows(&mut begin(&writer), tree).await.unwrap().len() as u32, rows);
+    for row in 0..10 {
+        write(row, None).await.unwrap();
+    }
+    assert_eq!(write(rows, Some(&[0; 30_000])).await, Ok(()));
+}
+
+#[tokio::test]
 async fn a_load_of_scattered_keys_stops_at_the_reserve_though_its_rows_would_fit() {
     let volume = MemoryVolume::new();
     let writer = volume.writer();

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_log::PAGE_SIZE;
+use ledgerline_log::port::MAX_USABLE_PAGES;
 use ledgerline_protocol::leader::Leader;
 
 /// More than the log in flight can fill (R3), and so than is used up between two updates.
@@ -21,9 +22,10 @@ pub struct SharedGrowth {
 impl SharedGrowth {
     pub fn update(&self, leader: &mut Leader, cannot_record: bool) {
         leader.want_usable_pages(self.wanted_pages.load(Relaxed));
-        self.usable_pages.store(leader.usable_pages(), Relaxed);
+        let (usable, headroom) = within_limit(leader.usable_pages(), leader.headroom());
+        self.usable_pages.store(usable, Relaxed);
         self.pages_for_upkeep.store(leader.pages_for_upkeep(), Relaxed);
-        self.headroom_pages.store(leader.headroom(), Relaxed);
+        self.headroom_pages.store(headroom, Relaxed);
         self.cannot_record.store(cannot_record, Relaxed);
     }
 
@@ -50,5 +52,23 @@ impl SharedGrowth {
             self.wanted_pages.fetch_max(pages, Relaxed);
         }
         can_record
+    }
+}
+
+/// The recorded groups may reach past the last page that a tree can name. Those pages are neither usable nor headroom.
+fn within_limit(usable: u64, headroom: u64) -> (u64, u64) {
+    let beyond = usable.saturating_sub(MAX_USABLE_PAGES);
+    (usable - beyond, headroom.saturating_sub(beyond))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn groups_beyond_the_last_page_give_no_headroom() {
+        assert_eq!(within_limit(1000, 400), (1000, 400));
+        assert_eq!(within_limit(MAX_USABLE_PAGES + 300, 400), (MAX_USABLE_PAGES, 100));
+        assert_eq!(within_limit(MAX_USABLE_PAGES + 500, 400), (MAX_USABLE_PAGES, 0));
     }
 }
