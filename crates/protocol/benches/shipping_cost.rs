@@ -29,20 +29,23 @@ const PACE: Duration = Duration::from_millis(5);
 const RECORDS: u64 = 1200;
 const RECORD: [u8; 34] = [0; 34];
 const BATCHES: usize = 400;
+/// Long enough for the leader to take its fleet for calm.
+const WARM_UP: usize = 600;
 
 fn main() {
-    println!("               us for a batch         us for a tick     us for   for a batch");
+    println!("               us for a batch         us for a tick            us for   for a batch");
     println!(
-        "stripe  nodes  shipping  counting     usual  worst 5%   a report  messages  bytes out  bytes in"
+        "stripe  nodes  shipping  counting     usual  worst 5%  worst   a report  messages  bytes out  bytes in"
     );
     for stripe_groups in [4, GROUPS] {
         for nodes in [12, 24, 48, 99, 474, 999] {
             let mut writer = Writer::new(Geometry { stripe_groups, group_pages: 1 << 20 }, nodes);
+            (0..WARM_UP).for_each(|_| _ = writer.two_batches());
             let costs: Vec<Cost> = (0..BATCHES).map(|_| writer.two_batches()).collect();
             let percentile = |percent: usize, of: &dyn Fn(&Cost) -> usize| {
                 let mut values = Vec::from_iter(costs.iter().map(of));
                 values.sort_unstable();
-                values[BATCHES * percent / 100]
+                values[(BATCHES - 1) * percent / 100]
             };
             let micros = |percent, work: Work| {
                 percentile(percent, &|cost| cost.times[work as usize].as_micros() as usize)
@@ -50,12 +53,13 @@ fn main() {
             let [shipping, counting] =
                 [Work::Shipping, Work::Counting].map(|it| micros(50, it) / 2);
             let (tick, review) = (micros(50, Work::Tick), micros(95, Work::Tick));
+            let plan = micros(100, Work::Tick);
             let report = micros(50, Work::Report);
             let messages = percentile(50, &|cost| cost.messages) / 2;
             let sent = percentile(50, &|cost| cost.sent) / 2;
             let received = percentile(50, &|cost| cost.received) / 2;
             println!(
-                "{stripe_groups:6} {nodes:6} {shipping:9} {counting:9} {tick:9} {review:9} {report:10} \
+                "{stripe_groups:6} {nodes:6} {shipping:9} {counting:9} {tick:9} {review:9} {plan:6} {report:10} \
                  {messages:9} {sent:10} {received:9}"
             );
         }

@@ -15,6 +15,7 @@ mod archive_mounts;
 mod archive_room;
 mod archive_veto;
 mod bulk;
+mod calm;
 mod client;
 mod clocks;
 mod confirmations;
