@@ -30,8 +30,11 @@ impl Leader {
 
     fn is_anything_amiss(&self, now: Instant) -> bool {
         let (layout, roster) = (&self.state.layout, &self.roster);
-        let is_well =
-            |&node| self.repair.is_usable(now, roster, node) && roster.has_room_to_spare(node);
+        let is_well = |&node| {
+            self.repair.is_usable(now, roster, node)
+                && !roster.is_suspect(now, node)
+                && roster.has_room_to_spare(node)
+        };
         let wants_standbys = self.repair.policy().standbys == StandbyPolicy::Always;
         let is_moving =
             |it: &Member| it.learner.is_some() || it.standby.is_some() && !wants_standbys;
@@ -41,7 +44,6 @@ impl Leader {
             || self.lacks_groups()
             || self.wanted_room.bytes(now).max(self.lacked_room.bytes(now)) > 0
             || !layout.nodes.keys().all(is_well)
-            || wants_standbys && layout.nodes.keys().any(|&node| roster.is_suspect(now, node))
             || layout.groups.iter().flatten().any(is_moving)
     }
 }
