@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::{CAPACITY, Cell, sample_change};
@@ -66,6 +67,11 @@ impl PageClient {
     /// Whether an engine on this node would refuse inserts because the volume cannot grow.
     pub fn has_outgrown_groups(&self) -> bool {
         self.state.lock().term.as_ref().is_some_and(|term| term.log.has_outgrown_groups())
+    }
+
+    /// The interval that an engine on this node would keep between batches.
+    pub fn pace(&self) -> Duration {
+        self.state.lock().term.as_ref().map(|term| term.log.pace()).unwrap_or_default()
     }
 
     /// Ships a batch that adds a cell of about `bytes` to each page. `None` if not the writer.
