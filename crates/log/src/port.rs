@@ -79,6 +79,10 @@ pub trait Recipient: Send {
     fn receive(self: Box<Self>, outcome: Result<Page, ReadError>);
 }
 
+/// The pages that may hold their key, each with that key's place among those asked for, in any order.
+/// All the other keys are absent.
+pub type ProbedPages = Vec<(usize, Page)>;
+
 /// Page reads, for writer and replicas alike.
 pub trait Pages: Send + Sync {
     /// The page as of `at`, which must be durable. A page never written is all zeros.
@@ -95,6 +99,20 @@ pub trait Pages: Send + Sync {
         let may_hold =
             move |page: &Page| page.check().is_err() || page.key_hashes().any(|held| held == key);
         Box::pin(async move { Ok(Some(read.await?).filter(may_hold)) })
+    }
+
+    /// Makes a `probe` for each key, all side by side, and answers once for all of them.
+    fn probe_all(
+        &self,
+        keys: Vec<(PageId, KeyHash)>,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
+        let probes = keys.into_iter().map(|(page, key)| self.probe(page, key, at.clone()));
+        let answers = futures::future::try_join_all(probes);
+        Box::pin(async move {
+            let answers = answers.await?.into_iter().enumerate();
+            Ok(answers.filter_map(|(place, page)| Some((place, page?))).collect())
+        })
     }
 
     /// Reads a page as `read` does, and gives it to the request's recipient. The recipient is

@@ -39,6 +39,14 @@ impl Pages for StandbyPages {
         self.inner.probe(page, key, at)
     }
 
+    fn probe_all(
+        &self,
+        keys: Vec<(PageId, KeyHash)>,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<ledgerline_log::port::ProbedPages, ReadError>> {
+        self.inner.probe_all(keys, at)
+    }
+
     fn request(&self, host: &Host, request: PageRequest) {
         self.inner.request(host, request);
     }

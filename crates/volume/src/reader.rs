@@ -5,6 +5,7 @@
 //! what has gathered (`reader/sender.rs`), and whichever thread receives the answer hands the page to
 //! its recipient.
 
+mod gathering;
 mod sender;
 
 use std::sync::{Arc, Weak};
@@ -12,7 +13,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Instant, Link, Priority};
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{PageRequest, Pages, ReadError, Recipient};
+use ledgerline_log::port::{PageRequest, Pages, ProbedPages, ReadError, Recipient};
 use ledgerline_log::{GroupId, Page, PageId, ReadPoint};
 use ledgerline_protocol::message::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use ledgerline_protocol::reads::feed::{Map, MapVersion};
@@ -285,6 +286,20 @@ impl Pages for Reader {
     ) -> BoxFuture<'static, Result<Option<Page>, ReadError>> {
         let (sender, outcome) = oneshot::channel();
         self.enqueue(Wanted::Probe { page, key, at, prober: Box::new(Awaited(sender)) });
+        Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
+    }
+
+    fn probe_all(
+        &self,
+        keys: Vec<(PageId, KeyHash)>,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
+        let (probers, outcome) = gathering::probers(keys.len());
+        let (now, mut state) = (self.0.host.now(), self.0.state.lock());
+        for ((page, key), prober) in keys.into_iter().zip(probers) {
+            state.reads.handle_request(now, Wanted::Probe { page, key, at: at.clone(), prober });
+        }
+        self.unlock_and_wake_sender(state);
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
     }
 

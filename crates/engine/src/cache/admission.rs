@@ -104,7 +104,12 @@ impl Admission {
 
     fn add_to_score(&self, points: isize) {
         let bound = (self.places / SCORE_SHARE) as isize;
-        self.score.store((self.score.load(Relaxed) + points).clamp(-bound, bound), Relaxed);
+        let old = self.score.load(Relaxed);
+        let new = (old + points).clamp(-bound, bound);
+        // Every probe reads the score, which mostly rests at its bound.
+        if new != old {
+            self.score.store(new, Relaxed);
+        }
     }
 
     fn ghost_of(&self, id: PageId) -> (usize, u16) {

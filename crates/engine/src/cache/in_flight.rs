@@ -13,10 +13,14 @@ use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
 
 use super::{APPLY_STRIDE, Cache, State};
 
+/// Marks are so sparse that at most one search in sixteen is in vain.
+const RECORDS_PER_WORD: usize = 4;
+
 /// A record's batch and its change.
 pub(super) type LateRecord = (Lsn, Vec<u8>);
 
 /// Where a miss finds its page. The two fields change together, under one lock.
+#[derive(Clone)]
 pub(super) struct MissSource {
     pub durable: ReadPoint,
     /// Every record after `durable` whose page may be uncached, oldest first.
@@ -29,6 +33,8 @@ struct UnheldRecords {
     /// Sorted by page. The ranges are in `changes`.
     index: Vec<(PageId, Range<u32>)>,
     changes: Vec<u8>,
+    /// A bit for each of the pages, at the place that its id selects. It spares most searches of `index`.
+    marks: Box<[u64]>,
 }
 
 impl UnheldRecords {
@@ -41,13 +47,29 @@ impl UnheldRecords {
             index.push((record.page, start..changes.len() as u32));
         }
         index.sort_unstable_by_key(|(page, _)| *page);
-        Self { lsn, index, changes }
+        let marks = vec![0; records.len().div_ceil(RECORDS_PER_WORD).next_power_of_two()].into();
+        let mut listed = Self { lsn, index, changes, marks };
+        for record in records {
+            let (word, bit) = listed.mark_of(record.page);
+            listed.marks[word] |= bit;
+        }
+        listed
     }
 
-    fn find(&self, page: PageId) -> Option<LateRecord> {
+    #[inline]
+    fn mark_of(&self, page: PageId) -> (usize, u64) {
+        ((page.0 as usize / 64) & (self.marks.len() - 1), 1 << (page.0 % 64))
+    }
+
+    #[inline]
+    fn find(&self, page: PageId) -> Option<(Lsn, &[u8])> {
+        let (word, bit) = self.mark_of(page);
+        if self.marks[word] & bit == 0 {
+            return None;
+        }
         let at = self.index.binary_search_by_key(&page, |(page, _)| *page).ok()?;
         let Range { start, end } = self.index[at].1;
-        Some((self.lsn, self.changes[start as usize..end as usize].to_vec()))
+        Some((self.lsn, &self.changes[start as usize..end as usize]))
     }
 }
 
@@ -65,8 +87,14 @@ impl MissSource {
 
     /// Returns the point at which to read the page, and the records to apply to it afterwards.
     pub fn plan_read(&self, page: PageId) -> (ReadPoint, Vec<LateRecord>) {
-        let later = self.in_flight.iter().filter_map(|records| records.find(page)).collect();
-        (self.durable.clone(), later)
+        let later = self.records_of(page).map(|(lsn, change)| (lsn, change.to_vec()));
+        (self.durable.clone(), later.collect())
+    }
+
+    /// The page's records that are in flight, oldest first.
+    #[inline]
+    pub fn records_of(&self, page: PageId) -> impl Iterator<Item = (Lsn, &[u8])> {
+        self.in_flight.iter().filter_map(move |records| records.find(page))
     }
 }
 

@@ -37,8 +37,8 @@ use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record,
 use load::Load;
 use packed::Packed;
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
-pub(crate) use probe::Probe;
 use probe::Probing;
+pub(crate) use probe::{Coverage, Probe, Probes};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use undo::{Link, Turn, Undo};

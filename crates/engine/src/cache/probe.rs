@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicI16, Ordering::Relaxed};
 
 use ledgerline_host::BoxFuture;
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::{Lsn, PageId};
+use ledgerline_log::port::{ProbedPages, ReadError};
+use ledgerline_log::{Lsn, Page, PageId, ReadPoint};
 
+use super::in_flight::MissSource;
 use super::load::checked;
 use super::{Base, Cache};
 use crate::{Blob, Config, Key, Purpose, Result, TreeId};
@@ -33,6 +35,22 @@ pub(crate) struct Probed {
     pub value: Option<Blob>,
     /// The last batch on which that depends.
     pub lsn: Lsn,
+}
+
+/// Probes that are under way together.
+pub(crate) struct Probes<T> {
+    /// The keys that were sent, in the order in which `answer` counts them.
+    pub asked: Vec<(T, Coverage)>,
+    pub answer: BoxFuture<'static, Result<ProbedPages, ReadError>>,
+}
+
+/// What the writer knows of the records that a probe's answer will lack. None of them adds the key.
+#[derive(Clone, Copy)]
+pub(crate) struct Coverage {
+    /// The last batch on which the key's absence depends.
+    lsn: Lsn,
+    /// Whether the leaf that storage has is the leaf as of the probe's base.
+    is_current: bool,
 }
 
 pub(super) struct Probing {
@@ -84,8 +102,25 @@ impl Cache {
         }
     }
 
-    fn has_entry(&self, id: PageId) -> bool {
-        self.bucket(id).read().iter().any(|entry| entry.id == id)
+    /// Whether a probe may stand in for a read of the leaf. It may not if that is cached, or had better be.
+    fn may_probe(&self, leaf: PageId) -> bool {
+        !self.bucket(leaf).read().iter().any(|entry| entry.id == leaf)
+            && (self.probing.is_forced || !self.admission.would_prove(leaf))
+    }
+}
+
+impl Coverage {
+    /// Says what storage's answer shows of the key. `None` means that the leaf has to be read after all.
+    pub fn judge(self, key: &[u8], answer: Option<Page>) -> Result<Option<Probed>> {
+        let Some(page) = answer else { return Ok(Some(Probed { value: None, lsn: self.lsn })) };
+        // A record in flight may have changed the row, or removed it.
+        if !self.is_current {
+            return Ok(None);
+        }
+        let page = checked(page)?;
+        let cell = page.search(0, key).ok().map(|slot| page.cell(slot));
+        let cell = cell.filter(|cell| page.level() == 0 && !cell.external);
+        Ok(cell.map(|cell| Probed { value: Some(Blob::from_slice(cell.value)), lsn: page.lsn() }))
     }
 }
 
@@ -93,38 +128,61 @@ impl Base {
     /// Asks storage whether `leaf` has the key as of this base, and with what value. `None` means that the leaf has
     /// to be read.
     pub fn probe(&self, leaf: PageId, key: &[u8]) -> Option<Probe> {
-        let cache = &self.cache;
-        let (whole_key, key) = (Key::from_slice(key), KeyHash::of(key));
-        if cache.has_entry(leaf) || !cache.probing.is_forced && cache.admission.would_prove(leaf) {
+        let (cache, hash) = (&self.cache, KeyHash::of(key));
+        if !cache.may_probe(leaf) {
             return None;
         }
-        // The leaf was not cached after this base's batch had been applied. So each of its records up to
-        // that batch is durable by now, or is listed as in flight.
-        let (durable, in_flight) = cache.miss_source.lock().plan_read(leaf);
-        if cache.is_closed() {
-            return None;
-        }
-        if in_flight.iter().any(|(_, change)| key.may_be_added_by(change)) {
-            return None;
-        }
-        // After this base, a split may have moved the key to another leaf.
-        let at = if durable.lsn() <= self.lsn() { durable } else { self.point.clone() };
-        let lsn = in_flight.last().map_or(at.lsn(), |&(lsn, _)| lsn.min(self.lsn()));
-
+        let source = cache.miss_source.lock();
+        let (at, coverage) = (self.point_to_probe(&source)?, self.coverage(&source, leaf, hash)?);
+        drop(source);
         cache.counters.probes.inc();
-        let is_current = in_flight.first().is_none_or(|&(first, _)| first > self.lsn());
-        let answer = cache.pages.probe(leaf, key, at);
-        Some(Box::pin(async move {
-            let Some(page) = answer.await? else { return Ok(Some(Probed { value: None, lsn })) };
-            // A record in flight may have changed the row, or removed it.
-            if !is_current {
-                return Ok(None);
+        let (answer, key) = (cache.pages.probe(leaf, hash, at), Key::from_slice(key));
+        Some(Box::pin(async move { coverage.judge(&key, answer.await?) }))
+    }
+
+    /// Does the same for many keys, which share one request and one wake-up. `name` gives each one's leaf and hash.
+    /// Those whose leaves have to be read are left out, and `None` means all of them.
+    pub fn probe_all<T>(
+        &self,
+        mut keys: Vec<T>,
+        name: impl Fn(&T) -> (PageId, KeyHash),
+    ) -> Option<Probes<T>> {
+        let cache = &self.cache;
+        keys.retain(|key| cache.may_probe(name(key).0));
+        let source = cache.miss_source.lock().clone();
+        let at = self.point_to_probe(&source)?;
+        let (mut names, mut asked) =
+            (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
+        for key in keys {
+            let (leaf, hash) = name(&key);
+            if let Some(coverage) = self.coverage(&source, leaf, hash) {
+                names.push((leaf, hash));
+                asked.push((key, coverage));
             }
-            let page = checked(page)?;
-            let cell = page.search(0, &whole_key).ok().map(|slot| page.cell(slot));
-            let cell = cell.filter(|cell| page.level() == 0 && !cell.external);
-            Ok(cell
-                .map(|cell| Probed { value: Some(Blob::from_slice(cell.value)), lsn: page.lsn() }))
-        }))
+        }
+        cache.counters.probes.inc_by(names.len() as u64);
+        (!names.is_empty()).then(|| Probes { asked, answer: cache.pages.probe_all(names, at) })
+    }
+
+    fn point_to_probe(&self, source: &MissSource) -> Option<ReadPoint> {
+        // After this base, a split may have moved the key to another leaf.
+        let at = if source.durable.lsn() <= self.lsn() { &source.durable } else { &self.point };
+        (!self.cache.is_closed()).then(|| at.clone())
+    }
+
+    /// Searches the records that storage's answer will not cover. `source` must have been taken after the leaf was
+    /// found not to be cached, and so after this base's batch had been applied. Each of the leaf's records up to that
+    /// batch is then durable, or is listed as in flight.
+    #[inline]
+    fn coverage(&self, source: &MissSource, leaf: PageId, key: KeyHash) -> Option<Coverage> {
+        let mut coverage = Coverage { lsn: source.durable.lsn().min(self.lsn()), is_current: true };
+        for (lsn, change) in source.records_of(leaf) {
+            if key.may_be_added_by(change) {
+                return None;
+            }
+            coverage.lsn = lsn.min(self.lsn());
+            coverage.is_current &= lsn > self.lsn();
+        }
+        Some(coverage)
     }
 }

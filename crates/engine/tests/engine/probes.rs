@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_engine::{KeyPrefetch, Purpose};
+use ledgerline_engine::{Checked, Group, GroupRow, KeyPrefetch, Purpose, Unavailable};
 use rand::prelude::*;
 
 use crate::*;
@@ -308,4 +308,114 @@ async fn a_new_writer_of_a_large_volume_probes_before_its_cache_has_filled() {
     index.insert_new(30).await;
     let stats = index.writer.stats();
     assert!(stats.probes >= 15, "{stats:?}");
+}
+
+/// A group that has named some keys to insert, and has sent for them.
+struct Inserts {
+    transaction: Transaction,
+    group: Group,
+    rows: Vec<GroupRow>,
+}
+
+impl Inserts {
+    fn begin(index: &Index, keys: &[RandomKey]) -> Self {
+        let (mut transaction, mut group) = (begin(&index.writer), Group::default());
+        group.begin(&mut transaction, false).unwrap();
+        let rows = keys.iter().map(|key| group.row(index.tree, key, Purpose::Insert)).collect();
+        group.read_cached().unwrap();
+        Self { transaction, group, rows }
+    }
+
+    /// Says which keys are there, after one fetch.
+    async fn find(&mut self) -> Vec<bool> {
+        self.rows.iter().for_each(|&row| self.group.need(row));
+        self.group.read_needed(&mut self.transaction).await.unwrap();
+        self.rows.iter().map(|&row| self.group.exists(row).unwrap()).collect()
+    }
+
+    async fn commit_new_keys(mut self) {
+        let Self { transaction, group, rows } = &mut self;
+        loop {
+            let outcomes = Vec::from_iter(rows.iter().map(|&row| match group.exists(row)? {
+                true => Ok(()),
+                false => group.put(row, &VALUE),
+            }));
+            group.end_call(true);
+            if !outcomes.contains(&Err(Unavailable::Cold)) {
+                break;
+            }
+            group.read_needed(transaction).await.unwrap();
+        }
+        assert_eq!(group.check(transaction).await, Ok(Checked::Current));
+        group.commit(transaction).unwrap().unwrap().wait().await.unwrap();
+        group.end(transaction);
+    }
+}
+
+#[tokio::test]
+async fn a_groups_cold_keys_are_probed_together_as_soon_as_they_are_named() {
+    let mut index = Index::load(12, Config { always_probes: true, ..CONFIG }).await;
+    let mut keys = index.keys.iter().copied().choose_multiple(&mut index.rng, 20);
+    keys.extend((0..180).map(|_| index.rng.random::<RandomKey>()));
+    let (before, mut inserts) = (index.writer.stats(), Inserts::begin(&index, &keys));
+    let sent = index.writer.stats().probes - before.probes;
+    assert!(sent > 170, "{sent} probes");
+    let found = inserts.find().await;
+    assert!(found.into_iter().eq(keys.iter().map(|key| index.keys.contains(key))));
+    let after = index.writer.stats();
+    assert!(after.probes - before.probes <= 200 && after.cache_misses < before.cache_misses + 20);
+    inserts.commit_new_keys().await;
+    index.keys.extend(keys);
+    index.check().await;
+}
+
+#[tokio::test]
+async fn a_key_that_is_written_while_a_groups_probe_is_under_way_has_that_value() {
+    let mut index = Index::load(13, Config { always_probes: true, ..CONFIG }).await;
+    let keys = [index.rng.random(), *index.keys.iter().nth(OLD_KEYS / 3).unwrap()];
+    let (before, mut inserts) = (index.writer.stats().probes, Inserts::begin(&index, &keys));
+    assert_eq!(index.writer.stats().probes, before + 2);
+    index.insert(keys[0], false).await;
+    let mut deleter = begin(&index.writer);
+    deleter.delete(index.tree, &keys[1]).await.unwrap();
+    commit(deleter).await;
+    // These take those commits out of the overlay.
+    index.insert_new(3).await;
+    assert_eq!(inserts.find().await, [true, false]);
+}
+
+#[tokio::test]
+async fn a_group_does_not_probe_a_leaf_that_was_split_off_after_its_snapshot() {
+    let mut index = Index::load(14, Config { always_probes: true, ..CONFIG }).await;
+    let (tree, key) = (index.tree, *index.keys.iter().nth(OLD_KEYS / 2).unwrap());
+    let mut inserts = Inserts::begin(&index, &[]);
+    for below in (1..100).rev() {
+        index.insert((u128::from_be_bytes(key) - below).to_be_bytes(), false).await;
+    }
+    // These evict the leaf that has the key now.
+    let mut reader = begin(&index.writer);
+    let snapshot = reader.statement().unwrap();
+    for other in index.keys.iter().step_by(10).take(OLD_KEYS / 200) {
+        reader.get(&snapshot, tree, other).await.unwrap();
+    }
+    inserts.rows.push(inserts.group.row(tree, &key, Purpose::Insert));
+    inserts.group.read_cached().unwrap();
+    assert_eq!(inserts.find().await, [true]);
+}
+
+#[tokio::test]
+async fn a_group_sees_the_records_in_flight_of_the_leaves_that_it_probes() {
+    let mut index = Index::load(15, Config { always_probes: true, ..CONFIG }).await;
+    let (tree, writer) = (index.tree, index.writer.clone());
+    index.volume.set_stalled(true);
+    let (new, old) = (index.rng.random(), *index.keys.iter().nth(OLD_KEYS / 3).unwrap());
+    let later: [RandomKey; 2] = index.rng.random();
+    for key in [new, old, later[0], later[1]] {
+        let (before, mut transaction) = (writer.stats().blind_writes, begin(&writer));
+        transaction.write_unlocked(tree, &key, (key != old).then_some(&VALUE)).await.unwrap();
+        transaction.commit().await.unwrap();
+        eventually(|| writer.stats().blind_writes > before).await;
+    }
+    // The first two have left the overlay by now.
+    assert_eq!(Inserts::begin(&index, &[new, old]).find().await, [true, false]);
 }

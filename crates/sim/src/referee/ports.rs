@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{Compute, LEASE, Log, PageRequest, Pages, ReadError, Recipient, Room};
+use ledgerline_log::port::{
+    Compute, LEASE, Log, PageRequest, Pages, ProbedPages, ReadError, Recipient, Room,
+};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use ledgerline_simhost::Machine;
 use parking_lot::Mutex;
@@ -42,18 +44,29 @@ impl Pages for WatchedPages {
         let probe = self.inner.probe(id, key, at);
         Box::pin(async move {
             let outcome = probe.await;
-            match &outcome {
-                Ok(None) => {
-                    watch.world.referee().log.check_absent(id, watch.lsn, key);
-                    watch.world.events.count("checked: keys that storage proved absent");
-                }
-                Ok(Some(page)) => {
-                    watch.world.events.count("checked: pages that answered a probe");
-                    watch.check(&Ok(page.clone()));
-                }
-                Err(_) => {}
+            if let Ok(page) = &outcome {
+                watch.check_probe(key, page.as_ref());
             }
             outcome
+        })
+    }
+
+    fn probe_all(
+        &self,
+        keys: Vec<(PageId, KeyHash)>,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
+        let watch = |&(id, key)| (WatchedRead::begin(&self.world, id, at.lsn()), key);
+        let watches: Vec<_> = keys.iter().map(watch).collect();
+        let probes = self.inner.probe_all(keys, at);
+        Box::pin(async move {
+            let pages = probes.await?;
+            for (place, (watch, key)) in watches.iter().enumerate() {
+                let page = pages.iter().find(|(asked, _)| *asked == place);
+                watch.check_probe(*key, page.map(|(_, page)| page));
+                watch.world.events.count("checked: keys that were probed together");
+            }
+            Ok(pages)
         })
     }
 
@@ -82,6 +95,16 @@ impl WatchedRead {
             "a read at {lsn}, which is not durable"
         );
         Self { world: world.clone(), id, lsn }
+    }
+
+    fn check_probe(&self, key: KeyHash, page: Option<&Page>) {
+        if let Some(page) = page {
+            self.world.events.count("checked: pages that answered a probe");
+            self.check(&Ok(page.clone()));
+        } else {
+            self.world.referee().log.check_absent(self.id, self.lsn, key);
+            self.world.events.count("checked: keys that storage proved absent");
+        }
     }
 
     fn check(&self, outcome: &Result<Page, ReadError>) {

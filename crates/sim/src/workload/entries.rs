@@ -4,6 +4,8 @@
 //! Clients post entries, post them again as after a lost reply, amend and void them, and look for them.
 //! Each entry also has a row in an index that is written unchecked.
 
+mod grouped;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -239,15 +241,19 @@ impl Entries {
     ) -> Result<()> {
         session.commit(transaction).await.into_result()?;
         for name in inserted {
-            let mut record = self.record.lock();
-            let entry = record.entries.entry(name).or_default();
-            let was_there = entry.posted.is_some() || name.1 < HISTORY;
-            ensure!(entry.voiding || !was_there, RepliesStayTrue, "{name:?} was inserted twice");
-            // A void that began meanwhile may have come first.
-            *entry = Entry { posted: Some(session.now()), voided: None, ..*entry };
-            session.world.events.count("checked: new keys of an old ledger");
+            self.note_posted(session, name);
         }
         Ok(())
+    }
+
+    fn note_posted(&self, session: &Session, name: Name) {
+        let mut record = self.record.lock();
+        let entry = record.entries.entry(name).or_default();
+        let was_there = entry.posted.is_some() || name.1 < HISTORY;
+        ensure!(entry.voiding || !was_there, RepliesStayTrue, "{name:?} was inserted twice");
+        // A void that began meanwhile may have come first.
+        *entry = Entry { posted: Some(session.now()), voided: None, ..*entry };
+        session.world.events.count("checked: new keys of an old ledger");
     }
 
     /// Gives an entry another value or deletes it, perhaps so slowly that its leaf is evicted meanwhile.
@@ -354,6 +360,8 @@ impl Workload for Entries {
         // Only the writer has filters, so it is the one to be asked twice.
         if session.rng.chance(0.05) {
             Box::pin(self.look_up_twice(session))
+        } else if self.foresees && session.wants_group() {
+            Box::pin(self.post_in_group(session))
         } else if self.foresees && session.rng.chance(0.3) {
             Box::pin(self.post_foreseen(session))
         } else if session.rng.chance(0.8) {

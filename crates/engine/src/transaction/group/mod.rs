@@ -15,6 +15,7 @@
 
 mod checking;
 mod committing;
+mod probing;
 mod reading;
 mod turn;
 
@@ -250,6 +251,7 @@ pub struct Group {
     /// The rows at [`Stage::Named`].
     named: Vec<u32>,
     descents: crate::tree::GroupDescents,
+    probes: probing::RowProbes,
     /// The running call's changes to `rows`, and the lengths of the two lists below when it began.
     undo: Vec<(u32, Use)>,
     call_start: (usize, usize),
@@ -301,6 +303,7 @@ impl Group {
         self.sorted.clear();
         self.merged = 0;
         self.named.clear();
+        self.probes = Default::default();
         self.descriptions.clear();
         (self.failed_checks, self.lock_waits, self.call) = (0, 0, 0);
         self.forget_calls();

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use ledgerline_log::page::compare_keys;
+use futures::future::{try_join, try_join_all};
+use ledgerline_log::page::{KeyHash, compare_keys};
 
+use super::probing::Unproven;
 use super::{Group, MAX_BYTES, Row, Source, Span, Stage};
 use crate::commit::{RowKey, Written};
 use crate::transaction::Transaction;
@@ -56,10 +57,11 @@ impl Row {
     /// Takes what a look-up for the row's need has found in pages. Those may still be latched, so this
     /// must not touch the cache.
     #[inline]
-    fn take_found(&mut self, found: Arrival<'_>, values: &mut Vec<u8>) {
+    pub(super) fn take_found(&mut self, found: Arrival<'_>, values: &mut Vec<u8>) {
         let (value, hint, lsn) = match found {
             Arrival::Found { value, hint, lsn } => (value, hint, lsn),
             Arrival::Unusable => return self.stage = Stage::Refused,
+            Arrival::Unproven { .. } => return (self.stage, self.is_repeat) = (Stage::Cold, false),
             Arrival::Cold { is_repeat } => {
                 return (self.stage, self.is_repeat) = (Stage::Cold, is_repeat);
             }
@@ -76,7 +78,8 @@ impl Group {
         if self.named.is_empty() {
             return Ok(());
         }
-        let Self { snapshot, rows, keys, values, named, descents, sorted, merged, .. } = self;
+        let Self { snapshot, rows, keys, values, named, descents, sorted, merged, probes, .. } =
+            self;
         let snapshot = snapshot.as_ref().expect("the group has begun");
         let (view, overlay) = (&**snapshot.view, snapshot.overlay());
         // Rows that are named for the first time join the order. The others are few.
@@ -107,9 +110,18 @@ impl Group {
             }
         }
         named.clear();
+        let mut unproven = Vec::new();
         descents.run(&view.base, self.is_read_only, keys, |at, arrival| {
-            rows[at as usize].take_found(arrival, values);
+            let row = &mut rows[at as usize];
+            if let Arrival::Unproven { leaf, hint, lsn } = arrival
+                && !row.tree.is_built_in()
+            {
+                let key = KeyHash::of(row.key(keys).key);
+                unproven.push(Unproven { row: at, leaf, key, hint, lsn });
+            }
+            row.take_found(arrival, values);
         });
+        probes.send(view, unproven);
         Ok(())
     }
 
@@ -134,14 +146,13 @@ impl Group {
             self.catch_up(txn)?;
         }
         self.read_cached()?;
-        let Self { snapshot, rows, keys, values, .. } = self;
+        let Self { snapshot, rows, keys, values, probes, .. } = self;
         let view = &**snapshot.as_ref().expect("the group has begun").view;
-        let is_needed = |row: &&mut Row| row.is_needed && row.stage != Stage::Refused;
-        let mut needed: Vec<_> = rows.iter_mut().filter(is_needed).collect();
-        let fetches = needed.iter().map(|row| fetch(view, row.key(keys), row.need(), row.purpose));
-        let fetched = try_join_all(fetches.collect::<Vec<_>>()).await?;
-        for (row, found) in needed.iter_mut().zip(fetched) {
-            row.take_found(Arrival::of(&found), values);
+        let answers = std::mem::take(probes).answers(&view.base.cache, rows);
+        let fetched = fetch_needed(view, rows, keys, values);
+        let (answers, ()) = try_join(answers, fetched).await?;
+        if !answers.settle(&view.base.cache, rows, keys, values)? {
+            fetch_needed(view, rows, keys, values).await?;
         }
         Ok(())
     }
@@ -162,6 +173,22 @@ impl Group {
             sorted.sort_by(|left, right| left.compare(right, rows, keys));
         }
     }
+}
+
+async fn fetch_needed(
+    view: &View,
+    rows: &mut [Row],
+    keys: &[u8],
+    values: &mut Vec<u8>,
+) -> Result<()> {
+    let is_needed = |row: &&mut Row| row.is_needed && row.stage != Stage::Refused;
+    let mut needed: Vec<_> = rows.iter_mut().filter(is_needed).collect();
+    let fetches = needed.iter().map(|row| fetch(view, row.key(keys), row.need(), row.purpose));
+    let fetched = try_join_all(fetches.collect::<Vec<_>>()).await?;
+    for (row, found) in needed.iter_mut().zip(fetched) {
+        row.take_found(Arrival::of(&found), values);
+    }
+    Ok(())
 }
 
 /// Gives `None` for a value that is too long for its leaf.

@@ -33,6 +33,9 @@ pub(crate) enum Arrival<'a> {
     /// `is_repeat` says that it is for an insert which seems to belong to a retry. That will most likely
     /// stop at an earlier statement, so the leaf would be read for nothing.
     Cold { is_repeat: bool },
+    /// It is cold, and its leaf is worth a probe as of the descents' base. The fields are those of `Found`,
+    /// should the key be absent.
+    Unproven { leaf: PageId, hint: Hint, lsn: Lsn },
 }
 
 impl<'a> Arrival<'a> {
@@ -213,8 +216,15 @@ impl GroupDescents {
                 hindered.extend(run);
                 continue;
             }
-            run.iter()
-                .for_each(|&at| stop_short(&mut descents[at as usize], base, id, bytes, report));
+            for &at in run {
+                let descent = &mut descents[at as usize];
+                // A newer parent may lead to another leaf than the one that had the key at `base`.
+                if descent.0.lsn > base.lsn() && descent.0.hint_if_absent.is_some() {
+                    hindered.push(at);
+                } else {
+                    stop_short(descent, base, id, bytes, report);
+                }
+            }
         }
     }
 }
@@ -258,12 +268,18 @@ fn stop_short(
     bytes: &[u8],
     report: &mut impl FnMut(u32, Arrival<'_>),
 ) {
-    descent.spare_leaf(base, id, &bytes[descent.key.clone()]);
-    let Descent { hint, lsn, .. } = *descent;
-    match hint.is_blind() {
-        true => report(*number, Arrival::Found { value: None, hint, lsn }),
-        false => report(*number, Arrival::Cold { is_repeat: descent.seems_to_repeat(base, id) }),
-    }
+    let key = &bytes[descent.key.clone()];
+    descent.spare_leaf(base, id, key);
+    let arrival = if descent.hint.is_blind() {
+        Arrival::Found { value: None, hint: descent.hint, lsn: descent.lsn }
+    } else if descent.seems_to_repeat(base, id) {
+        Arrival::Cold { is_repeat: true }
+    } else if let Some(Found { hint, lsn, .. }) = descent.found_if_probed(base, key) {
+        Arrival::Unproven { leaf: id, hint, lsn }
+    } else {
+        Arrival::Cold { is_repeat: false }
+    };
+    report(*number, arrival);
 }
 
 impl Descent {
