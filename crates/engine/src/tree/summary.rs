@@ -215,6 +215,10 @@ impl<'a> Summary<'a> {
             return false;
         };
         let top = ceiling.top;
+        // A new window would not cover a late key. With random keys it would only double the size of the parents.
+        if ceiling.window.is_none() && !is_above(suffix, top) {
+            return false;
+        }
         ceiling.top = higher(top, suffix);
         ceiling.window.get_or_insert_with(|| Window::above(top)).add(key, suffix, top)
     }
