@@ -147,6 +147,9 @@ def describe_costs(costs, rate):
         parts.append(f"{writer['messages'] / rate:.2f} messages each from the writer, {storage['messages'] / rate:.2f} from storage")
     if (replica := costs.get("replica", Counter()))["misses"] >= 1:
         parts.append(f"replicas {replica['misses']:.0f} misses/s of {replica['miss_seconds'] * 1e3 / replica['misses']:.1f} ms")
+    if replica["fresh_waits"] >= 1:
+        parts.append(f"replicas waited {replica['fresh_waits']:.0f} times/s for the writer's word, {replica['fresh_seconds'] * 1e3 / replica['fresh_waits']:.1f} ms each, "
+                     f"and {replica['waits']:.0f} times/s for pages, {replica['wait_seconds'] * 1e3 / max(replica['waits'], 1):.1f} ms each")
     if (pages := storage["pages"]) >= 1:
         # The disk's own count includes the reads of merges. Older builds do not count their own.
         own = f" ({storage['page_disk_reads'] / pages:.2f} without merges)" if storage["page_disk_reads"] else ""

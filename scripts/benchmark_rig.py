@@ -140,6 +140,7 @@ class Ledgerline(LocalCluster, Target):
             page_disk_reads=found['storage_disk_reads_total{for="pages"}'],
             messages=found["net_sent_messages_total"], inner_misses=found["cache_inner_page_misses_total"],
             waits=found["engine_storage_wait_seconds_count"], wait_seconds=found["engine_storage_wait_seconds_sum"],
+            fresh_waits=found["engine_freshness_wait_seconds_count"], fresh_seconds=found["engine_freshness_wait_seconds_sum"],
             filters_made=found["storage_filters_made_ahead_total"], probe_seconds=found["probe_seconds_sum"],
             **{name: value for name, value in found.items() if name.startswith(("storage_written_bytes_total{", "storage_merged_bytes_total{"))},
             layers=found["storage_layers"], segments=found["storage_segments"],

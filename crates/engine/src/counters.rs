@@ -15,6 +15,7 @@ pub(crate) struct Counters {
     pub probes: Counter,
     pub cache_misses: Counter,
     pub storage_waits: Histogram,
+    pub freshness_waits: Histogram,
     pub inner_page_misses: Counter,
     pub cache_unpacks: Counter,
     pub cache_filters: Counter,
@@ -43,6 +44,10 @@ impl Counters {
             storage_waits: metrics.histogram(
                 "engine_storage_wait_seconds",
                 "Times that work stopped for a page or a probe",
+            ),
+            freshness_waits: metrics.histogram(
+                "engine_freshness_wait_seconds",
+                "Times that a replica's requests waited for the writer's word",
             ),
             inner_page_misses: metrics
                 .counter("cache_inner_page_misses", "Inner pages read into a full cache"),

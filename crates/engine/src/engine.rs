@@ -325,6 +325,7 @@ impl Engine {
             && self.host.timeout(patience, wait_until(&self.refreshed, is_settled)).await.is_none()
         {
         }
+        self.counters.freshness_waits.observe(self.host.now().since(arrived));
     }
 
     /// Says whether requests that had all arrived by then may read here. A replica first waits for a later word

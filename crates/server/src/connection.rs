@@ -253,6 +253,7 @@ impl Connection<'_> {
                 self.assignment.events.naps.note_pipelined(1);
             }
             if self.client.has_new_input {
+                self.foresight.before_admission(&mut self.session, &self.client, &frame);
                 self.client.has_new_input = !self.session.admit_requests().await;
             }
             let handled = panics::contain(pin!(self.handle(&frame))).await;

@@ -8,7 +8,7 @@ use ledgerline_engine::usage::Usage;
 use ledgerline_sql::session::Session;
 
 use crate::client::Client;
-use crate::requests::{Fields, kind};
+use crate::requests::{Fields, Frame, kind};
 
 /// Bounds how far ahead a connection looks. With more, pages might be evicted before their turn.
 const MAX_BYTES_AHEAD: usize = 16 << 10;
@@ -25,6 +25,20 @@ pub struct Foresight {
 }
 
 impl Foresight {
+    /// Call when new requests have come, of which `first` has been taken from the input. On a replica they now wait a
+    /// round trip for the writer's word (R10), and their pages can come in the same time.
+    #[inline]
+    pub fn before_admission(&mut self, session: &mut Session, client: &Client, first: &Frame) {
+        if self.patience > 0 && !session.backend().client.engine().is_writer() {
+            if first.kind == kind::BIND
+                && let Ok(bind) = Fields(&first.body).bind()
+            {
+                session.foresee_bind(bind.statement, &bind.params, &bind.param_formats);
+            }
+            self.look_ahead(session, client);
+        }
+    }
+
     /// Call before each Bind that the session handles itself.
     #[inline]
     pub fn before_bind(&mut self, session: &mut Session, client: &Client) {
