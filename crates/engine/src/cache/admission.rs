@@ -10,7 +10,7 @@
 //! proves it. Otherwise it must come back twice, since among so many leaves some do once by chance.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicIsize, AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU16, Ordering::Relaxed};
 
 use ledgerline_log::PageId;
 
@@ -21,8 +21,12 @@ const LOSSES_PER_RETURN: isize = 3;
 /// The score stays within the count of ghosts over this, so that it soon follows a new workload.
 const SCORE_SHARE: usize = 16;
 const NO_GHOST: u16 = 0;
-/// Set in a ghost whose page has come back once. The other bits are the page's tag.
-const HAS_RETURNED: u16 = 1 << 15;
+/// A ghost's top bits count how often its page has come back, in this unit. The other bits are the page's tag.
+const ONE_RETURN: u16 = 1 << 14;
+const TAG_BITS: u16 = ONE_RETURN - 1;
+/// A leaf is read in place of its next probe once it has come back so many times. A read costs as much as some
+/// tens of probes, and in an index of a few dozen times the cache one leaf in five comes back by chance.
+const RETURNS_TO_BE_READ: u16 = 3;
 
 pub(super) struct Admission {
     /// A dropped page's tag, at the place that its id selects, until another page takes the place.
@@ -33,12 +37,18 @@ pub(super) struct Admission {
     /// A running score that is not negative while packing pays. Updates may be lost in a race,
     /// which only slows it.
     score: Padded<AtomicIsize>,
+    is_volume_large: AtomicBool,
 }
 
 impl Admission {
     /// `places` should be about the number of packed pages that the cache could hold.
     pub fn new(places: usize) -> Self {
-        Self { ghosts: OnceLock::new(), places, score: Padded::default() }
+        Self {
+            ghosts: OnceLock::new(),
+            places,
+            score: Padded::default(),
+            is_volume_large: false.into(),
+        }
     }
 
     pub fn packing_pays(&self) -> bool {
@@ -46,50 +56,68 @@ impl Admission {
     }
 
     /// Notes that the volume is many times the cache. Until leaves have shown otherwise, few will come back.
-    pub fn presume_losses(&self) {
+    pub fn note_large_volume(&self) {
+        if !self.is_volume_large() {
+            self.is_volume_large.store(true, Relaxed);
+        }
         if self.ghosts.get().is_none() {
             self.score.store(-1, Relaxed);
         }
     }
 
+    #[inline]
+    pub fn is_volume_large(&self) -> bool {
+        self.is_volume_large.load(Relaxed)
+    }
+
     /// Notes that a leaf on probation has been dropped without being packed.
     pub fn remember(&self, id: PageId) {
-        let ghosts =
-            self.ghosts.get_or_init(|| (0..self.places).map(|_| NO_GHOST.into()).collect());
-        let (place, tag) = self.ghost_of(id);
-        if ghosts[place].load(Relaxed) != tag | HAS_RETURNED {
-            ghosts[place].store(tag, Relaxed);
-        }
+        self.set_returns(id, self.returns_of(id).unwrap_or(0));
         self.count_loss();
     }
 
     /// Notes a miss, and says whether it proves the page.
     pub fn recall(&self, id: PageId) -> bool {
-        let Some(ghosts) = self.ghosts.get() else { return false };
-        let (place, tag) = self.ghost_of(id);
-        let ghost = ghosts[place].load(Relaxed);
-        if ghost & !HAS_RETURNED != tag {
-            return false;
+        let Some(returns) = self.returns_of(id) else { return false };
+        let is_proven = returns > 0 || self.packing_pays();
+        if is_proven {
+            self.ghosts()[self.ghost_of(id).0].store(NO_GHOST, Relaxed);
+        } else {
+            self.set_returns(id, 1);
         }
-        let is_proven = ghost & HAS_RETURNED != 0 || self.packing_pays();
-        ghosts[place].store(if is_proven { NO_GHOST } else { tag | HAS_RETURNED }, Relaxed);
         // It was counted as lost when it was dropped.
         self.add_to_score(LOSSES_PER_RETURN + 1);
         is_proven
     }
 
-    /// Whether reading the leaf would prove it, however packing fares. It is then better cached than probed.
+    /// Whether the leaf has been wanted so often that it is better cached than probed.
+    #[inline]
     pub fn would_prove(&self, id: PageId) -> bool {
-        let (place, tag) = self.ghost_of(id);
-        self.ghosts.get().is_some_and(|ghosts| ghosts[place].load(Relaxed) == tag | HAS_RETURNED)
+        self.returns_of(id) == Some(RETURNS_TO_BE_READ)
     }
 
     /// Notes that a leaf is wanted but will not be read, as if it had been read and dropped.
     pub fn pass_over(&self, id: PageId) {
-        if !self.would_prove(id) {
-            self.recall(id);
-            self.remember(id);
-        }
+        let returns = self.returns_of(id);
+        self.set_returns(id, returns.map_or(0, |returns| RETURNS_TO_BE_READ.min(returns + 1)));
+        self.add_to_score(if returns.is_some() { LOSSES_PER_RETURN } else { -1 });
+    }
+
+    /// How often the leaf has come back, if it has a ghost.
+    #[inline]
+    fn returns_of(&self, id: PageId) -> Option<u16> {
+        let (place, tag) = self.ghost_of(id);
+        let ghost = self.ghosts.get()?[place].load(Relaxed);
+        (ghost & TAG_BITS == tag).then_some(ghost / ONE_RETURN)
+    }
+
+    fn set_returns(&self, id: PageId, returns: u16) {
+        let (place, tag) = self.ghost_of(id);
+        self.ghosts()[place].store(returns * ONE_RETURN + tag, Relaxed);
+    }
+
+    fn ghosts(&self) -> &[AtomicU16] {
+        self.ghosts.get_or_init(|| (0..self.places).map(|_| NO_GHOST.into()).collect())
     }
 
     /// Notes that a leaf that was packed while on probation has been wanted again.
@@ -115,6 +143,6 @@ impl Admission {
     fn ghost_of(&self, id: PageId) -> (usize, u16) {
         let lap = id.0 as usize / self.places;
         let place = id.0 as usize % self.places;
-        (place, (lap % usize::from(HAS_RETURNED - 1)) as u16 + 1)
+        (place, (lap % usize::from(TAG_BITS)) as u16 + 1)
     }
 }

@@ -244,7 +244,7 @@ impl Cache {
             self.counters.cache_misses.inc();
             // A new writer would otherwise read a leaf for each random key until its cache was full.
             if id.0 as usize / LARGE_VOLUME_CACHES > self.capacity_in_pages() {
-                self.admission.presume_losses();
+                self.admission.note_large_volume();
             }
             self.make_room(1);
             self.note_miss(page);

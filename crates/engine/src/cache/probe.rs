@@ -74,13 +74,18 @@ impl Probing {
 
 impl Cache {
     /// Whether a look-up should probe an uncached leaf. While leaves tend to be wanted again before they
-    /// are evicted, it is better to have them, if there is room.
+    /// are evicted, it is better to have them, if there is room. In a large volume that says nothing of the leaves
+    /// that inserts go to: the score may be that of other trees, or of the look-ups that a new writer served as a replica.
     #[inline]
     pub fn prefers_probe(&self, tree: TreeId, purpose: Purpose) -> bool {
         let least = if purpose == Purpose::Insert { 0 } else { LEAST_SCORE_FOR_READS };
+        let will_not_stay = || {
+            purpose == Purpose::Insert && self.admission.is_volume_large()
+                || !self.admission.packing_pays()
+                || self.is_crowded()
+        };
         self.probing.is_forced
-            || self.probing.score(tree, purpose).load(Relaxed) >= least
-                && (!self.admission.packing_pays() || self.is_crowded())
+            || self.probing.score(tree, purpose).load(Relaxed) >= least && will_not_stay()
     }
 
     /// Notes whether a key that took a probe or a read of its leaf turned out to be absent.

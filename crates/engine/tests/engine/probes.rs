@@ -419,3 +419,30 @@ async fn a_group_sees_the_records_in_flight_of_the_leaves_that_it_probes() {
     // The first two have left the overlay by now.
     assert_eq!(Inserts::begin(&index, &[new, old]).find().await, [true, false]);
 }
+
+#[tokio::test]
+async fn a_replica_whose_look_ups_came_back_to_their_leaves_probes_as_soon_as_it_is_the_writer() {
+    let mut index = Index::load(16, CONFIG).await;
+    let replica = index.volume.replica_with(CONFIG);
+    let wanted = index.keys.iter().copied().choose_multiple(&mut index.rng, 50);
+    let mut reader = begin(&replica);
+    let snapshot = reader.statement().unwrap();
+    for key in wanted.iter().cycle().take(1000) {
+        reader.get(&snapshot, index.tree, key).await.unwrap();
+    }
+    drop((snapshot, reader));
+    index.volume.promote(&replica);
+    index.writer = replica;
+    index.insert_new(10).await;
+    assert!(index.writer.stats().probes >= 7, "{:?}", index.writer.stats());
+}
+
+#[tokio::test]
+async fn a_leaf_that_is_probed_again_and_again_is_read_and_then_needs_no_probe() {
+    let mut index = Index::load(17, CONFIG).await;
+    let (first, before) = (index.rng.random::<u128>() / 2, index.writer.stats().probes);
+    for step in 0..30 {
+        index.insert((first + step).to_be_bytes(), false).await;
+    }
+    assert!(index.writer.stats().probes - before <= 4, "{:?}", index.writer.stats());
+}
