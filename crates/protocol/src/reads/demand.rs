@@ -8,8 +8,9 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 
 /// A read asks afresh if the question under way is this old, so that across distant zones it does not
-/// wait for the rest of one round trip and all of the next.
-const OVERLAP_AFTER: Duration = Duration::from_millis(2);
+/// wait for the rest of one round trip and all of the next. A busy replica's read may wait this long twice:
+/// for its own question, and for the writer's echoes. Questions are then no more frequent than within one zone.
+const OVERLAP_AFTER: Duration = Duration::from_millis(1);
 
 /// What to do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
