@@ -214,3 +214,26 @@ async fn looking_ahead_runs_no_volatile_function() {
     }
     assert!(raw.query("SELECT nextval('draws')").await.contains("(157)"));
 }
+
+#[tokio::test]
+async fn a_replica_sends_for_a_cold_row_before_the_writers_word_and_answers_only_after_it() {
+    let writer = Node::writer();
+    assert!(!writer.raw().await.query(SCHEMA).await.contains("ERROR"));
+    let volume = writer.volume.clone();
+    let engine = volume.replica_with(ledgerline_server::engine_config(2 << 20));
+    let replica = Node::start(engine, volume.clone(), |_| {});
+    let mut raw = replica.raw().await;
+    raw.query("SET ledgerline.group_calls = off").await;
+    raw.exchange(&[raw::parse("s", "SELECT name FROM owners WHERE id = $1"), raw::sync()]).await;
+    let request = |key: &str| [raw::bind("", "s", &[key]), raw::execute("", 0), raw::sync()];
+    for key in ["100", "1100", "2100"] {
+        assert!(!raw.exchange(&request(key)).await.contains("ERROR"));
+    }
+    volume.leave_unanswered(&replica.engine);
+    volume.hold_reads(true);
+    raw.send(&request("3100").concat()).await;
+    until(async || volume.reads_held() > 0).await;
+    volume.hold_reads(false);
+    let replies = raw.replies().await;
+    assert!(replies.contains("ERROR 57P03"), "{replies}");
+}
