@@ -38,6 +38,7 @@ const COUNTED_METRICS: &[&str] = &[
     "storage_copies",
     "storage_copies_resumed",
     "storage_dropped",
+    "storage_filters_loaded",
     "storage_pages_folded",
     "storage_pulled_slices",
     "storage_reads_refused",

@@ -76,6 +76,8 @@ pub struct Limits {
     /// The cache has this many bytes for recent records of the pages that are read, and for layers'
     /// indexes. Those also get a thousandth of what the node holds.
     pub cache_bytes: usize,
+    /// Key filters have this many bytes to themselves, before they take any of the cache.
+    pub filter_bytes: usize,
     /// Key filters are made in bulk while more probes than this in half a second find none.
     pub unfiltered_probes: u64,
     /// This says whether layers are read through the kernel's cache. Nothing relies on it.
@@ -109,6 +111,7 @@ impl Default for Limits {
             copies: 8,
             readers: 4,
             cache_bytes: 256 << 20,
+            filter_bytes: 0,
             unfiltered_probes: 250,
             kernel_cache: KernelCache::Use,
         }
@@ -144,6 +147,7 @@ impl Limits {
             copies: 8,
             readers: 1,
             cache_bytes: 128 << 10,
+            filter_bytes: 0,
             unfiltered_probes: 0,
             kernel_cache: KernelCache::Use,
         }

@@ -47,6 +47,7 @@ pub mod formats {
 
     pub use crate::background::scrub::ScrubPlace;
     pub use crate::format::files::{DISK_VERSION, Identity, read_small, seal};
+    pub use crate::format::filter_file::FilterChunk;
     pub use crate::format::hard_state::HardState;
     pub use crate::format::manifest::Manifest;
     pub use crate::peer::copy::CopyPlan;

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub merge_written: Counter,
     pub copy_written: Counter,
     pub manifest_written: Counter,
+    pub filter_written: Counter,
     pub pages_folded: Counter,
     /// The bytes that merges made are counted by the merge's reason, and by whether it rewrote the
     /// bottom layer.
@@ -38,6 +39,7 @@ pub struct Metrics {
     pub probes_by_filter: Counter,
     pub probes_by_page: Counter,
     pub filters_made_ahead: Counter,
+    pub filters_loaded: Counter,
     pub blocks_read: Counter,
     pub preloaded_layers: Counter,
     pub freed_bytes: Counter,
@@ -109,6 +111,7 @@ impl Metrics {
             merge_written: written("merge"),
             copy_written: written("copy"),
             manifest_written: written("manifest"),
+            filter_written: written("filters"),
             pages_folded: all.counter("storage_pages_folded", "Page images made from records"),
             merged_bytes: MERGE_REASONS.map(|reason| ["upper", "all"].map(|it| merged(reason, it))),
             short_merges: merges("short"),
@@ -125,6 +128,7 @@ impl Metrics {
             probes_by_page: probes("page"),
             filters_made_ahead: all
                 .counter("storage_filters_made_ahead", "Key filters made before their first probe"),
+            filters_loaded: all.counter("storage_filters_loaded", "Key filters read from the disk"),
             page_disk_reads: disk_reads("pages"),
             page_disk_bytes: disk_bytes("pages"),
             background_disk_reads: disk_reads("background"),

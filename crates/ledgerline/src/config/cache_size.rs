@@ -47,6 +47,16 @@ impl Cluster {
         Some((self.storage_cache_mb.map(u64::from).or_else(default)? as usize) << 20)
     }
 
+    /// Storage nodes on loopback keep the default cache, on a machine that has other uses. But without a filter,
+    /// each insert of a random key reads a disk, so they also share a sixteenth of the memory for those alone.
+    /// It is taken only as such keys come.
+    pub fn storage_filter_bytes(&self, node: &Node) -> usize {
+        let is_wanted = self.storage_cache_mb.is_none() && node.advertised().is_loopback();
+        let nodes = self.with_role(Role::Storage).count() as u64;
+        let share = memory_mb().filter(|_| is_wanted).and_then(|it| (it / 16).checked_div(nodes));
+        (share.unwrap_or(0) as usize) << 20
+    }
+
     /// A machine's storage nodes share a third of its memory, since random keys need filters in proportion
     /// to the data. Beside a database node, or others that cannot be counted, they share a sixteenth. On
     /// loopback the default stays.

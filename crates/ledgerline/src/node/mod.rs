@@ -230,6 +230,7 @@ fn storage_config(
     if let Some(bytes) = cluster.storage_cache_bytes(node) {
         limits.cache_bytes = bytes;
     }
+    limits.filter_bytes = cluster.storage_filter_bytes(node);
     if cluster.direct_reads == Some(true) {
         limits.kernel_cache = ledgerline_host::KernelCache::Bypass;
     }

@@ -145,6 +145,12 @@ pub fn starts_afresh(change: &[u8]) -> bool {
     change.first().is_some_and(|&byte| usize::from(byte) % (1 << KIND_BITS) == FORMAT)
 }
 
+/// Returns the tree, if the change begins by formatting the page as a leaf.
+#[inline]
+pub fn formatted_leaf_tree(change: &[u8]) -> Option<u64> {
+    varint::take(&mut change.strip_prefix(&[FORMAT as u8])?).ok()
+}
+
 /// Whether the change leaves the page empty and in no tree, as the writer leaves one that it frees.
 #[inline]
 pub fn frees_page(change: &[u8]) -> bool {

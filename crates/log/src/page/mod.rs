@@ -18,7 +18,9 @@ mod tests;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-pub use change::{Change, frees_page, sample_change, starts_afresh, visit_added_keys};
+pub use change::{
+    Change, formatted_leaf_tree, frees_page, sample_change, starts_afresh, visit_added_keys,
+};
 pub use keys::KeyHash;
 pub use search::{Bounds, Search};
 

@@ -231,8 +231,9 @@ async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Resul
     let behind = || deepest.stack().layers().len() > 2 * store.limits.layers;
     let earned =
         || store.room.journaled() * class.bytes_per_record_byte + store.read_credit.load(Relaxed);
+    // What a load has left to merge would otherwise wait for the commits that come after it, and slow them.
     let output = store.new_output(&metrics.merge_written, behind).metered(earned);
-    let mut output = output.replacing(&room);
+    let mut output = output.unless(|| store.is_idle()).replacing(&room);
     let drafts = write_layers(store, &mut output, &room, first, merges).await;
     let note_refusal = |_: &io::Error| *deepest.merge_refused.lock() = Some(store.host.now());
     let additions = finish_file(output, drafts).await.inspect_err(note_refusal)?;

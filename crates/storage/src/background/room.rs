@@ -11,10 +11,19 @@ use crate::room::Upkeep;
 use crate::store::Store;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// A node that has had no log for this long has no commits to keep its merges away from.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
 
 pub async fn run(store: Arc<Store>) {
     let mut was_short = false;
+    let (mut journaled, mut journaled_at) = (0, store.host.now());
     while !store.is_stopped() {
+        let (count, now) = (store.room.journaled(), store.host.now());
+        if count != journaled {
+            (journaled, journaled_at) = (count, now);
+        } else if now.since(journaled_at) >= IDLE_AFTER {
+            store.idle_at.store(count, Relaxed);
+        }
         if let Ok(space) = store.space().await {
             let reserve_bytes = store.room.estimate(space, upkeep(&store));
             store.metrics.reserve_bytes.set(reserve_bytes as i64);

@@ -6,7 +6,8 @@
 use std::io;
 
 use ledgerline_host::{Disk, File, Host};
-use ledgerline_protocol::{NodeId, codec};
+use ledgerline_log::Lsn;
+use ledgerline_protocol::{NodeId, SegmentId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +90,25 @@ impl Identity {
         number.trim_end_matches(DRAFT_SUFFIX).parse().ok()
     }
 
+    /// Names the key filters of a segment as of the slice `upto`.
+    pub fn filter_file(&self, segment: SegmentId, upto: Lsn) -> String {
+        format!("{:016x}-filters-{:08}-{:016x}", self.id.0, segment.0, upto.0)
+    }
+
+    /// Says whether the name is that of one of this disk's files of filters, or of a draft of one.
+    pub fn has_filters_in(&self, name: &str) -> bool {
+        split_name(name)
+            .is_some_and(|(owner, rest)| owner == self.id && rest.starts_with("filters-"))
+    }
+
+    /// The reverse of [`Self::filter_file`].
+    pub fn filter_file_of(&self, name: &str) -> Option<(SegmentId, Lsn)> {
+        let (rest, upto) = name.rsplit_once('-')?;
+        let segment = SegmentId(rest.rsplit_once('-')?.1.parse().ok()?);
+        let upto = Lsn(u64::from_str_radix(upto, 16).ok()?);
+        (self.filter_file(segment, upto) == name).then_some((segment, upto))
+    }
+
     pub fn scrub_file(&self) -> String {
         format!("{:016x}-scrub", self.id.0)
     }
@@ -116,7 +136,10 @@ pub fn journal_file(disk: NodeId) -> String {
 /// Returns the disk that a file belongs to, if it is a storage node's file at all.
 pub fn owner(name: &str) -> Option<NodeId> {
     let (owner, rest) = split_name(name)?;
-    let kinds = ["orders", "manifest", "journal", "layers-", "parity-", "copy-", "scrub", IDENTITY];
+    let kinds = [
+        "orders", "manifest", "journal", "layers-", "parity-", "copy-", "filters-", "scrub",
+        IDENTITY,
+    ];
     kinds.iter().any(|kind| rest.starts_with(kind)).then_some(owner)
 }
 

@@ -5,6 +5,7 @@
 
 pub mod damage_note;
 pub mod files;
+pub mod filter_file;
 pub mod hard_state;
 pub mod manifest;
 pub mod parity;

@@ -206,9 +206,19 @@ impl<K: Copy + Eq + Hash, V> ClockMap<K, V> {
     }
 
     pub fn get(&mut self, key: K) -> Option<&V> {
+        Some(self.get_noting_use(key)?.0)
+    }
+
+    /// Also says whether this is the entry's first use.
+    #[inline]
+    pub fn get_noting_use(&mut self, key: K) -> Option<(&V, bool)> {
         let entry = self.entries.get_mut(&key)?;
-        (entry.referenced, entry.was_ever_used) = (true, true);
-        Some(&entry.value)
+        entry.referenced = true;
+        Some((&entry.value, !std::mem::replace(&mut entry.was_ever_used, true)))
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.order.iter()
     }
 
     /// Looks up an entry as [`Self::get`] does, but does not count as a use.

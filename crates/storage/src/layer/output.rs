@@ -33,6 +33,9 @@ struct Allowance<'s> {
     earned: Box<dyn Fn() -> u64 + Send + Sync + 's>,
     earned_before: u64,
     since: Instant,
+    /// While this says so, nothing waits for the disk. What is written meanwhile is not counted.
+    is_lifted: Box<dyn Fn() -> bool + Send + Sync + 's>,
+    uncounted: u64,
 }
 
 /// The disk that a layer file is written to, and the boot that writes it.
@@ -102,10 +105,17 @@ impl<'s> Output<'s> {
     /// Unless hurried, writes no faster than `earned` rises, plus the least rate.
     pub fn metered(self, earned: impl Fn() -> u64 + Send + Sync + 's) -> Self {
         let (earned_before, since) = (earned(), self.to.host.now());
-        Self {
-            allowance: Some(Allowance { earned: Box::new(earned), earned_before, since }),
-            ..self
+        let (earned, is_lifted) = (Box::new(earned), Box::new(|| false));
+        let allowance = Allowance { earned, earned_before, since, is_lifted, uncounted: 0 };
+        Self { allowance: Some(allowance), ..self }
+    }
+
+    /// Lifts the limit of [`Self::metered`] while `is_lifted` says so. The rests after each sync remain.
+    pub fn unless(mut self, is_lifted: impl Fn() -> bool + Send + Sync + 's) -> Self {
+        if let Some(allowance) = &mut self.allowance {
+            allowance.is_lifted = Box::new(is_lifted);
         }
+        self
     }
 
     /// For a file that will replace others: what it takes meanwhile is not lost to the disk.
@@ -120,12 +130,17 @@ impl<'s> Output<'s> {
         self.behind = Some(WriteBehind::start(self.to.host, self.to.tasks));
     }
 
-    fn is_ahead(&self) -> bool {
-        self.allowance.as_ref().is_some_and(|Allowance { earned, earned_before, since }| {
-            let seconds = self.to.host.now().since(*since).as_secs_f64();
-            let least = seconds * self.to.limits.least_background_bytes_per_second as f64;
-            self.written > least as u64 + (earned() - earned_before)
-        })
+    fn is_ahead(&mut self) -> bool {
+        let Some(allowance) = &mut self.allowance else { return false };
+        let seconds = self.to.host.now().since(allowance.since).as_secs_f64();
+        let least = seconds * self.to.limits.least_background_bytes_per_second as f64;
+        let earned = (allowance.earned)() - allowance.earned_before;
+        let excess = self.written.saturating_sub(least as u64 + earned + allowance.uncounted);
+        if (allowance.is_lifted)() {
+            allowance.uncounted += excess;
+            return false;
+        }
+        excess > 0
     }
 
     pub fn number(&self) -> u64 {

@@ -20,7 +20,7 @@ use crate::background::preload;
 use crate::layer::Key;
 use crate::layer::changes::{Changes, Version};
 use crate::queue::Queue;
-use crate::segment::key_filter::Filter;
+use crate::segment::bloom::Filter;
 use crate::segment::rebuild::{Rebuilt, Source, rebuild};
 use crate::segment::{Contents, Segment};
 use crate::store::{Store, UnfilteredLeaf};
@@ -89,8 +89,11 @@ pub fn enqueue(store: &Store, queries: &Queries, query: Query) {
 /// Answers in one message the probes whose keys filters show to be absent, which costs less than waking a
 /// reader thread. The others stay in `probes`.
 pub fn answer_probes_at_once(store: &Store, link: &Link, probes: &mut Vec<(ReadPage, KeyHash)>) {
-    let is_absent =
-        |&mut (read, key): &mut _| ask_filter(store, read, key, MAX_SLICES_AT_ONCE) == Some(false);
+    let segments = store.segments();
+    let is_absent = |&mut (read, key): &mut (ReadPage, KeyHash)| {
+        let segment = segments.get(&read.group);
+        segment.and_then(|it| ask_filter(it, read, key, MAX_SLICES_AT_ONCE)) == Some(false)
+    };
     let absent: Vec<u64> = probes.extract_if(.., is_absent).map(|(read, _)| read.id).collect();
     if !absent.is_empty() {
         store.metrics.probes_by_filter.inc_by(absent.len() as u64);
@@ -98,8 +101,7 @@ pub fn answer_probes_at_once(store: &Store, link: &Link, probes: &mut Vec<(ReadP
     }
 }
 
-fn ask_filter(store: &Store, read: ReadPage, key: KeyHash, most_slices: usize) -> Option<bool> {
-    let segment = store.segment(read.group)?;
+fn ask_filter(segment: &Segment, read: ReadPage, key: KeyHash, most_slices: usize) -> Option<bool> {
     let Contents { tail, filters, .. } = &mut *segment.contents.lock();
     if tail.end() < read.upto || filters.lags_by(tail, read.upto, most_slices) {
         return None;
@@ -250,13 +252,14 @@ async fn serve_probe(
     read: ReadPage,
     key: KeyHash,
 ) -> Result<Option<Bytes>, Refusal> {
-    let by_filter = ask_filter(store, read, key, usize::MAX);
+    let by_filter = store.segment(read.group).and_then(|it| ask_filter(&it, read, key, usize::MAX));
     if by_filter == Some(false) {
         store.metrics.probes_by_filter.inc();
         return Ok(None);
     }
     let search = |segment: &Segment, page: &Page| {
         keep_filter(store, segment, read, page)?;
+        segment.contents.lock().filters.note_probed(read.page, page.tree());
         store.metrics.probes_by_page.inc();
         if by_filter.is_none() {
             store.note_unfiltered(UnfilteredLeaf { group: read.group, tree: page.tree() });

@@ -1,35 +1,38 @@
 //! Bloom filters of the keys in leaves, which answer probes without a disk read (R14).
 //!
-//! A leaf gets a filter when it is first probed, or when its neighbours are (`background/filters.rs`). The
-//! filter then takes in the keys of each later record for the leaf.
+//! A leaf gets a filter when it is first probed, or when its neighbours are (`background/filters.rs`), or when
+//! a split makes it in a tree that is being probed. The filter then takes in the keys of each later record for the leaf.
 //! Keys are never taken out, so it is true at every point from its start on. It is
 //! made anew whenever the leaf is read, as it is for a false positive.
 //!
 //! A filter is a cache entry of about a twentieth of its page's size, and nothing relies on keeping it.
 //! Each segment holds its own under its own lock, and all draw on one [`FilterRoom`].
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use ledgerline_log::page::{CAPACITY, KeyHash, visit_added_keys};
+use ledgerline_log::page::{KeyHash, formatted_leaf_tree};
 use ledgerline_log::{Lsn, Page, PageId};
 
+use crate::layer::ClockMap;
 use crate::layer::changes::Changes;
-use crate::layer::{ClockMap, allocated};
 use crate::segment::Segment;
+use crate::segment::bloom::Filter;
 use crate::segment::tail::{self, Tail};
 
-/// A filter has this many bits for each key that its leaf could hold. A full leaf's then gives one false positive
-/// in a hundred, and that of a leaf which has just been split one in two thousand.
-const BITS_PER_KEY: usize = 10;
-const BITS_SET_PER_KEY: u32 = 5;
 /// About what a filter takes beside its words, in a table that is two thirds full.
 const ENTRY_BYTES: usize = 80;
 /// A segment gives its filters up once it has had no probe for this many flushes, since keeping them
 /// true costs a look-up for each of its records.
 const MAX_IDLE_FLUSHES: u32 = 8;
-/// Filters that were made in bulk are dropped if they are still unused this many flushes after the last.
+/// After so many flushes, the filters that have never been used are dropped, unless their kind is of use.
 const FLUSHES_ON_TRIAL: u32 = 16;
+/// Filters are worth making in bulk if more than one probe in this many finds none. Fewer are those that
+/// come here only because another copy is late.
+pub const PROBES_PER_UNFILTERED: u64 = 32;
+/// Bounds the trees whose leaves get filters unasked.
+const MAX_TREES: usize = 64;
 /// The segments' weights are halved once they add up to this.
 const REMEMBERED_PROBES: usize = 1 << 16;
 /// A segment with less than its part may overdraw the room by this fraction, until the others give way.
@@ -57,17 +60,27 @@ struct Series {
     /// Counts its recent probes, and is never zero.
     weight: usize,
     idle_flushes: u32,
-    /// The flushes that are left until the unused filters are dropped, or zero if that is not due.
-    trial_flushes: u32,
+    trial: Trial,
+    /// The new leaves of these get filters.
+    trees: Trees,
+    /// It has had all that the segment's saved filters can give it.
+    is_restored: bool,
     room: Arc<FilterRoom>,
 }
 
-pub struct Filter {
-    /// The filter may lack keys that the page lost up to this batch.
-    since: Lsn,
-    /// There is always at least one.
-    words: Box<[u64]>,
+/// Counts, over some flushes, what the filters that no probe asked for have been good for.
+#[derive(Default)]
+struct Trial {
+    flushes: u32,
+    probes: u64,
+    made: u64,
+    /// Probes that would otherwise have found no filter.
+    first_uses: u64,
 }
+
+/// The trees that have lately been probed. The one that came first makes way.
+#[derive(Default)]
+pub struct Trees(VecDeque<u64>);
 
 impl FilterRoom {
     pub fn new(capacity: usize) -> Arc<Self> {
@@ -95,32 +108,44 @@ impl FilterRoom {
     }
 }
 
-impl Filter {
-    /// Makes the filter of a page's keys. The page must have passed [`Page::check`].
-    pub fn of(page: &Page) -> Self {
-        let most_keys = page.len() * CAPACITY / page.used().max(CAPACITY / 2);
-        // The allocator rounds a size up, and those bytes may as well be bits.
-        let bytes = allocated((most_keys * BITS_PER_KEY).div_ceil(8));
-        let words = vec![0; bytes.div_ceil(size_of::<u64>()).max(1)].into();
-        let mut filter = Self { since: page.lsn(), words };
-        page.key_hashes().for_each(|key| filter.add_key(key));
-        filter
-    }
-
-    /// Adds the keys that a record adds. A record that makes no sense may add any key.
-    fn add_record(&mut self, change: &[u8]) {
-        if visit_added_keys(change, |key| self.add_key(KeyHash::of(key))).is_err() {
-            self.words.fill(u64::MAX);
+impl Trees {
+    /// Says whether the tree is new here.
+    pub fn add(&mut self, tree: u64) -> bool {
+        let is_new = !self.0.contains(&tree);
+        if is_new {
+            if self.is_full() {
+                self.0.pop_front();
+            }
+            self.0.push_back(tree);
         }
+        is_new
     }
 
+    pub fn is_full(&self) -> bool {
+        self.0.len() == MAX_TREES
+    }
+
+    /// Makes the page's filter, if it is a sound leaf of one of the trees.
+    pub fn filter_of(&self, page: &Page) -> Option<Filter> {
+        let is_wanted = page.level() == 0 && self.0.contains(&page.tree());
+        (is_wanted && page.check().is_ok()).then(|| Filter::of(page))
+    }
+
+    /// Does the same for the page that a record formats, as a split does. Any other record gives `None`.
     #[inline]
-    fn add_key(&mut self, key: KeyHash) {
-        bits_of(key, self.words.len()).for_each(|(word, bit)| self.words[word] |= bit);
+    fn filter_of_record(&self, lsn: Lsn, change: &[u8]) -> Option<Filter> {
+        formatted_leaf_tree(change).filter(|tree| self.0.contains(tree))?;
+        let mut page = Page::zeroed();
+        page.apply(lsn, change).ok()?;
+        self.filter_of(&page)
     }
+}
 
-    fn may_hold(&self, key: KeyHash) -> bool {
-        bits_of(key, self.words.len()).all(|(word, bit)| self.words[word] & bit != 0)
+impl Trial {
+    /// Just after they are made in bulk, most filters of a large tree have yet to be used, and yet they answer
+    /// most probes. Later they answer few, but are used about as fast as splits make them.
+    fn has_passed(&self) -> bool {
+        self.first_uses * PROBES_PER_UNFILTERED > self.probes || self.first_uses * 2 > self.made
     }
 }
 
@@ -132,12 +157,68 @@ impl Filters {
         series.idle_flushes = 0;
         series.set_weight(series.weight + 1);
         series.advance(tail, upto);
-        Some(series.filters.get(page).filter(|filter| filter.since <= upto)?.may_hold(key))
+        series.trial.probes += 1;
+        let (filter, is_first_use) = series.filters.get_noting_use(page)?;
+        series.trial.first_uses += u64::from(is_first_use);
+        (filter.since <= upto).then(|| filter.may_hold(key))
     }
 
     /// Says whether a probe as of `upto` would first have to take in more than so many slices.
     pub fn lags_by(&self, tail: &Tail, upto: Lsn, slices: usize) -> bool {
-        self.0.as_ref().is_some_and(|it| tail.between(it.covered, upto).nth(slices).is_some())
+        let lagging = self.0.as_ref().filter(|series| series.covered < upto);
+        lagging.is_some_and(|it| tail.between(it.covered, upto).nth(slices).is_some())
+    }
+
+    /// What the filters take in memory.
+    pub fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |series| series.filters.bytes())
+    }
+
+    /// Notes that a probe has had this leaf read. Its filter is then not among the unused.
+    pub fn note_probed(&mut self, page: PageId, tree: u64) {
+        if let Some(series) = &mut self.0 {
+            series.filters.get(page);
+            series.trees.add(tree);
+        }
+    }
+
+    /// Has the leaves that splits add to this tree get filters, while the segment keeps any.
+    pub fn follow_splits_of(&mut self, tree: u64) {
+        if let Some(series) = &mut self.0 {
+            series.trees.add(tree);
+        }
+    }
+
+    pub fn trees(&self) -> Vec<u64> {
+        self.0.iter().flat_map(|series| &series.trees.0).copied().collect()
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.0.as_ref().is_some_and(|series| series.is_restored)
+    }
+
+    /// Begins to keep filters, if need be, and notes that they are restored. Says whether they already were.
+    pub fn mark_restored(&mut self, room: &Arc<FilterRoom>, tail: &Tail) -> bool {
+        let series = self.0.get_or_insert_with(|| Series::new(room.clone(), tail.base()));
+        std::mem::replace(&mut series.is_restored, true)
+    }
+
+    /// Adds up to `count` more of the pages that have filters, and says whether it found any. If the filters
+    /// change between two calls, some pages may be missed or repeated.
+    pub fn list_more(&self, pages: &mut Vec<PageId>, count: usize) -> bool {
+        let listed = pages.len();
+        if let Some(series) = &self.0 {
+            pages.extend(series.filters.keys().skip(listed).take(count));
+        }
+        pages.len() > listed
+    }
+
+    /// Returns the page's filter, if that has every key which the page had as of `upto`. That slice must have
+    /// left the tail.
+    pub fn true_at(&mut self, page: PageId, upto: Lsn) -> Option<&Filter> {
+        let series = self.0.as_mut()?;
+        assert!(upto <= series.covered, "filters take in a slice before it leaves the tail");
+        series.filters.peek(page).map(|filter| &*filter).filter(|filter| filter.since <= upto)
     }
 
     /// Says whether the page has a filter.
@@ -163,9 +244,7 @@ impl Filters {
             tail.read(page, upto, series.covered, &mut later);
             (0..later.len()).for_each(|index| filter.add_record(later.get(index).1));
         }
-        let bytes = size_of_val(&*filter.words) + ENTRY_BYTES;
-        series.change(|filters| filters.insert(page, filter, bytes));
-        series.give_way();
+        series.insert(page, filter);
     }
 
     /// Keeps a filter that no probe has asked for yet, as [`Self::keep`] does, unless there is no room or
@@ -181,7 +260,7 @@ impl Filters {
         else {
             return false;
         };
-        series.trial_flushes = FLUSHES_ON_TRIAL;
+        series.trial.made += 1;
         self.keep((room, tail), page, filter, upto);
         true
     }
@@ -203,10 +282,13 @@ impl Filters {
             self.0 = None;
         } else {
             series.advance(tail, base);
-            if series.trial_flushes == 1 {
-                series.change(ClockMap::drop_unused);
+            series.trial.flushes += 1;
+            if series.trial.flushes == FLUSHES_ON_TRIAL {
+                let trial = std::mem::take(&mut series.trial);
+                if trial.made > 0 && !trial.has_passed() {
+                    series.change(ClockMap::drop_unused);
+                }
             }
-            series.trial_flushes = series.trial_flushes.saturating_sub(1);
         }
     }
 }
@@ -219,7 +301,9 @@ impl Series {
             covered,
             weight: 1,
             idle_flushes: 0,
-            trial_flushes: 0,
+            trial: Trial::default(),
+            trees: Trees::default(),
+            is_restored: false,
             room,
         }
     }
@@ -228,12 +312,23 @@ impl Series {
         if upto <= self.covered {
             return;
         }
-        for record in tail.between(self.covered, upto).flat_map(|(_, it)| tail::records(it)) {
-            if let Some(filter) = self.filters.peek(record.page) {
-                filter.add_record(record.change);
+        for (lsn, records) in tail.between(self.covered, upto) {
+            for record in tail::records(records) {
+                if let Some(filter) = self.filters.peek(record.page) {
+                    filter.add_record(record.change);
+                } else if let Some(filter) = self.trees.filter_of_record(lsn, record.change) {
+                    self.trial.made += 1;
+                    self.insert(record.page, filter);
+                }
             }
         }
         self.covered = upto;
+    }
+
+    fn insert(&mut self, page: PageId, filter: Filter) {
+        let bytes = filter.bytes() + ENTRY_BYTES;
+        self.change(|filters| filters.insert(page, filter, bytes));
+        self.give_way();
     }
 
     /// Drops the least used filters if the room is overdrawn, and this segment has more than its part.
@@ -265,18 +360,6 @@ impl Drop for Series {
         self.room.used.fetch_sub(self.filters.bytes(), Relaxed);
         self.set_weight(0);
     }
-}
-
-/// The key's bits in a filter of so many words, each as a word's index and a mask.
-#[inline]
-fn bits_of(KeyHash(hash): KeyHash, words: usize) -> impl Iterator<Item = (usize, u64)> {
-    let first = hash as u32;
-    let step = (hash >> 32) as u32;
-    (0..BITS_SET_PER_KEY).map(move |turn| {
-        let fraction = u64::from(first.wrapping_add(step.wrapping_mul(turn)));
-        let place = (fraction * 64 * words as u64) >> 32;
-        (place as usize / 64, 1 << (place % 64))
-    })
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! One copy of one group: layers on disk, and the slices after them in memory.
 
+pub mod bloom;
 pub mod key_filter;
 pub mod rebuild;
 pub mod stack;

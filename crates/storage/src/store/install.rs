@@ -59,10 +59,22 @@ impl Store {
             let number = self.identity.layer_file_number(&name);
             if number.is_some_and(|it| !installed.files.contains(&it) && !kept.contains(&it)) {
                 self.disk.remove(&name).await?;
+            } else if self.identity.has_filters_in(&name) && !self.has_layers_for_filters(&name) {
+                // The layers may grow past it in this boot, so it must not come back after a loss of power.
+                self.disk.remove(&name).await?;
+                synced(&self.host, self.disk.sync_names().await).await;
             }
         }
         self.measure();
         Ok(())
+    }
+
+    /// Saved filters that are ahead of their segment's layers have outlasted a return to older files. The
+    /// log may then go on differently, and they would lack its keys (R14).
+    fn has_layers_for_filters(&self, name: &str) -> bool {
+        let Some((id, upto)) = self.identity.filter_file_of(name) else { return false };
+        let is_its = |segment: &Arc<Segment>| segment.id == id && upto <= segment.stack().upto();
+        self.segments().values().any(is_its) && !self.known().history.is_annulled(upto)
     }
 
     /// Adds layers to their segments, and moves the journal's start to `replay_from`, in one atomic

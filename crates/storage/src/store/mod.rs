@@ -95,6 +95,8 @@ pub struct Store {
     pub unfiltered: Unfiltered,
     /// The bytes that merges may write for what page reads have cost since the start.
     pub read_credit: AtomicU64,
+    /// The count of journaled bytes, when it was last seen to stand still. See [`Self::is_idle`].
+    pub idle_at: AtomicU64,
     /// The layers whose records are to be brought into the cache.
     pub preloads: Queue<Weak<Layer>>,
     pub removed_files: Arc<RemovedFiles>,
@@ -162,10 +164,11 @@ impl Store {
         Self {
             metrics: Metrics::new(&host.metrics),
             bad_frames: BadFrames::new(&host),
-            filter_room: FilterRoom::new(cache.room_for_filters()),
+            filter_room: FilterRoom::new(cache.room_for_filters() + limits.filter_bytes),
             unfiltered: Unfiltered::default(),
             cache,
             read_credit: AtomicU64::new(0),
+            idle_at: AtomicU64::new(u64::MAX),
             preloads: Queue::default(),
             removed_files: Arc::default(),
             room: Room::new(identity.journal_bytes, identity.stripe),
@@ -260,7 +263,8 @@ impl Store {
         let layers = || stacks.iter().flat_map(|stack| stack.layers());
         self.cache.set_held_bytes(layers().map(|layer| layer.info.bytes).sum());
         self.filter_room.share_out(self.segments().values());
-        self.cache.share_room(self.filter_room.used_bytes());
+        self.cache
+            .share_room(self.filter_room.used_bytes().saturating_sub(self.limits.filter_bytes));
         self.cache.keep_only(&layers().map(|layer| layer.id()).collect());
     }
 
@@ -283,6 +287,11 @@ impl Store {
     /// never older than what the answer holds.
     pub fn encode_reply(&self, body: ReplyBody) -> bytes::Bytes {
         codec::encode(&Reply { from: self.identity.id, view: self.view(), body })
+    }
+
+    /// Says whether no log has come for a while. It stops saying so with the next frame.
+    pub fn is_idle(&self) -> bool {
+        self.room.journaled() == self.idle_at.load(SeqCst)
     }
 
     pub fn manifest_generation(&self) -> u64 {

@@ -8,12 +8,10 @@ use parking_lot::Mutex;
 
 use super::Store;
 use crate::queue::Queue;
+use crate::segment::key_filter::PROBES_PER_UNFILTERED;
 
 /// Probes that found no filter are counted over this long.
 const WINDOW: Duration = Duration::from_millis(500);
-/// A walk is worth making while more than one probe in this many finds no filter. Fewer are those that
-/// come here only because another copy is late.
-const PROBES_PER_UNFILTERED: u64 = 32;
 /// The leaves that wait are soon out of date, since each walk makes many filters.
 const MAX_WAITING: usize = 1;
 

@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use ledgerline_log::page::KeyHash;
 use ledgerline_log::{Lsn, PageId};
 use ledgerline_protocol::message::{Refusal, RequestBody};
 use ledgerline_simhost::{NetConditions, Rng};
@@ -207,6 +208,45 @@ fn no_key_is_wrongly_called_absent_under_random_faults() {
             suffer_random_faults(fleet).await;
         });
     }
+}
+
+/// Every page keeps a filter, so that the nodes save them, and restore them after each fault.
+#[test]
+fn saved_filters_deny_no_key_under_random_faults() {
+    let mut loaded = 0;
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        simulate(seed, NODES, async |fleet| {
+            let mut rng = fleet.sim.rng();
+            fleet.model.has_keys = true;
+            fleet.limits.filter_bytes = 1 << 20;
+            vary_limits(fleet, &mut rng).await;
+            for _ in 0..25 {
+                write(fleet, &mut rng, false).await;
+                fleet.sim.sleep(rng.below(2) as u32 * fleet.limits.flush_age).await;
+                match rng.below(8) {
+                    0 => ruin_a_file(fleet, &mut rng),
+                    1 => {
+                        let drive = fleet.machines[rng.below(NODES)].drive();
+                        drive.flip_some_bit(|name| name.contains("filters"));
+                    }
+                    _ => {}
+                }
+                fault(fleet, &mut rng).await;
+                fleet.sim.sleep(rng.below(200) as u32 * TICK).await;
+                let at = durable_points(fleet).rev().nth(rng.below(3).pow(5)).unwrap_or_default();
+                for page in (0..PAGES).map(PageId) {
+                    let key = fleet.model.page(page, at).key_hashes().nth(rng.below(3).pow(2));
+                    for node in 0..NODES {
+                        _ = fleet.probe(node, (page, key.unwrap_or(KeyHash(0))), at).await;
+                    }
+                }
+                loaded += fleet.metric(0, "storage_filters_loaded");
+            }
+            recover(fleet).await;
+        });
+    }
+    assert!(loaded > 0);
 }
 
 fn spoil_network(fleet: &Fleet, rng: &mut Rng) {

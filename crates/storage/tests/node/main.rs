@@ -21,3 +21,4 @@ mod reads;
 mod real_files;
 mod relays;
 mod removed_files;
+mod saved_filters;

@@ -101,6 +101,7 @@ fn every_small_file_of_a_storage_node_is_pinned() {
     pin::<storage::Identity>(&mut format, "Identity");
     pin::<storage::Manifest>(&mut format, "Manifest");
     pin::<storage::Surroundings>(&mut format, "Surroundings");
+    pin::<storage::FilterChunk>(&mut format, "FilterChunk");
     pin::<storage::ScrubPlace>(&mut format, "ScrubPlace");
     pin::<storage::CopyPlan>(&mut format, "CopyPlan");
     pin::<storage::HardState>(&mut format, "Orders");

@@ -1,0 +1,243 @@
+//! Saves each segment's key filters in a file, and restores them (R14).
+//!
+//! A file is true as of one slice of the layers, and stays so whatever is flushed, merged or copied later. To
+//! restore it, the layers that end after that slice are read beside it. It is saved again when those have become
+//! much larger than itself. So saving writes a fraction of what the segment's flushes and merges do, and only on
+//! the copy that is probed. Nothing relies on a file: without it, the filters are made from all the layers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use ledgerline_host::File;
+use ledgerline_log::{Lsn, PageId, varint};
+use ledgerline_protocol::SegmentId;
+
+use super::{Earlier, walk};
+use crate::format::files::{DRAFT_SUFFIX, seal, synced};
+use crate::format::filter_file::FilterChunk;
+use crate::layer::ALL_PAGES;
+use crate::segment::bloom::Filter;
+use crate::segment::key_filter::Trees;
+use crate::segment::{Contents, Segment};
+use crate::store::Store;
+
+/// Filters are saved again once the later layers are this many times their size...
+const LATER_PER_SAVED: u64 = 2;
+/// ...and this fraction of the segment.
+const LATER_SHARE: u64 = 16;
+/// They are also saved again once they have grown by this fraction, as they do while they are made in bulk.
+const GROWTH_SHARE: u64 = 4;
+/// Filters that take less than this fraction of their segment are few enough to be made again by their probes.
+const LEAST_SHARE: u64 = 128;
+/// A file takes no more than this fraction of the disk's spare room.
+const SPARE_SHARE: u64 = 8;
+/// The journal's task waits for a segment's lock, so no more filters than this are visited under it.
+const FILTERS_PER_LOCK: usize = 256;
+
+pub struct SavedFiles<'a> {
+    store: &'a Store,
+    files: BTreeMap<SegmentId, Saved>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Saved {
+    upto: Lsn,
+    /// What its filters took in memory, when they were saved or restored.
+    bytes: u64,
+}
+
+impl<'a> SavedFiles<'a> {
+    /// The start has removed the files that are ahead of their segments' layers.
+    pub async fn find(store: &'a Store) -> Self {
+        let mut found = Self { store, files: BTreeMap::new() };
+        for name in store.disk.list().await.unwrap_or_default() {
+            // The names are sorted, so a segment's newest file comes last.
+            if let Some((segment, upto)) = store.identity.filter_file_of(&name) {
+                found.replace(segment, Some(Saved { upto, bytes: 0 })).await;
+            }
+        }
+        found
+    }
+
+    /// Restores the segment's filters, unless it has no file or they are restored already. Says whether it tried.
+    pub async fn restore(&mut self, segment: &Segment) -> bool {
+        let store = self.store;
+        let Some(saved) = self.files.get_mut(&segment.id) else { return false };
+        {
+            let Contents { tail, filters, .. } = &mut *segment.contents.lock();
+            if filters.mark_restored(&store.filter_room, tail) {
+                return false;
+            }
+        }
+        let is_whole = load(store, segment, saved.upto).await.is_some();
+        saved.bytes = segment.contents.lock().filters.bytes() as u64;
+        if !is_whole {
+            self.replace(segment.id, None).await;
+        }
+        store.check_for_damage(segment);
+        true
+    }
+
+    /// Saves the filters that are due, and removes the files that are no longer worth their room.
+    pub async fn bring_up_to_date(&mut self) {
+        let (store, segments) = (self.store, self.store.segments());
+        for id in Vec::from_iter(self.files.keys().copied()) {
+            if store.is_short_of_room() || segments.values().all(|segment| segment.id != id) {
+                self.replace(id, None).await;
+            }
+        }
+        for segment in segments.values() {
+            let saved = self.files.get(&segment.id).copied();
+            let (stack, bytes, is_restored) = {
+                let Contents { stack, filters, .. } = &*segment.contents.lock();
+                (stack.clone(), filters.bytes() as u64, filters.is_restored())
+            };
+            let Saved { upto, bytes: saved_bytes } = saved.unwrap_or_default();
+            let later = stack.layers().iter().filter(|layer| layer.info.upto > upto);
+            let later_bytes: u64 = later.map(|layer| layer.info.bytes).sum();
+            // The few filters that probes have made since the others were given up must not replace the file.
+            if saved.is_some() && !is_restored || bytes <= stack.bytes() / LEAST_SHARE {
+                if later_bytes > stack.bytes() / 2 {
+                    self.replace(segment.id, None).await;
+                }
+                continue;
+            }
+            let is_old = later_bytes > (LATER_PER_SAVED * bytes).max(stack.bytes() / LATER_SHARE);
+            let has_grown = bytes > saved_bytes + saved_bytes / GROWTH_SHARE;
+            let fits = !store.is_short_of_room() && bytes < store.room.spare_bytes() / SPARE_SHARE;
+            if (is_old || has_grown) && fits && stack.upto() > Lsn::ZERO {
+                let upto = stack.upto();
+                drop(stack);
+                if save(store, segment, upto).await.is_err() {
+                    return;
+                }
+                let is_same_name = saved.is_some_and(|it| it.upto == upto);
+                if is_same_name {
+                    self.files.remove(&segment.id);
+                }
+                self.replace(segment.id, Some(Saved { upto, bytes })).await;
+                let Contents { tail, filters, .. } = &mut *segment.contents.lock();
+                filters.mark_restored(&store.filter_room, tail);
+            }
+        }
+    }
+
+    /// Notes the segment's new file, or that it is to have none, and removes its old one.
+    async fn replace(&mut self, segment: SegmentId, new: Option<Saved>) {
+        let old = match new {
+            Some(new) => self.files.insert(segment, new),
+            None => self.files.remove(&segment),
+        };
+        if let Some(old) = old {
+            // One that stays is still true, and the next start finds it.
+            self.store.disk.remove(&self.store.identity.filter_file(segment, old.upto)).await.ok();
+        }
+    }
+}
+
+/// Saves the segment's filters as of `upto`, where its layers end or once did.
+async fn save(store: &Store, segment: &Segment, upto: Lsn) -> io::Result<()> {
+    let name = store.identity.filter_file(segment.id, upto);
+    let draft = format!("{name}{DRAFT_SUFFIX}");
+    let file = store.disk.create(&draft).await?;
+    let mut outcome = write_chunks(store, segment, upto, &*file).await;
+    if outcome.is_ok() {
+        outcome = store.disk.rename(&draft, &name).await;
+    }
+    match outcome {
+        Ok(()) => synced(&store.host, store.disk.sync_names().await).await,
+        Err(_) => _ = store.disk.remove(&draft).await,
+    }
+    outcome
+}
+
+async fn write_chunks(
+    store: &Store,
+    segment: &Segment,
+    upto: Lsn,
+    file: &dyn File,
+) -> io::Result<()> {
+    let mut pages = Vec::new();
+    while segment.contents.lock().filters.list_more(&mut pages, FILTERS_PER_LOCK) {}
+    pages.sort_unstable();
+    pages.dedup();
+    let trees = segment.contents.lock().filters.trees();
+    let (mut rest, mut offset) = (&pages[..], 0);
+    while !rest.is_empty() {
+        let (mut encoded, mut last_page, mut last_written) = (Vec::new(), PageId(0), PageId(0));
+        while encoded.len() < store.limits.step_bytes && !rest.is_empty() {
+            let filters = &mut segment.contents.lock().filters;
+            for &page in rest.split_off(..rest.len().min(FILTERS_PER_LOCK)).expect("so many") {
+                if let Some(filter) = filters.true_at(page, upto) {
+                    varint::put(&mut encoded, page.0 - last_written.0);
+                    varint::put(&mut encoded, filter.bytes() as u64);
+                    filter.write_bits(&mut encoded);
+                    last_written = page;
+                }
+                last_page = page;
+            }
+        }
+        let sealed = seal(&FilterChunk {
+            disk: store.identity.id,
+            segment: segment.id,
+            upto,
+            trees: trees.clone(),
+            last_page: if rest.is_empty() { *ALL_PAGES.end() } else { last_page },
+            filters: encoded.into(),
+        });
+        // As with a layer, the disk is left to the journal for as long as each step took.
+        let began = store.host.now();
+        file.write_at(offset, &sealed).await?;
+        synced(&store.host, file.sync().await).await;
+        store.host.sleep(store.host.now().since(began)).await;
+        offset += sealed.len() as u64;
+        store.metrics.filter_written.inc_by(sealed.len() as u64);
+    }
+    Ok(())
+}
+
+/// Brings the filters of a file up to the layers' end, and keeps them while there is room. `None` if the file or
+/// a layer is bad.
+async fn load(store: &Store, segment: &Segment, upto: Lsn) -> Option<()> {
+    let file = store.disk.open(&store.identity.filter_file(segment.id, upto)).await.ok()?;
+    let (mut offset, mut first_page) = (0, *ALL_PAGES.start());
+    loop {
+        let (chunk, end) = FilterChunk::read(&*file, offset).await?;
+        let pages = first_page..=chunk.last_page;
+        let filters = decode(&chunk.filters, upto)?;
+        let is_ours =
+            (chunk.disk, chunk.segment, chunk.upto) == (store.identity.id, segment.id, upto);
+        // The layers are read only for these pages, so the filter of any other would miss its later keys.
+        if !is_ours || !filters.iter().all(|(page, _)| pages.contains(page)) {
+            return None;
+        }
+        let mut trees = Trees::default();
+        for &tree in &chunk.trees {
+            trees.add(tree);
+            segment.contents.lock().filters.follow_splits_of(tree);
+        }
+        let (mut earlier, mut next) = (Earlier { upto, filters }, Some(first_page));
+        while let Some(from) = next {
+            if store.filter_room.is_full() {
+                return Some(());
+            }
+            next = walk(store, segment, from..=chunk.last_page, &trees, &mut earlier).await.ok()?;
+        }
+        let Some(after) = chunk.last_page.0.checked_add(1) else { return Some(()) };
+        (offset, first_page) = (end, PageId(after));
+    }
+}
+
+fn decode(mut encoded: &[u8], since: Lsn) -> Option<VecDeque<(PageId, Filter)>> {
+    let mut filters = VecDeque::<(PageId, Filter)>::new();
+    while !encoded.is_empty() {
+        let distance = varint::take(&mut encoded).ok()?;
+        let page = match filters.back() {
+            Some((last, _)) => last.0.checked_add(distance).filter(|_| distance > 0)?,
+            None => distance,
+        };
+        let bits = varint::take_bytes(&mut encoded).ok()?;
+        filters.push_back((PageId(page), Filter::from_bits(bits, since)?));
+    }
+    Some(filters)
+}
