@@ -16,7 +16,7 @@ use crate::format::parity::{Stripe, StripeShape};
 use crate::queue::Queue;
 
 /// Bounds the descriptors that wait in [`RemovedFiles`]. Any further file is freed at once.
-const MAX_REMOVED_FILES: usize = 64;
+pub const MAX_REMOVED_FILES: usize = 64;
 
 /// Removed files that the node no longer uses, and whose room is yet to be given back.
 pub type RemovedFiles = Queue<Arc<dyn File>>;

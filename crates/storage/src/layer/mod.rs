@@ -34,7 +34,7 @@ pub use cache::{Cache, ClockMap, Form, allocated};
 use changes::Version;
 pub use cursor::{Cursor, PageInput};
 pub use delta::{Delta, Flushed};
-pub use file::{LayerFile, ReadFrom, RemovedFiles, Unsound};
+pub use file::{LayerFile, MAX_REMOVED_FILES, ReadFrom, RemovedFiles, Unsound};
 pub use index::Run;
 use index::{Directory, IndexPage};
 use ledgerline_log::{Lsn, Malformed, PageId};

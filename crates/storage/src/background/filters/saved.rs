@@ -15,7 +15,7 @@ use ledgerline_protocol::SegmentId;
 use super::{Earlier, walk};
 use crate::format::files::{DRAFT_SUFFIX, seal, synced};
 use crate::format::filter_file::FilterChunk;
-use crate::layer::ALL_PAGES;
+use crate::layer::{ALL_PAGES, MAX_REMOVED_FILES};
 use crate::segment::bloom::Filter;
 use crate::segment::key_filter::Trees;
 use crate::segment::{Contents, Segment};
@@ -105,7 +105,9 @@ impl<'a> SavedFiles<'a> {
             let is_old = later_bytes > (LATER_PER_SAVED * bytes).max(stack.bytes() / LATER_SHARE);
             let has_grown = bytes > saved_bytes + saved_bytes / GROWTH_SHARE;
             let fits = !store.is_short_of_room() && bytes < store.room.spare_bytes() / SPARE_SHARE;
-            if (is_old || has_grown) && fits && stack.upto() > Lsn::ZERO {
+            // An older release would not remove a file that has come to be ahead of the layers.
+            let may_save = fits && store.host.wire.is_cluster_upgraded();
+            if (is_old || has_grown) && may_save && stack.upto() > Lsn::ZERO {
                 let upto = stack.upto();
                 drop(stack);
                 if save(store, segment, upto).await.is_err() {
@@ -129,8 +131,16 @@ impl<'a> SavedFiles<'a> {
             None => self.files.remove(&segment),
         };
         if let Some(old) = old {
+            let Store { disk, identity, removed_files, .. } = self.store;
+            let name = identity.filter_file(segment, old.upto);
+            let file = disk.open(&name).await;
             // One that stays is still true, and the next start finds it.
-            self.store.disk.remove(&self.store.identity.filter_file(segment, old.upto)).await.ok();
+            if disk.remove(&name).await.is_ok()
+                && let Ok(file) = file
+                && self.store.room.can_wait_for(old.bytes)
+            {
+                removed_files.offer(file, 1, MAX_REMOVED_FILES).ok();
+            }
         }
     }
 }
@@ -218,7 +228,8 @@ async fn load(store: &Store, segment: &Segment, upto: Lsn) -> Option<()> {
         }
         let (mut earlier, mut next) = (Earlier { upto, filters }, Some(first_page));
         while let Some(from) = next {
-            if store.filter_room.is_full() {
+            // A copy of a peer's layers has the segment give up all its filters.
+            if store.filter_room.is_full() || !segment.contents.lock().filters.is_restored() {
                 return Some(());
             }
             next = walk(store, segment, from..=chunk.last_page, &trees, &mut earlier).await.ok()?;
