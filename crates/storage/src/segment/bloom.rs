@@ -130,6 +130,6 @@ mod tests {
         filter.add_record(&change);
         filter.write_bits(&mut bits);
         let set = (0..8 * bits.len()).filter(|bit| bits[bit / 8] >> (bit % 8) & 1 == 1);
-        assert_eq!(Vec::from_iter(set), [0]);
+        assert_eq!(Vec::from_iter(set), [542, 554, 600, 636, 648, 687, 705, 741]);
     }
 }
