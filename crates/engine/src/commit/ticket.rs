@@ -56,6 +56,12 @@ impl Ticket {
         outcome.unwrap_or_else(|| Err(self.failure(Error::Unconfirmed)))
     }
 
+    /// Whether the reply waits for nothing but the confirmation of the epoch, if it waits at all.
+    #[inline]
+    pub fn is_durable(&self) -> bool {
+        self.writer.as_ref().is_none_or(|writer| writer.progress.is_durable(self.seen))
+    }
+
     /// Asks that the commits which the reply depends on be shipped without waiting for company.
     pub fn hurry(&self) {
         if let Some(writer) = &self.writer
@@ -127,7 +133,7 @@ impl Ticket {
 ///
 /// That a lease runs is not enough: the clock may have stood still while a successor took over.
 #[inline]
-fn confirm(writer: &Handle, read_at: Instant) -> bool {
+pub(crate) fn confirm(writer: &Handle, read_at: Instant) -> bool {
     let lease_end = writer.progress.lease_end();
     if lease_end <= read_at + LEASE {
         writer.log.hasten_confirmation(read_at);

@@ -501,6 +501,7 @@ impl Transaction {
     /// taken under the lock has its commit (R12).
     #[inline]
     fn refresh(&mut self) -> Result<()> {
+        self.reach.leave_query();
         if !self.client.engine().views.is_current(&self.view) {
             self.view = self.client.view();
             if self.writer.is_none() {

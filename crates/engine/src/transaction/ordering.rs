@@ -96,7 +96,7 @@ impl Transaction {
         // A transaction that wrote nothing needs no place in the order.
         if self.writes.is_empty() {
             self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate_without_writes())?;
-            return Ok(Ticket { read_at: self.last_read_at(), ..self.ticket() });
+            return Ok(Ticket { read_at: self.ended_at(), ..self.ticket() });
         }
         // Take a commit number. Once that succeeds, the commit can no longer be refused.
         let ordered = match self.writes.spilled().is_some() || self.has_too_many_leaves_to_stage() {

@@ -44,6 +44,9 @@ pub async fn execute(
     if !plan.admit(cx, &mut state).await? {
         return Ok(Outcome::Stale);
     }
+    if plan.is_plain_query() && max_rows > 0 && cx.session.request.call_depth == 0 {
+        cx.txn.confirm_ahead();
+    }
     // A routine has announced the keys of all its statements together.
     if plan.key_templates.len() > 1 && plan.explain.is_none() && cx.session.request.call_depth == 0
     {
@@ -121,6 +124,12 @@ impl Plan {
     /// Whether it does its work only as its rows are read.
     pub(crate) fn is_lazy(&self) -> bool {
         matches!(self.body, Body::Query(_)) && self.writes.is_empty() && self.explain.is_none()
+    }
+
+    /// Whether it is expected to read its snapshot and do nothing else. Only speed rests on this.
+    #[inline]
+    fn is_plain_query(&self) -> bool {
+        self.is_lazy() && self.modifies.is_none() && !self.runs_routines
     }
 
     /// Checks that the plan may run, takes its table locks, and then its snapshot. Returns false if
