@@ -27,6 +27,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::cpu_time::CpuMeter;
 use crate::naps::Naps;
+use crate::polling::Polling;
 use crate::watchdog::Alarm;
 
 /// A loop that always has tasks to run still looks at its sockets and timers after this many.
@@ -68,6 +69,7 @@ pub struct EventLoop {
     alarm: Arc<Alarm>,
     pub cpu: CpuMeter,
     pub naps: Naps,
+    pub polling: Polling,
 }
 
 #[derive(Default)]
@@ -123,6 +125,7 @@ impl EventLoop {
             alarm,
             cpu: CpuMeter::default(),
             naps: Naps::default(),
+            polling: Polling::default(),
         });
         event_loop.add_spare(&mut event_loop.spares.lock())?;
         Ok(event_loop)
@@ -307,17 +310,25 @@ impl EventLoop {
     /// Lets sockets and timers wake their tasks, and sleeps while there is none to run. False once
     /// the loop is closed.
     fn wait_for_events(&self) -> bool {
-        let mut has_looked = false;
+        let (mut has_looked, mut polls_since) = (false, None);
         self.reactor().block_on(poll_fn(|task| {
             let mut queue = self.queue.lock();
             let Queue { ready, yielded, is_closed, .. } = &mut *queue;
             if std::mem::replace(&mut has_looked, true) {
                 ready.extend(yielded.drain(..));
                 if !ready.is_empty() || *is_closed {
+                    if let Some(began) = polls_since {
+                        self.polling.end(began, true);
+                    }
                     return Poll::Ready(!*is_closed);
                 }
+            } else if queue.is_idle() {
+                polls_since = self.polling.begin();
             }
-            if queue.is_idle() {
+            if let Some(began) = polls_since.take_if(|began| Polling::is_over(*began)) {
+                self.polling.end(began, false);
+            }
+            if queue.is_idle() && polls_since.is_none() {
                 queue.sleeper = Some(task.waker().clone());
             } else {
                 // The reactor then looks for events without waiting for any.

@@ -25,6 +25,7 @@ mod loops;
 mod naps;
 mod outbox;
 mod overload;
+mod polling;
 mod prefetch;
 mod read_waiters;
 mod replies;

@@ -25,7 +25,7 @@ impl ReadWaiters {
     /// Does what [`Ticket::wait`] does.
     pub fn wait(&self, ticket: Ticket) -> impl Future<Output = Result<(), Error>> + use<> {
         // A ticket that also waits for a commit would hold up those behind it.
-        let woken = ticket.for_durability().check().map(|_| {
+        let woken = ticket.is_durable().then(|| {
             let (sender, woken) = oneshot::channel();
             self.waiting.lock().push((ticket.clone(), sender));
             self.joined.notify_one();
