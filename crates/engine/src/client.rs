@@ -138,6 +138,12 @@ impl Client {
         self.0.owner.blocks_others.load(Relaxed)
     }
 
+    /// Gives what [`Client::blocks_others`] does at each call, and keeps no lock of the client's alive.
+    pub fn watch_blocking(&self) -> impl Fn() -> bool + Send + Sync + use<> {
+        let owner = self.0.owner.clone();
+        move || owner.blocks_others.load(Relaxed)
+    }
+
     /// Whether `other` waits for one of this client's locks, so that waiting for it is a deadlock.
     pub fn holds_up(&self, other: &Client) -> bool {
         self.engine().locks.holds_up(self.owner(), other.owner())

@@ -35,6 +35,8 @@ const POLLS_BETWEEN_EVENTS: usize = 61;
 /// A task that another has just woken, as by granting it a lock, runs next. After this many in a
 /// row it goes to the back, so that two tasks cannot keep the loop between them.
 const MAX_QUEUE_JUMPS: u8 = 3;
+/// Urgent tasks get so many turns in a row before another task gets one, so that they starve nobody.
+const MAX_URGENT_IN_A_ROW: u8 = 3;
 /// A spare thread keeps its compiled statements, so it is worth keeping for a while.
 const SPARE_LIFETIME: Duration = Duration::from_secs(10);
 /// For sorts and for hashing passwords. More of those wait, or they would crowd out the log's threads.
@@ -75,6 +77,9 @@ pub struct EventLoop {
 #[derive(Default)]
 struct Queue {
     ready: VecDeque<Runnable>,
+    /// These go ahead of `ready`, since others wait for them.
+    urgent: VecDeque<Runnable>,
+    urgent_in_a_row: u8,
     /// These wait until the sockets have been looked at, so that new requests go ahead of them.
     yielded: Vec<Runnable>,
     /// This is set while the loop waits for events with nothing to run.
@@ -141,6 +146,15 @@ impl EventLoop {
     }
 
     pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_urgent_while(|| false, future);
+    }
+
+    /// Each time that the task is woken while `is_urgent` holds, it goes ahead of the others.
+    pub fn spawn_urgent_while(
+        self: &Arc<Self>,
+        is_urgent: impl Fn() -> bool + Send + Sync + 'static,
+        future: impl Future<Output = ()> + Send + 'static,
+    ) {
         let key = self.tasks.lock().insert(None);
         let registration = Registration(self.clone(), key);
         let registered = async move {
@@ -148,8 +162,9 @@ impl EventLoop {
             future.await;
         };
         let event_loop = self.clone();
-        let schedule =
-            move |task, info: ScheduleInfo| event_loop.schedule(task, info.woken_while_running);
+        let schedule = move |task, info: ScheduleInfo| {
+            event_loop.schedule(task, info.woken_while_running, is_urgent())
+        };
         let (task, outcome) = async_task::spawn(registered, WithInfo(schedule));
         outcome.detach();
         self.tasks.lock()[key] = Some(task.waker());
@@ -208,11 +223,13 @@ impl EventLoop {
         std::ptr::from_ref(self).addr()
     }
 
-    fn schedule(&self, task: Runnable, has_yielded: bool) {
+    fn schedule(&self, task: Runnable, has_yielded: bool, is_urgent: bool) {
         let (polling, jumps) = POLLING.get();
         let mut queue = self.queue.lock();
         if has_yielded {
             queue.yielded.push(task);
+        } else if is_urgent {
+            queue.urgent.push_back(task);
         } else if polling == self.address() && jumps > 0 {
             POLLING.set((0, jumps - 1));
             queue.ready.push_front(task);
@@ -313,10 +330,10 @@ impl EventLoop {
         let (mut has_looked, mut polls_since) = (false, None);
         self.reactor().block_on(poll_fn(|task| {
             let mut queue = self.queue.lock();
-            let Queue { ready, yielded, is_closed, .. } = &mut *queue;
+            let Queue { ready, urgent, yielded, is_closed, .. } = &mut *queue;
             if std::mem::replace(&mut has_looked, true) {
                 ready.extend(yielded.drain(..));
-                if !ready.is_empty() || *is_closed {
+                if !ready.is_empty() || !urgent.is_empty() || *is_closed {
                     if let Some(began) = polls_since {
                         self.polling.end(began, true);
                     }
@@ -342,7 +359,7 @@ impl EventLoop {
     fn drop_queued_tasks(&self) {
         let next = || {
             let mut queue = self.queue.lock();
-            queue.ready.pop_front().or_else(|| queue.yielded.pop())
+            queue.take_ready(false).or_else(|| queue.yielded.pop())
         };
         while let Some(task) = next() {
             drop(task);
@@ -358,11 +375,20 @@ impl Queue {
 
     #[inline]
     fn take_ready(&mut self, newest: bool) -> Option<Runnable> {
+        let has_turn = self.urgent_in_a_row < MAX_URGENT_IN_A_ROW || self.ready.is_empty();
+        if has_turn && let Some(task) = self.urgent.pop_front() {
+            self.urgent_in_a_row = self.urgent_in_a_row.saturating_add(1);
+            return Some(task);
+        }
+        self.urgent_in_a_row = 0;
         if newest { self.ready.pop_back() } else { self.ready.pop_front() }
     }
 
     fn is_idle(&self) -> bool {
-        self.ready.is_empty() && self.yielded.is_empty() && !self.is_closed
+        self.ready.is_empty()
+            && self.urgent.is_empty()
+            && self.yielded.is_empty()
+            && !self.is_closed
     }
 }
 
@@ -413,5 +439,26 @@ mod tests {
         drop(closed);
         event_loop.close();
         assert_eq!(order, [8, 1, 7, 2, 6, 3, 5, 4]);
+    }
+
+    #[test]
+    fn urgent_tasks_go_first_and_starve_no_other() {
+        let event_loop = EventLoop::start("test", 0, Arc::default()).unwrap();
+        let ((open, gate), (sender, started)) = (mpsc::channel(), mpsc::channel());
+        let first = sender.clone();
+        event_loop.spawn(async move {
+            first.send(0).unwrap();
+            gate.recv().unwrap()
+        });
+        started.recv().unwrap();
+        for number in [1, 2, 11, 12, 13, 14, 15] {
+            let sender = sender.clone();
+            let task = async move { sender.send(number).unwrap() };
+            event_loop.spawn_urgent_while(move || number > 10, task);
+        }
+        open.send(()).unwrap();
+        let order: Vec<_> = started.iter().take(7).collect();
+        event_loop.close();
+        assert_eq!(order, [11, 12, 13, 1, 14, 15, 2]);
     }
 }

@@ -75,7 +75,7 @@ pub struct Loop {
 impl Loop {
     fn new(events: &Arc<EventLoop>, node: &Arc<SharedState>) -> Self {
         let read_waiters = Arc::<ReadWaiters>::default();
-        events.spawn(read_waiters.clone().run());
+        events.spawn_urgent_while(|| true, read_waiters.clone().run());
         let lane = Arc::<GroupLane>::default();
         events.spawn(lane.clone().run(events.clone(), node.clone()));
         Self { events: events.clone(), counters: Counters::default(), read_waiters, lane }
@@ -135,7 +135,9 @@ impl ConnectionTask {
     /// Runs the connection on its assigned loop, but lends it to the slow pool for the rest of any
     /// long request. Its socket stays with the loop, which goes on passing it readiness.
     pub fn spawn(mut self) {
-        self.assignment.events.clone().spawn(async move {
+        // Whatever delays the holder of a busy row delays all who wait for it.
+        let is_urgent = self.backend.client.watch_blocking();
+        self.assignment.events.clone().spawn_urgent_while(is_urgent, async move {
             match self.run_on_loop().await {
                 Leave::Closed => {}
                 Leave::Moved => self.spawn(),

@@ -266,6 +266,10 @@ impl Outbox {
     fn clear_first(&mut self) {
         let Some(hold) = self.holds.pop_front() else { return };
         self.cleared += hold.length;
+        // A client that reads usually asks again at once.
+        if hold.awaits_only_confirmation {
+            self.assignment.events.polling.expect_event();
+        }
         if hold.clearance.has_commit {
             self.assignment.counters.record_commits(hold.commits, hold.since.elapsed());
         }
