@@ -191,6 +191,13 @@ impl MemoryVolume {
         }
     }
 
+    /// Confirms the writer as of now and no later, so its lease runs on as if it had just been cut off.
+    pub fn stop_confirming(&self) {
+        if let Some(writer) = self.nodes.lock().writer.upgrade() {
+            writer.leased(self.host.now() + ledgerline_log::port::LEASE);
+        }
+    }
+
     /// Makes a replica fresh as of now and no later, as if its writer had just fallen silent.
     pub fn leave_unanswered(&self, replica: &Engine) {
         replica.fresh_as_of.store(self.host.now().as_nanos(), Release);

@@ -91,3 +91,63 @@ impl Transaction {
         self.fixed.as_ref().filter(|_| is_within).map(|fixed| fixed.began)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use crate::{Isolation, RowLock, Wait, testing};
+
+    #[tokio::test]
+    async fn a_reply_is_confirmed_after_all_that_it_shows_and_a_query_after_no_more() {
+        let engine = testing::writer();
+        let mut creator = engine.connect(0).begin(Isolation::ReadCommitted);
+        let tree = creator.create_tree().await.unwrap();
+        creator.put(tree, b"a", b"").await.unwrap();
+        creator.commit().await.unwrap().wait().await.unwrap();
+        let now = || engine.host.now();
+
+        for seed in 0..500 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let mut transaction = engine.connect(0).begin(Isolation::ReadCommitted);
+            let mut snapshot = transaction.statement().unwrap();
+            // When the latest query began, if the transaction has only read that one's snapshot since.
+            let mut query = None;
+            let (mut has_left, mut has_side_effects) = (false, false);
+            for _ in 0..rng.random_range(1..8) {
+                let step = rng.random_range(0..10);
+                match step {
+                    0 => snapshot = transaction.statement().unwrap(),
+                    1 => snapshot = transaction.latest().unwrap(),
+                    2 => transaction.put(tree, b"b", b"").await.unwrap(),
+                    3 => {
+                        let lock = transaction.lock_row(tree, b"a", RowLock::Share, Wait::Block);
+                        lock.await.unwrap().unwrap();
+                    }
+                    4 => transaction.note_side_effect(),
+                    5..8 => {
+                        snapshot = transaction.statement().unwrap();
+                        let before = now();
+                        transaction.confirm_ahead();
+                        query = Some(before..=now());
+                    }
+                    _ => _ = transaction.get(&snapshot, tree, b"a").await.unwrap().unwrap(),
+                }
+                has_left |= (1..=3).contains(&step);
+                has_side_effects |= step == 4;
+                query.take_if(|_| step < 5 || has_side_effects);
+
+                let asked = now();
+                let read_at = transaction.ticket_for_rows().read_at.unwrap();
+                let expected = query.clone().unwrap_or(asked..=now());
+                assert!(expected.contains(&read_at), "seed {seed}");
+                assert!(transaction.ticket().read_at >= Some(asked), "seed {seed}");
+            }
+            let asked = now();
+            if let Some(read_at) = transaction.commit().await.unwrap().read_at {
+                let expected = query.filter(|_| !has_left).unwrap_or(asked..=now());
+                assert!(expected.contains(&read_at), "seed {seed}");
+            }
+        }
+    }
+}

@@ -22,6 +22,7 @@ mod early_key_checks;
 mod element_assignments;
 mod explain;
 mod extended;
+mod fresh_reads;
 mod generated_calls;
 mod generated_ddl;
 mod gin;
