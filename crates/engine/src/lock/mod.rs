@@ -38,7 +38,7 @@ use crate::{Error, Result, TreeId};
 pub use listing::{LockInfo, LockWait};
 pub use mode::{LockMode, LockName, RowLock, Wait};
 pub(crate) use rivals::Rivals;
-pub(crate) use runs::{RUN_LOCK, Run};
+pub(crate) use runs::{Run, WEAKEST_RUN_LOCK};
 pub(crate) use spilled::{LockFiles, SpilledLocks, TreeMask};
 /// Roughly what one lock takes in the table, in its owner's list and in their spare room.
 pub(crate) const ROW_LOCK_BYTES: usize = 96;

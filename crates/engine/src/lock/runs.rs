@@ -1,6 +1,7 @@
-//! Locks on runs of rising keys, which a bulk load or a large update holds without entries in the lock table.
+//! Locks on runs of rising keys, which a bulk load, or a large update or delete, holds without entries in the lock table.
 //!
-//! A run lists its keys in order, and holds each in `NoKeyUpdate` mode. It locks those keys and not
+//! A run lists its keys in order, and holds them all in one mode that shuts other writers out.
+//! It locks those keys and not
 //! the gaps between them, so nobody waits who would not have waited for a lock on each row. Whoever
 //! wants one of the keys first enters its lock in the table on the run's behalf, and then waits there
 //! as usual. So queues, timeouts and the search for deadlocks know nothing of runs. InnoDB makes its
@@ -22,11 +23,11 @@ use ledgerline_log::page::compare_keys;
 use parking_lot::{Mutex, RwLock};
 
 use super::{HeldRow, Locks, Owner, RowLock, Wait};
-use crate::spill::{FileWriter, Record};
+use crate::spill::{FileWriter, Record, Value};
 use crate::{Key, Result, TreeId};
 
-/// The mode in which a run holds its keys: that of an insert, or of an update that keeps its key.
-pub(crate) const RUN_LOCK: RowLock = RowLock::NoKeyUpdate;
+/// Runs have this mode or a stronger one. Their ranges cannot overlap, which would not suit a shared mode.
+pub(crate) const WEAKEST_RUN_LOCK: RowLock = RowLock::NoKeyUpdate;
 /// What a run keeps for each key, besides the key.
 const RUN_ENTRY_BYTES: usize = size_of::<Entry>();
 const TREE_SLOTS: usize = 256;
@@ -50,6 +51,7 @@ pub(super) struct Runs {
 pub(crate) struct Run {
     owner: u32,
     space: Keyspace,
+    lock: RowLock,
     /// No key of the run is lower.
     start: Key,
     keys: Mutex<Keys>,
@@ -128,7 +130,9 @@ impl Run {
             let tree = self.tree();
             let key = block.key(entry);
             let stamp = entry.stamp;
-            file.push(Record { tree, key, stamp, value: None, is_checked: false })?;
+            let mode = [self.lock as u8];
+            let value = Some(Value::InMemory(&mode));
+            file.push(Record { tree, key, stamp, value, is_checked: false })?;
         }
         Ok(true)
     }
@@ -136,7 +140,13 @@ impl Run {
 
 impl Locks {
     /// Starts an empty run at `start`, unless that lies among the keys of another.
-    pub fn start_run(&self, owner: &Owner, space: Keyspace, start: &[u8]) -> Option<Arc<Run>> {
+    pub fn start_run(
+        &self,
+        owner: &Owner,
+        space: Keyspace,
+        start: &[u8],
+        lock: RowLock,
+    ) -> Option<Arc<Run>> {
         let (mut by_start, start) = (self.runs.by_start.write(), Key::from_slice(start));
         let of_tree = by_start.entry(space).or_default();
         if let Some(below) = last_starting_by(of_tree, &start) {
@@ -149,7 +159,7 @@ impl Locks {
         let limit = of_tree.range(start.clone()..).next().map(|(above, _)| above.clone());
         let keys = Mutex::new(Keys { limit, ..Keys::default() });
         let bytes = AtomicUsize::new(0);
-        let run = Arc::new(Run { owner: owner.id, space, start: start.clone(), keys, bytes });
+        let run = Arc::new(Run { owner: owner.id, space, lock, start: start.clone(), keys, bytes });
         of_tree.insert(start, run.clone());
         self.runs.count(space).fetch_add(1, Release);
         fence(SeqCst);
@@ -173,7 +183,7 @@ impl Locks {
                     run.owner,
                     run.space,
                     key,
-                    HeldRow { key: hash, lock: RUN_LOCK },
+                    HeldRow { key: hash, lock: run.lock },
                 ));
         if is_free {
             keys.push(key, stamp);
@@ -233,11 +243,12 @@ impl Locks {
         is_free
     }
 
-    /// Whether one of this owner's runs has the key.
-    pub fn holds_in_run(&self, owner: &Owner, space: Keyspace, key: &[u8]) -> bool {
+    /// Whether one of this owner's runs has the key, in a mode that covers `lock`.
+    pub fn holds_in_run(&self, owner: &Owner, space: Keyspace, key: &[u8], lock: RowLock) -> bool {
         self.runs.count(space).load(Acquire) > 0
             && (self.runs.covering(space, key))
-                .is_some_and(|run| run.owner == owner.id && run.keys.lock().find(key).is_some())
+                .filter(|run| run.owner == owner.id && run.lock.covers(lock))
+                .is_some_and(|run| run.keys.lock().find(key).is_some())
     }
 
     /// The owner of the run that has the key.
@@ -250,16 +261,14 @@ impl Locks {
     }
 
     fn yield_to_run(&self, owner: &Owner, space: Keyspace, key: &[u8], row: HeldRow) -> bool {
-        if !row.lock.mode().conflicts_with(RUN_LOCK.mode().bit(false)) {
+        let Some(run) = self.runs.covering(space, key) else { return false };
+        if run.owner == owner.id || !row.lock.mode().conflicts_with(run.lock.mode().bit(false)) {
             return false;
         }
-        let Some(run) = self.runs.covering(space, key).filter(|run| run.owner != owner.id) else {
-            return false;
-        };
         let mut keys = run.keys.lock();
         let Some(stamp) = keys.find(key) else { return false };
-        keys.explicit.insert((stamp, row.key), HeldRow { key: row.key, lock: RUN_LOCK });
-        self.table.adopt(run.owner, row.key, RUN_LOCK.mode());
+        keys.explicit.insert((stamp, row.key), HeldRow { key: row.key, lock: run.lock });
+        self.table.adopt(run.owner, row.key, run.lock.mode());
         self.unlock_row(owner, row);
         true
     }

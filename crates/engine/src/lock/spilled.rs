@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::{Mutex, RwLock};
 
 use super::runs::Keyspace;
-use super::{HeldRow, Locks, Owner, RUN_LOCK, RowLock, Wait};
+use super::{HeldRow, Locks, Owner, RowLock, Wait};
 use crate::commit::RowKey;
 use crate::spill::{FileWriter, Record, Spill, Value};
 use crate::{Result, TreeId};
@@ -116,8 +116,9 @@ impl LockFiles {
         if let Some(listed) = self.find_listed(hash, &matters)? {
             return Ok(Some(listed));
         }
-        self.from_runs.find(RowKey::new(tree, key), u32::MAX, |Record { stamp, .. }| {
-            matters(RUN_LOCK).then_some((Origin::Run { stamp }, RUN_LOCK))
+        self.from_runs.find(RowKey::new(tree, key), u32::MAX, |record| {
+            let lock = mode_of(&record);
+            matters(lock).then_some((Origin::Run { stamp: record.stamp }, lock))
         })
     }
 
@@ -127,10 +128,7 @@ impl LockFiles {
         matters: impl Fn(RowLock) -> bool,
     ) -> Result<Option<(Origin, RowLock)>> {
         self.listed.find(RowKey::new(BY_HASH, &hash.to_be_bytes()), u32::MAX, |record| {
-            let Some(Value::InMemory(&[mode])) = record.value else {
-                unreachable!("a listed lock's value is its mode")
-            };
-            let lock = MODES[usize::from(mode)];
+            let lock = mode_of(&record);
             matters(lock).then_some((Origin::Listed { position: record.stamp }, lock))
         })
     }
@@ -153,6 +151,13 @@ impl SpilledLocks {
         let covers = |held: RowLock| held.covers(wanted.lock);
         Ok(self.state.lock().files.find((tree, key, wanted.key), covers)?.is_some())
     }
+}
+
+fn mode_of(record: &Record<'_>) -> RowLock {
+    let Some(Value::InMemory(&[mode])) = record.value else {
+        unreachable!("a lock's value is its mode")
+    };
+    MODES[usize::from(mode)]
 }
 
 fn conflict(held: RowLock, wanted: RowLock) -> bool {

@@ -9,10 +9,14 @@ use crate::commit::{Fate, KeyUpdated, RowKey};
 use crate::spill::Merged;
 use crate::{Error, Followed, Result, RowLock, Snapshot, TreeId, Wait};
 
-/// A transaction's `Update` locks, oldest first, whether they are in the lock table or on disk. It lists
-/// one more than can be noted, and then no later ones.
+/// A transaction's `Update` locks, whether they are in memory or on disk. Each list has the oldest
+/// first. It takes one more than can be noted, and then no later ones.
 #[derive(Default)]
-pub(super) struct UpdateLocks(SmallVec<[UpdateLock; 2]>);
+pub(super) struct UpdateLocks {
+    listed: SmallVec<[UpdateLock; 2]>,
+    /// The rows' hashes, each with the stamp that its run has for it.
+    in_runs: Vec<(u64, u32)>,
+}
 
 struct UpdateLock {
     /// The lock's key in the table.
@@ -26,24 +30,37 @@ struct UpdateLock {
 impl UpdateLocks {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.listed.is_empty() && self.in_runs.is_empty()
     }
 
     fn are_too_many(&self) -> bool {
-        self.0.len() > KeyUpdated::MAX_ROWS
+        self.listed.len() + self.in_runs.len() > KeyUpdated::MAX_ROWS
     }
 
     pub fn add(&mut self, key: u64, position: usize, stamp: u32) {
-        if !self.are_too_many() {
-            self.0.push(UpdateLock { key, position: position as u32, stamp });
+        if self.listed.len() <= KeyUpdated::MAX_ROWS {
+            self.listed.push(UpdateLock { key, position: position as u32, stamp });
         }
+    }
+
+    #[inline]
+    pub fn add_in_run(&mut self, hash: u64, stamp: u32) {
+        if self.in_runs.len() <= KeyUpdated::MAX_ROWS {
+            self.in_runs.push((hash, stamp));
+        }
+    }
+
+    /// Forgets those that runs took from `stamp` on.
+    #[inline]
+    pub fn truncate_runs(&mut self, stamp: u32) {
+        self.in_runs.truncate(self.in_runs.partition_point(|&(_, locked)| locked < stamp));
     }
 
     /// Keeps those among the transaction's first `row_locks`.
     #[inline]
     pub fn truncate(&mut self, row_locks: usize) {
-        while self.0.last().is_some_and(|last| last.position as usize >= row_locks) {
-            self.0.pop();
+        while self.listed.last().is_some_and(|last| last.position as usize >= row_locks) {
+            self.listed.pop();
         }
     }
 }
@@ -118,9 +135,9 @@ impl Transaction {
 
     /// Takes `Update` on a row that has just been written, and makes a key update of that write.
     pub async fn upgrade_to_key_update(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
-        let held = self.update_locks.0.len();
+        let held = self.update_locks.listed.len();
         self.lock_row(tree, key, RowLock::Update, Wait::Block).await?;
-        if let Some(lock) = self.update_locks.0.get_mut(held) {
+        if let Some(lock) = self.update_locks.listed.get_mut(held) {
             lock.stamp = 0;
         }
         Ok(())
@@ -134,9 +151,13 @@ impl Transaction {
             return Ok((!trees.is_empty()).then_some(KeyUpdated::Trees(trees)));
         }
         // A lock that is on disk may be taken again, so the oldest entry for a row must win.
-        let locks = self.update_locks.0.iter().rev();
+        let locks = self.update_locks.listed.iter().rev();
         let mut locked_at: FxHashMap<u64, u32> =
             locks.map(|lock| (lock.key ^ self.term(), lock.stamp)).collect();
+        for &(hash, stamp) in &self.update_locks.in_runs {
+            let locked = locked_at.entry(hash).or_insert(stamp);
+            *locked = stamp.min(*locked);
+        }
         let mut rows = Vec::new();
         let note = |tree, hash, stamp| {
             if locked_at.get(&hash).is_some_and(|&locked| locked <= stamp) {

@@ -123,8 +123,8 @@ pub struct Transaction {
     /// The runs of rising keys in each tree, which hold row locks too. Only a large transaction has
     /// any.
     inserts: Vec<runs::Inserts>,
-    /// The hash of the last row that was locked in a run before it was read, while that is held.
-    newest_in_run: Option<u64>,
+    /// The hash and mode of the last row that was locked in a run before it was read, while that is held.
+    newest_in_run: Option<(u64, RowLock)>,
     last_read: rows::LastRead,
     /// The state of read-ahead in each tree. Only a large transaction has any.
     walks: Vec<read_ahead::Walk>,

@@ -10,7 +10,7 @@ use super::{Isolation, Transaction};
 use crate::cache::Base;
 use crate::commit::{CommitNumber, Departure, RowKey, Writes};
 use crate::escrow::Committed;
-use crate::lock::{HeldRow, RUN_LOCK};
+use crate::lock::{HeldRow, WEAKEST_RUN_LOCK};
 use crate::spill::{Record, Spill};
 use crate::tree::{External, Gap, HEADROOM, Hint, Need, lookup, lookup_locked, lookup_near};
 use crate::{
@@ -241,9 +241,10 @@ impl Transaction {
         let stamp = self.writes.stamp();
         // Take the lock, as part of a run if possible. Without a snapshot the caller may be
         // following a row, and may want to free this lock alone.
-        let in_run = mode == RUN_LOCK && snapshot.is_some() && self.lock_in_run(row).await?;
+        let in_run =
+            mode >= WEAKEST_RUN_LOCK && snapshot.is_some() && self.lock_in_run(row, mode).await?;
         if in_run {
-            self.hold_in_run(row);
+            self.hold_in_run(row, mode);
             self.charge_for_rows(0)?;
         } else if !self.take_lock(row, mode, wait, snapshot).await? {
             return Ok(None);
@@ -346,7 +347,7 @@ impl Transaction {
         }
         let row = RowKey::new(tree, key);
         let held = self.row_locks.len();
-        let in_run = self.lock_in_run(row).await?;
+        let in_run = self.lock_in_run(row, RowLock::NoKeyUpdate).await?;
         if !in_run && !self.lock_at_once(row, RowLock::NoKeyUpdate, Wait::Block).await? {
             if self.is_merely_locked(tree, key)
                 && let Some(duplicate) = Box::pin(self.find_duplicate(tree, key)).await?
@@ -523,11 +524,16 @@ impl Transaction {
         self.take_lock(row, RowLock::Update, Wait::Block, None).await?;
         let stamp = self.writes.stamp();
         self.write(row, None).await?;
+        self.note_departure(stamp, row, to);
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn note_departure(&mut self, stamp: u32, row: RowKey<'_>, to: Option<&[u8]>) {
         let departure = Departure::new(row, to);
-        if !self.owns(tree) && departure.adds_to(&self.departed) {
+        if !self.owns(row.tree) && departure.adds_to(&self.departed) {
             self.departed.push((stamp, departure));
         }
-        Ok(())
     }
 
     /// Puts or deletes a key that some other lock guards, such as an entry of a non-unique index.
@@ -604,7 +610,7 @@ impl Transaction {
         {
             return Ok(true);
         }
-        if self.newest_in_run == Some(row.hash) && lock == RUN_LOCK {
+        if self.newest_in_run.is_some_and(|(hash, held)| hash == row.hash && held.covers(lock)) {
             return Ok(true);
         }
         if self.has_run_long(1) {
@@ -626,7 +632,7 @@ impl Transaction {
     /// moment, until it finds the key there.
     fn holds_outside_table(&self, row: RowKey<'_>, wanted: HeldRow) -> Result<bool> {
         let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-        if wanted.lock <= RUN_LOCK && locks.holds_in_run(owner, (self.term(), row.tree), row.key) {
+        if locks.holds_in_run(owner, (self.term(), row.tree), row.key, wanted.lock) {
             return Ok(true);
         }
         self.spilling.as_ref().map_or(Ok(false), |it| it.locks.covers(row.tree, row.key, wanted))

@@ -1,4 +1,4 @@
-//! Noticing that a transaction inserts or updates rising keys, so that it can lock them as runs
+//! Noticing that a transaction inserts, updates, deletes or locks rising keys, so that it can lock them as runs
 //! (`lock/runs.rs`) and not one by one.
 
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Transaction;
 use crate::commit::RowKey;
 use crate::lock::Run;
-use crate::{Key, Result, TreeId};
+use crate::{Key, Result, RowLock, TreeId};
 
 /// A transaction with fewer row locks than this is not watched at all.
 const MIN_ROW_LOCKS: usize = 128;
@@ -16,9 +16,10 @@ const FIRST_STREAK: usize = 32;
 /// Bounds the search for a tree's state, which every insert makes.
 const MAX_WATCHED_TREES: usize = 16;
 
-/// A large transaction's inserts and updates in one tree.
+/// A large transaction's row locks of one mode in one tree.
 pub(super) struct Inserts {
     tree: TreeId,
+    lock: RowLock,
     /// The tree's runs, oldest first. Only the last one grows.
     runs: Vec<Arc<Run>>,
     /// The last key that no run took, and how many such keys have risen in a row.
@@ -30,26 +31,27 @@ pub(super) struct Inserts {
 }
 
 impl Transaction {
-    /// Tries to take the lock of an insert or an update as part of a run: a list of rising keys
+    /// Tries to take a lock for writing as part of a run: a list of rising keys
     /// that are locked without entries in the lock table. Returns false if the lock must be taken
     /// in the usual way.
     #[inline]
-    pub(super) async fn lock_in_run(&mut self, row: RowKey<'_>) -> Result<bool> {
+    pub(super) async fn lock_in_run(&mut self, row: RowKey<'_>, lock: RowLock) -> Result<bool> {
         if self.row_locks.len() < MIN_ROW_LOCKS && self.inserts.is_empty() || self.owns(row.tree) {
             return Ok(false);
         }
         if self.has_run_long(1) {
             self.pause().await?;
         }
-        Ok(self.extend_or_start_run(self.writer()?.term, row))
+        Ok(self.extend_or_start_run(self.writer()?.term, row, lock))
     }
 
     /// Locks the row if it comes next in its tree's run, and nobody else holds or wants it.
     #[inline]
-    pub(super) fn extend_run(&self, row: RowKey<'_>) -> bool {
+    pub(super) fn extend_run(&self, row: RowKey<'_>, lock: RowLock) -> bool {
         let locks = &self.client.engine().locks;
         let stamp = self.writes.stamp();
-        let run = self.inserts.iter().find(|it| it.tree == row.tree).and_then(|it| it.runs.last());
+        let run =
+            self.inserts.iter().find(|it| it.is_for(row.tree, lock)).and_then(|it| it.runs.last());
         run.is_some_and(|run| locks.extend_run(run, row.key, row.hash ^ self.term(), stamp))
     }
 
@@ -61,13 +63,16 @@ impl Transaction {
     /// Notes that a run has taken a row that may never be written. The lock gets a stamp of its
     /// own, for savepoints to go by.
     #[inline]
-    pub(super) fn hold_in_run(&mut self, row: RowKey<'_>) {
+    pub(super) fn hold_in_run(&mut self, row: RowKey<'_>, lock: RowLock) {
+        if lock == RowLock::Update {
+            self.update_locks.add_in_run(row.hash, self.writes.stamp());
+        }
         self.writes.take_stamp();
-        self.newest_in_run = Some(row.hash);
+        self.newest_in_run = Some((row.hash, lock));
     }
 
-    fn extend_or_start_run(&mut self, term: u64, row: RowKey<'_>) -> bool {
-        let Some(inserts) = watch(&mut self.inserts, row.tree) else { return false };
+    fn extend_or_start_run(&mut self, term: u64, row: RowKey<'_>, lock: RowLock) -> bool {
+        let Some(inserts) = watch(&mut self.inserts, row.tree, lock) else { return false };
         let locks = &self.client.engine().locks;
         let stamp = self.writes.stamp();
         let extend = |run: &Run| locks.extend_run(run, row.key, row.hash ^ term, stamp);
@@ -83,7 +88,8 @@ impl Transaction {
         }
         inserts.streak = 0;
         inserts.needed_streak *= 2;
-        let Some(run) = locks.start_run(self.client.owner(), (term, row.tree), row.key) else {
+        let Some(run) = locks.start_run(self.client.owner(), (term, row.tree), row.key, lock)
+        else {
             return false;
         };
         let is_locked = extend(&run);
@@ -107,6 +113,7 @@ impl Transaction {
     #[inline]
     pub(super) fn truncate_runs(&mut self, stamp: u32) {
         self.newest_in_run = None;
+        self.update_locks.truncate_runs(stamp);
         for run in self.inserts.iter().flat_map(|inserts| &inserts.runs) {
             self.client.engine().locks.truncate_run(run, stamp);
         }
@@ -123,11 +130,25 @@ impl Transaction {
     }
 }
 
-fn watch(watched: &mut Vec<Inserts>, tree: TreeId) -> Option<&mut Inserts> {
-    let at = watched.iter().position(|inserts| inserts.tree == tree).unwrap_or(watched.len());
+impl Inserts {
+    #[inline]
+    fn is_for(&self, tree: TreeId, lock: RowLock) -> bool {
+        self.tree == tree && self.lock == lock
+    }
+}
+
+fn watch(watched: &mut Vec<Inserts>, tree: TreeId, lock: RowLock) -> Option<&mut Inserts> {
+    let at = watched.iter().position(|inserts| inserts.is_for(tree, lock)).unwrap_or(watched.len());
     if at == watched.len() && at < MAX_WATCHED_TREES {
         let (runs, last_key) = Default::default();
-        watched.push(Inserts { tree, runs, last_key, streak: 0, needed_streak: FIRST_STREAK });
+        watched.push(Inserts {
+            tree,
+            lock,
+            runs,
+            last_key,
+            streak: 0,
+            needed_streak: FIRST_STREAK,
+        });
     }
     watched.get_mut(at)
 }

@@ -1,4 +1,4 @@
-//! Updating or inserting row after row of one leaf, without a future for each step.
+//! Updating, deleting or inserting row after row of one leaf, without a future for each step.
 //!
 //! These are shortcuts through `rows.rs` for a statement that changes many neighbouring rows. Each
 //! does just what the general method would, or else nothing, and the caller then uses that method.
@@ -6,14 +6,20 @@
 use super::{Isolation, Source, Transaction};
 use crate::commit::RowKey;
 use crate::tree::{Gap, Hint, lookup_near};
-use crate::{Blob, Result, Snapshot, TreeId};
+use crate::{Blob, Result, RowLock, Snapshot, TreeId};
 
 impl Transaction {
-    /// Does what [`Transaction::follow_and_lock`] does in `NoKeyUpdate` mode, for a row that
+    /// Does what [`Transaction::follow_and_lock`] does, for a row that
     /// extends a run, lies in the leaf of the last one, and has no version in memory. The caller
     /// must let other tasks run.
     #[inline]
-    pub fn lock_next_row(&mut self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> Option<Blob> {
+    pub fn lock_next_row(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &[u8],
+        mode: RowLock,
+    ) -> Option<Blob> {
         if self.isolation != Isolation::ReadCommitted
             || self.is_spill_due
             || !self.increments.is_empty()
@@ -24,10 +30,10 @@ impl Transaction {
         }
         let row = RowKey::new(tree, key);
         let stamp = self.writes.stamp();
-        if !self.extend_run(row) {
+        if !self.extend_run(row, mode) {
             return None;
         }
-        self.hold_in_run(row);
+        self.hold_in_run(row, mode);
         let value = self.read_next_row(snapshot, row);
         if value.is_none() {
             self.truncate_runs(stamp);
@@ -59,8 +65,21 @@ impl Transaction {
     #[inline]
     pub fn put_next_row(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
         let row = RowKey::new(tree, key);
-        assert!(self.newest_in_run == Some(row.hash), "the row was the last to be locked");
+        let is_held = self.newest_in_run.is_some_and(|(hash, _)| hash == row.hash);
+        assert!(is_held, "the row was the last to be locked");
         self.buffer(row, Some(value), self.last_read.hint())
+    }
+
+    /// Does what [`Transaction::delete`] does, for the row that [`Transaction::lock_next_row`] has
+    /// just locked in `Update` mode.
+    #[inline]
+    pub fn delete_next_row(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        let (row, stamp) = (RowKey::new(tree, key), self.writes.stamp());
+        let is_held = self.newest_in_run == Some((row.hash, RowLock::Update));
+        assert!(is_held, "the row was the last to be locked");
+        self.buffer(row, None, self.last_read.hint())?;
+        self.note_departure(stamp, row, None);
+        Ok(())
     }
 
     /// Whether [`Transaction::insert_next_row`] is worth trying.
@@ -81,7 +100,9 @@ impl Transaction {
         let row = RowKey::new(tree, key);
         let stamp = self.writes.stamp();
         self.writer()?;
-        if !self.is_loading(tree) || !(self.extend_run(row) || self.owns(tree)) {
+        if !self.is_loading(tree)
+            || !(self.extend_run(row, RowLock::NoKeyUpdate) || self.owns(tree))
+        {
             return Ok(false);
         }
         let Some(hint) = self.find_next_free(row) else {

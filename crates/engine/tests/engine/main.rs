@@ -19,6 +19,7 @@ mod pacing;
 mod probes;
 mod room;
 mod rounds;
+mod run_modes;
 mod runs;
 mod seniority;
 mod spilled;

@@ -25,7 +25,7 @@ use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Result, Value, error};
 
 use self::key_change::lock_for;
-use self::sweep::{Swept, can_sweep_inserts, sweepable_assignments};
+use self::sweep::{Swept, can_sweep, can_sweep_inserts};
 use super::scan::encode_exact_key;
 use super::scan::foresight::{
     Foreseen, RowsAhead, foresee_insert, foresee_read, has_rows_to_foresee,
@@ -489,14 +489,14 @@ impl<'a> Writer<'a> {
         if !named.stores_rows {
             return Box::pin(self.change_by_triggers(run, change, found)).await;
         }
-        let sweepable = sweepable_assignments(self.plan, change).filter(|_| !self.pauses);
+        let is_sweepable = can_sweep(self.plan, change) && !self.pauses;
         let mut foreseen = Foreseen::default();
         while !self.is_paused() && found.has_row(run).await? {
             let FoundRows { source, early_writes } = found;
-            if let Some(assignments) = sweepable.filter(|_| !early_writes.has_happened) {
+            if is_sweepable && !early_writes.has_happened {
                 /// A swept row costs about as much as scanning this many.
                 const SWEPT_ROW: usize = 4;
-                let swept = self.sweep(run, (change, assignments), tested, source)?;
+                let swept = self.sweep(run, change, tested, source)?;
                 if swept > 0 {
                     foreseen = Foreseen::default();
                     run.cx.spend(swept * SWEPT_ROW).await?;

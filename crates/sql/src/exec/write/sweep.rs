@@ -1,17 +1,18 @@
-//! Updating or inserting many neighbouring rows, when nothing about the write can wait.
+//! Updating, deleting or inserting many neighbouring rows, when nothing about the write can wait.
 //!
 //! [`Writer::change_all`] passes each row through some ten futures, which cost more than the work. This
 //! does the same steps in one loop, for as long as the engine has the next row at hand.
 
 use ledgerline_catalog::{ColumnId, EngineResult};
+use ledgerline_engine::RowLock;
 use ledgerline_planner::expr::{Expr, identical};
-use ledgerline_planner::logical::Assignments;
 use ledgerline_planner::plan::{Change, Insert, WritePlan};
 use ledgerline_value::{Result, Value};
 
 use super::Writer;
 use crate::exec::modify::{can_insert_at_once, insert_row_at_once, prepare_row_at_once};
 use crate::exec::{Reader, Run, Scratch};
+use crate::session::TreeEvent;
 
 /// Keeps a sweep to a part of the task's turn.
 const MAX_SWEEP_ROWS: usize = 256;
@@ -31,41 +32,37 @@ pub(in crate::exec) fn can_sweep_inserts(plan: &WritePlan, insert: &Insert) -> b
         && !insert.rows[0].iter().any(|expr| expr.waits)
 }
 
-/// The assignments, if this is an update that writes only its rows, in place, and never waits
-/// but for them.
-pub(in crate::exec) fn sweepable_assignments<'a>(
-    plan: &WritePlan,
-    change: &'a Change,
-) -> Option<&'a Assignments> {
+/// Whether this is an update or a delete that writes only its rows, in place, and never waits but for them.
+pub(in crate::exec) fn can_sweep(plan: &WritePlan, change: &Change) -> bool {
     let target = &plan.target;
-    let assignments = change.assignments.as_ref()?;
-    let mut exprs = assignments.iter().map(|(_, expr)| expr).chain(&change.recheck);
-    let is_plain = !plan.effects.waits
+    let assigned = change.assignments.iter().flatten().map(|(_, expr)| expr);
+    !plan.effects.waits
         && !plan.reads_written_rows()
         && change.increments.is_none()
         && !target.moves_rows
+        && target.before_row.is_empty()
         && target.writes_one_tree()
-        && !exprs.any(|expr: &Expr| expr.waits);
-    is_plain.then_some(assignments)
+        && !assigned.chain(&change.recheck).any(|expr: &Expr| expr.waits)
 }
 
 impl Writer<'_> {
-    /// Updates the next rows of `source`'s batch, and says how many it consumed. It stops before the
+    /// Updates or deletes the next rows of `source`'s batch, and says how many it consumed. It stops before the
     /// first that needs the general way.
     pub(in crate::exec) fn sweep(
         &mut self,
         run: &mut Run<'_>,
-        (change, assignments): (&Change, &Assignments),
+        change: &Change,
         tested: &[ColumnId],
         source: &mut Reader<'_>,
     ) -> Result<usize> {
         let target = &self.plan.target;
         let first = source.at;
+        let mode = change.assignments.as_ref().map_or(RowLock::Update, |_| RowLock::NoKeyUpdate);
         let (layout, Scratch { writing, old, new, .. }) = (&target.layout, &mut *self.scratch);
         while source.at < source.batch.len().min(first + MAX_SWEEP_ROWS) {
             let (seen, others) = source.batch.row(source.at).split_at(1 + tested.len());
             let Value::Bytea(key) = &seen[0] else { break };
-            let locked = run.cx.txn.lock_next_row(run.state.snapshot(), layout.tree, key);
+            let locked = run.cx.txn.lock_next_row(run.state.snapshot(), layout.tree, key, mode);
             let Some(value) = locked else { break };
             source.at += 1;
 
@@ -79,16 +76,21 @@ impl Writer<'_> {
                 continue;
             }
 
-            new.clone_from_slice(&old[..layout.width]);
-            for (id, expr) in assignments {
-                new[*id] = expr.eval(&run.scope(old))?;
-            }
-            prepare_row_at_once(target, run, new)?;
-            let value = writing.encode(layout, new)?;
             let stamp = run.cx.txn.next_stamp();
-            run.cx.txn.put_next_row(layout.tree, key, value).sql()?;
+            if let Some(assignments) = &change.assignments {
+                new.clone_from_slice(&old[..layout.width]);
+                for (id, expr) in assignments {
+                    new[*id] = expr.eval(&run.scope(old))?;
+                }
+                prepare_row_at_once(target, run, new)?;
+                let value = writing.encode(layout, new)?;
+                run.cx.txn.put_next_row(layout.tree, key, value).sql()?;
+                run.cx.session.count(layout.tree, TreeEvent::Update, 1);
+            } else {
+                run.cx.txn.delete_next_row(layout.tree, key).sql()?;
+                run.cx.session.count(layout.tree, TreeEvent::Delete, 1);
+            }
             run.note_own_writes(stamp);
-            run.cx.session.count(layout.tree, crate::session::TreeEvent::Update, 1);
             self.count += 1;
         }
         Ok(source.at - first)
