@@ -234,6 +234,42 @@ fn a_snapshot_is_confirmed_once_but_a_lock_a_side_effect_or_a_new_snapshot_again
     });
 }
 
+/// Does what [`show`] does, as a query that asks for its confirmation and then `works`.
+async fn query(transaction: &mut Transaction, works: impl Future) -> Result<(), Error> {
+    let snapshot = transaction.statement()?;
+    transaction.confirm_ahead();
+    works.await;
+    transaction.get(&snapshot, TreeId::CATALOG, b"fare").await?;
+    transaction.ticket_for_rows().wait().await
+}
+
+#[test]
+fn a_query_overlaps_its_confirmation_which_serves_no_later_statement() {
+    play_times(2, idle_engines, async |stage| {
+        fix_delays(stage).await;
+        let writer = stage.writer().unwrap();
+        let mut transactions =
+            [Isolation::ReadCommitted; 5].map(|it| engine(&writer).connect(0).begin(it));
+        let holder = transactions.last_mut().unwrap();
+        holder.lock_row(TreeId::CATALOG, b"fare", RowLock::Share, Wait::Block).await.unwrap();
+        for transaction in &mut transactions {
+            let start = stage.sim.now();
+            query(transaction, stage.wait(3 * HOP)).await.unwrap();
+            let hops = (stage.sim.now() - start).div_duration_f64(HOP);
+            assert!(hops < 3.5, "a query that works for 3 hops takes {hops}");
+        }
+        let [reader, mut asker, mut shower, mut locker, holder] = transactions;
+        depose_unawares(stage, &writer).await;
+
+        assert_eq!(commit(reader).await, Ok(()));
+        locker.lock_row(TreeId::CATALOG, b"fare", RowLock::Share, Wait::Block).await.unwrap();
+        let locked = locker.ticket_for_rows();
+        let asked = query(&mut asker, async {});
+        let replies = futures::join!(asked, show(&mut shower), locked.wait(), commit(holder));
+        assert_eq!(<[_; 4]>::from(replies).to_vec(), vec![Err(Error::Unconfirmed); 4]);
+    });
+}
+
 #[test]
 fn with_early_results_the_end_and_side_effects_are_confirmed_too() {
     play_times(2, idle_engines, async |stage| {
