@@ -65,3 +65,19 @@ Two planted bugs were each found in their first run: a gateway that says "rolled
 
 A unit test checks that a ticket expires. Renewal has no test. It was tried once, on a cluster whose processes were shown a later time: idle sessions moved after 80 minutes, and were refused after a jump of two more hours.
 The link has generated tests of its two state machines, with bad input, but no target in `fuzz/`.
+
+## On a quiet machine
+These are runs of 8beeb251 on 32 cores, with a round trip of 2 ms added by the clients, at 60,000 payments a second. The host withheld up to three cores.
+
+| Way | Clients | p50; p99, ms | Packets to the writer; from it, a payment | Writer's µs | The proxy's µs | Runs |
+|---|---|---|---|---|---|---|
+| Direct | 4,000 | 8.5; 21.1 | 1.90; 1.03 | 90 | | 1 |
+| Two gateways | 4,000 | 7.7; 11.7 | 0.23; 0.18 | 62 | 35 | 1 |
+| Four PgBouncers, 1.18 | 1,000 | 54 to 76; 183 to 377 | 1.02; 1.02 | 86 | 63 | 3 |
+
+PgBouncer ran in session mode, since that release cannot share prepared statements, and each of its single threads was nearly full. So its waits are its own queue, and eight would do better. It saves no packet.
+The other runs were refused, because `bench` logged its clients in one at a time and began late. That also explains a payer that once began 20 s late on separate machines.
+
+With 50,000 connections through five gateways, the writer was killed in each of three runs. 1,330 to 2,015 connections had a request under way, and ended. The p99 of the next three seconds was 0.9, 1.4 to 1.5 and 1.5 to 2.2 s, and that of the fourth 13 to 17 ms.
+
+Reading the path of a session that is taken up found two walks over every session under one lock: by each login of a role or database with a `CONNECTION LIMIT`, and by the watchdog every 10 ms while a loop is overrun. Both are gone.
