@@ -11,12 +11,26 @@ pub(crate) trait LockSpinning<T> {
     /// `lock` gives the core away after a few pauses. On a crowded machine that costs a whole time
     /// slice, for which the caller's row locks hold up every other thread.
     fn lock_spinning(&self) -> MutexGuard<'_, T>;
+
+    /// Waits in the same way until the mutex has been free. Many can do so without keeping each other waiting.
+    fn wait_spinning(&self);
 }
 
 impl<T> LockSpinning<T> for Mutex<T> {
     #[inline]
     fn lock_spinning(&self) -> MutexGuard<'_, T> {
         self.try_lock().unwrap_or_else(|| spin_for(self))
+    }
+
+    #[cold]
+    fn wait_spinning(&self) {
+        for _ in 0..MAX_SPINS {
+            std::hint::spin_loop();
+            if !self.is_locked() {
+                return;
+            }
+        }
+        drop(self.lock());
     }
 }
 

@@ -354,6 +354,21 @@ impl Chunk {
         Ok(found.map(|(index, _, write)| written(index, write)))
     }
 
+    /// The key's newest write in this chunk, if that is by a commit after `commit`. It reads none of the
+    /// earlier commits, whose memory other cores wrote.
+    #[inline]
+    pub fn find_after(&self, row: RowKey<'_>, commit: CommitNumber) -> Result<Option<Written<'_>>> {
+        if self.is_large() {
+            return Ok(self.find(row, usize::MAX)?.filter(|written| written.commit > commit));
+        }
+        let first = (commit.0 + 1).saturating_sub(self.first.0) as usize;
+        let found = self.chain_from(row.hash, first).find(|(_, of, write)| of.is_of(write, row));
+        Ok(found.map(|(index, writes, write)| Written {
+            commit: self.first.plus(index),
+            value: writes.row(write).value.map(Cow::Borrowed),
+        }))
+    }
+
     /// Finds a commit after `commit`, in this chunk or a later one, that has written the key. Returns
     /// `None` if some of those commits are forgotten, or cannot be read.
     pub fn write_after(
@@ -408,11 +423,24 @@ impl Chunk {
     /// They include all that have this hash.
     #[inline]
     fn chain(&self, hash: u64) -> impl Iterator<Item = (usize, &Writes, &Write)> {
+        self.chain_from(hash, 0)
+    }
+
+    /// Those of them whose commit has at least the index `first`.
+    #[inline]
+    fn chain_from(
+        &self,
+        hash: u64,
+        first: usize,
+    ) -> impl Iterator<Item = (usize, &Writes, &Write)> {
         let bucket = self.bucket(hash).load(Acquire);
         let bits = filter_bits(hash);
         let mut link = if bucket & bits == bits { bucket as u32 } else { 0 };
         std::iter::from_fn(move || {
             let place = link.checked_sub(1)? as usize;
+            if place >> 16 < first {
+                return None;
+            }
             let writes = &self.commit(place >> 16).writes;
             let write = &writes.all()[place & 0xffff];
             link = write.next.load(Relaxed);

@@ -340,6 +340,23 @@ impl Writes {
         self.bytes.extend_from_slice(value.unwrap_or_default());
     }
 
+    /// Gives one of a group's writes another value and hint.
+    #[inline]
+    pub fn replace_sorted(&mut self, at: usize, value: Option<&[u8]>, hint: Hint) {
+        let (Self { writes, bytes, .. }, length) = (self, value.map(|value| value.len() as u32));
+        let write = &mut writes[at];
+        let key = write.offset as usize..(write.offset + write.key_bytes) as usize;
+        if write.value_bytes != NONE && length <= Some(write.value_bytes) {
+            let value = value.unwrap_or_default();
+            bytes[key.end..][..value.len()].copy_from_slice(value);
+        } else {
+            write.offset = bytes.len() as u32;
+            bytes.extend_from_within(key);
+            bytes.extend_from_slice(value.unwrap_or_default());
+        }
+        (write.value_bytes, write.hint) = (length.unwrap_or(NONE), hint);
+    }
+
     /// Forgets the writes from `stamp` on.
     pub fn truncate(&mut self, stamp: u32) {
         while let Some(write) = self.writes.pop_if(|write| write.stamp >= stamp) {

@@ -4,6 +4,7 @@
 //! just notes them, unless a strong request is about. A strong request announces itself, and then
 //! moves everyone's notes for that name into the table. PostgreSQL does the same.
 
+mod instant;
 mod listing;
 mod mode;
 mod reservation;
@@ -21,6 +22,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use instant::Instants;
 use ledgerline_host::Host;
 use ledgerline_log::prefetch::WorkingSet;
 use parking_lot::Mutex;
@@ -53,6 +55,7 @@ pub(crate) struct Locks {
     table: Table,
     pub reserved_ranges: ReservedRanges,
     pub group_turns: crate::Padded<crate::transaction::Turns>,
+    instants: crate::Padded<Instants>,
     runs: Box<Runs>,
     spillers: Spillers,
     /// Counts the strong locks on objects that are held or wanted, by the hash of their names.
@@ -195,6 +198,7 @@ impl Locks {
             table: Table::new(),
             reserved_ranges: ReservedRanges::default(),
             group_turns: Default::default(),
+            instants: Default::default(),
             runs: Box::default(),
             spillers: Spillers::default(),
             strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),

@@ -153,6 +153,7 @@ impl Locks {
         of_tree.insert(start, run.clone());
         self.runs.count(space).fetch_add(1, Release);
         fence(SeqCst);
+        self.instants.outwait();
         Some(run)
     }
 
@@ -219,7 +220,8 @@ impl Locks {
     ) -> Result<bool> {
         // With the fence in `start_run`: either this sees a run's count, or that run sees the entry.
         fence(SeqCst);
-        if self.runs.count(space).load(Acquire) > 0 && self.yield_to_run(owner, space, key, row) {
+        self.instants.outwait();
+        if self.may_have_run(space) && self.yield_to_run(owner, space, key, row) {
             return Ok(false);
         }
         if !self.may_be_spilled(space) {
@@ -231,6 +233,11 @@ impl Locks {
             self.unlock_row(owner, row);
         }
         is_free
+    }
+
+    #[inline]
+    pub(super) fn may_have_run(&self, space: Keyspace) -> bool {
+        self.runs.count(space).load(Acquire) > 0
     }
 
     /// Whether one of this owner's runs has the key.

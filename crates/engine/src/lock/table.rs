@@ -364,6 +364,26 @@ impl Table {
         occupied.load(Acquire) && shard.lock().get(key).is_some()
     }
 
+    #[inline]
+    pub fn prefetch_look(&self, key: u64) {
+        ledgerline_log::prefetch::for_reading(self.guarded(key));
+    }
+
+    /// Whether no other holder is in the way of the request, and nobody waits for the lock.
+    #[inline]
+    pub fn is_free(&self, owner: u32, Request { key, mode, .. }: Request) -> bool {
+        let Guarded { shard, occupied, .. } = self.guarded(key);
+        !occupied.load(Acquire)
+            || match shard.lock_spinning().get(key) {
+                None => true,
+                Some(Lock::Sole(holder, modes)) => *holder == owner || !mode.conflicts_with(*modes),
+                Some(Lock::Shared(queue)) => {
+                    queue.waiters.is_empty()
+                        && queue.holders_in_the_way(owner, mode).next().is_none()
+                }
+            }
+    }
+
     pub fn count_waiters(&self, key: u64) -> usize {
         match self.shard(key).lock_spinning().get(key) {
             Some(Lock::Shared(queue)) => queue.waiters.len(),

@@ -400,10 +400,16 @@ impl GroupRunner {
 
 /// Commits what the calls have done. Gives `None` if they must run again.
 async fn commit(machine: &mut Machine<'_>, timer: &PassTimer) -> Result<Option<Ticket>, Halt> {
-    let is_current = match machine.group.check(&mut machine.cx.txn).await? {
-        Checked::Current => true,
-        Checked::Repairable => timer.time(|| machine.repair()),
-        Checked::Stale => false,
-    };
-    Ok(if is_current { machine.group.commit(&mut machine.cx.txn)? } else { None })
+    loop {
+        let is_current = match machine.group.check(&mut machine.cx.txn).await? {
+            Checked::Current => true,
+            Checked::Repairable => timer.time(|| machine.repair()),
+            Checked::Stale => false,
+        };
+        let ticket = if is_current { machine.group.commit(&mut machine.cx.txn)? } else { None };
+        // A second check locks every row, so there is no third.
+        if ticket.is_some() || !machine.group.needs_check() {
+            return Ok(ticket);
+        }
+    }
 }

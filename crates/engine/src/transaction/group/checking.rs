@@ -1,8 +1,8 @@
-//! Locking a group's rows, and finding those that other commits have changed since they were read.
+//! Finding the rows that other commits have changed since a group read them.
 //!
 //! A row was read from the group's snapshot, or from a page that is newer. So if no commit after the
-//! snapshot has written it, it is current, and once it is locked it stays so. Groups take turns from
-//! here to their commit, since nearly every two want the same busy rows.
+//! snapshot has written it, it is current. Groups take turns from here to their commit, since nearly
+//! every two write the same busy rows. All that does not depend on the groups ahead is done before the turn.
 
 use std::sync::Arc;
 
@@ -12,15 +12,12 @@ use super::reading::AHEAD;
 use super::turn::Holdings;
 use super::{Group, Reliance, Row, Span, Stage};
 use crate::commit::{Chunk, CommitNumber, RowKey, Written};
-use crate::lock::HeldRow;
 use crate::transaction::Transaction;
-use crate::tree::External;
-use crate::{Error, Purpose, Result, RowLock, Snapshot, Wait};
+use crate::tree::{External, KeyRange};
+use crate::{Error, Result, RowLock, Snapshot};
 
 /// After so many checks that failed, a row that has changed again is refused. So a group always ends.
 const MAX_FAILED_CHECKS: u32 = 3;
-/// Calls that share a locked row wait for it so many times, and then leave.
-const MAX_LOCK_WAITS: u32 = 4;
 
 /// What [`Group::check`] found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,14 +29,6 @@ pub enum Checked {
     /// The calls must be forgotten and run again, and then checked again. The group keeps its turn
     /// and its locks, and its rows have their newest values or are unavailable.
     Stale,
-}
-
-/// The rows to lock.
-#[derive(Clone, Copy, PartialEq)]
-enum Rows {
-    /// Those that calls insert, as far as they are free.
-    New,
-    All,
 }
 
 /// The commits after a snapshot.
@@ -72,8 +61,15 @@ impl Later {
     /// The newest of their writes to the row.
     #[inline]
     pub fn write_of(&self, row: RowKey<'_>) -> Result<Option<Written<'_>>> {
-        let newest = self.chunks.iter().find_map(|chunk| chunk.find(row, usize::MAX).transpose());
-        Ok(newest.transpose()?.filter(|written| written.commit > self.after))
+        self.chunks
+            .iter()
+            .find_map(|chunk| chunk.find_after(row, self.after).transpose())
+            .transpose()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        self.chunks.iter().for_each(|chunk| chunk.prefetch(hash));
     }
 }
 
@@ -89,7 +85,7 @@ impl Group {
         Ok(())
     }
 
-    /// Locks the rows that the calls need locked, and checks all that they have used. It waits only for
+    /// Makes sure that the calls can have their locks, and checks all that they have used. It waits only for
     /// other groups' turns: a row that another transaction holds becomes unavailable. Until the group commits or
     /// ends, the caller must wait for nothing but this and [`Group::read_needed`].
     pub async fn check(&mut self, txn: &mut Transaction) -> Result<Checked> {
@@ -97,12 +93,16 @@ impl Group {
         let mut checked = self.checked.unwrap_or(Checked::Current);
         if !self.is_read_only {
             self.hold_leaves();
+            self.prepare_to_lock(txn)?;
+            checked = checked.max(self.check_writes(txn));
+            self.choose_locks(txn)?;
+            self.make_writes();
             if !self.prepare_to_lock(txn)?.try_turn() {
-                // Other groups seldom want the same new keys, so the wait is spent on those.
-                checked = checked.max(self.lock_rows(txn, Rows::New)?).max(self.catch_up(txn)?);
+                // The wait is spent on the commits so far, which leaves the turn only those that come meanwhile.
+                checked = checked.max(self.catch_up(txn)?);
                 self.prepare_to_lock(txn)?.take_turn().await;
             }
-            checked = checked.max(self.lock_rows(txn, Rows::All)?).max(self.catch_up(txn)?);
+            checked = checked.max(self.lock_in_table(txn)?).max(self.catch_up(txn)?);
         }
         self.failed_checks += u32::from(checked == Checked::Stale);
         self.checked = Some(checked);
@@ -119,9 +119,12 @@ impl Group {
         if self.checked.replace(Checked::Stale) != Some(Checked::Repairable) {
             return false;
         }
-        let Self { rows, keys, values, amendments, captured, .. } = self;
-        for row in rows.iter_mut().filter(|row| row.is_stale) {
-            row.used.value = row.committed;
+        let Self { rows, keys, values, amendments, captured, changed, .. } = self;
+        for &at in changed.iter() {
+            let row = &mut rows[at as usize];
+            if row.is_stale {
+                row.used.value = row.committed;
+            }
         }
         let mut value = Vec::new();
         for amendment in amendments.iter() {
@@ -145,7 +148,7 @@ impl Group {
                 }
             }
         }
-        rows.iter_mut().for_each(|row| row.is_stale = false);
+        changed.iter().for_each(|&at| rows[at as usize].is_stale = false);
         self.checked = Some(Checked::Current);
         true
     }
@@ -157,58 +160,25 @@ impl Group {
         Ok(self.holdings.get_or_insert_with(|| Holdings::new(&txn.client)))
     }
 
-    fn lock_rows(&mut self, txn: &Transaction, which: Rows) -> Result<Checked> {
-        let (locks, owner) = (&txn.client.engine().locks, txn.client.owner());
-        let (term, has_seniors) = (txn.writer()?.term, !locks.reserved_ranges.is_empty());
-        let holdings = self.holdings.as_mut().expect("it is prepared to lock");
-        let is_wanted = |row: &Row| {
-            let is_new = || row.purpose == Purpose::Insert && !row.committed.is_some();
-            row.held < row.used.lock && (which == Rows::All || is_new())
-        };
-        let mut checked = Checked::Current;
-        for at in 0..self.rows.len() {
-            if let Some(later) = self.rows.get(at + AHEAD).filter(|row| is_wanted(row)) {
-                locks.prefetch_row(later.hash ^ term);
-            }
-            let row = &mut self.rows[at];
+    /// Finds the writes that cannot be committed as they are.
+    fn check_writes(&mut self, txn: &Transaction) -> Checked {
+        let reserved = &txn.client.engine().locks.reserved_ranges;
+        let (has_seniors, mut checked) = (!reserved.is_empty(), Checked::Current);
+        for row in self.rows.iter_mut().filter(|row| row.used.is_written) {
             let key = row.key(&self.keys);
-            if row.used.is_written && which == Rows::All {
-                // A retried transaction may have reserved a range, in which ordinary commits wait for it.
-                let has_key = |tree, range: &crate::tree::KeyRange| {
-                    tree == key.tree && range.contains(key.key)
-                };
-                if has_seniors && !locks.reserved_ranges.locks_of(has_key).is_empty() {
-                    row.stage = Stage::Refused;
-                }
-                // An unlocked write may have been made before its leaf was looked for.
-                let has_room = row.check_room(key.key, row.used.value.of(&self.values)).is_ok();
-                row.is_needed |= row.stage == Stage::Cold;
-                if !has_room || matches!(row.stage, Stage::Cold | Stage::Refused) {
-                    checked = Checked::Stale;
-                }
+            // A retried transaction may have reserved a range, in which ordinary commits wait for it.
+            let has_key = |tree, range: &KeyRange| tree == key.tree && range.contains(key.key);
+            if has_seniors && !reserved.locks_of(has_key).is_empty() {
+                row.stage = Stage::Refused;
             }
-            let Some(lock) = row.used.lock.filter(|_| is_wanted(row)) else { continue };
-            let wanted = HeldRow { key: row.hash ^ term, lock };
-            // Its holder is spun for only in the group's turn, when it cannot be a group that waits.
-            let wait = if which == Rows::All { Wait::Block } else { Wait::No };
-            match locks.try_lock_row(owner, wanted, wait) {
-                Some(true)
-                    if locks.confirm_row(owner, (term, row.tree), key.key, wanted, Wait::No)? =>
-                {
-                    holdings.add(wanted);
-                    row.held = Some(lock);
-                }
-                // Another of its rows has the same hash.
-                Some(false) => row.held = Some(lock),
-                Some(true) | None if which == Rows::New => {}
-                // If all the calls of a busy row left, their own queue would keep every later group out.
-                Some(true) | None if row.used.is_shared && self.lock_waits < MAX_LOCK_WAITS => {
-                    (row.is_locked_out, checked) = (true, Checked::Stale);
-                }
-                Some(true) | None => (row.stage, checked) = (Stage::Refused, Checked::Stale),
+            // An unlocked write may have been made before its leaf was looked for.
+            let has_room = row.check_room(key.key, row.used.value.of(&self.values)).is_ok();
+            row.is_needed |= row.stage == Stage::Cold;
+            if !has_room || matches!(row.stage, Stage::Cold | Stage::Refused) {
+                checked = Checked::Stale;
             }
         }
-        Ok(checked)
+        checked
     }
 
     /// Moves the snapshot on to the newest commit, and gives each row that has been written since its
@@ -217,10 +187,10 @@ impl Group {
         let newest = txn.latest()?;
         let later = Later::than(self.snapshot.as_ref().expect("the group has begun"))?;
         let mut checked = Checked::Current;
-        let Self { rows, keys, values, .. } = self;
+        let Self { rows, keys, values, changed, .. } = self;
         for at in 0..if later.is_empty() { 0 } else { rows.len() } {
             if let Some(ahead) = rows.get(at + AHEAD).filter(|row| !row.is_settled) {
-                later.chunks.iter().for_each(|chunk| chunk.prefetch(ahead.hash));
+                later.prefetch(ahead.hash);
             }
             let row = &mut rows[at];
             if row.is_settled || matches!(row.stage, Stage::Named | Stage::Refused) {
@@ -231,6 +201,7 @@ impl Group {
             let Some(written) = later.write_of(key)? else { continue };
             let old = row.committed;
             row.take_written(key.key, &written, values);
+            changed.push(at as u32);
             let is_amended = row.used.is_written && !row.used.is_replaced;
             let change = match row.used.rests_on {
                 _ if row.stage == Stage::Refused => Checked::Stale,
@@ -255,21 +226,14 @@ impl Group {
         self.snapshot = Some(newest);
         Ok(checked)
     }
-
-    /// Frees the group's row locks and its turn.
-    pub(super) fn unlock(&mut self) {
-        if self.holdings.take().is_some() {
-            self.rows.iter_mut().for_each(|row| (row.held, row.is_settled) = (None, false));
-            self.checked = Some(Checked::Stale);
-        }
-    }
 }
 
 impl Row {
-    /// Whether another commit could make the calls wrong about the row, for all the group's lock.
+    /// Whether another commit could make the calls wrong about the row, for all the group's lock in the table.
     #[inline]
     pub(super) fn is_unguarded(&self) -> bool {
         match self.used.rests_on {
+            _ if self.lacks_lock() => true,
             Reliance::Nothing => false,
             Reliance::Presence => {
                 self.held.is_none() || !self.committed.is_some() && self.held < Some(RowLock::Share)

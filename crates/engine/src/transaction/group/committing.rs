@@ -2,18 +2,24 @@
 
 use futures::FutureExt;
 
+use super::calls::ChangeKind;
 use super::checking::Later;
-use super::{Captured, ChangeKind, Checked, Group, Reliance, Row, Source, Span};
+use super::reading::AHEAD;
+use super::{Captured, Checked, Group, Reliance, Row, Source, Span};
 use crate::changes::{Change, Recorded};
 use crate::commit::{Commit, CommitNumber, Departure, KeyUpdated, Need, Ordered, Writes};
 use crate::transaction::Transaction;
+use crate::tree::Hint;
 use crate::{Error, Result, RowLock, Ticket};
+
+/// Spare capacity in a group's writes, for repaired values that have grown.
+const SPARE_BYTES: usize = 256;
 
 impl Group {
     /// Commits the calls that were kept, and frees the row locks. It never waits. The replies of all those
     /// calls must wait for the ticket, which is for those that wrote: give [`Ticket::for_observer`] to the others.
     ///
-    /// `None` says that the group is stale after all, as [`Checked::Stale`] does. After an
+    /// `None` says that the group is stale after all, as [`Checked::Stale`] does, unless it [`Group::needs_check`]. After an
     /// error nothing is committed, and each call may run by itself. Otherwise the group can go on with other calls.
     pub fn commit(&mut self, txn: &mut Transaction) -> Result<Option<Ticket>> {
         if self.checked != Some(Checked::Current) {
@@ -27,11 +33,16 @@ impl Group {
             txn.refresh()?;
             txn.ticket()
         } else {
+            self.checked = Some(Checked::Stale);
             let number = match self.order(txn) {
                 Err(Error::Serialization) => {
-                    self.checked = Some(Checked::Stale);
                     self.failed_checks += 1;
-                    self.catch_up(txn)?;
+                    if self.has_instant_locks() {
+                        // The next check locks all the rows, and then finds what has changed.
+                        self.checked = None;
+                    } else {
+                        self.catch_up(txn)?;
+                    }
                     return Ok(None);
                 }
                 ordered => ordered?,
@@ -49,12 +60,22 @@ impl Group {
         Ok(Some(ticket))
     }
 
-    fn order(&self, txn: &Transaction) -> Result<CommitNumber> {
-        let commit = Commit::of_group(self.writes(), self.writing_calls, self.recordings());
+    /// After a commit that gave `None`: whether the calls may stand, so that another check is worth trying.
+    pub fn needs_check(&self) -> bool {
+        self.checked.is_none()
+    }
+
+    fn order(&mut self, txn: &Transaction) -> Result<CommitNumber> {
+        let commit = Commit::of_group(self.take_writes(), self.writing_calls, self.recordings());
         let mut need = Need::Upkeep(0);
         // Whatever would make a commit wait, the calls had better wait for one by one.
         let admission = txn.admit(&commit, &mut need).now_or_never().ok_or(Error::Overloaded)??;
         let handle = txn.writer()?;
+        let _instant = txn.client.engine().locks.begin_instant();
+        // A holder that has let go by now has been ordered, so the look at the later commits must come second.
+        if !self.are_instant_locks_free(txn, handle.term) {
+            return Err(Error::Serialization);
+        }
         let offer = || handle.writer.offer(commit, || self.check_unguarded());
         let Ordered::As(number) = handle.offer_within_room(need, offer)? else {
             return Err(Error::Overloaded);
@@ -88,9 +109,13 @@ impl Group {
         if later.is_empty() {
             return Ok(());
         }
-        for row in self.rows.iter().filter(|row| row.is_unguarded()) {
+        for (at, row) in self.rows.iter().enumerate().filter(|(_, row)| row.is_unguarded()) {
+            if let Some(ahead) = self.rows.get(at + AHEAD) {
+                later.prefetch(ahead.hash);
+            }
             let Some(written) = later.write_of(row.key(&self.keys))? else { continue };
             if row.used.rests_on == Reliance::Value
+                || row.lacks_lock() && row.used.lock > Some(RowLock::KeyShare)
                 || written.value.is_some() != row.committed.is_some()
             {
                 return Err(Error::Serialization);
@@ -99,26 +124,43 @@ impl Group {
         Ok(())
     }
 
-    /// The rows' last values, in order of tree and key.
-    fn writes(&self) -> Writes {
-        let written = || self.rows.iter().filter(|row| row.used.is_written);
-        let bytes = |row: &Row| {
-            row.key.length as usize + row.used.value.of(&self.values).map_or(0, <[u8]>::len)
-        };
-        let mut writes = Writes::for_sorted(written().count(), written().map(bytes).sum());
-        for sorted in &self.sorted {
-            let Row { used, hint, .. } = &self.rows[sorted.row as usize];
-            if !used.is_written {
+    /// Lists the rows' last values, in order of tree and key.
+    pub(super) fn make_writes(&mut self) {
+        let Self { rows, keys, values, sorted, .. } = self;
+        let (mut count, mut bytes) = (0, SPARE_BYTES);
+        for row in rows.iter().filter(|row| row.used.is_written) {
+            count += 1;
+            bytes += row.key.length as usize + row.used.value.of(values).map_or(0, <[u8]>::len);
+        }
+        let mut writes = Writes::for_sorted(count, bytes);
+        for sorted in sorted {
+            let row = &mut rows[sorted.row as usize];
+            if !row.used.is_written {
                 continue;
             }
-            let key = self.rows[sorted.row as usize].key(&self.keys);
-            let hint = if used.is_unchecked { hint.unchecked() } else { *hint };
-            // Those who follow a row must see that the one which has its key now is another.
-            if used.is_deleted_once && used.value.is_some() {
+            let (key, hint) = (row.key(keys), row.hint_to_write());
+            if row.is_written_twice() {
                 writes.push_sorted(key, None, hint);
             }
-            writes.push_sorted(key, used.value.of(&self.values), hint);
-            writes.narrow_newest(used.changed);
+            row.place = writes.all().len() as u32;
+            writes.push_sorted(key, row.used.value.of(values), hint);
+            writes.narrow_newest(row.used.changed);
+        }
+        self.writes = Some(writes);
+    }
+
+    /// Takes that list, with the values that have been repaired since.
+    fn take_writes(&mut self) -> Writes {
+        let mut writes = self.writes.take().expect("a check has made them");
+        for at in self.changed.drain(..) {
+            let row = &self.rows[at as usize];
+            if row.used.is_written {
+                let (place, hint) = (row.place as usize, row.hint_to_write());
+                writes.replace_sorted(place, row.used.value.of(&self.values), hint);
+                if row.is_written_twice() {
+                    writes.replace_sorted(place - 1, None, hint);
+                }
+            }
         }
         writes
     }
@@ -141,5 +183,18 @@ impl Group {
             recorded
         };
         calls.map(record).collect()
+    }
+}
+
+impl Row {
+    #[inline]
+    fn hint_to_write(&self) -> Hint {
+        if self.used.is_unchecked { self.hint.unchecked() } else { self.hint }
+    }
+
+    /// Those who follow a row must see that the one which has its key now is another.
+    #[inline]
+    fn is_written_twice(&self) -> bool {
+        self.used.is_deleted_once && self.used.value.is_some()
     }
 }

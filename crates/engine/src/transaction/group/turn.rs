@@ -26,15 +26,15 @@ pub(crate) struct Turns {
 pub(super) struct Holdings {
     client: Client,
     locks: Vec<HeldRow>,
-    /// Set once it has the turn: how many of the locks it had taken before, and when it began.
-    turn: Option<(usize, Instant)>,
+    /// When its turn began, once it has.
+    turn: Option<Instant>,
 }
 
 impl Holdings {
     pub fn new(client: &Client) -> Self {
         // Whoever finds one of these locks must wait for it, and not take it for a mere lock.
         client.owner().written.add_all();
-        Self { client: client.clone(), locks: Vec::with_capacity(256), turn: None }
+        Self { client: client.clone(), locks: Vec::with_capacity(64), turn: None }
     }
 
     #[inline]
@@ -46,7 +46,7 @@ impl Holdings {
     pub fn try_turn(&mut self) -> bool {
         let is_taken = &self.client.engine().locks.group_turns.is_taken;
         if self.turn.is_none() && !is_taken.load(Relaxed) && !is_taken.swap(true, Acquire) {
-            self.turn = Some((self.locks.len(), self.client.engine().host.now()));
+            self.turn = Some(self.client.engine().host.now());
         }
         self.turn.is_some()
     }
@@ -74,15 +74,13 @@ impl Holdings {
 impl Drop for Holdings {
     fn drop(&mut self) {
         let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-        let (early, in_turn) = self.locks.split_at(self.turn.map_or(0, |(early, _)| early));
-        in_turn.iter().for_each(|&row| locks.unlock_row(owner, row));
-        if let Some((_, began)) = self.turn {
+        self.locks.iter().for_each(|&row| locks.unlock_row(owner, row));
+        if let Some(began) = self.turn {
             locks.group_turns.is_taken.store(false, Release);
             let engine = self.client.engine();
             engine.counters.group_turns.observe(engine.host.now().since(began));
             locks.group_turns.freed.notify_waiters();
         }
-        early.iter().for_each(|&row| locks.unlock_row(owner, row));
         owner.written.clear();
     }
 }
