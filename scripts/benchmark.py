@@ -51,7 +51,7 @@ from benchmark_backup import run_archive, run_restore
 from benchmark_delay import delay_ports
 from benchmark_neighbours import NEIGHBOURS, run_neighbour
 from benchmark_rig import ROOT, Ledgerline, Meter, Peer, check_options, describe_stages, disk_reads_per_second, measure, output
-from benchmark_schemas import SCRIPTS, run_aged
+from benchmark_schemas import SCRIPTS, run_aged, run_linked
 
 FAREPATH = ROOT / "workloads/farepath"
 WARMUP = 3
@@ -93,6 +93,8 @@ SCENARIOS = {
     "assorted": None,
     "assorted-early": None,
     "aged": None,
+    "linked": None,
+    "linked-numbered": None,
     "tpcc": None,
     "tpcc-early": None,
     "small-cache": None,
@@ -132,6 +134,9 @@ def describe_costs(costs, rate):
         written = f" {used['written'] / rate:.0f} B" if role == "storage" or used["written"] >= rate else ""
         parts.append(f"{role} {used['cpu'] * 1e6 / rate:.0f} us {used['resident_mb']} MB{written}")
     writer, storage = costs.get("writer", Counter()), costs.get("storage", Counter())
+    if writer["groups"] >= 1:
+        forecasts = f", {writer['wrong_forecasts']:.0f} of {writer['forecasts']:.0f} forecasts/s wrong" * (writer["forecasts"] >= 1)
+        parts.append(f"{writer['groups']:.0f} groups/s of {writer['grouped'] / writer['groups']:.0f}, turn {writer['turn_seconds']:.0%} taken{forecasts}")
     if writer["misses"] >= 1:
         parts.append(f"{writer['misses'] / rate:.3f} misses each ({writer['inner_misses'] / rate:.3f} inner) "
                      f"of {writer['miss_seconds'] * 1e3 / writer['misses']:.1f} ms, {writer['hedges'] / (writer['misses'] + writer['probes']):.0%} hedged")
@@ -571,6 +576,8 @@ def run_scenario(args, target, name):
             "archive": run_backup, "restore": run_backup, **dict.fromkeys(NEIGHBOURS, run_neighbour)}
     if name in tools:
         line, rate, costs = tools[name](args, target, target.dsn)
+    elif scenario.startswith("linked"):
+        line, rate, costs = run_linked(target.dsn, name, lambda inner: run_bench(args, target, target.dsn, inner))
     else:
         run = runs.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
         line, rate, costs = run(args, target, target.dsn, name)

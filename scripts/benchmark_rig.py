@@ -142,6 +142,8 @@ class Ledgerline(LocalCluster, Target):
             waits=found["engine_storage_wait_seconds_count"], wait_seconds=found["engine_storage_wait_seconds_sum"],
             filters_made=found["storage_filters_made_ahead_total"], probe_seconds=found["probe_seconds_sum"],
             **{name: value for name, value in found.items() if name.startswith(("storage_written_bytes_total{", "storage_merged_bytes_total{"))},
+            groups=found["call_groups_total"], grouped=found["grouped_calls_total"], turn_seconds=found["engine_group_turn_seconds_sum"],
+            forecasts=found["engine_group_forecasts_total"], wrong_forecasts=found["engine_wrong_group_forecasts_total"],
             layers=found["storage_layers"], segments=found["storage_segments"],
             **{name: value for name, value in found.items() if name.startswith("commit_stage_seconds")})
 

@@ -1,6 +1,7 @@
-"""The scenario of scripts/benchmark.py in which stock pgbench runs on other schemas that are far larger than memory.
+"""The scenarios of scripts/benchmark.py that run on other schemas than Farepath's.
 
-They are in workloads/aged. A script's name begins with that of its schema, which is loaded by plain SQL on first use.
+`linked` adds indexes, foreign keys and a running balance to that ledger. In `aged`, stock pgbench runs on schemas that
+are far larger than memory. Those are in workloads/aged. A script's name begins with that of its schema, which is loaded by plain SQL on first use.
 """
 
 import os
@@ -9,6 +10,7 @@ import tempfile
 import time
 from argparse import Namespace
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 from benchmark_rig import ROOT, Ledgerline, Peer, measure, output
@@ -19,7 +21,35 @@ SCRIPTS = sorted(path.stem for path in FOLDER.glob("*.pgbench"))
 ADDED = {"charges-batch": 50, **dict.fromkeys(["charges-fetch", "orders-join", "orders-list", "orders-ship"], 0)}
 
 
-def run_aged(args: Namespace, target: Ledgerline | Peer, dsn: str, name: str) -> tuple[str, float, dict[str, Counter[str]]]:
+Result = tuple[str, float, dict[str, Counter[str]]]
+# Counts the fee accounts' entries whose balance does not follow from the one before. A fee is never zero or less.
+BROKEN_BALANCES = """SELECT count(*) FILTER (WHERE balance - amount <> before) FROM (
+    SELECT *, lag(balance) OVER (PARTITION BY account ORDER BY {order}) AS before
+    FROM entries WHERE account <= 50 AND balance IS NOT NULL) e"""
+
+
+def run_linked(dsn: str, name: str, run: Callable[[str], Result]) -> Result:
+    """linked@SCENARIO[@RATE]: that scenario, with workloads/farepath/linked.sql, which stays in force for later ones.
+
+    With linked-numbered, each entry also draws a number from a sequence while its account is locked.
+    """
+    kind, _, scenario = name.partition("@")
+    psql = ["psql", dsn, "-XAtq", "-v", "ON_ERROR_STOP=1"]
+    columns = output(*psql, "-c", "SELECT attname FROM pg_attribute WHERE attrelid = 'entries'::regclass").split()
+    if "balance" not in columns:
+        output(*psql, "-f", ROOT / "workloads/farepath/linked.sql")
+    is_numbered = kind == "linked-numbered"
+    if is_numbered and "number" not in columns:
+        output(*psql, "-c", "CREATE SEQUENCE entry_numbers", "-c", "ALTER TABLE entries ADD COLUMN number bigint",
+               "-c", "ALTER TABLE entries ALTER number SET DEFAULT nextval('entry_numbers')")
+    result = run(scenario or "pipelined-deep")
+    order = "number NULLS FIRST, balance" if is_numbered else "balance"
+    if broken := int(output(*psql, "-c", BROKEN_BALANCES.format(order=order))):
+        sys.exit(f"{broken} running balances are wrong")
+    return result
+
+
+def run_aged(args: Namespace, target: Ledgerline | Peer, dsn: str, name: str) -> Result:
     """aged@SCRIPT[@CLIENTS[@RATE]]: flat out, or at that rate. Afterwards the table must have what was acknowledged."""
     script, *numbers = name.split("@")[1:]
     clients, rate = numbers[0] if numbers else args.clients, numbers[1:]

@@ -23,6 +23,9 @@ pub(crate) struct Counters {
     pub refused_commits: Counter,
     pub spilled_commits: Counter,
     pub group_turns: Histogram,
+    pub group_forecasts: Counter,
+    pub wrong_group_forecasts: Counter,
+    pub group_rechecks: Counter,
     pub stages: StageTimes,
 }
 
@@ -58,6 +61,16 @@ impl Counters {
             group_turns: metrics.histogram(
                 "engine_group_turn_seconds",
                 "Time for which a group of calls kept the others from committing",
+            ),
+            group_forecasts: metrics.counter(
+                "engine_group_forecasts",
+                "Groups of calls that ran on the values that the groups ahead were expected to leave",
+            ),
+            wrong_group_forecasts: metrics
+                .counter("engine_wrong_group_forecasts", "Those of them that had to run again"),
+            group_rechecks: metrics.counter(
+                "engine_group_rechecks",
+                "Groups of calls that had to lock all their rows, since another transaction came between",
             ),
             stages: StageTimes::new(metrics),
         }

@@ -188,7 +188,7 @@ async fn calls_that_share_a_locked_row_wait_for_it_a_few_times() {
 }
 
 #[tokio::test]
-async fn new_keys_that_are_locked_before_the_turn_are_checked_too() {
+async fn commits_that_come_while_a_group_waits_for_its_turn_are_found() {
     let engine = MemoryVolume::new().writer();
     let tree = tree_with(&engine, &["fee"]).await;
     let (mut ahead_transaction, mut ahead) = start(&engine);
@@ -202,14 +202,6 @@ async fn new_keys_that_are_locked_before_the_turn_are_checked_too() {
     group.end_call(true);
     put(&engine, tree, "new", "2").await;
     let end_turn = async {
-        assert_eq!(
-            engine
-                .connect(0)
-                .begin(Isolation::ReadCommitted)
-                .lock_key(tree, b"new", Wait::No)
-                .await,
-            Err(Error::LockNotAvailable)
-        );
         put(&engine, tree, "fee", "50").await;
         drop(ahead);
     };
@@ -217,6 +209,116 @@ async fn new_keys_that_are_locked_before_the_turn_are_checked_too() {
     group.forget_calls();
     assert_eq!(group.get(new).unwrap().unwrap().1, b"2");
     assert_eq!(group.get(fee).unwrap().unwrap().1, b"50");
+}
+
+#[tokio::test]
+async fn a_row_that_is_locked_or_written_after_the_check_stops_the_commit() {
+    let engine = MemoryVolume::new().writer();
+    let tree = tree_with(&engine, &["a"]).await;
+    for has_committed in [false, true] {
+        let (mut transaction, mut group) = start(&engine);
+        let row = read(&mut group, tree, "a");
+        add(&mut group, row, 1).unwrap();
+        group.end_call(true);
+        assert_eq!(group.check(&mut transaction).await, Ok(Checked::Current));
+        let mut other = Some(begin(&engine));
+        other.as_mut().unwrap().put(tree, b"a", b"100").await.unwrap();
+        if let Some(other) = other.take_if(|_| has_committed) {
+            commit(other).await;
+        }
+        assert!(group.commit(&mut transaction).unwrap().is_none() && group.needs_check());
+        let checked = group.check(&mut transaction).await.unwrap();
+        assert_eq!(checked, if has_committed { Checked::Repairable } else { Checked::Stale });
+        if has_committed {
+            let locked = begin(&engine).lock_key(tree, b"a", Wait::No).await;
+            assert_eq!(locked, Err(Error::LockNotAvailable));
+            assert!(group.repair(add_note));
+            group.commit(&mut transaction).unwrap().unwrap();
+        }
+    }
+    assert_eq!(value(&engine, tree, "a").await, Some(101));
+}
+
+#[tokio::test]
+async fn a_run_that_starts_after_the_check_stops_the_commit() {
+    let engine = MemoryVolume::new().writer();
+    let tree = tree_with(&engine, &[]).await;
+    let (mut transaction, mut group) = start(&engine);
+    let row = read(&mut group, tree, "run 4990");
+    group.put(row, b"1").unwrap();
+    group.end_call(true);
+    assert_eq!(group.check(&mut transaction).await, Ok(Checked::Current));
+    let mut load = begin(&engine);
+    for key in 0..5000 {
+        load.insert(tree, format!("run {key:04}").as_bytes(), b"0").await.unwrap();
+    }
+    assert!(group.commit(&mut transaction).unwrap().is_none());
+    assert_eq!(group.check(&mut transaction).await, Ok(Checked::Stale));
+}
+
+/// Adds to a row, and returns the sum, as a running balance does.
+fn add_and_show(group: &mut Group, row: GroupRow, amount: i64) -> i64 {
+    let sum = number(group.get(row).unwrap().unwrap().1) + amount;
+    group.put(row, sum.to_string().as_bytes()).unwrap();
+    group.end_call(true);
+    sum
+}
+
+/// Joins the queue with one such call, and runs it on the forecast.
+async fn queue_up(engine: &Arc<Engine>, tree: TreeId, amount: i64) -> (Transaction, Group, i64) {
+    let (mut transaction, mut group) = start(engine);
+    let row = read(&mut group, tree, "fee");
+    let mut sum = add_and_show(&mut group, row, amount);
+    group.join_queue(&mut transaction, Vec::new(), |_| {}).await.unwrap();
+    let is_stale = group.forecast(|update, guess| {
+        let sum = number(update.before) + number(update.new) - number(update.old);
+        guess.extend(sum.to_string().bytes());
+        true
+    });
+    if is_stale {
+        group.forget_calls();
+        sum = add_and_show(&mut group, row, amount);
+    }
+    (transaction, group, sum)
+}
+
+#[tokio::test]
+async fn groups_run_on_what_those_ahead_will_leave_and_commit_in_that_order() {
+    let engine = MemoryVolume::new().writer();
+    let tree = tree_with(&engine, &["fee"]).await;
+    let mut queued = Vec::new();
+    for (amount, expected) in [(1, 1), (10, 11), (100, 111)] {
+        let (transaction, group, sum) = queue_up(&engine, tree, amount).await;
+        assert_eq!(sum, expected);
+        queued.insert(0, finish(transaction, group));
+    }
+    futures::future::join_all(queued).await;
+    assert_eq!(value(&engine, tree, "fee").await, Some(111));
+}
+
+#[tokio::test]
+async fn a_forecast_that_does_not_come_true_is_stale_and_spoils_no_later_one() {
+    for is_given_up in [true, false] {
+        let engine = MemoryVolume::new().writer();
+        let tree = tree_with(&engine, &["fee"]).await;
+        let (first_transaction, first, _) = queue_up(&engine, tree, 1).await;
+        let (mut transaction, mut group, _) = queue_up(&engine, tree, 10).await;
+        let before = if is_given_up { 0 } else { 500 };
+        if is_given_up {
+            drop(first);
+        } else {
+            finish(first_transaction, first).await;
+            put(&engine, tree, "fee", "500").await;
+        }
+        let (last_transaction, last, sum) = queue_up(&engine, tree, 100).await;
+        assert_eq!(sum, before + 110);
+        assert_eq!(group.check(&mut transaction).await, Ok(Checked::Stale));
+        group.forget_calls();
+        let row = read(&mut group, tree, "fee");
+        assert_eq!(add_and_show(&mut group, row, 10), before + 10);
+        finish(transaction, group).await;
+        finish(last_transaction, last).await;
+    }
 }
 
 #[tokio::test]
@@ -366,4 +468,50 @@ async fn groups_and_transactions_on_many_threads_lose_no_update() {
         assert!(grouped > 0);
         assert_eq!(value(&engine, tree, "00000").await, Some(alone + grouped));
     }
+}
+
+/// No two calls of a group share a row here, so the groups enter none in the lock table at first. Their many
+/// rows make each instant long.
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_transaction_that_locks_a_row_during_a_groups_instant_loses_no_update() {
+    const ROWS: usize = 400;
+    let engine = MemoryVolume::new().writer();
+    let tree = accounts(&engine).await;
+    let (writer, keys) = (engine.clone(), || (0..ROWS).map(|at| format!("{at:05}")));
+    let groups = tokio::spawn(async move {
+        let mut added = 0;
+        for _ in 0..600 {
+            let (mut transaction, mut group) = start(&writer);
+            let rows =
+                Vec::from_iter(keys().map(|it| group.row(tree, it.as_bytes(), Purpose::Read)));
+            group.read_cached().unwrap();
+            rows.iter().for_each(|&row| add(&mut group, row, 1).unwrap());
+            group.end_call(true);
+            if group.check(&mut transaction).await.unwrap() == Checked::Repairable {
+                group.repair(add_note);
+            }
+            let ticket = group.commit(&mut transaction).unwrap();
+            group.end(&transaction);
+            if let Some(ticket) = ticket {
+                ticket.wait().await.unwrap();
+                added += ROWS as i64;
+            }
+        }
+        added
+    });
+    let (mut rng, mut alone) = (StdRng::seed_from_u64(1), 0);
+    while !groups.is_finished() {
+        let (key, mut new) = (format!("{:05}", rng.random_range(0..8)).into_bytes(), Vec::new());
+        let mut transaction = begin(&engine);
+        let old = transaction.lock_row(tree, &key, RowLock::NoKeyUpdate, Wait::Block).await;
+        add_note(1, (&key, &old.unwrap().unwrap()), &mut new);
+        transaction.put(tree, &key, &new).await.unwrap();
+        transaction.commit().await.unwrap();
+        alone += 1;
+        std::thread::sleep(std::time::Duration::from_micros(rng.random_range(0..500)));
+    }
+    let (grouped, rows) =
+        (groups.await.unwrap(), all_rows(&mut begin(&engine), tree).await.unwrap());
+    assert!(grouped > 0 && alone > 0);
+    assert_eq!(rows.iter().map(|(_, value)| number(value)).sum::<i64>(), grouped + alone);
 }

@@ -1,6 +1,8 @@
 //! Runs some of a workload's transactions as the calls of one group, as a server's lane does.
 
-use ledgerline_engine::{Checked, Group, Result, StoredRow, Ticket, Transaction, Unavailable};
+use ledgerline_engine::{
+    Checked, Foreseen, Group, Result, StoredRow, Ticket, Transaction, Unavailable,
+};
 
 use super::session::Session;
 
@@ -31,7 +33,8 @@ pub async fn run(
     let mut waiting: Vec<usize> = (0..calls.count()).collect();
     group.begin(transaction, is_read_only)?;
     session.pause_briefly().await;
-    if session.rng.chance(0.2) {
+    let mut forecasts = !is_read_only && session.rng.chance(0.4);
+    if !forecasts && session.rng.chance(0.3) {
         group.take_turn(transaction).await?;
     }
     for _ in 0..MAX_RUNS {
@@ -55,16 +58,35 @@ pub async fn run(
         }
         // These pauses stand for other threads, which commit at any moment.
         session.pause_briefly().await;
-        let is_current = match group.check(transaction).await? {
-            Checked::Current => true,
-            Checked::Repairable => {
-                world.events.count("groups: repaired");
-                group.repair(|note, row, value| calls.amend(note, row, value))
+        if std::mem::take(&mut forecasts) {
+            group.join_queue(transaction, Vec::new(), |_| {}).await?;
+            // Where an update was made from another value, this guess is nearly always wrong.
+            let guess = |update: Foreseen<'_>, value: &mut Vec<u8>| {
+                value.extend_from_slice(update.new);
+                session.rng.chance(0.5)
+            };
+            if group.forecast(guess) {
+                world.events.count("groups: ran again in the queue");
+                continue;
             }
-            Checked::Stale => false,
+        }
+        let (is_current, ticket) = loop {
+            let is_current = match group.check(transaction).await? {
+                Checked::Current => true,
+                Checked::Repairable => {
+                    world.events.count("groups: repaired");
+                    group.repair(|note, row, value| calls.amend(note, row, value))
+                }
+                Checked::Stale => false,
+            };
+            session.pause_briefly().await;
+            let ticket = group.commit(transaction)?;
+            if ticket.is_some() || !group.needs_check() {
+                break (is_current, ticket);
+            }
+            world.events.count("groups: checked again");
         };
-        session.pause_briefly().await;
-        let Some(ticket) = group.commit(transaction)? else {
+        let Some(ticket) = ticket else {
             world.events.count(if is_current { "groups: overtaken" } else { "groups: stale" });
             continue;
         };

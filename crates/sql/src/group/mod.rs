@@ -10,10 +10,12 @@ mod limits;
 mod machine;
 mod reason;
 mod registry;
+mod rests;
 mod runner;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod wave;
 
 use std::sync::Arc;
 
@@ -58,7 +60,7 @@ impl GroupCall {
     /// Whether groups have served it badly of late, so that only `always` should group it.
     #[inline]
     pub fn is_resting(&self) -> bool {
-        self.compiled.is_resting(value::datetime::now)
+        self.compiled.rests.is_resting(value::datetime::now)
     }
 
     /// Whether it has the same effects however few of its rows the client fetches.

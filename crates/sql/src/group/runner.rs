@@ -11,16 +11,16 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use ledgerline_catalog::DatabaseId;
 use ledgerline_engine::usage::Usage;
-use ledgerline_engine::{Checked, Group, Isolation, LockName, Ticket, Wait};
+use ledgerline_engine::{Group, Isolation, LockName, Ticket, Wait};
 use ledgerline_value::datetime;
 use ledgerline_value::panics::{Panic, contain};
 
 use super::calls::{Call, Calls, State, Transaction};
 use super::compile::{Compiled, Entry};
-use super::limits::PassTimer;
 use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
 use super::registry::contained;
 use super::turns::TurnHistory;
+use super::wave::Wave;
 use super::{Answer, Fate, GroupCall};
 use crate::group::Reason;
 use crate::monitor::{GroupTally, StatementTally};
@@ -33,8 +33,6 @@ const MAX_WAVES: usize = 8;
 const MAX_PARKED: Duration = Duration::from_millis(400);
 /// How soon the parked calls leave if one of them is canceled.
 const INTERRUPT_POLL: Duration = Duration::from_millis(20);
-/// The engine refuses the rows that keep changing, so this is only a safeguard.
-const MAX_RUNS_OF_WAVE: usize = 6;
 
 /// Runs one group after another. Its futures must not be dropped before they are ready.
 pub struct GroupRunner {
@@ -313,34 +311,20 @@ impl GroupRunner {
             timer.time(|| calls.run(machine, statements, Mode::Rehearsal));
             machine.group.read_cached()?;
         }
-        let asked = Instant::now();
-        let mut has_turn = machine.take_wanted_locks().await?;
-        if !has_turn && turns.expects_staleness() {
-            machine.group.take_turn(&mut machine.cx.txn).await?;
-            has_turn = true;
+        let is_contended = turns.expects_staleness() | machine.wants_locks();
+        let mut wave =
+            Wave { results: calls.results.len(), machine, calls, statements, entropy, timer };
+        let mut ticket = None;
+        if is_contended && wave.may_forecast() {
+            ticket = wave.commit_on_forecast(turns).await?;
         }
-        let began = Instant::now();
-        let results = calls.results.len();
-        for reruns in 0..MAX_RUNS_OF_WAVE {
-            entropy.resume();
-            timer.time(|| calls.run(machine, statements, Mode::Real));
-            let committed = commit(machine, &timer).await;
-            if let Ok(Some(ticket)) = committed {
-                self.ticket = ticket;
-                match has_turn {
-                    true => turns.note_run_in_turn(began - asked, began.elapsed(), calls.all.len()),
-                    false => turns.note_run_outside(reruns > 0),
-                }
-                calls.keep_wave(machine, &mut self.tally);
-                self.cold_counter = machine.cold_counter.take();
-                return Ok(());
-            }
-            machine.forget_calls();
-            calls.results.truncate(results);
-            calls.replace_state(State::Ran, State::Waiting);
-            committed?;
-        }
-        Err(Halt::Leave(Reason::Contention))
+        self.ticket = match ticket {
+            Some(ticket) => ticket,
+            None => wave.commit_plainly(is_contended, turns).await?,
+        };
+        calls.keep_wave(machine, &mut self.tally);
+        self.cold_counter = machine.cold_counter.take();
+        Ok(())
     }
 
     fn end_wave(&mut self, outcome: Result<Result<(), Halt>, Box<Panic>>) -> Ticket {
@@ -390,26 +374,10 @@ impl GroupRunner {
         let now = self.calls.all.last().map_or(0, |call| call.began);
         for ((compiled, tally), left) in self.statements.iter().zip(&tallies).zip(troubles) {
             if left + tally.grouped() > 0 {
-                compiled.note_group(left > tally.grouped() || is_congested, now);
+                compiled.rests.note_group(left > tally.grouped() || is_congested, now);
             }
         }
         let cost = (self.began.0.elapsed(), self.began.1.elapsed());
         self.tally.publish(&mut cx.session, &tallies, cost);
-    }
-}
-
-/// Commits what the calls have done. Gives `None` if they must run again.
-async fn commit(machine: &mut Machine<'_>, timer: &PassTimer) -> Result<Option<Ticket>, Halt> {
-    loop {
-        let is_current = match machine.group.check(&mut machine.cx.txn).await? {
-            Checked::Current => true,
-            Checked::Repairable => timer.time(|| machine.repair()),
-            Checked::Stale => false,
-        };
-        let ticket = if is_current { machine.group.commit(&mut machine.cx.txn)? } else { None };
-        // A second check locks every row, so there is no third.
-        if ticket.is_some() || !machine.group.needs_check() {
-            return Ok(ticket);
-        }
     }
 }

@@ -1,11 +1,12 @@
 //! What a runner has learned of the turn that groups take to commit.
 //!
 //! Calls that use a busy row's value, as a running balance does, are stale by the time that they have the
-//! turn. They had better run only then. But only one group at a time can, so that suits only short calls.
+//! turn. They had better run on a forecast. If forecasts fail, they run only in the turn. But only one group at a
+//! time can, so that suits only short calls.
 
 use std::time::Duration;
 
-/// After so many waves in a row have had to run again, the next ones take their turn first.
+/// After so many waves in a row have had to run again, the next ones expect the same.
 const STALE_STREAK: u32 = 3;
 const CAUTIOUS_WAVES: u32 = 64;
 /// Most groups wait for this part of their own turn once the turn is taken for about 70% of the time. It then
@@ -22,7 +23,7 @@ pub(super) struct TurnHistory {
 }
 
 impl TurnHistory {
-    /// Whether the next wave should take its turn before it runs.
+    /// Whether the next wave would probably be stale if it ran on the committed rows, outside its turn.
     pub fn expects_staleness(&mut self) -> bool {
         let left = self.cautious_waves.checked_sub(1);
         left.inspect(|&left| self.cautious_waves = left).is_some()
@@ -33,6 +34,11 @@ impl TurnHistory {
         if self.stale_streak >= STALE_STREAK {
             self.cautious_waves = CAUTIOUS_WAVES;
         }
+    }
+
+    /// Takes note that a wave has needed its forecast.
+    pub fn note_forecast(&mut self) {
+        self.cautious_waves = CAUTIOUS_WAVES;
     }
 
     pub fn note_run_in_turn(&mut self, waited: Duration, held: Duration, calls: usize) {

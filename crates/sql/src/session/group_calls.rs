@@ -119,8 +119,9 @@ impl Session {
         let compiled = compiled_for(cx, statement)?;
         let settings = &cx.session.settings;
         let may_modify = || !settings.default_modes.read_only && !cx.is_standby();
-        let is_useful =
-            || settings.group_calls == GroupCalls::Always || !compiled.is_resting(datetime::now);
+        let is_useful = || {
+            settings.group_calls == GroupCalls::Always || !compiled.rests.is_resting(datetime::now)
+        };
         (compiled.database == cx.session.tally.database
             && (!compiled.needs.modifies || may_modify())
             && is_useful())

@@ -77,6 +77,14 @@ impl Group {
         Ok(())
     }
 
+    /// The same, for a caller that relies on having the lock from the next check on.
+    #[inline]
+    pub fn lock_early(&mut self, row: GroupRow, lock: RowLock) -> Access<()> {
+        self.lock(row, lock)?;
+        self.rows[row.0 as usize].used.is_locked_early = true;
+        Ok(())
+    }
+
     /// Whether no other transaction can take this lock before the group commits: an earlier check has taken it,
     /// or the row exists only in the group.
     #[inline]

@@ -103,6 +103,12 @@ impl Group {
                 self.prepare_to_lock(txn)?.take_turn().await;
             }
             checked = checked.max(self.lock_in_table(txn)?).max(self.catch_up(txn)?);
+            if !self.forecast.is_empty() {
+                let (counters, outcome) = (&txn.client.engine().counters, self.check_forecasts());
+                counters.group_forecasts.inc();
+                counters.wrong_group_forecasts.inc_by(u64::from(outcome == Checked::Stale));
+                checked = checked.max(outcome);
+            }
         }
         self.failed_checks += u32::from(checked == Checked::Stale);
         self.checked = Some(checked);
@@ -154,7 +160,7 @@ impl Group {
     }
 
     /// Finishes the work that needs no lock.
-    fn prepare_to_lock(&mut self, txn: &Transaction) -> Result<&mut Holdings> {
+    pub(super) fn prepare_to_lock(&mut self, txn: &Transaction) -> Result<&mut Holdings> {
         self.read_cached()?;
         self.merge_runs();
         Ok(self.holdings.get_or_insert_with(|| Holdings::new(&txn.client)))
@@ -205,6 +211,7 @@ impl Group {
             let is_amended = row.used.is_written && !row.used.is_replaced;
             let change = match row.used.rests_on {
                 _ if row.stage == Stage::Refused => Checked::Stale,
+                _ if row.forecast.is_some() => Checked::Current,
                 Reliance::Nothing => Checked::Current,
                 _ if old.of(values) == row.committed.of(values) => Checked::Current,
                 Reliance::Presence if old.is_some() == row.committed.is_some() => {

@@ -40,6 +40,7 @@ impl Group {
                     if self.has_instant_locks() {
                         // The next check locks all the rows, and then finds what has changed.
                         self.checked = None;
+                        txn.client.engine().counters.group_rechecks.inc();
                     } else {
                         self.catch_up(txn)?;
                     }

@@ -36,7 +36,11 @@ impl Group {
                 locks.prefetch_look(later.hash ^ term);
             }
             let Some(wanted) = row.lacking_lock(term) else { continue };
-            if enters_all || row.used.is_shared || !locks.is_free(owner, (term, row.tree), wanted) {
+            if enters_all
+                || row.used.is_shared
+                || row.used.is_locked_early
+                || !locks.is_free(owner, (term, row.tree), wanted)
+            {
                 in_table.push(at as u32);
             } else {
                 for_instant.push((row.tree, wanted));
@@ -97,10 +101,11 @@ impl Group {
         })
     }
 
-    /// Frees the group's row locks and its turn.
+    /// Frees the group's row locks, its turn and its place in the queue.
     pub(super) fn unlock(&mut self) {
         if self.holdings.take().is_some() {
             self.rows.iter_mut().for_each(|row| (row.held, row.is_settled) = (None, false));
+            self.check_forecasts();
             self.checked = Some(Checked::Stale);
         }
     }

@@ -16,6 +16,7 @@
 mod calls;
 mod checking;
 mod committing;
+mod forecast;
 mod locking;
 mod reading;
 mod row;
@@ -34,6 +35,7 @@ use crate::tree::Hint;
 use crate::{MAX_KEY_BYTES, Purpose, Result, Snapshot, TreeId};
 
 pub use checking::Checked;
+pub use forecast::Foreseen;
 pub(crate) use turn::Turns;
 
 /// These bound a group's rows, and its keys, values and changes. A call that passes either is refused.
@@ -106,6 +108,8 @@ pub struct Group {
     /// The calls' writes as of the last check, and the rows whose value or hint has changed since.
     writes: Option<Writes>,
     changed: Vec<u32>,
+    /// The rows that have a forecast.
+    forecast: Vec<u32>,
     holdings: Option<turn::Holdings>,
     /// It is charged only once it has to wait, since a thread runs one group at a time.
     memory: Option<Charge>,
@@ -180,6 +184,7 @@ impl Group {
             is_stale: false,
             hint: Hint::default(),
             committed: Span::NONE,
+            forecast: Span::NONE,
             source: Source::Own,
             held: None,
             is_settled: false,

@@ -65,6 +65,8 @@ pub(super) struct Row {
     /// `source` mean something only at [`Stage::Read`].
     pub committed: Span,
     pub source: Source,
+    /// If there is one, the calls see it in place of `committed` until the next check.
+    pub forecast: Span,
     /// The lock that the group has on it in the table.
     pub held: Option<RowLock>,
     /// Whether it has been brought up to date under a lock that keeps writers out.
@@ -87,6 +89,8 @@ pub(super) struct Use {
     /// The last call that wanted a lock on it, and whether an earlier one did too.
     pub locked_by: u32,
     pub is_shared: bool,
+    /// Whether the lock must be held from the check on, and not only as the group is ordered.
+    pub is_locked_early: bool,
     pub rests_on: Reliance,
     pub is_written: bool,
     /// Whether it was written other than by an amendment.
@@ -111,6 +115,7 @@ impl Use {
         lock: None,
         locked_by: 0,
         is_shared: false,
+        is_locked_early: false,
         rests_on: Reliance::Nothing,
         is_written: false,
         is_replaced: false,
@@ -134,7 +139,13 @@ impl Row {
 
     #[inline]
     pub fn value(&self) -> Span {
-        if self.used.is_written { self.used.value } else { self.committed }
+        if self.used.is_written {
+            self.used.value
+        } else if self.forecast.is_some() {
+            self.forecast
+        } else {
+            self.committed
+        }
     }
 
     /// Sends the row back to be read again if this write might split a leaf that has not been read.

@@ -10,8 +10,6 @@ mod statements;
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU32};
 
 use ledgerline_catalog::{DatabaseId, Function, Oid, SearchPath, Sequence};
 use ledgerline_engine::{Isolation, LockMode};
@@ -20,16 +18,12 @@ use ledgerline_value::{self as value, Result, SqlError, state};
 
 pub(super) use self::routines::{Body, Branch, Piece, Step};
 pub(super) use self::statements::{Sql, needs_operators, routine_set};
+use super::rests::Rests;
 use crate::Context;
 use crate::monitor::Label;
 use crate::routine::ProcedureCall;
 use crate::session::{Scope, Statement};
 use crate::statement::plan_cache::statement::Kind;
-
-/// A statement rests once the groups that served it worse than the ordinary path would outnumber the others by so many.
-/// One bad moment must not do that: under a load that needs groups, even a short rest leaves a long queue.
-const MAX_BAD_GROUPS: u32 = 32;
-const REST_MICROS: [i64; 2] = [1_000_000, 32_000_000];
 
 /// A client's statement, with all that its calls may run in a group.
 pub(crate) struct Compiled {
@@ -47,9 +41,9 @@ pub(crate) struct Compiled {
     pub(super) label: Label,
     /// What the first step that makes a call leave has against it, apart from those that raise errors.
     pub(super) first_obstacle: Option<String>,
-    bad_groups: AtomicU32,
-    rests_until: AtomicI64,
-    rest_micros: AtomicI64,
+    /// Its rests from groups, and those from forecasts.
+    pub(crate) rests: Rests,
+    pub(super) forecast_rests: Rests,
 }
 
 pub(super) enum Entry {
@@ -190,31 +184,9 @@ impl Compiled {
             env,
             label: statement.label.clone(),
             first_obstacle,
-            bad_groups: AtomicU32::new(0),
-            rests_until: AtomicI64::new(0),
-            rest_micros: AtomicI64::new(0),
+            rests: Rests::default(),
+            forecast_rests: Rests::default(),
         })
-    }
-
-    /// Takes whether a group has served its calls badly. A rest that did not help is followed by a longer one.
-    pub(super) fn note_group(&self, is_bad: bool, now: i64) {
-        if !is_bad {
-            _ = self.bad_groups.fetch_update(Relaxed, Relaxed, |bad| bad.checked_sub(1));
-        } else if self.bad_groups.fetch_add(1, Relaxed) == MAX_BAD_GROUPS {
-            let (last, ended) = (self.rest_micros.load(Relaxed), self.rests_until.load(Relaxed));
-            let [least, most] = REST_MICROS;
-            let rest = if now - ended < least { (2 * last).clamp(least, most) } else { least };
-            self.rest_micros.store(rest, Relaxed);
-            self.rests_until.store(now + rest, Relaxed);
-            self.bad_groups.store(0, Relaxed);
-        }
-    }
-
-    /// Whether groups have served it badly of late.
-    #[inline]
-    pub(crate) fn is_resting(&self, now: fn() -> i64) -> bool {
-        let until = self.rests_until.load(Relaxed);
-        until != 0 && (1..=REST_MICROS[1]).contains(&(until - now()))
     }
 }
 

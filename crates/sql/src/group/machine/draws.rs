@@ -20,11 +20,12 @@ pub(in crate::group) struct Draw<'c> {
     pub number: usize,
     pub sequence: Option<(Oid, &'c Sequence)>,
     pub value: i64,
-    mark: StepMark,
+    /// `None` while the value is only a guess, and has not been taken from the counter.
+    mark: Option<StepMark>,
 }
 
 impl Draw<'_> {
-    fn counter(&self) -> u64 {
+    pub(super) fn counter(&self) -> u64 {
         self.sequence.map_or(ROW_IDS, |(_, sequence)| sequence.counter)
     }
 
@@ -34,26 +35,75 @@ impl Draw<'_> {
             None => next_row_id(position),
         }
     }
+
+    pub(super) fn after(&self, last: i64) -> Option<i64> {
+        self.step(Some(Counter { last, called: true }))
+    }
+
+    pub(super) fn peek(&self, txn: &Transaction) -> Option<i64> {
+        txn.peek_counter(self.counter(), |position| self.step(position))
+    }
 }
 
 impl<'c> Machine<'c> {
     pub(super) fn draw(&mut self, sequence: Option<(Oid, &'c Sequence)>) -> Outcome<i64> {
-        let draw = Draw { number: self.number, sequence, value: 0, mark: StepMark::default() };
-        if sequence.is_some() {
+        let draw = Draw { number: self.number, sequence, value: 0, mark: None };
+        if sequence.is_some() && self.forecast.is_on && self.mode == Mode::Real {
+            self.lock_guards_early();
+        } else if sequence.is_some() {
             self.require_guards();
         }
         if self.mode != Mode::Real {
             return self.foresee(draw).ok_or(Halt::Cold);
         }
-        let drawing = self.cx.txn.next_counter(draw.counter(), |position| draw.step(position));
-        let Some(drawn) = drawing.now_or_never() else {
+        let drawn = match self.forecast.is_on {
+            true => self.guess_draw(draw).map(Ok),
+            false => take(&mut self.cx.txn, draw),
+        };
+        let Some(drawn) = drawn else {
             self.cold_counter = Some(ColdCounter(sequence.map(|(oid, it)| (oid, it.clone()))));
             return Err(Halt::Cold);
         };
-        let value = drawn?.ok_or(FAILS)?;
+        let drawn = drawn?;
         self.foreseen.clear();
-        self.effects.draws.push(Draw { value, mark: self.cx.txn.step_mark(), ..draw });
-        Ok(value)
+        self.effects.draws.push(drawn);
+        Ok(drawn.value)
+    }
+
+    /// Gives the value that follows the calls' last one, and leaves the counter as it is.
+    fn guess_draw(&mut self, draw: Draw<'c>) -> Option<Draw<'c>> {
+        let first_draws = &mut self.forecast.first_draws;
+        let is_alike = |other: &&Draw<'_>| other.counter() == draw.counter();
+        let value =
+            match (self.effects.draws.iter().rfind(is_alike), first_draws.iter().find(is_alike)) {
+                (Some(last), _) => draw.after(last.value)?,
+                (None, Some(first)) => first.value,
+                (None, None) => {
+                    let value = draw.peek(&self.cx.txn)?;
+                    first_draws.push(Draw { value, ..draw });
+                    value
+                }
+            };
+        Some(Draw { value, ..draw })
+    }
+
+    /// Draws the values that have only been guessed, and says whether each was right. Call it after the check,
+    /// which has taken the locks that they are drawn under.
+    pub fn make_draws(&mut self) -> bool {
+        self.effects.draws.iter_mut().filter(|draw| draw.mark.is_none()).all(|draw| {
+            let Some(Ok(drawn)) = take(&mut self.cx.txn, *draw) else { return false };
+            std::mem::replace(draw, drawn).value == drawn.value
+        })
+    }
+
+    /// Has the check take the locks that [`Self::require_guards`] would ask for, since the draw comes after that.
+    fn lock_guards_early(&mut self) {
+        for &(row, lock) in &self.guards[self.required_guards..] {
+            if !self.group.has_locked(row, lock) && self.group.lock_early(row, lock).is_err() {
+                self.mode = Mode::Scouting;
+            }
+        }
+        self.required_guards = self.guards.len();
     }
 
     /// Notes a row that the ordinary path would have locked by now.
@@ -95,10 +145,20 @@ impl<'c> Machine<'c> {
     fn foresee(&mut self, draw: Draw<'c>) -> Option<i64> {
         let counter = draw.counter();
         if let Some((_, last)) = self.foreseen.iter_mut().find(|(known, _)| *known == counter) {
-            *last = draw.step(Some(Counter { last: *last, called: true }))?;
+            *last = draw.after(*last)?;
             return Some(*last);
         }
-        let value = draw.step(self.cx.txn.read_counter(counter).now_or_never()?.ok()?)?;
+        // A run on a forecast makes the same guesses as the rehearsal before it, and so finds its keys read.
+        let (first_draws, is_rehearsal) =
+            (&mut self.forecast.first_draws, self.mode == Mode::Rehearsal);
+        let value = match first_draws.iter().find(|first| first.counter() == counter) {
+            Some(first) if is_rehearsal => first.value,
+            _ => {
+                let value = draw.step(self.cx.txn.read_counter(counter).now_or_never()?.ok()?)?;
+                first_draws.extend(is_rehearsal.then_some(Draw { value, ..draw }));
+                value
+            }
+        };
         self.foreseen.push((counter, value));
         Some(value)
     }
@@ -106,10 +166,27 @@ impl<'c> Machine<'c> {
     /// Gives back the values from this place in the list on, so that a call which runs again leaves no gap.
     pub(super) fn give_back_draws(&mut self, from: usize) {
         for draw in self.effects.draws.drain(from..).rev() {
-            let step = |position| draw.step(position);
-            self.cx.txn.give_back_step(draw.counter(), (draw.value, draw.mark), step);
+            if let Some(mark) = draw.mark {
+                let step = |position| draw.step(position);
+                self.cx.txn.give_back_step(draw.counter(), (draw.value, mark), step);
+            }
         }
     }
+
+    pub fn wants_locks(&self) -> bool {
+        !self.spare.wanted_locks.is_empty()
+    }
+
+    pub fn swap_wanted_locks(&mut self, other: &mut Vec<(GroupRow, RowLock)>) {
+        std::mem::swap(&mut self.spare.wanted_locks, other);
+    }
+}
+
+/// Takes a value from the counter. `None` if that would have to wait.
+fn take<'c>(txn: &mut Transaction, draw: Draw<'c>) -> Option<Outcome<Draw<'c>>> {
+    let drawn = txn.next_counter(draw.counter(), |position| draw.step(position)).now_or_never()?;
+    let value = drawn.map_err(Halt::from).and_then(|value| value.ok_or(FAILS));
+    Some(value.map(|value| Draw { value, mark: Some(txn.step_mark()), ..draw }))
 }
 
 /// A counter that has to be read from storage.
@@ -119,7 +196,7 @@ impl ColdCounter {
     /// Waits until it can be drawn from at once.
     pub async fn warm(self, txn: &mut Transaction) -> Outcome<()> {
         let sequence = self.0.as_ref().map(|(oid, sequence)| (*oid, sequence));
-        let draw = Draw { number: 0, sequence, value: 0, mark: StepMark::default() };
+        let draw = Draw { number: 0, sequence, value: 0, mark: None };
         let step = |position| draw.step(position);
         if let Some(value) = txn.next_counter(draw.counter(), step).await? {
             txn.give_back_step(draw.counter(), (value, txn.step_mark()), step);

@@ -266,6 +266,7 @@ impl<'c> Machine<'c> {
         // The row is locked even if a trigger then skips it.
         self.lock_row(row, target.lock)?;
         if let Some(assignments) = edit.assignments {
+            self.note_layout(&target.layout);
             let mut new = self.take_values(0);
             new.extend_from_slice(&old[..width]);
             for (id, expr) in assignments {

@@ -23,6 +23,16 @@ const SCHEMA: &str = "
         INSERT INTO postings (account, amount, balance) VALUES (a, amount, rest);
         RETURN amount;
     END $$;
+    CREATE TABLE steps (account int, before numeric, after numeric, PRIMARY KEY (account, after));
+    CREATE TABLE wallets (id int PRIMARY KEY, balance numeric(12, 2), version int, changed timestamptz);
+    INSERT INTO wallets SELECT i, 0, 0 FROM generate_series(0, 5) i;
+    CREATE FUNCTION credit(a int, b int, amount int) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE had numeric; BEGIN
+        SELECT balance INTO had FROM wallets WHERE id = a FOR UPDATE;
+        UPDATE wallets SET balance = had + amount / 100.0, version = version + 1, changed = now() WHERE id = a;
+        INSERT INTO steps VALUES (a, had, had + amount / 100.0);
+        RETURN amount;
+    END $$;
     CREATE FUNCTION pass(a int, b int, amount int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
         PERFORM FROM accounts WHERE id = 1 FOR UPDATE;
         INSERT INTO postings (account, amount) VALUES (1, amount);
@@ -100,4 +110,13 @@ async fn ids_that_are_drawn_under_one_lock_commit_in_their_order() {
     let ids = Vec::from_iter(admin.query(ids).await.iter().filter_map(|id| id.parse::<i64>().ok()));
     assert_eq!(ids.len(), 4 * 300 * 4);
     assert!(ids.is_sorted());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn each_call_that_reads_a_busy_balance_finds_what_the_last_one_left() {
+    let (mut admin, credited) = race("SELECT credit($1, $2, $3)").await;
+    let check = "SELECT (SELECT (sum(balance) * 100)::bigint || '|' || sum(version) FROM wallets),
+            count(*) FILTER (WHERE before <> coalesce(last, 0))
+        FROM (SELECT *, lag(after) OVER (PARTITION BY account ORDER BY after) last FROM steps) s";
+    assert_eq!(admin.query(check).await[0], format!("{credited}|{}|0", 4 * 300 * 4));
 }

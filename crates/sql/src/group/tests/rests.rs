@@ -19,7 +19,7 @@ thread_local!(static NOW: Cell<i64> = const { Cell::new(0) });
 
 fn rests_at(call: &GroupCall, time: i64) -> bool {
     NOW.set(time);
-    call.compiled.is_resting(|| NOW.get())
+    call.compiled.rests.is_resting(|| NOW.get())
 }
 
 async fn bumper() -> (Client, GroupCall) {
@@ -78,7 +78,7 @@ async fn a_statement_rests_once_its_bad_groups_outnumber_the_good() {
 #[tokio::test]
 async fn a_rest_that_does_not_help_is_followed_by_a_longer_one() {
     let (mut client, call) = bumper().await;
-    let spoil = |now| (0..=BORNE).for_each(|_| call.compiled.note_group(true, now));
+    let spoil = |now| (0..=BORNE).for_each(|_| call.compiled.rests.note_group(true, now));
     let mut now = datetime::now() - 63 * SECOND;
     for seconds in [1, 2, 4, 8, 16, 32, 32] {
         spoil(now);

@@ -1,0 +1,135 @@
+//! Running a wave's calls until all that they have read is current, and committing them.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use ledgerline_engine::{Checked, Ticket};
+use ledgerline_value::datetime;
+
+use super::Reason;
+use super::calls::{Calls, State};
+use super::compile::Compiled;
+use super::limits::PassTimer;
+use super::machine::{Entropy, Halt, Machine, Mode};
+use super::turns::TurnHistory;
+
+/// The engine refuses the rows that keep changing, so this is only a safeguard.
+const MAX_RUNS: usize = 6;
+
+pub(super) struct Wave<'w, 'c> {
+    pub machine: &'w mut Machine<'c>,
+    pub calls: &'w mut Calls,
+    pub statements: &'c [Arc<Compiled>],
+    pub entropy: &'w Entropy,
+    pub timer: Arc<PassTimer>,
+    /// How many results the earlier waves have left.
+    pub results: usize,
+}
+
+impl Wave<'_, '_> {
+    /// A time that is read under a lock cannot be guessed ahead, as a draw can.
+    pub fn may_forecast(&self) -> bool {
+        self.statements.iter().any(|it| it.needs.modifies)
+            && self
+                .statements
+                .iter()
+                .all(|it| !it.needs.reads_clock && !it.forecast_rests.is_resting(datetime::now))
+    }
+
+    /// Runs the calls beside the groups ahead, on what those are expected to leave. Gives `None` if that was
+    /// wrong. The group then has its turn.
+    pub async fn commit_on_forecast(
+        &mut self,
+        turns: &mut TurnHistory,
+    ) -> Result<Option<Ticket>, Halt> {
+        let mut wanted_locks = Vec::new();
+        self.machine.swap_wanted_locks(&mut wanted_locks);
+        self.machine.set_forecasting(true);
+        self.run(Mode::Real);
+        if self.machine.join_queue().await? {
+            turns.note_forecast();
+            let has_draws = !self.machine.effects.draws.is_empty();
+            self.forget();
+            if has_draws {
+                // The calls now make other keys.
+                self.run(Mode::Rehearsal);
+                self.machine.swap_wanted_locks(&mut Vec::new());
+                self.machine.group.read_cached()?;
+            }
+            self.run(Mode::Real);
+        }
+        let ticket = self.commit().await?;
+        self.machine.set_forecasting(false);
+        if ticket.is_none() {
+            self.machine.swap_wanted_locks(&mut wanted_locks);
+        }
+        let now = self.calls.all.last().map_or(0, |call| call.began);
+        for compiled in self.statements {
+            compiled.forecast_rests.note_group(ticket.is_none(), now);
+        }
+        Ok(ticket)
+    }
+
+    /// Runs the calls on the committed rows. If `is_in_turn`, no other group commits meanwhile.
+    pub async fn commit_plainly(
+        &mut self,
+        is_in_turn: bool,
+        turns: &mut TurnHistory,
+    ) -> Result<Ticket, Halt> {
+        let asked = Instant::now();
+        if is_in_turn && !self.machine.take_wanted_locks().await? {
+            self.machine.group.take_turn(&mut self.machine.cx.txn).await?;
+        }
+        let began = Instant::now();
+        for reruns in 0..MAX_RUNS {
+            self.run(Mode::Real);
+            let Some(ticket) = self.commit().await? else { continue };
+            if is_in_turn {
+                turns.note_run_in_turn(began - asked, began.elapsed(), self.calls.all.len());
+            } else {
+                turns.note_run_outside(reruns > 0);
+            }
+            return Ok(ticket);
+        }
+        Err(Halt::Leave(Reason::Contention))
+    }
+
+    fn run(&mut self, mode: Mode) {
+        self.entropy.resume();
+        self.timer.time(|| self.calls.run(self.machine, self.statements, mode));
+    }
+
+    fn forget(&mut self) {
+        self.machine.forget_calls();
+        self.calls.results.truncate(self.results);
+        self.calls.replace_state(State::Ran, State::Waiting);
+    }
+
+    /// Commits what the calls have done. Unless that gives a ticket, they are forgotten.
+    async fn commit(&mut self) -> Result<Option<Ticket>, Halt> {
+        let committed = self.try_to_commit().await;
+        if !matches!(committed, Ok(Some(_))) {
+            self.forget();
+        }
+        committed
+    }
+
+    async fn try_to_commit(&mut self) -> Result<Option<Ticket>, Halt> {
+        let machine = &mut *self.machine;
+        loop {
+            let is_current = match machine.group.check(&mut machine.cx.txn).await? {
+                Checked::Current => true,
+                Checked::Repairable => self.timer.time(|| machine.repair()),
+                Checked::Stale => false,
+            };
+            if !is_current || !machine.make_draws() {
+                return Ok(None);
+            }
+            let ticket = machine.group.commit(&mut machine.cx.txn)?;
+            // A second check locks every row, so there is no third.
+            if ticket.is_some() || !machine.group.needs_check() {
+                return Ok(ticket);
+            }
+        }
+    }
+}
