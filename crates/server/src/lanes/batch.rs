@@ -9,6 +9,7 @@ use ledgerline_sql::session::{Backend, Block, Formats, Tag};
 use ledgerline_value::{Result, SqlError};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use super::requests::Messages;
 use crate::replies::{BIND_COMPLETE, PARSE_COMPLETE, Replies};
@@ -49,6 +50,8 @@ pub struct Batch {
     first: usize,
     pub added: usize,
     pub answered: usize,
+    /// When the last of those was answered, if a later call then began.
+    pub answered_at: Option<Instant>,
     /// Whether some of the calls have had to wait for their rows.
     pub was_parked: bool,
     /// How many of the answered requests wrote.
@@ -87,6 +90,7 @@ impl Batch {
             first: 0,
             added: 0,
             answered: 0,
+            answered_at: None,
             was_parked: false,
             commits: 0,
             replies: Replies::default(),
@@ -100,6 +104,7 @@ impl Batch {
     pub fn clear(&mut self) {
         self.input.clear();
         self.calls.clear();
+        self.answered_at = None;
         self.input.shrink_to(MAX_IDLE_BYTES);
         self.replies.0.shrink_to(MAX_IDLE_BYTES);
         (self.added, self.answered, self.commits, self.was_parked) = (0, 0, 0, false);
@@ -161,6 +166,9 @@ impl Batch {
                 self.commits += u32::from(std::mem::take(&mut has_written));
                 request_start = self.replies.0.len();
             }
+        }
+        if self.answered > before && self.answered < self.calls.len() {
+            self.answered_at = Some(Instant::now());
         }
         if before == 0 && self.answered > 0 {
             self.ticket = ticket.clone();

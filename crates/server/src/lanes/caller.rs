@@ -34,7 +34,7 @@ const MAX_PAUSE: u32 = 256;
 /// One that has had nothing to group for so many requests is asked only once in so many.
 const FRUITLESS_RUN: u32 = 16;
 const BACKLOG_REQUESTS: usize = 4;
-/// A call may be in a group for a part of this before it leaves, and its timeout then starts afresh.
+/// A call may be in a group for a part of this before it leaves, and its timeout cannot fire meanwhile.
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a connection that is between requests should do.
@@ -271,7 +271,7 @@ impl Caller {
             if batch.answered == 0 {
                 self.next_pause = MAX_PAUSE.min(2 * self.pause);
             }
-            session.resume_ungrouped();
+            session.resume_ungrouped(batch.answered_at.unwrap_or(began));
         }
         (self.sent_bytes, self.ordinary_run, self.had_backlog) = (0, 0, batch.answered > 1);
         self.was_cold = batch.was_parked && batch.answered == batch.calls.len();

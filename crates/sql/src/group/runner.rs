@@ -8,7 +8,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use ledgerline_catalog::DatabaseId;
 use ledgerline_engine::usage::Usage;
 use ledgerline_engine::{Group, Isolation, LockName, Ticket, Wait};
@@ -20,7 +19,7 @@ use super::compile::{Compiled, Entry};
 use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
 use super::registry::contained;
 use super::turns::TurnHistory;
-use super::wave::Wave;
+use super::wave::{Wave, refresh_catalog};
 use super::{Answer, Fate, GroupCall};
 use crate::group::Reason;
 use crate::monitor::{GroupTally, StatementTally};
@@ -260,10 +259,9 @@ impl GroupRunner {
         let is_read_only = !is_writer || self.statements.iter().all(|it| !it.needs.modifies);
         self.group.begin(&mut cx.txn, is_read_only)?;
         // This catalog is no older than the group's snapshot, and those of the statements are no newer.
-        let refreshed = cx.catalogs.refresh(&mut cx.txn, &mut cx.catalog).now_or_never();
-        refreshed.ok_or(Halt::Leave(Reason::Catalog))??;
+        refresh_catalog(cx)?;
         for (compiled, refusal) in self.statements.iter().zip(&mut refusals) {
-            if cx.catalog.plan_generation(&compiled.path) != compiled.generation {
+            if !compiled.suits(&cx.catalog) {
                 *refusal = Some(Reason::Catalog);
             }
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::FutureExt;
 use ledgerline_engine::{Checked, Ticket};
 use ledgerline_value::datetime;
 
@@ -12,6 +13,7 @@ use super::compile::Compiled;
 use super::limits::PassTimer;
 use super::machine::{Entropy, Halt, Machine, Mode};
 use super::turns::TurnHistory;
+use crate::Context;
 
 /// The engine refuses the rows that keep changing, so this is only a safeguard.
 const MAX_RUNS: usize = 6;
@@ -122,7 +124,11 @@ impl Wave<'_, '_> {
                 Checked::Repairable => self.timer.time(|| machine.repair()),
                 Checked::Stale => false,
             };
-            if !is_current || !machine.make_draws() {
+            if !is_current {
+                return Ok(None);
+            }
+            confirm_catalog(machine.cx, self.statements, self.calls)?;
+            if !machine.make_draws() {
                 return Ok(None);
             }
             let ticket = machine.group.commit(&mut machine.cx.txn)?;
@@ -131,5 +137,33 @@ impl Wave<'_, '_> {
                 return Ok(ticket);
             }
         }
+    }
+}
+
+/// Makes the context's catalog the newest.
+pub(super) fn refresh_catalog(cx: &mut Context) -> Result<(), Halt> {
+    let refreshed = cx.catalogs.refresh(&mut cx.txn, &mut cx.catalog).now_or_never();
+    refreshed.ok_or(Halt::Leave(Reason::Catalog))??;
+    Ok(())
+}
+
+/// A group that writes takes up the rows of later commits. If one of those has also changed what a call may do, as a
+/// `REVOKE` can without a table's lock, the call would stand after it by its rows and before it by its rights (R28).
+fn confirm_catalog(
+    cx: &mut Context,
+    statements: &[Arc<Compiled>],
+    calls: &Calls,
+) -> Result<(), Halt> {
+    if !statements.iter().any(|it| it.needs.modifies) {
+        return Ok(());
+    }
+    refresh_catalog(cx)?;
+    let has_run = |statement| {
+        let mut own = calls.all.iter().filter(|call| call.statement == statement);
+        own.any(|call| calls.transactions[call.transaction].state == State::Ran)
+    };
+    match statements.iter().enumerate().any(|(at, it)| !it.suits(&cx.catalog) && has_run(at)) {
+        true => Err(Halt::Leave(Reason::Catalog)),
+        false => Ok(()),
     }
 }

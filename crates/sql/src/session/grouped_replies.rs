@@ -67,8 +67,10 @@ impl Session {
         }
     }
 
-    /// Call when the next request is one that has left its group. A cancel that came meanwhile was for it.
-    pub fn resume_ungrouped(&mut self) {
+    /// Call when the next request is one that has left its group. A cancel that came meanwhile was for it, and
+    /// the time since it `began` counts against its `statement_timeout`.
+    pub fn resume_ungrouped(&mut self, began: Instant) {
+        self.cx.session.time_in_group = began.elapsed();
         // A gateway may take the request elsewhere, so it need not run here.
         let mut activity = self.cx.session.backend.activity.lock();
         (activity.state, activity.transaction_started) = ("idle", None);

@@ -310,7 +310,7 @@ impl Session {
     #[inline]
     pub fn become_idle(&mut self, mut report: impl FnMut(&str, &str)) {
         (self.is_active, self.refusals.wants_block) = (false, false);
-        self.wait_ended_by = None;
+        (self.wait_ended_by, self.cx.session.time_in_group) = Default::default();
         self.cx.session.has_seen_writer |= !self.cx.is_standby();
         self.reported.update(&self.cx, |name, value| {
             // A write may have made the setting from a row, by `set_config`.

@@ -139,6 +139,7 @@ impl Session {
             notice_memory: _,
             owed: _,
             reply_timeout: _,
+            time_in_group: _,
             open: _,
             request: _,
             statement: _,

@@ -483,6 +483,7 @@ impl Session {
         }
         let begins_pipeline = portal.statement.as_deref().is_some_and(begins_pipeline);
         let deadline = Deadline::of(&mut self.cx);
+        self.cx.session.time_in_group = Default::default();
         let closings = self.cx.session.portals.closings;
         let stopwatch = self.before_run(&portal);
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;

@@ -47,6 +47,8 @@ pub struct State {
     pub(crate) owed: Clearance,
     /// The last statement's timeout, if it had one.
     pub(super) reply_timeout: Option<super::timeout::ReplyTimeout>,
+    /// How long the request's first statement has already spent in a group that it left.
+    pub(super) time_in_group: std::time::Duration,
     /// For the last commit whose reply the connection has taken, and may not have looked at yet.
     pub(super) handed_over: Ticket,
     /// What earlier replies have waited on, or still do while a pipelining client's requests run.
@@ -182,6 +184,7 @@ impl State {
             excused_checks: Vec::new(),
             owed: Clearance::default(),
             reply_timeout: None,
+            time_in_group: Default::default(),
             handed_over: Default::default(),
             earlier_replies: Ticket::default(),
             has_seen_writer: false,

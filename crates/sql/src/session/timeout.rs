@@ -37,7 +37,7 @@ impl Deadline {
     pub fn of(cx: &mut Context) -> Deadline {
         cx.session.reply_timeout = None;
         let Some(limit) = cx.session.settings.statement_timeout else { return Deadline(None) };
-        let at = Instant::now() + limit;
+        let at = Instant::now() + limit.saturating_sub(cx.session.time_in_group);
         let backend = cx.session.backend.clone();
         *backend.deadline.lock() = Some(at.into_std());
         cx.session.reply_timeout = Some(ReplyTimeout { limit, first: Some(at) });

@@ -85,6 +85,17 @@ impl Group {
         Ok(())
     }
 
+    /// Has the check refuse the row if another transaction is writing it, where a call by itself would
+    /// [`crate::Transaction::wait_for_writer`]. It takes no lock.
+    #[inline]
+    pub fn await_writers(&mut self, row: GroupRow) -> Access<()> {
+        if self.is_read_only || self.rows[row.0 as usize].stage == Stage::Refused {
+            return Err(Unavailable::Refused);
+        }
+        self.change_use(row).awaits_writers = true;
+        Ok(())
+    }
+
     /// Whether no other transaction can take this lock before the group commits: an earlier check has taken it,
     /// or the row exists only in the group.
     #[inline]

@@ -8,7 +8,7 @@ use super::reading::AHEAD;
 use super::{Checked, Group, Row, Stage};
 use crate::lock::HeldRow;
 use crate::transaction::Transaction;
-use crate::{Result, TreeId, Wait};
+use crate::{Result, RowLock, TreeId, Wait};
 
 /// Calls that share a locked row wait for it so many times, and then leave.
 const MAX_LOCK_WAITS: u32 = 4;
@@ -19,6 +19,8 @@ pub(super) struct Wanted {
     /// The numbers of the rows that it is about to lock there.
     in_table: Vec<u32>,
     for_instant: Vec<(TreeId, HeldRow)>,
+    /// The numbers of the rows that need no lock, but must have no other writer.
+    unwritten: Vec<u32>,
 }
 
 impl Group {
@@ -28,12 +30,16 @@ impl Group {
         let term = txn.writer()?.term;
         // A group that writes nothing is not ordered, and so has no instant.
         let enters_all = self.writing_calls == 0 || self.failed_checks > 0;
-        let Wanted { in_table, for_instant } = &mut self.wanted;
+        let Wanted { in_table, for_instant, unwritten } = &mut self.wanted;
         in_table.clear();
         for_instant.clear();
+        unwritten.clear();
         for (at, row) in self.rows.iter().enumerate() {
             if let Some(later) = self.rows.get(at + AHEAD).filter(|row| row.lacks_lock()) {
                 locks.prefetch_look(later.hash ^ term);
+            }
+            if row.used.awaits_writers && row.used.lock < Some(RowLock::Share) {
+                unwritten.push(at as u32);
             }
             let Some(wanted) = row.lacking_lock(term) else { continue };
             if enters_all
@@ -79,6 +85,12 @@ impl Group {
                     (row.is_locked_out, checked) = (true, Checked::Stale);
                 }
                 Some(true) | None => (row.stage, checked) = (Stage::Refused, Checked::Stale),
+            }
+        }
+        for &at in &self.wanted.unwritten {
+            let row = &mut self.rows[at as usize];
+            if txn.has_writer_to_wait_for(row.tree, row.key(&self.keys).key) {
+                (row.stage, checked) = (Stage::Refused, Checked::Stale);
             }
         }
         Ok(checked)

@@ -91,6 +91,8 @@ pub(super) struct Use {
     pub is_shared: bool,
     /// Whether the lock must be held from the check on, and not only as the group is ordered.
     pub is_locked_early: bool,
+    /// Whether a call would have waited for another transaction's write of it, without locking it.
+    pub awaits_writers: bool,
     pub rests_on: Reliance,
     pub is_written: bool,
     /// Whether it was written other than by an amendment.
@@ -116,6 +118,7 @@ impl Use {
         locked_by: 0,
         is_shared: false,
         is_locked_early: false,
+        awaits_writers: false,
         rests_on: Reliance::Nothing,
         is_written: false,
         is_replaced: false,

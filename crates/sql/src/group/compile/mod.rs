@@ -188,6 +188,12 @@ impl Compiled {
             forecast_rests: Rests::default(),
         })
     }
+
+    /// Whether it is what compiling under this catalog would give.
+    #[inline]
+    pub(super) fn suits(&self, catalog: &ledgerline_catalog::Catalog) -> bool {
+        catalog.plan_generation(&self.path) == self.generation
+    }
 }
 
 impl Needs {

@@ -2,6 +2,7 @@
 
 use ledgerline_catalog::ForeignKey;
 use ledgerline_engine::{Columns, GroupRow, Purpose, RowLock, TreeId};
+use ledgerline_planner::plan::Insert;
 use ledgerline_planner::write_rules::{IndexRule, Target};
 use ledgerline_value::Value;
 
@@ -42,18 +43,21 @@ impl<'c> Machine<'c> {
     pub(super) fn row_in_the_way(
         &mut self,
         target: &Target,
-        arbiters: &[TreeId],
+        insert: &Insert,
         (found, key): (Found, &[u8]),
         new: &[Value],
     ) -> Outcome<Option<Vec<u8>>> {
-        let mut is_unknown = false;
+        let (arbiters, mut is_unknown) = (insert.arbiters_in(target), false);
         // The secondary arbiters come first, since a conflict there excuses a duplicate anywhere else.
         for index in target.indexes.iter().filter(|index| arbiters.contains(&index.tree)) {
             let mut entry = std::mem::take(&mut self.spare.entries[0]);
             if self.entry(index, Some(new), key, &mut entry)? == Entry::Unique {
                 match self.find(index.tree, &entry, Purpose::Insert)? {
                     Found::Present(entry) => {
-                        self.group.lock(entry, RowLock::NoKeyUpdate)?;
+                        match insert.update {
+                            Some(_) => self.group.lock(entry, RowLock::NoKeyUpdate)?,
+                            None => self.group.await_writers(entry)?,
+                        }
                         return Ok(self.group.get(entry)?.map(|(_, holder)| holder.to_vec()));
                     }
                     entry => is_unknown |= entry == Found::Unknown,

@@ -123,8 +123,7 @@ impl<'c> Machine<'c> {
             false => target.layout.encode_key(new, &mut key),
         }
         let found = self.find(target.layout.tree, &key, Purpose::Insert)?;
-        let obstacle =
-            self.row_in_the_way(target, insert.arbiters_in(target), (found, &key), new)?;
+        let obstacle = self.row_in_the_way(target, insert, (found, &key), new)?;
         if obstacle.is_none() {
             // An upsert may well meet its row, and then wants none of the other keys.
             let row = if let Found::Absent(row) = found { Some(row) } else { None };
@@ -139,7 +138,7 @@ impl<'c> Machine<'c> {
             // The ordinary path waits for whoever is changing that row, so the call leaves if anyone is.
             (Some(key), None) => {
                 let row = self.group.row(target.layout.tree, &key, Purpose::Read);
-                self.lock_row(row, RowLock::NoKeyUpdate)
+                Ok(self.group.await_writers(row)?)
             }
             (Some(key), Some(update)) => self.upsert(writing, (target, update), (&key, new), out),
         }

@@ -207,6 +207,10 @@ async fn a_call_leaves_rather_than_wait_for_a_lock() {
     holder.query("BEGIN; DELETE FROM counters").await;
     assert_eq!(caller.call_in_group(&duplicate, &Vec::new()).await, None);
     holder.query("ROLLBACK").await;
+    // A duplicate takes no lock, so a mere lock is not in its way.
+    holder.query("BEGIN; SELECT FROM counters FOR UPDATE").await;
+    assert!(caller.call_in_group(&duplicate, &Vec::new()).await.is_some());
+    holder.query("ROLLBACK").await;
     holder.query("BEGIN; SELECT FROM counters FOR KEY SHARE").await;
     assert_eq!(caller.call_in_group(&call, &params(&[&1])).await.unwrap()[0], "1");
 }
@@ -348,6 +352,17 @@ async fn a_call_that_is_out_in_a_group_shows_as_an_open_transaction() {
     assert_eq!(watcher.query(&format!("SELECT '{start}'::timestamptz <= '{now}'")).await[0], "t");
     assert_eq!(watcher.query(&shown).await[0], "idle|SELECT now()|null");
     caller.0.begin_grouped(&call);
-    caller.0.resume_ungrouped();
+    caller.0.resume_ungrouped(tokio::time::Instant::now());
     assert_eq!(watcher.query(&shown).await[0], "idle|SELECT now()|null");
+}
+
+#[tokio::test]
+async fn the_time_in_a_group_counts_against_the_timeout_of_the_call_that_left() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let (mut caller, text) = (Client::log_in(&node, "admin").await, "SELECT pg_sleep(0.05)");
+    caller.query("SET statement_timeout = '20s'").await;
+    caller.prepare(text).await;
+    caller.0.resume_ungrouped(tokio::time::Instant::now() - std::time::Duration::from_secs(20));
+    assert!(caller.call(text, &Vec::new()).await.last().unwrap().contains("statement timeout"));
+    assert_eq!(caller.call(text, &Vec::new()).await.last().unwrap(), "SELECT 1");
 }

@@ -120,3 +120,26 @@ async fn each_call_that_reads_a_busy_balance_finds_what_the_last_one_left() {
         FROM (SELECT *, lag(after) OVER (PARTITION BY account ORDER BY after) last FROM steps) s";
     assert_eq!(admin.query(check).await[0], format!("{credited}|{}|0", 4 * 300 * 4));
 }
+
+#[tokio::test]
+async fn a_call_leaves_if_its_right_is_revoked_while_its_group_waits_for_the_turn() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut admin = Client::log_in(&node, "admin").await;
+    admin.query(SCHEMA).await;
+    admin.query("CREATE ROLE teller LOGIN; GRANT ALL ON accounts TO teller").await;
+    let mut teller = Client::log_in(&node, "teller").await;
+    let text = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
+    teller.prepare(text).await;
+    let call = teller.0.group_call(text).unwrap();
+
+    let mut txn = node.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
+    let mut ahead = ledgerline_engine::Group::default();
+    ahead.begin(&mut txn, false).unwrap();
+    ahead.take_turn(&mut txn).await.unwrap();
+    let revoke = async {
+        admin.query("UPDATE accounts SET balance = 7; REVOKE ALL ON accounts FROM teller").await;
+        ahead.end(&txn);
+    };
+    let no_params = Vec::new();
+    assert_eq!(tokio::join!(biased; teller.call_in_group(&call, &no_params), revoke).0, None);
+}
