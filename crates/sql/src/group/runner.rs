@@ -309,17 +309,9 @@ impl GroupRunner {
             timer.time(|| calls.run(machine, statements, Mode::Rehearsal));
             machine.group.read_cached()?;
         }
-        let is_contended = turns.expects_staleness() | machine.wants_locks();
-        let mut wave =
-            Wave { results: calls.results.len(), machine, calls, statements, entropy, timer };
-        let mut ticket = None;
-        if is_contended && wave.may_forecast() {
-            ticket = wave.commit_on_forecast(turns).await?;
-        }
-        self.ticket = match ticket {
-            Some(ticket) => ticket,
-            None => wave.commit_plainly(is_contended, turns).await?,
-        };
+        let results = calls.results.len();
+        let mut wave = Wave { machine, calls, statements, entropy, timer, results };
+        self.ticket = wave.run_and_commit(turns).await?;
         calls.keep_wave(machine, &mut self.tally);
         self.cold_counter = machine.cold_counter.take();
         Ok(())

@@ -12,7 +12,7 @@ use super::calls::{Calls, State};
 use super::compile::Compiled;
 use super::limits::PassTimer;
 use super::machine::{Entropy, Halt, Machine, Mode};
-use super::turns::TurnHistory;
+use super::turns::{TurnHistory, is_queue_slow};
 use crate::Context;
 
 /// The engine refuses the rows that keep changing, so this is only a safeguard.
@@ -29,27 +29,36 @@ pub(super) struct Wave<'w, 'c> {
 }
 
 impl Wave<'_, '_> {
-    /// A time that is read under a lock cannot be guessed ahead, as a draw can.
-    pub fn may_forecast(&self) -> bool {
-        self.statements.iter().any(|it| it.needs.modifies)
-            && self
-                .statements
-                .iter()
-                .all(|it| !it.needs.reads_clock && !it.forecast_rests.is_resting(datetime::now))
+    pub async fn run_and_commit(&mut self, turns: &mut TurnHistory) -> Result<Ticket, Halt> {
+        let (now, statements) = (datetime::now(), self.statements);
+        let is_contended = turns.expects_staleness() | self.machine.wants_locks();
+        // A time that is read under a lock cannot be guessed ahead, as a draw can.
+        let suits = |it: &Arc<Compiled>| {
+            !it.needs.reads_clock && !it.forecast_rests.is_resting(datetime::now)
+        };
+        if (is_contended || statements.iter().any(|it| it.contention.is_recent(now)))
+            && statements.iter().any(|it| it.needs.modifies)
+            && statements.iter().all(suits)
+        {
+            if let Some(ticket) = self.commit_on_forecast(now).await? {
+                return Ok(ticket);
+            }
+            return self.commit_plainly(true, turns).await;
+        }
+        self.commit_plainly(is_contended, turns).await
     }
 
     /// Runs the calls beside the groups ahead, on what those are expected to leave. Gives `None` if that was
     /// wrong. The group then has its turn.
-    pub async fn commit_on_forecast(
-        &mut self,
-        turns: &mut TurnHistory,
-    ) -> Result<Option<Ticket>, Halt> {
+    async fn commit_on_forecast(&mut self, now: i64) -> Result<Option<Ticket>, Halt> {
         let mut wanted_locks = Vec::new();
         self.machine.swap_wanted_locks(&mut wanted_locks);
         self.machine.set_forecasting(true);
+        let began = Instant::now();
         self.run(Mode::Real);
+        let run = began.elapsed();
         if self.machine.join_queue().await? {
-            turns.note_forecast();
+            self.statements.iter().for_each(|it| it.contention.note(now));
             let has_draws = !self.machine.effects.draws.is_empty();
             self.forget();
             if has_draws {
@@ -60,20 +69,21 @@ impl Wave<'_, '_> {
             }
             self.run(Mode::Real);
         }
+        let (ready, ahead) = (Instant::now(), self.machine.group.groups_ahead());
         let ticket = self.commit().await?;
+        let is_bad = ticket.is_none() || is_queue_slow(ready.elapsed(), ahead, run);
         self.machine.set_forecasting(false);
         if ticket.is_none() {
             self.machine.swap_wanted_locks(&mut wanted_locks);
         }
-        let now = self.calls.all.last().map_or(0, |call| call.began);
         for compiled in self.statements {
-            compiled.forecast_rests.note_group(ticket.is_none(), now);
+            compiled.forecast_rests.note_group(is_bad, now);
         }
         Ok(ticket)
     }
 
     /// Runs the calls on the committed rows. If `is_in_turn`, no other group commits meanwhile.
-    pub async fn commit_plainly(
+    async fn commit_plainly(
         &mut self,
         is_in_turn: bool,
         turns: &mut TurnHistory,

@@ -83,6 +83,11 @@ impl Group {
         Ok(())
     }
 
+    /// How many groups were in the queue when this one joined it.
+    pub fn groups_ahead(&self) -> usize {
+        self.holdings.as_ref().map_or(0, |holdings| holdings.ahead().len())
+    }
+
     /// How many values the groups ahead in the queue will draw from a counter.
     pub fn draws_ahead(&self, counter: u64) -> u32 {
         let ahead = self.holdings.iter().flat_map(|holdings| holdings.ahead());

@@ -19,6 +19,7 @@ use ledgerline_value::{self as value, Result, SqlError, state};
 pub(super) use self::routines::{Body, Branch, Piece, Step};
 pub(super) use self::statements::{Sql, needs_operators, routine_set};
 use super::rests::Rests;
+use super::turns::Contention;
 use crate::Context;
 use crate::monitor::Label;
 use crate::routine::ProcedureCall;
@@ -44,6 +45,7 @@ pub(crate) struct Compiled {
     /// Its rests from groups, and those from forecasts.
     pub(crate) rests: Rests,
     pub(super) forecast_rests: Rests,
+    pub(super) contention: Contention,
 }
 
 pub(super) enum Entry {
@@ -186,6 +188,7 @@ impl Compiled {
             first_obstacle,
             rests: Rests::default(),
             forecast_rests: Rests::default(),
+            contention: Contention::default(),
         })
     }
 
