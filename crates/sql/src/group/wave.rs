@@ -57,7 +57,8 @@ impl Wave<'_, '_> {
         let began = Instant::now();
         self.run(Mode::Real);
         let run = began.elapsed();
-        if self.machine.join_queue().await? {
+        let has_run = self.calls.transactions.iter().any(|it| it.state == State::Ran);
+        if has_run && self.machine.join_queue().await? {
             self.statements.iter().for_each(|it| it.contention.note(now));
             let has_draws = !self.machine.effects.draws.is_empty();
             self.forget();
