@@ -56,6 +56,8 @@ struct Nodes {
     has_standbys: bool,
     largest_batch_bytes: usize,
     outgrown: bool,
+    /// Stands in for the pages that a volume of the greatest size has.
+    most_pages: Option<u64>,
     /// `None` for [`DEFAULT_PACE`].
     pace: Option<Duration>,
     /// Appended, and not yet durable.
@@ -191,6 +193,13 @@ impl MemoryVolume {
         }
     }
 
+    /// Confirms the writer as of now and no later, so its lease runs on as if it had just been cut off.
+    pub fn stop_confirming(&self) {
+        if let Some(writer) = self.nodes.lock().writer.upgrade() {
+            writer.leased(self.host.now() + ledgerline_log::port::LEASE);
+        }
+    }
+
     /// Makes a replica fresh as of now and no later, as if its writer had just fallen silent.
     pub fn leave_unanswered(&self, replica: &Engine) {
         replica.fresh_as_of.store(self.host.now().as_nanos(), Release);
@@ -274,6 +283,11 @@ impl MemoryVolume {
 
     pub fn set_outgrown(&self, outgrown: bool) {
         self.nodes.lock().outgrown = outgrown;
+    }
+
+    /// Has the volume end for good after so many usable pages.
+    pub fn set_most_pages(&self, pages: u64) {
+        self.nodes.lock().most_pages = Some(pages);
     }
 
     /// Returns how many pages have cells or are in a tree, and so take room in storage.
@@ -368,6 +382,22 @@ impl Log for EpochLog {
 
     fn has_outgrown_groups(&self) -> bool {
         self.0.nodes.lock().outgrown
+    }
+
+    fn has_ample_headroom(&self) -> bool {
+        self.0.nodes.lock().most_pages.is_none()
+    }
+
+    fn usable_pages(&self) -> u64 {
+        self.0.nodes.lock().most_pages.unwrap_or(u64::MAX)
+    }
+
+    fn most_usable_pages(&self) -> u64 {
+        self.usable_pages()
+    }
+
+    fn pages_for_upkeep(&self) -> u64 {
+        self.0.nodes.lock().most_pages.map_or(0, |pages| pages / 4)
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_host::{BoxFuture, Host, Instant};
 
 use crate::page::KeyHash;
-use crate::{GroupId, Lsn, Page, PageId, Record};
+use crate::{Epoch, GroupId, Lsn, Page, PageId, Record};
 
 /// Bounds one batch's records, so that it fits one message. It also limits a transaction's size.
 pub const MAX_BATCH_BYTES: usize = 48 << 20;
@@ -79,6 +79,10 @@ pub trait Recipient: Send {
     fn receive(self: Box<Self>, outcome: Result<Page, ReadError>);
 }
 
+/// The pages that may hold their key, each with that key's place among those asked for, in any order.
+/// All the other keys are absent.
+pub type ProbedPages = Vec<(usize, Page)>;
+
 /// Page reads, for writer and replicas alike.
 pub trait Pages: Send + Sync {
     /// The page as of `at`, which must be durable. A page never written is all zeros.
@@ -95,6 +99,20 @@ pub trait Pages: Send + Sync {
         let may_hold =
             move |page: &Page| page.check().is_err() || page.key_hashes().any(|held| held == key);
         Box::pin(async move { Ok(Some(read.await?).filter(may_hold)) })
+    }
+
+    /// Makes a `probe` for each key, all side by side, and answers once for all of them.
+    fn probe_all(
+        &self,
+        keys: Vec<(PageId, KeyHash)>,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
+        let probes = keys.into_iter().map(|(page, key)| self.probe(page, key, at.clone()));
+        let answers = futures::future::try_join_all(probes);
+        Box::pin(async move {
+            let answers = answers.await?.into_iter().enumerate();
+            Ok(answers.filter_map(|(place, page)| Some((place, page?))).collect())
+        })
     }
 
     /// Reads a page as `read` does, and gives it to the request's recipient. The recipient is
@@ -134,6 +152,10 @@ pub enum Load {
         tree: u64,
     },
 }
+
+/// The most pages that may be promised to commits. Trees store page ids in 32 bits, so a volume ends at 32 TiB.
+/// Its last 2 GiB are kept for deletions, and for work whose need is not foreseen.
+pub const MAX_USABLE_PAGES: u64 = (1 << 32) - (2 << 30) / crate::PAGE_SIZE as u64;
 
 /// The right to extend the log, for one epoch.
 pub trait Log: Send + Sync {
@@ -175,6 +197,10 @@ pub trait Log: Send + Sync {
     fn usable_pages(&self) -> u64 {
         u64::MAX
     }
+    /// The usable pages never grow past this.
+    fn most_usable_pages(&self) -> u64 {
+        MAX_USABLE_PAGES
+    }
     /// So many more may be promised to work that adds no rows, such as a deletion or a truncation.
     fn pages_for_upkeep(&self) -> u64 {
         0
@@ -189,6 +215,10 @@ pub trait Log: Send + Sync {
     }
     /// Whether this batch lies between the cut of one term and the start of the next.
     fn is_annulled(&self, _batch: Lsn) -> bool {
+        false
+    }
+    /// Whether a term after `earlier`, up to `later`, opened on disks that may have been put back.
+    fn may_have_gone_back(&self, _earlier: Epoch, _later: Epoch) -> bool {
         false
     }
 }

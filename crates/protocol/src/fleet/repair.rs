@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::GroupId;
 use ledgerline_log::port::Tails;
+use rustc_hash::FxHashSet;
 
 use super::membership::Changes;
 use super::placement;
@@ -21,8 +22,8 @@ use crate::trust::generation::Voters;
 use crate::{Layout, NodeId};
 
 /// How long a group that cannot commit waits for its voters, and any group for a silent learner.
-/// It is longer than a restart takes, even beside a standby: a needless change of seats can leave a
-/// node in every group (R13).
+/// It is longer than a restart takes: a needless change of seats can leave a node in every group (R13).
+/// Where it cannot, [standbys are seated sooner](super::stand_ins).
 pub(crate) const URGENT_GRACE: Duration = Duration::from_secs(2);
 /// Machines that replace a zone arrive one by one; the first must not be given everything.
 const ARRIVALS_SETTLE: Duration = Duration::from_secs(1);
@@ -91,7 +92,8 @@ impl Repair {
         registrations: &BTreeMap<String, Registration>,
         former: &Voters,
     ) {
-        let zones: BTreeSet<String> = next.nodes.values().map(|node| node.zone.clone()).collect();
+        let zones: FxHashSet<&String> = next.nodes.values().map(|node| &node.zone).collect();
+        let zones: FxHashSet<String> = zones.into_iter().cloned().collect();
         for (name, entry) in registrations.iter().filter(|(_, entry)| zones.contains(&entry.zone)) {
             match next.nodes.get_mut(&entry.id) {
                 Some(_) if roster.outlives(now, entry.id, entry.boot) => {}
@@ -103,7 +105,7 @@ impl Repair {
                 }
             }
         }
-        let placed: BTreeSet<NodeId> = next
+        let placed: FxHashSet<NodeId> = next
             .groups
             .iter()
             .flatten()

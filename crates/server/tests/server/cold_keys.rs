@@ -143,7 +143,9 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
         }
         // A function's keys are foreseen only by a thread that has run it, and any poll of over 2 ms may cost the
         // loop its thread. Spare threads are used again, so each soon has.
-        let mut spare_rounds = if statement.contains("rename") { 11 } else { 0 };
+        // It must then work in three of the rounds, so that one lucky round does not pass.
+        let (mut spare_rounds, mut wanted) =
+            if statement.contains("rename") { (11, 3) } else { (0, 1) };
         loop {
             warm_up(&mut raw, "SELECT 1", turn).await;
             // A function's last calls show which of its statements usually run.
@@ -170,7 +172,8 @@ async fn pipelined_requests_ask_for_their_cold_rows_side_by_side_and_answer_in_o
             for _ in &requests {
                 assert_eq!(raw.replies().await, expected.replies().await, "{statement}");
             }
-            if was_side_by_side {
+            wanted -= u32::from(was_side_by_side);
+            if wanted == 0 {
                 break;
             }
             assert!(spare_rounds > 0, "{statement} waited for its rows one by one");
@@ -213,4 +216,27 @@ async fn looking_ahead_runs_no_volatile_function() {
         }
     }
     assert!(raw.query("SELECT nextval('draws')").await.contains("(157)"));
+}
+
+#[tokio::test]
+async fn a_replica_sends_for_a_cold_row_before_the_writers_word_and_answers_only_after_it() {
+    let writer = Node::writer();
+    assert!(!writer.raw().await.query(SCHEMA).await.contains("ERROR"));
+    let volume = writer.volume.clone();
+    let engine = volume.replica_with(ledgerline_server::engine_config(2 << 20));
+    let replica = Node::start(engine, volume.clone(), |_| {});
+    let mut raw = replica.raw().await;
+    raw.query("SET ledgerline.group_calls = off").await;
+    raw.exchange(&[raw::parse("s", "SELECT name FROM owners WHERE id = $1"), raw::sync()]).await;
+    let request = |key: &str| [raw::bind("", "s", &[key]), raw::execute("", 0), raw::sync()];
+    for key in ["100", "1100", "2100"] {
+        assert!(!raw.exchange(&request(key)).await.contains("ERROR"));
+    }
+    volume.leave_unanswered(&replica.engine);
+    volume.hold_reads(true);
+    raw.send(&request("3100").concat()).await;
+    until(async || volume.reads_held() > 0).await;
+    volume.hold_reads(false);
+    let replies = raw.replies().await;
+    assert!(replies.contains("ERROR 57P03"), "{replies}");
 }

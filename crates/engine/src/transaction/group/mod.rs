@@ -18,6 +18,7 @@ mod checking;
 mod committing;
 mod forecast;
 mod locking;
+mod probing;
 mod reading;
 mod row;
 mod turn;
@@ -85,6 +86,7 @@ pub struct Group {
     /// The rows at [`Stage::Named`].
     named: Vec<u32>,
     descents: crate::tree::GroupDescents,
+    probes: probing::RowProbes,
     /// The running call's changes to `rows`, and the lengths of the two lists below when it began.
     undo: Vec<(u32, Use)>,
     call_start: (usize, usize),
@@ -143,6 +145,7 @@ impl Group {
         self.sorted.clear();
         self.merged = 0;
         self.named.clear();
+        self.probes = Default::default();
         self.descriptions.clear();
         (self.failed_checks, self.lock_waits, self.call) = (0, 0, 0);
         self.forget_calls();
