@@ -13,7 +13,7 @@ A table's lock keeps most DDL out meanwhile. `GRANT`, `REVOKE` and `CREATE OR RE
 and before it by its catalog, which breaks R28.
 
 ## Fix
-None yet. A group that has taken up any later commit's row should compare the catalog again before it commits, and leave if that has changed.
+A group that writes compares the catalog again after each check (`confirm_catalog` in `sql/src/group/wave.rs`). If a statement that has run was compiled for another, the calls leave.
 
 ## Test
-`checks/known-bugs/W9850-a-grouped-call-keeps-a-revoked-right.py`. The crowd fails on it now and then.
+`a_call_leaves_if_its_right_is_revoked_while_its_group_waits_for_the_turn`.
