@@ -65,7 +65,17 @@ The turn now takes 0.9 µs a call. None of 3,000 forecasts a second was wrong in
   forecasts if the groups ahead pass more slowly than they would have run in the turn. That rule was not tried on the crowded machine again.
 
 ## Planted bugs
-PLANTED
+Five were put behind a variable in one build. The simulator's groups now join the queue, and make wrong guesses on purpose. An empty cell was not tried.
+
+| Bug | The engine's tests that fail | The simulator | [The crowd](testing-grouped-calls.md) |
+|---|---|---|---|
+| A new holder does not outwait the instant | 1, on threads | Cannot see it, having one thread | |
+| A group does not look for others' locks as it is ordered | 4 | 3 of 78 seeds | |
+| A wrong forecast is trusted | 1 | Seed 380000097 | History 9500001 |
+| A row that is not in the table is not checked again | 3 | | |
+| A repaired value does not reach the list of writes | 4 | | |
+
+None was planted in the guessing of ids, which the races in `sql/src/group/tests` cover.
 
 ## What still stands in the way
 - **Flat out, the time of a round trip is the bound.** 256 connections of 32 calls are 8,192 in flight, and each takes 13 to 15 ms, with nine cores idle. Of that the quorum takes 4.7 ms,
