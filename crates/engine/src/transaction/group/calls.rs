@@ -40,7 +40,7 @@ impl Group {
         self.get_columns(row, Columns::ALL)
     }
 
-    /// The same for a caller that will use only `columns`, as in [`Transaction::get_columns`].
+    /// The same for a caller that will use only `columns`, as in [`crate::Transaction::get_columns`].
     #[inline]
     pub fn get_columns(
         &mut self,
@@ -110,7 +110,7 @@ impl Group {
         self.update(row, value, Columns::ALL)
     }
 
-    /// The same, where only the `assigned` columns may differ, as in [`Transaction::update`].
+    /// The same, where only the `assigned` columns may differ, as in [`crate::Transaction::update`].
     #[inline]
     pub fn update(&mut self, row: GroupRow, value: &[u8], assigned: Columns) -> Access<()> {
         self.check_read(row)?;
@@ -127,7 +127,7 @@ impl Group {
         Ok(())
     }
 
-    /// Puts or deletes a key that another row's lock guards, as [`Transaction::write_unlocked`] does.
+    /// Puts or deletes a key that another row's lock guards, as [`crate::Transaction::write_unlocked`] does.
     /// The key need not have been read.
     #[inline]
     pub fn write_unlocked(&mut self, row: GroupRow, value: Option<&[u8]>) -> Access<()> {
