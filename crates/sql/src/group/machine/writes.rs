@@ -123,8 +123,7 @@ impl<'c> Machine<'c> {
             false => target.layout.encode_key(new, &mut key),
         }
         let found = self.find(target.layout.tree, &key, Purpose::Insert)?;
-        let obstacle =
-            self.row_in_the_way(target, insert.arbiters_in(target), (found, &key), new)?;
+        let obstacle = self.row_in_the_way(target, insert, (found, &key), new)?;
         if obstacle.is_none() {
             // An upsert may well meet its row, and then wants none of the other keys.
             let row = if let Found::Absent(row) = found { Some(row) } else { None };
@@ -139,7 +138,7 @@ impl<'c> Machine<'c> {
             // The ordinary path waits for whoever is changing that row, so the call leaves if anyone is.
             (Some(key), None) => {
                 let row = self.group.row(target.layout.tree, &key, Purpose::Read);
-                self.lock_row(row, RowLock::NoKeyUpdate)
+                Ok(self.group.await_writers(row)?)
             }
             (Some(key), Some(update)) => self.upsert(writing, (target, update), (&key, new), out),
         }
@@ -266,6 +265,7 @@ impl<'c> Machine<'c> {
         // The row is locked even if a trigger then skips it.
         self.lock_row(row, target.lock)?;
         if let Some(assignments) = edit.assignments {
+            self.note_layout(&target.layout);
             let mut new = self.take_values(0);
             new.extend_from_slice(&old[..width]);
             for (id, expr) in assignments {

@@ -23,6 +23,16 @@ const SCHEMA: &str = "
         INSERT INTO postings (account, amount, balance) VALUES (a, amount, rest);
         RETURN amount;
     END $$;
+    CREATE TABLE steps (account int, before numeric, after numeric, PRIMARY KEY (account, after));
+    CREATE TABLE wallets (id int PRIMARY KEY, balance numeric(12, 2), version int, changed timestamptz);
+    INSERT INTO wallets SELECT i, 0, 0 FROM generate_series(0, 5) i;
+    CREATE FUNCTION credit(a int, b int, amount int) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE had numeric; BEGIN
+        SELECT balance INTO had FROM wallets WHERE id = a FOR UPDATE;
+        UPDATE wallets SET balance = had + amount / 100.0, version = version + 1, changed = now() WHERE id = a;
+        INSERT INTO steps VALUES (a, had, had + amount / 100.0);
+        RETURN amount;
+    END $$;
     CREATE FUNCTION pass(a int, b int, amount int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
         PERFORM FROM accounts WHERE id = 1 FOR UPDATE;
         INSERT INTO postings (account, amount) VALUES (1, amount);
@@ -100,4 +110,36 @@ async fn ids_that_are_drawn_under_one_lock_commit_in_their_order() {
     let ids = Vec::from_iter(admin.query(ids).await.iter().filter_map(|id| id.parse::<i64>().ok()));
     assert_eq!(ids.len(), 4 * 300 * 4);
     assert!(ids.is_sorted());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn each_call_that_reads_a_busy_balance_finds_what_the_last_one_left() {
+    let (mut admin, credited) = race("SELECT credit($1, $2, $3)").await;
+    let check = "SELECT (SELECT (sum(balance) * 100)::bigint || '|' || sum(version) FROM wallets),
+            count(*) FILTER (WHERE before <> coalesce(last, 0))
+        FROM (SELECT *, lag(after) OVER (PARTITION BY account ORDER BY after) last FROM steps) s";
+    assert_eq!(admin.query(check).await[0], format!("{credited}|{}|0", 4 * 300 * 4));
+}
+
+#[tokio::test]
+async fn a_call_leaves_if_its_right_is_revoked_while_its_group_waits_for_the_turn() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut admin = Client::log_in(&node, "admin").await;
+    admin.query(SCHEMA).await;
+    admin.query("CREATE ROLE teller LOGIN; GRANT ALL ON accounts TO teller").await;
+    let mut teller = Client::log_in(&node, "teller").await;
+    let text = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
+    teller.prepare(text).await;
+    let call = teller.0.group_call(text).unwrap();
+
+    let mut txn = node.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
+    let mut ahead = ledgerline_engine::Group::default();
+    ahead.begin(&mut txn, false).unwrap();
+    ahead.take_turn(&mut txn).await.unwrap();
+    let revoke = async {
+        admin.query("UPDATE accounts SET balance = 7; REVOKE ALL ON accounts FROM teller").await;
+        ahead.end(&txn);
+    };
+    let no_params = Vec::new();
+    assert_eq!(tokio::join!(biased; teller.call_in_group(&call, &no_params), revoke).0, None);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_value::datetime;
 
 use super::*;
-use crate::group::turns::TurnHistory;
+use crate::group::turns::{TurnHistory, is_queue_slow};
 
 const SECOND: i64 = 1_000_000;
 /// So many more bad groups than good ones are borne.
@@ -19,7 +19,7 @@ thread_local!(static NOW: Cell<i64> = const { Cell::new(0) });
 
 fn rests_at(call: &GroupCall, time: i64) -> bool {
     NOW.set(time);
-    call.compiled.is_resting(|| NOW.get())
+    call.compiled.rests.is_resting(|| NOW.get())
 }
 
 async fn bumper() -> (Client, GroupCall) {
@@ -58,6 +58,13 @@ fn only_long_calls_that_queue_for_the_turn_are_congested() {
     assert_eq!(is_congested([CROWDED[1] / 4, CROWDED[1]], 10), (false, false));
 }
 
+#[test]
+fn a_queue_is_slow_only_if_its_groups_pass_slower_than_they_would_run() {
+    let [run, waited] = [1, 10].map(Duration::from_millis);
+    assert!(is_queue_slow(waited, 1, run));
+    assert!(!is_queue_slow(waited, 10, run) && !is_queue_slow(waited, 0, run));
+}
+
 #[tokio::test]
 async fn a_statement_rests_once_its_bad_groups_outnumber_the_good() {
     for (key, turn) in [("1", Some(CROWDED)), ("no number", None)] {
@@ -78,7 +85,7 @@ async fn a_statement_rests_once_its_bad_groups_outnumber_the_good() {
 #[tokio::test]
 async fn a_rest_that_does_not_help_is_followed_by_a_longer_one() {
     let (mut client, call) = bumper().await;
-    let spoil = |now| (0..=BORNE).for_each(|_| call.compiled.note_group(true, now));
+    let spoil = |now| (0..=BORNE).for_each(|_| call.compiled.rests.note_group(true, now));
     let mut now = datetime::now() - 63 * SECOND;
     for seconds in [1, 2, 4, 8, 16, 32, 32] {
         spoil(now);
