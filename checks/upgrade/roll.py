@@ -70,7 +70,9 @@ class Cluster:
 
 
 def upgrade(cluster: Cluster, old: Path, new: Path) -> None:
-    [before] = cluster.versions_sent()
+    before = int(re.findall(r"wire (\d+)", run(old, "--version"))[0])
+    # A node that has just started sends the last release's messages, until it has read that the cluster needs none.
+    until("every node sends this build's messages", lambda: cluster.versions_sent() == {before})
     *first, last = sorted(cluster.nodes(), reverse=True)
     for name in first:
         cluster.restart(name, new)
