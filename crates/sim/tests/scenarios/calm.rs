@@ -1,30 +1,22 @@
 //! A fleet that has been well for so long that its leader seldom plans a layout.
 
-use std::cell::Cell;
 use std::time::Duration;
 
-use crate::stage::{MILLISECOND, SECOND, nine_nodes, play};
+use ledgerline_protocol::fleet::roster::UP_WITHIN;
 
-/// A group loses three voters after so long without a fault. Returns the longest wait for a copy to begin.
-fn longest_wait_after(quiet: Duration) -> Duration {
-    let longest = Cell::new(Duration::ZERO);
+use crate::stage::{SECOND, nine_nodes, play};
+
+/// A leader that planned only with its marks would take up to a second more.
+#[test]
+fn a_copy_begins_at_the_first_review_that_finds_a_group_short() {
     play(nine_nodes, async |stage| {
         stage.commit().await;
-        stage.wait(quiet + stage.sim.rng().duration(Duration::ZERO..SECOND)).await;
+        stage.wait(10 * SECOND + stage.sim.rng().duration(Duration::ZERO..SECOND)).await;
         stage.power_off(&stage.voters(0)[..3]);
         let version = || stage.recorded().unwrap().layout.version;
-        let (lost, before) = (stage.sim.now(), version());
-        stage.until("a copy is recorded", || version() > before).await;
-        longest.set(longest.get().max(stage.sim.now() - lost));
+        let before = version();
+        assert!(stage.within(UP_WITHIN + SECOND / 4, || version() > before).await);
         stage.commit().await;
         stage.heal_and_audit().await;
     });
-    longest.get()
-}
-
-#[test]
-fn repair_begins_as_soon_after_a_long_calm() {
-    let [soon, late] = [Duration::ZERO, 10 * SECOND].map(longest_wait_after);
-    println!("{late:?} against {soon:?}");
-    assert!(late < soon + 150 * MILLISECOND);
 }
