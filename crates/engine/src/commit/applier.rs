@@ -68,6 +68,7 @@ pub(super) struct Applier {
     /// The round's, which hold for each of its batches.
     loads: Vec<Load>,
     change_log: Appender,
+    race: super::race::Race,
 }
 
 impl Closed {
@@ -113,6 +114,7 @@ impl Applier {
             grain: Grain::of(config),
             shadowers: Vec::new(),
             replaced: None,
+            race: Default::default(),
         }
     }
 
@@ -153,8 +155,10 @@ impl Applier {
             durable >= self.point.lsn()
                 || progress.has_urgent_commit() && durable.next() >= self.point.lsn()
         };
-        let wait = (self.last_close + self.log.pace()).since(host.now());
-        if !wait.is_zero() && !caught_up() {
+        let wait = (self.last_close + self.log.pace().max(self.race.pace)).since(host.now());
+        if !wait.is_zero() && !self.race.pace.is_zero() {
+            host.sleep(wait).await;
+        } else if !wait.is_zero() && !caught_up() {
             host.timeout(wait, progress.until(caught_up)).await;
         }
         self.last_close = host.now();
@@ -173,10 +177,12 @@ impl Applier {
         let (shares, chores) = self.plan(&mut closed, own).await?;
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
+        let planned = host.now();
         let Closed { last_commit, weight, transactions, .. } = closed;
         self.ship(&shares, &chores, |lsn| Shipped { lsn, last_commit, weight, transactions })
             .await?;
         self.cache.turn_round();
+        let shipped = self.writer.host.now();
         self.note_changes(&shares, &chores);
 
         self.base = self.base.advance(self.point.clone());
@@ -189,6 +195,9 @@ impl Applier {
         if !self.writer.has_full_batch() {
             self.history.recycle(&self.writer.spares);
         }
+        let (now, took) = (self.writer.host.now(), Vec::from_iter(shares.plans.iter().map(|it| it.took)));
+        let times = [planned.since(self.last_close), shipped.since(planned), now.since(shipped)];
+        self.race.note(now, self.last_commits, times, &took);
         Ok(())
     }
 
@@ -236,7 +245,7 @@ impl Applier {
         // Bulky rounds keep their early batches, which are cheaper to queue and to resend.
         let is_light = row_bytes <= 2 * limits.early_batch();
         let room = if is_bounded && is_light { limits.0.saturating_sub(row_bytes) } else { 0 };
-        let division = Division { rows, sorted_rows, threads: self.threads.len(), most_shares };
+        let division = Division { rows, sorted_rows, threads: self.threads.len().min(self.race.threads()), most_shares };
         let ranges = self.grain.divide(&mut merger, (&self.samples, &self.costs), division).await?;
         let splits_ahead_bytes = SPLITS_AHEAD_BYTES * ranges.shares().div_ceil(Shares::USUAL);
         let round = Arc::new(Round {

@@ -81,7 +81,7 @@ impl Threads {
         let count = match host.runtime.cores() {
             ..4 => 0,
             4..6 => 2,
-            cores => (cores / CORES_PER_THREAD).clamp(3, MAX_THREADS),
+            cores => (2 * cores / CORES_PER_THREAD).clamp(3, 2 * MAX_THREADS + 1),
         };
         Self((0..count).map(|_| WorkerThread::start(host)).collect())
     }

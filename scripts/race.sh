@@ -1,0 +1,17 @@
+#!/bin/bash
+# Each call runs the next of three loads. The second needs a build that has the switches.
+n=$(( $(cat .turn 2>/dev/null || echo 0) + 1 )); echo $n > .turn
+rm -f /tmp/race.log /tmp/race.conf
+if [ $n = 2 ] && [ -e crates/engine/src/commit/race.rs ]; then
+    (while :; do for it in "7 0" "11 0" "7 4000" "15 0" "5 0"; do echo $it > /tmp/race.conf; sleep 1.03; done; done) & turns=$!
+    scripts/benchmark.py --riders 2000000 --storage-nodes 6 --seconds 22 --skip-check --stages pipelined-deep | cut -c1-200 | grep -v "^load\|storage_\|reply\|page_"
+    kill $turns
+    echo "threads pace: k/s rounds shares; ns: plan ship rest slowest all"
+    awk '$3 > 200 { k = $1 " " $2; n[k]++; for (i = 3; i <= 10; i++) s[k, i] += $i }
+         END { for (k in n) { printf "%s (%d):", k, n[k]; for (i = 3; i <= 10; i++) printf " %d", s[k, i] / n[k]; print "" } }' /tmp/race.log
+elif [ $n = 1 ] || [ $n = 2 ]; then
+    scripts/benchmark.py --riders 200000 --storage-nodes 18 --round-trip-ms 2 --seconds 8 --skip-check --stages open-pipelined@60000 open-pipelined@150000 | cut -c1-160 | grep -v "^load\|reply\|page_\|execu"
+else
+    MIMALLOC_ALLOW_THP=0 TMPDIR=/dev/shm timeout 100 scripts/benchmark.py --riders 200000 --storage-nodes 474 --replicas 0 --seconds 10 --skip-check --stages \
+        --up "--stripe-groups 400 --journal-mb 16 --storage-cache-mb 8" open-pipelined@60000 | cut -c1-300
+fi
