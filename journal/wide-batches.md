@@ -10,10 +10,30 @@ writer's other stages added to both, the ratio would be about two. None of this 
 [On 474 machines](where-the-time-goes.md) the p50 was 67 ms and the p99 212, while storage was 86% idle. Even the first machine answered after 17.7 ms.
 The least for one relay on each way is two round trips and an fsync, or 4.7 ms. With two relays it is 6.7.
 
-## Method
+## In the simulator
 `crates/sim/tests/scenarios/wide.rs` runs the real leader, relays and storage nodes. A round trip takes 2.15 ms and an fsync 0.7. A message costs each end 50 µs of its one core, and bytes are free.
 Hosts take a core away for 1 to 8 ms at a time: 2% of the time on most machines and 12% on one in ten, as was measured. *Much theft* is three times that. Commits arrive evenly, and batches close at the volume's pace.
 Waits run from a commit's arrival until it is durable. Each cell is one run of 2 to 4 simulated seconds. The switches are in a63b0685.
+
+## On one quiet machine
+Release builds took turns on 32 EPYC cores, with TLS, for one run of 8 or 10 s each. Both also had the first changes to the groups' turn. Every acknowledged payment was found.
+
+    TMPDIR=/dev/shm scripts/benchmark.py --riders 200000 --storage-nodes 474 --replicas 0 --seconds 10 --stages \
+        --up "--stripe-groups 400 --journal-mb 16 --storage-cache-mb 8" open-pipelined@60000
+    scripts/benchmark.py --riders 200000 --storage-nodes 18 --round-trip-ms 2 --seconds 8 --stages open-pipelined@60000 open-pipelined@150000
+
+| ms: before; after | 474 nodes, no delay, disks in memory, 60,000 a second | 18 nodes, round trip 2 ms, 60,000 | The same at 150,000 |
+|---|---|---|---|
+| The clients' p50 | 17.8; **11.6** | 8.0; 7.8 | 9.3; 8.8 |
+| Their p99 | 33.0; **26.2** | 27.3; 10.0 | 21.6; 13.1 |
+| Batching | 2.6; 2.7 | 1.3; 1.1 | 1.2; 1.1 |
+| Planning | 1.6; 0.9 | 0.6; 0.6 | 0.8; 0.8 |
+| Shipping | 4.0; 2.5 | 0.7; 0.6 | 1.0; 0.9 |
+| The quorum | 3.1; 2.7 | 4.3; 3.9 | 4.7; 4.2 |
+| Counting | 3.9; 1.4 | 0.3; 0.3 | 0.5; 0.4 |
+
+The 474 nodes kept 23 to 25 cores busy, so the leader waited for one too. **The p99s on 18 nodes are probably not our gain:** in the first build's run the storage nodes' queue had a p99 of 8 ms,
+against 1 in the second's, and no storage code differs. That the reviews are shorter can explain about a millisecond.
 
 ## Relays
 | p50; p99, ms | 474 nodes | With much theft | With messages of 100 µs | 999 nodes |
