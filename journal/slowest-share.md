@@ -22,7 +22,7 @@ The clients had 8,192 calls in flight, so the last row is bound by their waits.
 - **The slowest of 19 shares has a seventh of all the planning,** and grows with the batch. A payment has seven rows, and one of them goes to the end of a table with rising keys. That end lies under one parent, and a share ends only between parents.
   So it is the likely share, but we did not record which it was.
 - **Further threads slow each other.** The same work takes 60% longer on 15 than on 7. About 23 cores were busy, so they may share cores' halves with the event loops.
-- The profile of the applier and its workers is flat. Copies of memory take under a tenth, and half of those make room for a cell.
+- The profile of the applier and its workers is flat. Copies of memory took under a tenth of one profile, half of it to make room for cells, and 22% of another.
 
 **Wrong guess: that planning's 60% of the time left room for 650,000.** Appending and applying take another 40%, where the engine's bench had shown a fifth.
 
