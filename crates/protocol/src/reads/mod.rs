@@ -12,7 +12,8 @@
 //! A *probe* is a read that wants its page only if that has a certain key (R14). Most are answered from a
 //! filter in memory, so far more may be outstanding. A group's probes keep to one of its six copies, its
 //! *home*, which is the same for every database node. So each filter is kept once, all nodes' memory
-//! serves, and a writer in another zone finds the filters in place.
+//! serves, and a writer in another zone finds the filters in place. A node that mostly probes sends its page reads
+//! to the homes too. Those are mostly for splits, after which the home must read the leaf anyway.
 
 pub mod asking;
 mod budget;
@@ -63,6 +64,10 @@ const MOST_BACKOFF_DOUBLINGS: u32 = 4;
 const PROBE_PATIENCE: Duration = Duration::from_millis(8);
 /// A probe stays with a copy that reads avoid for no longer than this, since that one has the filters.
 const PROBE_LOYALTY: Duration = Duration::from_millis(50);
+/// A node mostly probes while it makes more than so many probes for each page read.
+const PROBES_PER_READ: i32 = 4;
+/// Bounds the score that says so, which therefore soon follows a new workload.
+const MAX_PROBING_SCORE: i32 = 1024;
 /// How often all reads are searched for those that have timed out or been abandoned.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -160,6 +165,8 @@ pub struct Reads {
     /// The probes that wait for room at a node, so that it holds up no other's. May name reads that have ended.
     waiting_probes: BTreeMap<NodeId, VecDeque<u64>>,
     backing_off: BTreeSet<(Instant, u64)>,
+    /// Positive while this node mostly probes.
+    probing_score: i32,
     budget: HedgeBudget,
     /// The moving average of the time from a request to the answer that ended its read.
     usual_latency: Duration,
@@ -209,6 +216,7 @@ impl Reads {
             probe_queue: VecDeque::new(),
             waiting_probes: BTreeMap::new(),
             backing_off: BTreeSet::new(),
+            probing_score: 0,
             budget: HedgeBudget::default(),
             usual_latency: LEAST_PATIENCE,
             next_lateness_check: Instant::default(),
@@ -281,6 +289,9 @@ impl Reads {
 
     pub fn handle_request(&mut self, now: Instant, request: Wanted) {
         self.last_id += 1;
+        let points = if request.key().is_some() { 1 } else { -PROBES_PER_READ };
+        self.probing_score =
+            (self.probing_score + points).clamp(-MAX_PROBING_SCORE, MAX_PROBING_SCORE);
         let queue = match request {
             Wanted::Page(PageRequest { is_urgent: true, .. }) => &mut self.first_queue,
             Wanted::Page(_) => &mut self.second_queue,
@@ -468,9 +479,11 @@ impl Reads {
         let choice = match self.copies.get(group.index()) {
             Some(copies) => {
                 let copies = copies.map(|place| &self.sources[place]);
+                let homes = self.homes[group.index()];
+                let first = if self.probing_score > 0 { homes[0].into() } else { 0 };
                 match key {
-                    Some(_) => choose_for_probe(now, copies, self.homes[group.index()], read.asked),
-                    None => choose(now, copies, read.asked),
+                    Some(_) => choose_for_probe(now, copies, homes, read.asked),
+                    None => choose(now, copies, first, read.asked),
                 }
             }
             // The map is older than the read point.
@@ -515,13 +528,13 @@ impl Reads {
 
 /// Chooses the least loaded of the copies that have not been asked. It is better to wait for room
 /// at a node that answers than to be sent to a silent one, so those are asked only if there is no
-/// other.
-fn choose(now: Instant, copies: [&Source; COPIES], asked: u8) -> Choice {
+/// other. The copy with the rank `first` is preferred.
+fn choose(now: Instant, copies: [&Source; COPIES], first: usize, asked: u8) -> Choice {
     let unasked = || copies.into_iter().enumerate().filter(|(rank, _)| asked >> rank & 1 == 0);
     let some_answer = unasked().any(|(_, source)| source.is_worth_asking());
     let usable = unasked()
         .filter(|(_, source)| source.has_room(false) && (source.is_worth_asking() || !some_answer));
-    match usable.min_by_key(|(rank, source)| source.cost(now, *rank)) {
+    match usable.min_by_key(|(rank, source)| source.cost(now, *rank, first)) {
         Some((rank, _)) => Choice::Copy(rank),
         None if some_answer => Choice::AllBusy,
         // A group with no copy that answers must not hold up the reads of other groups.

@@ -97,12 +97,12 @@ impl Source {
     }
 
     /// Returns the cost of asking this node, which has `rank` in the group's order of preference. A
-    /// read goes to the copy for which this is least.
-    pub fn cost(&self, now: Instant, rank: usize) -> usize {
+    /// read goes to the copy for which this is least. The copy with the rank `first` has no handicap.
+    pub fn cost(&self, now: Instant, rank: usize, first: usize) -> usize {
         let distance = match rank {
-            0 => 0,
+            _ if rank == first => 0,
             _ if self.is_near => NEAR_HANDICAP,
-            1..=FIRST_FAR_RANK => FIRST_FAR_HANDICAP,
+            0..=FIRST_FAR_RANK => FIRST_FAR_HANDICAP,
             _ => FAR_HANDICAP,
         };
         let avoidance = if now < self.avoided_until { AVOIDED_HANDICAP } else { 0 };

@@ -320,3 +320,20 @@ fn probes_do_not_wait_behind_page_reads() {
     fleet.poll();
     assert_eq!(fleet.sent.len(), 10);
 }
+
+#[test]
+fn page_reads_go_to_the_homes_only_while_the_node_mostly_probes() {
+    let mut fleet = Fleet::new(STEP);
+    let homes = probe_each_group(&mut fleet);
+    let read_each_group = |fleet: &mut Fleet| {
+        fleet.run(0, 100 * MILLISECOND);
+        (fleet.pages, fleet.sent) = (0, Vec::new());
+        (0..GROUPS).for_each(|_| _ = fleet.begin(false));
+        fleet.poll();
+        Vec::from_iter(fleet.sent.iter().map(|&(_, node, _)| node))
+    };
+    (0..200).for_each(|_| fleet.begin_probe());
+    assert_eq!(read_each_group(&mut fleet), homes);
+    fleet.run(4, 100 * MILLISECOND);
+    assert!(read_each_group(&mut fleet).iter().all(|node| NEAR.contains(node)));
+}
