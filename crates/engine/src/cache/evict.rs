@@ -16,7 +16,7 @@ use super::behind::Behind;
 use super::filter::KeyFilter;
 use super::packed::{Packed, Reason};
 use super::usage::Class;
-use super::{BUCKETS_PER_BLOCK, Cache, Entry, Frame, State, Tally};
+use super::{BUCKETS_PER_BLOCK, Cache, Entry, Frame, State};
 
 /// The hand is shared, so it moves this far at a time. No cache has fewer buckets.
 pub(super) const SWEEP_BUCKETS: usize = u64::BITS as usize;
@@ -34,6 +34,8 @@ const UNSHELTERED_SHARE: usize = 4;
 /// Inner pages are packed early unless they, the held frames and the filters leave this fraction of the cache.
 /// Otherwise the clock would spin over the few other frames, until it had run the inner pages out too.
 const LEAVES_SHARE: usize = 6;
+/// Packed inner pages may take this fraction of the cache before they age as quickly as packed leaves do.
+const PACKED_INNER_SHARE: usize = 2;
 /// Packed pages are looked at in one pass of so many, or in each once frames are down to their share.
 /// Filters have a share of their own, and are always looked at this seldom.
 pub(super) const PACKED_STRIDE: usize = 8;
@@ -42,7 +44,9 @@ pub(super) const PACKED_STRIDE: usize = 8;
 struct Sweep {
     ages_frames: bool,
     ages_packed: bool,
+    ages_packed_inner: bool,
     ages_filters: bool,
+    has_excess_sheltered: bool,
     filter_look_cost: u8,
     freed_bytes: usize,
     sheltered_frames: usize,
@@ -153,7 +157,11 @@ impl Cache {
         let mut sweep = Sweep {
             ages_frames,
             ages_packed,
+            // While leaves have no frame to spare, room comes from packing inner pages, and not from dropping them.
+            ages_packed_inner: ages_packed
+                && (ages_frames || self.packed_inner_bytes() > self.capacity / PACKED_INNER_SHARE),
             ages_filters: is_stride,
+            has_excess_sheltered: self.tally.sheltered.load(Relaxed) > self.most_sheltered_frames(),
             filter_look_cost,
             freed_bytes: 0,
             sheltered_frames: 0,
@@ -190,10 +198,13 @@ impl Cache {
     }
 
     fn most_sheltered_frames(&self) -> usize {
-        let Tally { filter_bytes, packed_inner_pages, .. } = &*self.tally;
-        // An inner page packs to about half of its size.
-        let taken = filter_bytes.load(Relaxed) + packed_inner_pages.load(Relaxed) * PAGE_SIZE / 2;
+        let taken = self.tally.filter_bytes.load(Relaxed) + self.packed_inner_bytes();
         (self.capacity - self.capacity / LEAVES_SHARE).saturating_sub(taken) / PAGE_SIZE
+    }
+
+    /// An inner page packs to about half of its size.
+    fn packed_inner_bytes(&self) -> usize {
+        self.tally.packed_inner_pages.load(Relaxed) * PAGE_SIZE / 2
     }
 
     /// Whether inner pages and filters leave so little room that no leaf can stay for long.
@@ -215,6 +226,9 @@ impl Cache {
         let usage = match &mut entry.state {
             State::Loading(_) => return true,
             State::Packed(_) if !sweep.ages_packed => return true,
+            State::Packed(packed) if packed.reason == Reason::Inner && !sweep.ages_packed_inner => {
+                return true;
+            }
             State::Filtered(_) if !sweep.ages_filters => return true,
             State::Packed(_) => return self.age_packed(entry, sweep),
             State::Filtered(filter) => {
@@ -235,7 +249,10 @@ impl Cache {
             return true;
         }
         // A hold runs down in every pass, or those that are never released would pile up.
-        let ages = sweep.ages_frames || usage.is_held();
+        // Inner pages that are too many age too, or none would ever be found idle.
+        let ages = sweep.ages_frames
+            || usage.is_held()
+            || sweep.has_excess_sheltered && usage.is_recent_inner_page();
         if !ages || usage.survive_pass() {
             sweep.sheltered_frames += usize::from(usage.is_held() || usage.class == Class::Inner);
             return true;
@@ -344,8 +361,16 @@ impl Cache {
     }
 
     /// Notes that the page has been given a frame, under its bucket's latch.
-    pub(super) fn count_frame(&self, id: PageId) {
+    pub(super) fn count_frame(&self, id: PageId, frame: &Frame) {
         self.tally.frames.fetch_add(1, Relaxed);
+        // If only the next pass counted an inner page, the rest of this one would find nothing to pack in its place.
+        if frame.usage.class == Class::Inner {
+            self.tally.sheltered.fetch_add(1, Relaxed);
+            let in_pass = |place: usize| place & (self.buckets - 1);
+            if in_pass(id.0 as usize) < in_pass(self.tally.hand.load(Relaxed)) {
+                self.tally.sheltered_so_far.fetch_add(1, Relaxed);
+            }
+        }
         let (bucket_block, index) = self.bucket_block(id);
         bucket_block.framed[index / SWEEP_BUCKETS].fetch_or(1 << (index % SWEEP_BUCKETS), Relaxed);
     }

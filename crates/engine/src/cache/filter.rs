@@ -25,10 +25,9 @@ const FULL_CREDIT: u8 = 160;
 /// Filters age quickly while they take more than this fraction of the cache. That bounds the harm of
 /// keys so random that no filter is used twice.
 const MAX_SHARE: usize = 3;
-/// While inner pages are short of room, filters beyond this fraction of the cache age so many times as
-/// fast. Most are then of leaves that the slowest client has passed, and those in use still stay.
-const CROWDED_SHARE: usize = 6;
-const CROWDED_LOOK_COST: usize = 4;
+/// While inner pages are short of room, filters have only this fraction. A key without a filter costs a
+/// probe, but one without its parent costs a read and then a probe.
+const CROWDED_SHARE: usize = 16;
 /// A leaf that is read after its filter gave fewer proofs than this has been read early.
 const LEAST_PROOFS_PER_READ: u8 = 4;
 /// A leaf that is read early so many times in a row is wanted for more than inserts. Retries and false
@@ -206,11 +205,9 @@ impl Cache {
     /// Returns the credit that a look of the clock takes from each filter. It rises smoothly with
     /// their excess over their share, so that the least used go, and not all at once.
     pub(super) fn cost_of_filter_look(&self) -> u8 {
-        let share = self.capacity / MAX_SHARE;
+        let share = self.capacity / if self.is_crowded() { CROWDED_SHARE } else { MAX_SHARE };
         let bytes = self.tally.filter_bytes.load(Relaxed);
-        let is_in_the_way = bytes > self.capacity / CROWDED_SHARE && self.is_crowded();
-        let least = if is_in_the_way { CROWDED_LOOK_COST } else { 1 };
-        (least + bytes.saturating_sub(share) * usize::from(u8::MAX) / share)
+        (1 + bytes.saturating_sub(share) * usize::from(u8::MAX) / share)
             .try_into()
             .unwrap_or(u8::MAX)
     }

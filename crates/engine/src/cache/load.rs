@@ -277,8 +277,8 @@ impl Cache {
         // Install the page, or give the waiters the error.
         match frame {
             Ok(frame) => {
+                self.count_frame(id, &frame);
                 bucket.push(Entry { id, state: State::Ready(frame) });
-                self.count_frame(id);
             }
             // Anyone who began to wait after the read was dropped finds no page, and asks again.
             Err(_) if is_abandoned => {}

@@ -182,7 +182,8 @@ struct Tally {
     short_until_round: AtomicU32,
     /// The clock's next bucket.
     hand: AtomicUsize,
-    /// The frames that are inner pages or are held, as the clock's last whole pass counted them.
+    /// The frames that are inner pages or are held, as the clock's last whole pass counted them, and the inner
+    /// pages that have come since.
     sheltered: AtomicUsize,
     /// The frames that are inner pages or are held, as counted so far in the pass that is under
     /// way.
@@ -409,8 +410,8 @@ impl Cache {
         let mut page = Page::zeroed();
         page.apply(lsn, record.change)?;
         let frame = Frame::new(page, Class::Probation);
+        self.count_frame(record.page, &frame);
         bucket.push(Entry { id: record.page, state: State::Ready(frame) });
-        self.count_frame(record.page);
         Ok(())
     }
 

@@ -101,7 +101,7 @@ impl Cache {
         self.counters.cache_unpacks.inc();
         let frame = self.frame_of(packed)?;
         self.free_packed(packed);
-        self.count_frame(id);
+        self.count_frame(id, &frame);
         if packed.reason == Reason::MayReturn {
             self.admission.count_return();
         }

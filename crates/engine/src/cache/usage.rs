@@ -138,11 +138,14 @@ impl Usage {
         self.touch();
     }
 
-    /// Whether it is an inner page that nobody has used for a few passes.
+    /// Whether it is an inner page that nobody has used since the last pass that aged it. Random keys use
+    /// all the parents alike, so to ask for more passes would only make the clock turn faster.
     pub fn is_idle_inner_page(&self) -> bool {
-        self.class == Class::Inner
-            && !self.is_held()
-            && self.credit.load(Relaxed) < INNER_PASSES - HOT_LEAF_PASSES
+        self.class == Class::Inner && !self.is_held() && self.credit.load(Relaxed) < INNER_PASSES
+    }
+
+    pub fn is_recent_inner_page(&self) -> bool {
+        self.class == Class::Inner && !self.is_idle_inner_page()
     }
 
     pub fn is_held(&self) -> bool {
