@@ -446,3 +446,49 @@ async fn a_leaf_that_is_probed_again_and_again_is_read_and_then_needs_no_probe()
     }
     assert!(index.writer.stats().probes - before <= 4, "{:?}", index.writer.stats());
 }
+
+#[tokio::test]
+async fn a_cold_writers_group_reads_each_inner_page_once_and_then_probes() {
+    let mut index = Index::load(18, CONFIG).await;
+    index.fail_over(Config { always_probes: true, ..Config::with_cache(4 << 20) });
+    let keys: Vec<RandomKey> = (0..300).map(|_| index.rng.random()).collect();
+    let mut inserts = Inserts::begin(&index, &keys);
+    assert_eq!(index.writer.stats().probes, 0);
+    assert!(!inserts.find().await.contains(&true));
+    let stats = index.writer.stats();
+    assert!(stats.probes > 270 && stats.cache_misses < 60, "{stats:?}");
+    inserts.commit_new_keys().await;
+    index.keys.extend(keys);
+    index.check().await;
+}
+
+/// Long keys with a long common start make the parents about as large as the cache, which has room for them
+/// only if some are packed.
+#[tokio::test]
+async fn parents_that_fit_only_when_some_are_packed_are_not_dropped_for_leaves() {
+    let (volume, mut rng) = (MemoryVolume::new(), StdRng::seed_from_u64(19));
+    let mut new_key = || [&[9; 100][..], &rng.random::<RandomKey>()].concat();
+    let loader = volume.replica_with(CONFIG);
+    volume.promote(&loader);
+    let tree = tree_with(&loader, &[]).await;
+    let mut transaction = begin(&loader);
+    for key in BTreeSet::from_iter((0..100_000).map(|_| new_key())) {
+        transaction.insert(tree, &key, &[7; 900]).await.unwrap();
+    }
+    commit(transaction).await;
+    let writer = volume.replica_with(Config::with_cache(2 << 20));
+    volume.promote(&writer);
+    let mut stats = Vec::new();
+    for _ in 0..3 {
+        for _ in 0..200 {
+            let mut transaction = begin(&writer);
+            for _ in 0..10 {
+                assert_eq!(transaction.insert(tree, &new_key(), b"").await, Ok(None));
+            }
+            commit(transaction).await;
+        }
+        stats.push(writer.stats());
+    }
+    assert!(stats[2].cache_unpacks > stats[1].cache_unpacks + 100, "{stats:?}");
+    assert!(stats[2].inner_page_misses < stats[1].inner_page_misses + 20, "{stats:?}");
+}

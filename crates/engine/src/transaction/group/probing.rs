@@ -37,6 +37,8 @@ pub(super) struct RowProbes {
     /// The mutex only makes the group `Sync`.
     sent: Mutex<Vec<Probes<Unproven>>>,
     count: usize,
+    /// The rows that cannot be probed yet, each with the inner page that its descent lacks.
+    pub blocked: Vec<(u32, PageId)>,
 }
 
 pub(super) struct Answers(Vec<(Vec<(Unproven, Coverage)>, ProbedPages)>);

@@ -16,6 +16,8 @@ use crate::{Error, Purpose, Result, TreeId};
 
 /// Each later wait is twice as long.
 const FIRST_LOCK_WAIT: Duration = Duration::from_millis(1);
+/// A row whose descent has stopped so many times is fetched by itself, which no eviction can undo.
+const MAX_COLD_LEVELS: usize = 4;
 /// How many rows ahead memory is prefetched.
 pub(super) const AHEAD: usize = 12;
 
@@ -61,7 +63,9 @@ impl Row {
         let (value, hint, lsn) = match found {
             Arrival::Found { value, hint, lsn } => (value, hint, lsn),
             Arrival::Unusable => return self.stage = Stage::Refused,
-            Arrival::Unproven { .. } => return (self.stage, self.is_repeat) = (Stage::Cold, false),
+            Arrival::Blocked { .. } | Arrival::Unproven { .. } => {
+                return (self.stage, self.is_repeat) = (Stage::Cold, false);
+            }
             Arrival::Cold { is_repeat } => {
                 return (self.stage, self.is_repeat) = (Stage::Cold, is_repeat);
             }
@@ -119,6 +123,9 @@ impl Group {
                 let key = KeyHash::of(row.key(keys).key);
                 unproven.push(Unproven { row: at, leaf, key, hint, lsn });
             }
+            if let Arrival::Blocked { page } = arrival {
+                probes.blocked.push((at, page));
+            }
             row.take_found(arrival, values);
         });
         probes.send(view, unproven);
@@ -146,6 +153,9 @@ impl Group {
             self.catch_up(txn)?;
         }
         self.read_cached()?;
+        if !self.is_read_only {
+            self.pass_inner_pages(txn).await?;
+        }
         let Self { snapshot, rows, keys, values, probes, .. } = self;
         let view = &**snapshot.as_ref().expect("the group has begun").view;
         let answers = std::mem::take(probes).answers(&view.base.cache, rows);
@@ -153,6 +163,39 @@ impl Group {
         let (answers, ()) = try_join(answers, fetched).await?;
         if !answers.settle(&view.base.cache, rows, keys, values)? {
             fetch_needed(view, rows, keys, values).await?;
+        }
+        Ok(())
+    }
+
+    /// Loads the inner pages at which the needed rows' descents have stopped, and starts those again from a new
+    /// snapshot. A busy parent that has just come is newer than the old one, for which each of its keys would
+    /// have to read it once more.
+    async fn pass_inner_pages(&mut self, txn: &mut Transaction) -> Result<()> {
+        for _ in 0..MAX_COLD_LEVELS {
+            let is_awaited =
+                |row: &Row| row.is_needed && row.stage == Stage::Cold && !row.needs_leaf;
+            let mut blocked = std::mem::take(&mut self.probes.blocked);
+            blocked.retain(|&(at, _)| is_awaited(&self.rows[at as usize]));
+            if blocked.is_empty() {
+                break;
+            }
+            blocked.sort_unstable_by_key(|&(_, page)| page);
+            let cache =
+                self.snapshot.as_ref().expect("the group has begun").view.base.cache.clone();
+            let mut loads = Vec::new();
+            for rows in blocked.chunk_by(|left, right| left.1 == right.1) {
+                loads.push(cache.load(rows[0].1, false));
+            }
+            try_join_all(loads).await?;
+            self.catch_up(txn)?;
+            for (at, _) in blocked {
+                let row = &mut self.rows[at as usize];
+                if is_awaited(row) {
+                    row.stage = Stage::Named;
+                    self.named.push(at);
+                }
+            }
+            self.read_cached()?;
         }
         Ok(())
     }

@@ -33,6 +33,8 @@ pub(crate) enum Arrival<'a> {
     /// `is_repeat` says that it is for an insert which seems to belong to a retry. That will most likely
     /// stop at an earlier statement, so the leaf would be read for nothing.
     Cold { is_repeat: bool },
+    /// It is cold, because this page above its leaf is not cached.
+    Blocked { page: PageId },
     /// It is cold, and its leaf is worth a probe as of the descents' base. The fields are those of `Found`,
     /// should the key be absent.
     Unproven { leaf: PageId, hint: Hint, lsn: Lsn },
@@ -218,8 +220,9 @@ impl GroupDescents {
             }
             for &at in run {
                 let descent = &mut descents[at as usize];
-                // A newer parent may lead to another leaf than the one that had the key at `base`.
-                if descent.0.lsn > base.lsn() && descent.0.hint_if_absent.is_some() {
+                // A newer page may lead to another one than the one that had the key at `base`.
+                let (Descent { lsn, hint_if_absent, above, .. }, _) = *descent;
+                if lsn > base.lsn() && (hint_if_absent.is_some() || above != Some(1)) {
                     hindered.push(at);
                 } else {
                     stop_short(descent, base, id, bytes, report);
@@ -272,6 +275,8 @@ fn stop_short(
     descent.spare_leaf(base, id, key);
     let arrival = if descent.hint.is_blind() {
         Arrival::Found { value: None, hint: descent.hint, lsn: descent.lsn }
+    } else if descent.above != Some(1) {
+        Arrival::Blocked { page: id }
     } else if descent.seems_to_repeat(base, id) {
         Arrival::Cold { is_repeat: true }
     } else if let Some(Found { hint, lsn, .. }) = descent.found_if_probed(base, key) {
