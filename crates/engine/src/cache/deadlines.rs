@@ -20,7 +20,8 @@ use super::Cache;
 const RETAINED_MILLIS: u64 = 1000;
 /// Bounds the retained pages, as the cache's own size does. Further holds run down as usual.
 const MAX_RETAINED_PAGES: usize = 1 << 15;
-/// Retained pages are charged to the cache up to this fraction of it, so only overload exceeds its bound.
+/// Retained pages are charged to the cache up to this fraction of it, so only overload exceeds its bound, or a
+/// cache that its inner pages nearly fill.
 const CHARGED_SHARE: usize = 8;
 
 #[derive(Default)]
@@ -73,7 +74,10 @@ impl Cache {
     /// Returns the bytes that count against the cache's bound.
     pub(super) fn charged_bytes(&self) -> usize {
         let retained = self.deadlines.retained_pages() * PAGE_SIZE;
-        self.cached_bytes().saturating_sub(retained.saturating_sub(self.capacity / CHARGED_SHARE))
+        // A crowded cache has nothing that could give way to them, and the clock would turn in vain.
+        let charged =
+            if retained == 0 || self.is_crowded() { 0 } else { self.capacity / CHARGED_SHARE };
+        self.cached_bytes().saturating_sub(retained.saturating_sub(charged))
     }
 
     #[inline]
