@@ -372,16 +372,18 @@ async fn a_groups_cold_keys_are_probed_together_as_soon_as_they_are_named() {
 #[tokio::test]
 async fn a_key_that_is_written_while_a_groups_probe_is_under_way_has_that_value() {
     let mut index = Index::load(13, Config { always_probes: true, ..CONFIG }).await;
-    let keys = [index.rng.random(), *index.keys.iter().nth(OLD_KEYS / 3).unwrap()];
+    // Nobody else writes the third, so the group waits for the answers.
+    let old = *index.keys.iter().nth(OLD_KEYS / 3).unwrap();
+    let keys = [index.rng.random(), old, index.rng.random()];
     let (before, mut inserts) = (index.writer.stats().probes, Inserts::begin(&index, &keys));
-    assert_eq!(index.writer.stats().probes, before + 2);
+    assert_eq!(index.writer.stats().probes, before + 3);
     index.insert(keys[0], false).await;
     let mut deleter = begin(&index.writer);
     deleter.delete(index.tree, &keys[1]).await.unwrap();
     commit(deleter).await;
     // These take those commits out of the overlay.
     index.insert_new(3).await;
-    assert_eq!(inserts.find().await, [true, false]);
+    assert_eq!(inserts.find().await, [true, false, false]);
 }
 
 #[tokio::test]
@@ -389,14 +391,19 @@ async fn a_group_does_not_probe_a_leaf_that_was_split_off_after_its_snapshot() {
     let mut index = Index::load(14, Config { always_probes: true, ..CONFIG }).await;
     let (tree, key) = (index.tree, *index.keys.iter().nth(OLD_KEYS / 2).unwrap());
     let mut inserts = Inserts::begin(&index, &[]);
+    // Unchecked writes make the leaf leave no filter, which would keep it from being probed.
     for below in (1..100).rev() {
-        index.insert((u128::from_be_bytes(key) - below).to_be_bytes(), false).await;
+        let (mut transaction, near) = (begin(&index.writer), u128::from_be_bytes(key) - below);
+        transaction.write_unlocked(tree, &near.to_be_bytes(), Some(&VALUE)).await.unwrap();
+        commit(transaction).await;
     }
-    // These evict the leaf that has the key now.
+    // These evict the leaf that has the key now, and keep its parent at hand.
+    let neighbour = *index.keys.iter().nth(OLD_KEYS / 2 + 150).unwrap();
     let mut reader = begin(&index.writer);
     let snapshot = reader.statement().unwrap();
-    for other in index.keys.iter().step_by(10).take(OLD_KEYS / 200) {
+    for other in index.keys.iter().step_by(10).take(OLD_KEYS / 30) {
         reader.get(&snapshot, tree, other).await.unwrap();
+        reader.get(&snapshot, tree, &neighbour).await.unwrap();
     }
     inserts.rows.push(inserts.group.row(tree, &key, Purpose::Insert));
     inserts.group.read_cached().unwrap();
