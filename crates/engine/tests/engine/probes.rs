@@ -388,17 +388,22 @@ async fn a_key_that_is_written_while_a_groups_probe_is_under_way_has_that_value(
 
 #[tokio::test]
 async fn a_group_does_not_probe_a_leaf_that_was_split_off_after_its_snapshot() {
-    let mut index = Index::load(14, Config { always_probes: true, ..CONFIG }).await;
+    let index = Index::load(14, Config { always_probes: true, ..CONFIG }).await;
     let (tree, key) = (index.tree, *index.keys.iter().nth(OLD_KEYS / 2).unwrap());
-    let mut inserts = Inserts::begin(&index, &[]);
-    // Unchecked writes make the leaf leave no filter, which would keep it from being probed.
-    for below in (1..100).rev() {
-        let (mut transaction, near) = (begin(&index.writer), u128::from_be_bytes(key) - below);
-        transaction.write_unlocked(tree, &near.to_be_bytes(), Some(&VALUE)).await.unwrap();
-        commit(transaction).await;
-    }
-    // These evict the leaf that has the key now, and keep its parent at hand.
+    // Unchecked writes make a leaf leave no filter, which would keep it from being probed.
+    let split_below = async |key: RandomKey| {
+        for below in (1..100).rev() {
+            let (mut transaction, near) = (begin(&index.writer), u128::from_be_bytes(key) - below);
+            transaction.write_unlocked(tree, &near.to_be_bytes(), Some(&VALUE)).await.unwrap();
+            commit(transaction).await;
+        }
+    };
+    // The parent splits now if it is full. Later, that alone would make the group take the old pages.
     let neighbour = *index.keys.iter().nth(OLD_KEYS / 2 + 150).unwrap();
+    split_below(neighbour).await;
+    let mut inserts = Inserts::begin(&index, &[]);
+    split_below(key).await;
+    // These evict the leaf that has the key now, and keep its parent at hand.
     let mut reader = begin(&index.writer);
     let snapshot = reader.statement().unwrap();
     for other in index.keys.iter().step_by(10).take(OLD_KEYS / 30) {
