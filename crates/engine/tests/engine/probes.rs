@@ -388,7 +388,7 @@ async fn a_key_that_is_written_while_a_groups_probe_is_under_way_has_that_value(
 
 #[tokio::test]
 async fn a_group_does_not_probe_a_leaf_that_was_split_off_after_its_snapshot() {
-    let index = Index::load(14, Config { always_probes: true, ..CONFIG }).await;
+    let index = Index::load(14, CONFIG).await;
     let (tree, key) = (index.tree, *index.keys.iter().nth(OLD_KEYS / 2).unwrap());
     // Unchecked writes make a leaf leave no filter, which would keep it from being probed.
     let split_below = async |key: RandomKey| {
@@ -406,13 +406,15 @@ async fn a_group_does_not_probe_a_leaf_that_was_split_off_after_its_snapshot() {
     // These evict the leaf that has the key now, and keep its parent at hand.
     let mut reader = begin(&index.writer);
     let snapshot = reader.statement().unwrap();
-    for other in index.keys.iter().step_by(10).take(OLD_KEYS / 30) {
+    for other in index.keys.iter().take(OLD_KEYS / 3).step_by(60).cycle().take(40_000) {
         reader.get(&snapshot, tree, other).await.unwrap();
         reader.get(&snapshot, tree, &neighbour).await.unwrap();
     }
+    let before = index.writer.stats().probes;
     inserts.rows.push(inserts.group.row(tree, &key, Purpose::Insert));
     inserts.group.read_cached().unwrap();
     assert_eq!(inserts.find().await, [true]);
+    assert_eq!(index.writer.stats().probes, before + 1, "the leaf was still cached");
 }
 
 #[tokio::test]
