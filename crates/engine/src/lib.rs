@@ -16,6 +16,7 @@ mod engine;
 mod error;
 mod escrow;
 mod lock;
+pub mod race;
 mod roles;
 mod spill;
 mod spin;

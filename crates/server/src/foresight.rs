@@ -29,7 +29,7 @@ impl Foresight {
     /// round trip for the writer's word (R10), and their pages can come in the same time.
     #[inline]
     pub fn before_admission(&mut self, session: &mut Session, client: &Client, first: &Frame) {
-        if self.patience > 0 && !session.backend().client.engine().is_writer() {
+        if self.patience > 0 && !ledgerline_engine::race::is_on(b'l') && !session.backend().client.engine().is_writer() {
             if first.kind == kind::BIND
                 && let Ok(bind) = Fields(&first.body).bind()
             {

@@ -149,7 +149,7 @@ impl Cache {
     /// Notes that the leaf has gained a key that its summary could not prove new, and is likely to
     /// gain more.
     pub fn want_filter(&self, leaf: PageId) {
-        if !self.filter_candidates.has(leaf) {
+        if !crate::race::is_on(b'f') && !self.filter_candidates.has(leaf) {
             self.filter_candidates.set(leaf, 0);
         }
     }

@@ -215,8 +215,12 @@ impl<'a> Summary<'a> {
             return false;
         };
         let top = ceiling.top;
+        if crate::race::is_on(b'w') {
+            (ceiling.top, ceiling.window) = (higher(top, suffix), None);
+            return false;
+        }
         // A new window would not cover a late key. With random keys it would only double the size of the parents.
-        if ceiling.window.is_none() && !is_above(suffix, top) {
+        if !crate::race::is_on(b'o') && ceiling.window.is_none() && !is_above(suffix, top) {
             return false;
         }
         ceiling.top = higher(top, suffix);
@@ -255,7 +259,8 @@ impl<'a> Summary<'a> {
     /// If `key` is new to `leaf` and came too late for the window, the detail that would suit the leaf
     /// better: a larger window that covers such keys, or a smaller one if none could.
     pub fn detail_for_late(&self, key: &[u8], leaf: &Page, columns: FirstColumn) -> Option<Detail> {
-        let Ceiling { skipped, top, window } = self.ceiling.as_ref()?;
+        let Ceiling { skipped, top, window } =
+            self.ceiling.as_ref().filter(|_| !crate::race::is_on(b'w'))?;
         let suffix = suffix_of(key, *skipped, columns)?;
         if is_above(suffix, window.as_ref().map_or(top, |window| window.floor)) {
             return None;

@@ -47,6 +47,7 @@ impl RowProbes {
     pub fn send(&mut self, view: &View, mut rows: Vec<Unproven>) {
         rows.truncate(MAX_PROBES - self.count);
         if !rows.is_empty()
+            && !crate::race::is_on(b'o')
             && matches!(view.state, State::Writer(_))
             && let Some(probes) = view.base.probe_all(rows, |row| (row.leaf, row.key))
         {
