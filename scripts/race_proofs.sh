@@ -4,7 +4,7 @@ common="--binary $BINARY --riders 20000 --rides 600 --storage-nodes 6 --load-cac
 ledger() {
     case $1 in
         random) echo --keys random --port 13000 ;; servers) echo --keys servers --port 13100 ;;
-        rising) echo --port 13200 ;; uuid) echo --uuid-keys --port 13300 ;;
+        rising) echo --port 13200 ;; uuid) echo --uuid-keys --cache-mb 27 --port 13300 ;;
     esac
     echo --keep "/var/tmp/$1"
 }

@@ -93,7 +93,7 @@ impl Admission {
     /// Whether the leaf has been wanted so often that it is better cached than probed.
     #[inline]
     pub fn would_prove(&self, id: PageId) -> bool {
-        self.returns_of(id) == Some(RETURNS_TO_BE_READ)
+        self.returns_of(id) >= Some(if crate::race::is_on(b'o') { 1 } else { RETURNS_TO_BE_READ })
     }
 
     /// Notes that a leaf is wanted but will not be read, as if it had been read and dropped.

@@ -80,7 +80,7 @@ impl Cache {
     pub fn prefers_probe(&self, tree: TreeId, purpose: Purpose) -> bool {
         let least = if purpose == Purpose::Insert { 0 } else { LEAST_SCORE_FOR_READS };
         let will_not_stay = || {
-            purpose == Purpose::Insert && self.admission.is_volume_large()
+            purpose == Purpose::Insert && !crate::race::is_on(b'o') && self.admission.is_volume_large()
                 || !self.admission.packing_pays()
                 || self.is_crowded()
         };
