@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""benchmark.py with the switches of crates/engine/src/race.rs. RACE lists each scenario's letters, and `p` profiles the writer."""
+"""benchmark.py with the switches of crates/log/src/race.rs. RACE lists each scenario's letters, and `p` profiles the writer."""
 
 import os
 import re

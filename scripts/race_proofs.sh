@@ -3,7 +3,7 @@
 common="--binary $BINARY --riders 20000 --rides 600 --storage-nodes 6 --load-cache-mb 2048 --settle 8 --cache-mb 15 --skip-check"
 ledger() {
     case $1 in
-        random) echo --keys random --port 13000 ;; servers) echo --keys servers --port 13100 ;;
+        random) echo --keys random --replicas 4 --port 13000 ;; servers) echo --keys servers --port 13100 ;;
         rising) echo --port 13200 ;; uuid) echo --uuid-keys --cache-mb 27 --port 13300 ;;
     esac
     echo --keep "/var/tmp/$1"
@@ -22,5 +22,5 @@ case $(wc -l </tmp/heat) in
     3) race servers "fw f -" steady steady steady ;;
     4) race rising "fw f -" steady steady steady ;;
     5) race uuid "f f o" steady steady steady ;;
-    6) race random "f f fol" --round-trip-ms 2 steady steady steady ;;
+    6) race random "f fq oql" --round-trip-ms 2 --lookups 30000 steady steady steady ;;
 esac

@@ -16,7 +16,7 @@ mod engine;
 mod error;
 mod escrow;
 mod lock;
-pub mod race;
+pub use ledgerline_log::race;
 mod roles;
 mod spill;
 mod spin;

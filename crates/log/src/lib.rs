@@ -11,6 +11,7 @@ mod lsn;
 pub mod page;
 pub mod port;
 pub mod prefetch;
+pub mod race;
 pub mod site;
 pub mod varint;
 

@@ -54,7 +54,7 @@ impl Demand {
 
     /// Reads before this time will be left to wait for the answer that is due.
     pub fn under_way_until(&self) -> Instant {
-        if self.answered < self.asked { self.asked + OVERLAP_AFTER } else { Instant::default() }
+        if self.answered < self.asked { self.asked + OVERLAP_AFTER * (1 + u32::from(ledgerline_log::race::is_on(b'q'))) } else { Instant::default() }
     }
 
     /// No question is asked before `earliest`.
