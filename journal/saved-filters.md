@@ -23,8 +23,23 @@ Only the last was built. [It had been turned down](cold-keys.md#the-race) since 
 That turned out to be short. For each page, a layer has every record of its range, or an image and every record after it. So either all the later keys are there to add, or there is an image to make a new filter from.
 The walk that makes filters in bulk does both: it is a restore from an empty file.
 
-A file is saved again when the later layers are twice its size and a sixteenth of the segment. So a restore reads about three times the filters, or a sixteenth of the segment more than them.
+A file is saved again when the later layers are four times its size and a sixteenth of the segment. So a restore reads up to five times the filters, or a sixteenth of the segment more than them.
 Just after a deep merge it reads more, until the next save.
+
+## What it gained
+One ledger of 10,000 riders with 600 rides and random keys, in 40 groups on six storage nodes, was started whole by each build in turn, and took 2,000 payments a second.
+Each is one run, with files in memory, on a machine with three times as much work as cores. So only the counts hold, and **no latency or CPU time was measured.** The changes were not measured one by one.
+
+| Build | Probes that read their page, for a payment, in each 3 s | Those since the start, after 10 s |
+|---|---|---|
+| 8beeb251 | 1.29; 0.88; 0.92 | 22,140 |
+| With saved filters | 0.50; 0.27; 0.41 | 7,085 |
+
+A start without load had restored 185,900 filters, and made 21,707 from later images, by the first look at it. Of the reads that remain, 0.10 to 0.15 a payment were probes that the busy machine had
+hedged to another copy. Retries and the leaves that splits leave behind probably explain most of the rest.
+
+**Wrong guess: that only a group's home would save.** Hedged probes had other copies make filters in bulk, so there were 156 files for 40 groups, and saving took 370 to 1,070 bytes a payment.
+Now a segment is saved only if it has a sixteenth of the probes of its node's busiest, and half as often. The runs above came before that, and the bytes were not counted again.
 
 ## What could make a saved filter wrong
 | Danger | Defence |
@@ -37,6 +52,19 @@ Just after a deep merge it reads more, until the next save.
 
 One case is open: such a restore over newer files, followed by a run of an *older* release, which would not remove the file. Filters are therefore saved only once the cluster is upgraded,
 and a start also removes a file whose slice has been annulled.
+
+## Evidence
+| Planted bug | Storage's tests | The simulator's seeds with random keys |
+|---|---|---|
+| A restore leaves out the later records | Three fail | Found within 100 |
+| A restore goes past an image | Three fail | Found within 350 |
+| A restore skips the layer in which the file's slice lies | Three fail | Not tried |
+| A restored filter answers for older points | The random faults fail | Not tried |
+| A file counts under any name | One fails | Not tried |
+| A split's filter starts empty | One fails | Found in the first |
+| A chunk's checksum is ignored | BUG6 | Not tried |
+
+Only about one of those seeds in fifteen restores a filter, so storage's own random faults are the stronger test.
 
 ## What still stands in the way
 - While a group's home is down, its probes go to a copy without filters, which reads pages and goes round the segment as before.

@@ -169,6 +169,11 @@ impl Filters {
         lagging.is_some_and(|it| tail.between(it.covered, upto).nth(slices).is_some())
     }
 
+    /// Counts the segment's recent probes.
+    pub fn weight(&self) -> usize {
+        self.0.as_ref().map_or(0, |series| series.weight)
+    }
+
     /// What the filters take in memory.
     pub fn bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |series| series.filters.bytes())

@@ -122,6 +122,23 @@ fn a_damaged_or_shortened_file_denies_no_key_and_is_replaced() {
 }
 
 #[test]
+fn a_file_in_which_only_a_filters_bits_have_changed_denies_no_key() {
+    simulate(1, 1, async |fleet| {
+        save_all(fleet).await;
+        let drive = fleet.machines[0].drive();
+        for (name, size) in drive.files().into_iter().filter(|it| it.0.contains("filters")) {
+            // A file ends with its last filter, of 32 bytes or more, and a checksum of four.
+            for offset in size - 36..size - 4 {
+                (0..8).for_each(|bit| drive.flip_bit(&name, offset, bit));
+            }
+        }
+        restart(fleet).await;
+        assert!(fleet.metric(0, LOADED) < PAGES);
+        find_keys(fleet).await;
+    });
+}
+
+#[test]
 fn a_file_counts_only_under_its_own_name_and_is_removed_if_it_is_ahead_of_the_layers() {
     simulate(1, 1, async |fleet| {
         save_all(fleet).await;
@@ -142,6 +159,21 @@ fn a_file_counts_only_under_its_own_name_and_is_removed_if_it_is_ahead_of_the_la
         fleet.sim.sleep(A_WHILE).await;
         assert_eq!(fleet.metric(0, LOADED), 0);
         assert_eq!(fleet.files(0, "filters"), [""; 0]);
+    });
+}
+
+#[test]
+fn a_segment_that_gets_few_of_the_probes_is_not_saved() {
+    simulate(1, 1, async |fleet| {
+        fleet.model.has_keys = true;
+        fleet.churn(500, &[0]).await;
+        fleet.until_flushed(0).await;
+        let head = fleet.durable;
+        for page in [0; 1000].into_iter().chain(0..PAGES).map(PageId) {
+            fleet.probe(0, (page, KeyHash(0)), head).await.unwrap();
+        }
+        fleet.sim.sleep(A_WHILE).await;
+        assert_eq!(fleet.files(0, "filters").len(), 1);
     });
 }
 

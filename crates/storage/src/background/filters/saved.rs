@@ -22,13 +22,16 @@ use crate::segment::{Contents, Segment};
 use crate::store::Store;
 
 /// Filters are saved again once the later layers are this many times their size...
-const LATER_PER_SAVED: u64 = 2;
+const LATER_PER_SAVED: u64 = 4;
 /// ...and this fraction of the segment.
 const LATER_SHARE: u64 = 16;
 /// They are also saved again once they have grown by this fraction, as they do while they are made in bulk.
 const GROWTH_SHARE: u64 = 4;
 /// Filters that take less than this fraction of their segment are few enough to be made again by their probes.
 const LEAST_SHARE: u64 = 128;
+/// A segment with less than this fraction of the probes that the node's busiest has is asked only while another
+/// copy is late.
+const LEAST_PROBE_SHARE: usize = 16;
 /// A file takes no more than this fraction of the disk's spare room.
 const SPARE_SHARE: u64 = 8;
 /// The journal's task waits for a segment's lock, so no more filters than this are visited under it.
@@ -86,6 +89,8 @@ impl<'a> SavedFiles<'a> {
                 self.replace(id, None).await;
             }
         }
+        let weight = |segment: &Segment| segment.contents.lock().filters.weight();
+        let most_weight = segments.values().map(|segment| weight(segment)).max().unwrap_or(0);
         for segment in segments.values() {
             let saved = self.files.get(&segment.id).copied();
             let (stack, bytes, is_restored) = {
@@ -95,8 +100,10 @@ impl<'a> SavedFiles<'a> {
             let Saved { upto, bytes: saved_bytes } = saved.unwrap_or_default();
             let later = stack.layers().iter().filter(|layer| layer.info.upto > upto);
             let later_bytes: u64 = later.map(|layer| layer.info.bytes).sum();
+            let is_minor = bytes <= stack.bytes() / LEAST_SHARE
+                || weight(segment) < most_weight / LEAST_PROBE_SHARE;
             // The few filters that probes have made since the others were given up must not replace the file.
-            if saved.is_some() && !is_restored || bytes <= stack.bytes() / LEAST_SHARE {
+            if saved.is_some() && !is_restored || is_minor {
                 if later_bytes > stack.bytes() / 2 {
                     self.replace(segment.id, None).await;
                 }
