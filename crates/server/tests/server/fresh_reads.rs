@@ -59,7 +59,10 @@ async fn no_read_rests_on_a_confirmation_from_before_it_was_sent() {
         history.extend(rng.random_bool(0.2).then_some("ROLLBACK"));
         for statement in &history {
             client.send(&messages(statement, &mut rng)).await;
-            client.replies().await;
+            // A block that has failed reads nothing more, and says so at once.
+            if client.replies().await.ends_with("ready E") {
+                assert_eq!(client.query("ROLLBACK; BEGIN").await, "ROLLBACK, BEGIN, ready T");
+            }
         }
 
         node.volume.stop_confirming();

@@ -39,6 +39,7 @@ mod interrupts;
 mod isolation;
 mod key_waits;
 mod large;
+mod large_deletes;
 mod large_inputs;
 mod late_interrupts;
 mod leftover_entries;
