@@ -50,6 +50,11 @@ impl UpdateLocks {
         }
     }
 
+    /// What the list of those in runs takes. The others are charged for with their locks.
+    pub fn run_bytes(&self) -> usize {
+        size_of_val(&self.in_runs[..])
+    }
+
     /// Forgets those that runs took from `stamp` on.
     #[inline]
     pub fn truncate_runs(&mut self, stamp: u32) {

@@ -57,8 +57,8 @@ impl Transaction {
             }
             None => (threshold, bytes, 0),
         };
-        let departures = size_of_val(&self.departed[..]);
-        let charged = (bytes + index_bytes + departures + self.increments.bytes)
+        let notes = size_of_val(&self.departed[..]) + self.update_locks.run_bytes();
+        let charged = (bytes + index_bytes + notes + self.increments.bytes)
             .saturating_sub(super::UNCHARGED_BYTES);
         self.is_spill_due = new_bytes > threshold
             || new_bytes > MIN_PRESSED_BYTES && !self.row_memory.cover_if_plenty(charged);

@@ -133,12 +133,14 @@ async fn writes_and_row_locks_are_charged() {
     raw.query("INSERT INTO t SELECT generate_series(1, 100000)").await;
     node.engine.memory().set_limit(1 << 30);
     let hoarders = [
-        "SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked",
-        "INSERT INTO t SELECT -i, repeat('x', 1000) FROM generate_series(1, 10000) i",
+        ("SELECT count(*) FROM (SELECT FROM t ORDER BY id DESC FOR UPDATE) locked", 8 << 20),
+        // Rising keys are locked as a run, which takes 32 bytes for each.
+        ("SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked", 3_000_000),
+        ("INSERT INTO t SELECT -i, repeat('x', 1000) FROM generate_series(1, 10000) i", 8 << 20),
     ];
-    for text in hoarders {
+    for (text, least_bytes) in hoarders {
         assert!(raw.query(&format!("BEGIN; {text}")).await.ends_with("ready T"));
-        assert!(node.engine.memory().used() > 8 << 20, "{text}");
+        assert!(node.engine.memory().used() > least_bytes, "{text}");
         raw.query("ROLLBACK").await;
     }
 }
