@@ -134,8 +134,8 @@ async fn writes_and_row_locks_are_charged() {
     node.engine.memory().set_limit(1 << 30);
     let hoarders = [
         ("SELECT count(*) FROM (SELECT FROM t ORDER BY id DESC FOR UPDATE) locked", 8 << 20),
-        // Rising keys are locked as a run, which takes 32 bytes for each.
-        ("SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked", 3_000_000),
+        // Rising keys are locked as a run, at 32 bytes for each. A session's first megabyte is free.
+        ("SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked", 1_500_000),
         ("INSERT INTO t SELECT -i, repeat('x', 1000) FROM generate_series(1, 10000) i", 8 << 20),
     ];
     for (text, least_bytes) in hoarders {
