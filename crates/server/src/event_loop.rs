@@ -335,7 +335,7 @@ impl EventLoop {
                 ready.extend(yielded.drain(..));
                 if !ready.is_empty() || !urgent.is_empty() || *is_closed {
                     if let Some(began) = polls_since {
-                        self.polling.end(began, true);
+                        self.cpu.note_awake(self.polling.end(began, true));
                     }
                     return Poll::Ready(!*is_closed);
                 }
@@ -343,7 +343,7 @@ impl EventLoop {
                 polls_since = self.polling.begin();
             }
             if let Some(began) = polls_since.take_if(|began| Polling::is_over(*began)) {
-                self.polling.end(began, false);
+                self.cpu.note_awake(self.polling.end(began, false));
             }
             if queue.is_idle() && polls_since.is_none() {
                 queue.sleeper = Some(task.waker().clone());

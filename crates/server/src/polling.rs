@@ -55,20 +55,47 @@ impl Polling {
         began.elapsed() >= LONGEST
     }
 
-    /// Call when the polling that `began` then has ended, with work or without.
+    /// Call when the polling that `began` then has ended, with work or without. Returns how long it took.
     #[inline]
-    pub fn end(&self, began: Instant, has_work: bool) {
-        self.polled_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+    pub fn end(&self, began: Instant, has_work: bool) -> Duration {
+        let took = began.elapsed();
+        self.polled_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
         let credit = self.credit.load(Relaxed);
         let credit = match has_work {
             true => MAX_CREDIT.min(credit + 1),
             false => credit.saturating_sub(COST_OF_MISS),
         };
         self.credit.store(credit, Relaxed);
+        took
     }
 
     /// How long the loop has polled since the last call. That is no load, though it takes a core.
     pub fn take_time(&self) -> Duration {
         Duration::from_nanos(self.polled_nanos.swap(0, Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of so many expected events the loop polls for.
+    fn polls(polling: &Polling, events: u32, come_in_time: bool) -> usize {
+        let polled = (0..events).filter_map(|_| {
+            polling.expect_event();
+            polling.begin().map(|began| polling.end(began, come_in_time))
+        });
+        polled.count()
+    }
+
+    #[test]
+    fn a_loop_polls_only_while_that_is_allowed_expected_and_pays() {
+        let polling = Polling::default();
+        assert_eq!(polls(&polling, 100, true), 0);
+        polling.allow(true);
+        assert_eq!(polls(&polling, 100, true), 100);
+        assert!(polling.begin().is_none());
+        assert!(polls(&polling, 100 * TRIES_EVERY, false) < 110);
+        assert!(polls(&polling, 100 + TRIES_EVERY, true) >= 100);
     }
 }
