@@ -26,13 +26,13 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Inserts beyond memory | [Blind writes](blind-writes.md); [filters of evicted leaves](key-filters.md); [probes](probes.md); [keys in any order](cold-keys.md); [storage's filters](storage-filters.md); [splitting ahead](splitting-ahead.md); [the fill of new indexes](index-fill.md); [keys that drift](drift.md); [the applier's waits](applier-waits.md); [a cheaper applier](cheaper-applier.md); [the applier at the peak](applier-at-the-peak.md) |
 | Snapshots | [Fresh reads in one round trip](fresh-reads.md); [where their time goes](tracing-a-read.md); [reading a page that has changed](old-snapshots.md); [a version of each changed page](pinned-versions.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
 | Hot rows | [Dependence by column](dependence-by-column.md); [handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
-| Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [one way to log pages ahead](logging-ahead.md); [a leaf at a time](large-updates.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
+| Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [one way to log pages ahead](logging-ahead.md); [a leaf at a time](large-updates.md); [deleting in runs](large-deletes.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
 | Planning and running SQL | [Three crates](three-sql-crates.md); [plans without statistics](plans-without-statistics.md); [statistics from the trees](statistics.md), [under locks and policies](statistics-under-locks-and-policies.md); [reading less than the whole table](reading-less.md); [the cost of functions](function-costs.md); [composite keys](composite-keys.md); [one row at a time](running-ahead.md); [where a function may write](writing-calls.md); [literals](literals.md); [decimals](numeric.md); [enum ranks](enum-ranks.md); [writable views and users' aggregates](writable-views.md); [notifications](notifications.md); [a session's state, by lifetime](session-lifetimes.md); [Locales](locales.md) |
 | The catalog and DDL | [Definitions stay text](definitions-stay-text.md); [stored SQL](stored-sql.md); [concurrent builds](concurrent-builds.md); [more databases than one](databases.md); [which catalog a statement sees](stale-catalogs.md); [concurrent DDL](concurrent-ddl.md); [DDL in an old snapshot](ddl-in-old-snapshots.md); [temporary tables](temporary-tables.md) |
 | Keeping clients apart | [Clients that vanish](vanished-clients.md); [a crowd of logins](logins-in-order.md). [Event loops](connection-threads.md); [stuck ones](stuck-event-loops.md); [bounded statements](bounded-statements.md); [one memory budget](client-memory.md); [metering compilation](metered-compilation.md); [panics](statement-panics.md); [whether a request has committed](request-outcomes.md) |
 | Security | [Whose rights code runs with](owners-code.md); [row security](row-security.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md); [certificates that expire](certificates.md); [revoking them](revoking-certificates.md); [failed logins](failed-logins.md) |
 | Running it | [Health as a client sees it](health.md); [blockers, counts and logs](seeing-sessions.md); [checking tables online](verify.md); [pinning the formats](formats.md); [upgrades without a stop](rolling-upgrades.md); [rehearsing the guide](rehearsal.md); [one gate for upgrades](upgrade-gate.md) |
-| The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [a shorter commit](shorter-commit.md); [overlapping a round](overlapped-rounds.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [grouped calls](grouped-calls.md); [their SQL](grouped-calls-sql.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md) |
+| The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [a shorter commit](shorter-commit.md); [overlapping a round](overlapped-rounds.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [grouped calls](grouped-calls.md); [their SQL](grouped-calls-sql.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md); [ordinary transactions](ordinary-transactions.md) |
 | Clients' connections | [A gateway beside the application](gateway.md) |
 | Partitions | [One plan for all partitions](partitions.md); [partitions, streams and a large deletion, measured](maintenance-beside-payments.md); [the rules of a write](rules-of-a-write.md); [DDL that waits outside the queue](partition-ddl-waits.md) |
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
@@ -52,7 +52,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | [Long keys](long-keys.md) | It adds a format of rows without a version |
 | Reusing a key that the snapshot still has, which has no entry | It reverses tests of isolation |
 | [Copying by pages](copying-by-pages.md), and [trial copies](trial-copies.md) | They reserve no room, and missed their target in four runs of four |
-| [A thread for each large call](cancelling-large-calls.md), and [busy polling](round-trips.md) | The other line had its own scheme for statements that compute |
+| [A thread for each large call](cancelling-large-calls.md), and [the first busy polling](round-trips.md) | The other line had its own scheme for statements that compute |
 
 ## Records
 | Subject | Entries |

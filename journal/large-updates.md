@@ -29,7 +29,7 @@ So each such lock takes a stamp of its own. Otherwise a rollback to a later save
 
 The loop applies at READ COMMITTED, to updates that touch no index, key, trigger or foreign key, return no
 rows and have no subquery or routine. Other updates get the first two shortcuts. `DELETE` needs a stronger lock
-than runs have, and gets only the second.
+than runs had, and [got all three later](large-deletes.md).
 
 ## The threshold for staging
 
