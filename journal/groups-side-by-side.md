@@ -83,4 +83,5 @@ None was planted in the guessing of ids, which the races in `sql/src/group/tests
 - **The writer's CPU.** The loops take about 17 µs of the 27. Descents and page search are a fifth of that, and no other function of a payment has over 4%. Nothing was done about it.
 - **Plain clients** get groups of 7 at 60,000 a second, and were not worked on. We do not know whether the writer or the generator's eight threads stopped them at 243,000.
 - **`legs` is still slower in groups,** since its clients wait out each gathering. A gathering of no length for such clients is the next thing to try. The guard still guesses the ordinary path's cost.
-- **An update that overwrites an integer** is forecast as if it added to it, and its statement falls back to the turn. Comparing a group's two runs would show which columns are which.
+- **An update that overwrites an integer** is forecast as if it added to it, and its statement falls back to the turn. With `last = p_id` added to `linked`, every forecast was wrong and the ledger was right.
+  `SELECT … FOR UPDATE` followed by `SET balance = variable` had none wrong. Both ran in an unoptimised build, so they gave no rates. Comparing a group's two runs would show which columns are which.
