@@ -83,7 +83,7 @@ So did 825 of 828 of the server's, without its very long statements. Two ran out
 - A wrong read that changes no invariant, outside the serial histories.
 - Large groups, more than two lanes at work, the default `under_load`, and an optimised build's timing. Few groups are parked: 17 in one run of 48 histories.
 - Look-ups on replicas, which only the record has.
-- A failover that nobody asked for only excuses errors in the crowd, and more than one fails the test. Two came in about 400 crowds, at loads near 200, and their logs were not kept.
+- A failover that nobody asked for only excuses errors in the crowd, and more than one fails the test. Two came in about 400 crowds, at loads near 200, and their logs were not kept. [Later ones](checks-at-8beeb251.md#the-crowds-failovers) were a starved writer's handovers.
 
 ## The record of requests
 [The record](../checks/record/README.md) gained clients that pipeline prepared calls and look-ups, and rules for their order and freshness. Its older transfers notify, so no group takes them.
