@@ -89,8 +89,10 @@ With `--round-trip-ms 2`, four replicas and 30,000 look-ups a second, it takes t
 | They overlap after 2 ms | 11.6 | 276 | 2,196 | Behind | 2.1 |
 | That, and pages are sent for after the word, as before | 13.7 | 1,895 | 1,932 | Behind | 5.6 |
 
-So three misses in four or more now cost no wait. The gain of the shorter overlap cannot be told from the host's share. By arithmetic it is up to 2 ms, since a look-up may wait for it twice, and it may
-double the questions across zones. A plain client's rate is bounded by that wait: 1,500 of them need a mean of 15 ms for 100,000 a second, however idle the replicas are.
+So three misses in four or more now cost no wait. The gain of the shorter overlap cannot be told from the host's share.
+**Wrong guess: that the shorter overlap was worth its packets.** On separate machines, 15 replicas' questions then added 23,000 packets a second to the writer's 38,000, and look-ups had a p99 of 52 ms. The 2 ms were not run there.
+They are back, and while answers take over 8 ms, questions are spaced by a quarter of that time, up to 6 ms. In a test of the rule, answers of 14 ms halve the questions. That was not timed.
+A plain client's rate is bounded by that wait: 1,500 of them need a mean of 15 ms for 100,000 a second, however idle the replicas are.
 
 ## At 4 TB, by arithmetic
 | Structure | Size |

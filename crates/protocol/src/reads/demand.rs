@@ -8,9 +8,13 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 
 /// A read asks afresh if the question under way is this old, so that across distant zones it does not
-/// wait for the rest of one round trip and all of the next. A busy replica's read may wait this long twice:
-/// for its own question, and for the writer's echoes. Questions are then no more frequent than within one zone.
-const OVERLAP_AFTER: Duration = Duration::from_millis(1);
+/// wait for the rest of one round trip and all of the next.
+const OVERLAP_AFTER: Duration = Duration::from_millis(2);
+/// While answers are slow, questions are spaced so that about this many are under way. More would spare a read
+/// little, and their packets would delay the writer's commits.
+const QUESTIONS_UNDER_WAY: u32 = 4;
+/// Bounds that spacing, since a question may have been lost.
+const LATEST_OVERLAP: Duration = Duration::from_millis(6);
 
 /// What to do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +34,8 @@ pub struct Demand {
     /// When the latest question was asked, and when the latest that has its answer was.
     asked: Instant,
     answered: Instant,
+    /// The spacing that slow answers called for when the latest question was asked.
+    spacing: Duration,
 }
 
 impl Demand {
@@ -54,7 +60,8 @@ impl Demand {
 
     /// Reads before this time will be left to wait for the answer that is due.
     pub fn under_way_until(&self) -> Instant {
-        if self.answered < self.asked { self.asked + OVERLAP_AFTER } else { Instant::default() }
+        let overlap = self.asked + self.spacing.clamp(OVERLAP_AFTER, LATEST_OVERLAP);
+        if self.answered < self.asked { overlap } else { Instant::default() }
     }
 
     /// No question is asked before `earliest`.
@@ -65,7 +72,9 @@ impl Demand {
         } else if now < due {
             Turn::Wait(due)
         } else {
-            self.asked = now;
+            let is_overlapping = self.answered < self.asked;
+            let delay = if is_overlapping { now.since(self.answered) } else { Duration::ZERO };
+            (self.asked, self.spacing) = (now, delay / QUESTIONS_UNDER_WAY);
             Turn::Ask
         }
     }

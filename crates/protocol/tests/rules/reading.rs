@@ -337,3 +337,28 @@ fn page_reads_go_to_the_homes_only_while_the_node_mostly_probes() {
     fleet.run(4, 100 * MILLISECOND);
     assert!(read_each_group(&mut fleet).iter().all(|node| NEAR.contains(node)));
 }
+
+#[test]
+fn questions_are_spaced_further_while_their_answers_are_slow() {
+    use ledgerline_protocol::reads::demand::{Demand, Turn};
+
+    let questions_in_a_second = |delay: Duration| {
+        let (mut demand, mut now) = (Demand::default(), at(1));
+        let (mut under_way, mut questions) = (VecDeque::new(), 0);
+        for _ in 0..10_000 {
+            demand.handle_read(now);
+            now = now + STEP;
+            if let Some(asked) = under_way.pop_front_if(|asked| *asked + delay <= now) {
+                demand.handle_answer(asked);
+            }
+            if demand.poll(now, now) == Turn::Ask {
+                under_way.push_back(now);
+                questions += 1;
+            }
+        }
+        questions
+    };
+    let counts = [4, 14, 500].map(|millis| questions_in_a_second(millis * MILLISECOND));
+    let [quick, slow, stalled] = counts;
+    assert!(quick >= 490 && (200..300).contains(&slow) && stalled >= 160, "{counts:?}");
+}
