@@ -17,6 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_micros(500);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 /// Samples queue behind a slow replica, rather than being skipped, which would hide its lag.
 const MAX_QUEUED_SAMPLES: usize = 4096;
+const MAX_SAMPLES_ASKED: usize = 64;
 
 pub(super) struct Sampler {
     next: Mutex<Instant>,
@@ -56,22 +57,32 @@ impl Sampler {
         let mut connection = Connection::open(target, replica).await?;
         connection.prepare(&["SELECT 1 FROM payments WHERE id = $1"]).await?;
         let (timer, mut samples) = (Timer::new()?, self.samples.subscribe());
+        // All are asked for at once. In turn they would queue wherever a read takes longer than the interval.
+        let mut unseen: Vec<(i64, Instant)> = Vec::new();
         loop {
-            let Ok((payment, acknowledged)) = samples.recv().await else { continue };
-            loop {
-                connection.call(0, &[payment]);
-                let reply = connection.reply().await?;
-                if reply.error.is_none() && reply.rows == 1 {
-                    break;
-                }
-                meter.of(0).refused += u64::from(reply.error.is_some());
+            match unseen.first() {
                 // Ever less often, keeping the error within a twentieth of the lag.
-                timer.until(Instant::now() + POLL_INTERVAL.max(acknowledged.elapsed() / 20)).await;
+                Some(&(_, oldest)) => {
+                    let lag = Instant::now() - oldest;
+                    timer.until(Instant::now() + POLL_INTERVAL.max(lag / 20)).await;
+                }
+                None => unseen.extend(samples.recv().await),
             }
-            let (mut tally, now) = (meter.of(0), Instant::now());
-            tally.done += 1;
-            tally.waited(now - acknowledged);
-            meter.answered(&mut tally, now);
+            let room = MAX_SAMPLES_ASKED - unseen.len();
+            unseen.extend(std::iter::from_fn(|| samples.try_recv().ok()).take(room));
+            unseen.iter().for_each(|&(payment, _)| connection.call(0, &[payment]));
+            for sample @ (_, acknowledged) in std::mem::take(&mut unseen) {
+                let reply = connection.reply().await?;
+                let (mut tally, now) = (meter.of(0), Instant::now());
+                if reply.error.is_none() && reply.rows == 1 {
+                    tally.done += 1;
+                    tally.waited(now - acknowledged);
+                    meter.answered(&mut tally, now);
+                } else {
+                    tally.refused += u64::from(reply.error.is_some());
+                    unseen.push(sample);
+                }
+            }
         }
     }
 }
