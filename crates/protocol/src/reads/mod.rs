@@ -233,6 +233,10 @@ impl Reads {
         self.reads.len()
     }
 
+    pub fn usual_latency(&self) -> Duration {
+        self.usual_latency
+    }
+
     /// How many requests the node has yet to answer. Zero if it has gone silent.
     pub fn expected_from(&self, node: NodeId) -> usize {
         self.places.get(&node).map_or(0, |&place| self.sources[place].expected_answers())

@@ -5,6 +5,9 @@
 //! have come on the busy links and then sends the requests that have gathered, with one system call for
 //! each link and no wake-up of any other thread on the way. With few reads pending there are no rounds,
 //! and nothing waits.
+//!
+//! A round costs two packets for each node that it reaches, and a machine can handle only so many. So where
+//! answers take milliseconds anyway, wide rounds last longer.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -14,14 +17,21 @@ use ledgerline_host::{Instant, Link};
 use ledgerline_log::page::KeyHash;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{ReadPage, RequestBody};
-use ledgerline_protocol::reads::Actions;
 use ledgerline_protocol::reads::feed::Map;
+use ledgerline_protocol::reads::{Actions, Reads};
 
 use super::{Reader, encode_request};
 
 /// A round lasts this long for each pending read, within the range. Below that there are no rounds.
 const ROUND_PER_READ: Duration = Duration::from_micros(10);
 const READS_FOR_ROUNDS: RangeInclusive<usize> = 8..=25;
+const LONGEST_POLLED_ROUND: Duration =
+    ROUND_PER_READ.saturating_mul(*READS_FOR_ROUNDS.end() as u32);
+/// A round lasts this long for each node that it has reached, but at most this fraction of an answer's usual time.
+const ROUND_PER_NODE: Duration = Duration::from_micros(120);
+const ROUNDS_PER_ANSWER: u32 = 3;
+/// Bounds what the memory of a stall can add to the reads that follow it.
+const LONGEST_ROUND: Duration = Duration::from_millis(3);
 /// Rounds end once this long has passed without a request to send, as when storage is stalled.
 const MOST_IDLE_TIME: Duration = Duration::from_millis(1);
 /// A link is polled from when it owes this many answers until it owes none. With fewer, as in a large
@@ -31,7 +41,7 @@ const ANSWERS_FOR_POLLING: usize = 4;
 pub(super) struct Sender {
     reader: Reader,
     actions: Actions,
-    /// The links whose answers may wait for this thread. It is empty whenever there are no rounds.
+    /// The links whose answers may wait for this thread. It is empty unless there are short rounds.
     polled: Vec<(NodeId, Link)>,
     last_send: Instant,
     /// A buffer that is reused for sending and for receiving, and is empty in between.
@@ -54,13 +64,14 @@ impl Sender {
             let (map, next_poll, round) = {
                 let mut state = shared.state.lock();
                 let next_poll = state.reads.poll(shared.host.now(), &mut self.actions);
-                let round = self.round_length(began, state.reads.pending());
+                self.actions.sends.sort_by_key(|&(node, ..)| node);
+                let round = self.round_length(began, &state.reads);
                 state.sender_is_idle = round.is_none();
                 (state.reads.map().cloned(), next_poll, round)
             };
             if let Some(map) = map {
                 self.send(&map);
-                self.choose_polled_links(&map, round.is_some());
+                self.choose_polled_links(&map, round.is_some_and(|it| it <= LONGEST_POLLED_ROUND));
             }
             self.actions.sends.clear();
             shared.hedges.inc_by(std::mem::take(&mut self.actions.hedges));
@@ -80,13 +91,16 @@ impl Sender {
     }
 
     /// How long the present round lasts, or `None` if there is too little to do for rounds.
-    fn round_length(&mut self, now: Instant, pending_reads: usize) -> Option<Duration> {
+    fn round_length(&mut self, now: Instant, reads: &Reads) -> Option<Duration> {
         if !self.actions.sends.is_empty() {
             self.last_send = now;
         }
         let (&least, &most) = (READS_FOR_ROUNDS.start(), READS_FOR_ROUNDS.end());
-        let is_busy = pending_reads >= least && now.since(self.last_send) < MOST_IDLE_TIME;
-        is_busy.then(|| ROUND_PER_READ * pending_reads.min(most) as u32)
+        let is_busy = reads.pending() >= least && now.since(self.last_send) < MOST_IDLE_TIME;
+        let nodes = self.actions.sends.chunk_by(is_for_same_node).count() as u32;
+        let for_packets = (ROUND_PER_NODE * nodes).min(reads.usual_latency() / ROUNDS_PER_ANSWER);
+        let for_calls = ROUND_PER_READ * reads.pending().min(most) as u32;
+        is_busy.then(|| for_packets.clamp(for_calls, LONGEST_ROUND))
     }
 
     fn receive(&mut self) {
@@ -99,7 +113,6 @@ impl Sender {
     }
 
     fn send(&mut self, map: &Map) {
-        self.actions.sends.sort_by_key(|&(node, ..)| node);
         for reads in self.actions.sends.chunk_by(is_for_same_node) {
             let node = reads[0].0;
             let Some(link) = self.reader.link(map, node).filter(|link| !link.is_broken()) else {
