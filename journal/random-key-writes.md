@@ -11,6 +11,7 @@ That was seconds after the load.
 nearly all of them rewrites of whole segments. By 40 s they had stopped. They were what the load had left. A merge may write 8 MB a second, and three bytes for each that is
 journaled. So an idle node hardly worked that debt off, and then paid it as fast as it could once payments came.
 Now the limit is lifted after a second without log, and is back with the next frame. The rests after each sync remain.
+On one such ledger, with files in memory, six idle nodes of the old build merged 54 MB a second. The new build then did the 1,500 MB that were left within 4 s. That was not timed on a real disk.
 
 ## The steady state
 These ran at 8beeb251 on a tenth of the ledger of 100,000 riders: 10,000 riders with 600 rides, 40 groups, six storage nodes with journals of 26 MB and caches

@@ -62,7 +62,7 @@ and a start also removes a file whose slice has been annulled.
 | A restored filter answers for older points | The random faults fail | Not tried |
 | A file counts under any name | One fails | Not tried |
 | A split's filter starts empty | One fails | Found in the first |
-| A chunk's checksum is ignored | BUG6 | Not tried |
+| A chunk's checksum is ignored | At first none: the damage also broke the encoding. A test that changes only bits now fails | Not tried |
 
 Only about one of those seeds in fifteen restores a filter, so storage's own random faults are the stronger test.
 

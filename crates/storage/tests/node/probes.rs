@@ -106,6 +106,23 @@ fn filters_that_were_made_in_bulk_and_are_never_used_give_their_room_back() {
     });
 }
 
+/// In a large tree, most leaves wait for many flushes until they are probed.
+#[test]
+fn filters_that_were_made_in_bulk_stay_while_probes_keep_coming_to_new_ones() {
+    simulate(1, 1, async |fleet| {
+        start_with_keys(fleet).await;
+        fleet.until_flushed(0).await;
+        for leaf in 0..PAGES / u64::from(GROUPS) {
+            let (head, page) = (fleet.durable, PageId(1 + leaf * u64::from(GROUPS)));
+            fleet.probe(0, (page, KeyHash(0)), head).await.unwrap();
+            fleet.sim.sleep(Duration::from_millis(150)).await;
+            fleet.churn(10, &[0]).await;
+            fleet.until_flushed(0).await;
+        }
+        assert_eq!(fleet.metric(0, PROBES_BY_PAGE), 1);
+    });
+}
+
 #[test]
 fn a_damaged_layer_denies_no_key_and_filters_are_true_after_its_repair() {
     for seed in 0..4 {
