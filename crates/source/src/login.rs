@@ -51,6 +51,8 @@ pub enum Mode {
     Sql,
     /// The session also takes the commands of the replication protocol.
     Replication,
+    /// The session keeps the server's settings, so that it can show them. It must read no table.
+    Plain,
 }
 
 impl Connection {
@@ -78,16 +80,19 @@ impl Connection {
         for keyword in ["application_name", "options"] {
             parameters.extend(info.get(keyword).map(|value| (keyword, value)));
         }
-        parameters.extend(SETTINGS);
+        let is_kept = |(name, _): &(&str, &str)| mode != Mode::Plain || *name == "client_encoding";
+        parameters.extend(SETTINGS.into_iter().filter(is_kept));
         parameters.extend((mode == Mode::Replication).then_some(("replication", "database")));
 
         let mut connection = Connection::new(dial(info, host, port).await?);
         frontend::startup_message(parameters, &mut connection.output).map_err(unsendable)?;
         connection.authenticate(user, info).await?;
         connection.rows_until_ready::<0>().await?;
-        connection.query::<1>(NEWER_SETTINGS).await?;
+        if mode != Mode::Plain {
+            connection.query::<1>(NEWER_SETTINGS).await?;
+        }
         if info.get("target_session_attrs").is_some_and(|wanted| wanted != "any")
-            && connection.query_one("SELECT pg_is_in_recovery()").await? != ["f"]
+            && connection.query_one("SELECT pg_catalog.pg_is_in_recovery()").await? != ["f"]
         {
             bail!(CONNECTION_FAILURE, "the server is a standby");
         }

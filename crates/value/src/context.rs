@@ -39,6 +39,8 @@ pub struct Context {
     /// The state behind `random()` and `setseed()`; clones share it.
     random: Arc<AtomicU64>,
     is_seeded: Arc<AtomicBool>,
+    /// The least time that the next `uuidv7()` may have; clones share it.
+    pub(crate) next_uuid_step: Arc<AtomicU64>,
 }
 
 impl Context {
@@ -58,6 +60,7 @@ impl Context {
             holdings: Arc::default(),
             random: Arc::new(AtomicU64::new(rand::random())),
             is_seeded: Arc::default(),
+            next_uuid_step: Arc::default(),
         }
     }
 

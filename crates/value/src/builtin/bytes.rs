@@ -1,4 +1,4 @@
-//! Functions on `bytea`: slicing, encodings and digests; and random UUIDs.
+//! Functions on `bytea`: slicing, encodings and digests.
 
 use std::ops::Range;
 
@@ -66,15 +66,6 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("sha256(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha256>(a.bytes(0)?)]));
     r.scalar("sha384(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha384>(a.bytes(0)?)]));
     r.scalar("sha512(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha512>(a.bytes(0)?)]));
-
-    r.scalar("gen_random_uuid() uuid", |cx, _| {
-        let mut bytes = (cx.entropy)().to_be_bytes();
-        // Version 4, variant 1.
-        bytes[6] = bytes[6] & 0x0f | 0x40;
-        bytes[8] = bytes[8] & 0x3f | 0x80;
-        Ok(Value::Uuid(bytes))
-    })
-    .volatile();
 }
 
 /// In pieces, so that a cancel need not wait for all of it.

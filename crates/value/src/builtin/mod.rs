@@ -36,6 +36,7 @@ mod time_fields;
 mod time_format;
 mod time_scan;
 mod time_template;
+mod uuid;
 mod xid_snapshot;
 
 use std::cmp::Ordering;
@@ -227,6 +228,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         decimal::register,
         text::register,
         bytes::register,
+        uuid::register,
         crypto::register,
         format::register,
         pattern::register,

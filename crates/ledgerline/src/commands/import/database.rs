@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
+use ledgerline_source::{Connection, Mode};
 use ledgerline_value::builtin::quote_ident;
 
+use super::login::{self, IS_SUPERUSER};
 use super::schema::{RELATIONS, Script};
-use super::sides::Side;
+use super::sides::{Side, explain};
 
 const CURRENT: &str = "pg_database WHERE datname = current_database()";
 
@@ -116,7 +118,7 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
     let sql = format!(
         "SELECT rolname, option_name, option_value
          FROM pg_db_role_setting JOIN pg_roles r ON r.oid = setrole, pg_options_to_table(setconfig)
-         WHERE setdatabase = (SELECT oid FROM {CURRENT})"
+         WHERE setdatabase = (SELECT oid FROM {CURRENT}) AND ({IS_SUPERUSER} OR NOT rolsuper)"
     );
     for [role, setting, value] in source.query(&sql).await? {
         if role != operator {
@@ -153,12 +155,38 @@ impl Settings {
             WHERE name !~ '^pg_stat_statements[.]'
                 AND name NOT IN (SELECT lower(name) FROM pg_settings WHERE name ~ '[.]')
             ORDER BY name, place DESC NULLS FIRST";
-        let mut given = source.query(servers).await?;
+        let mut given = match login::is_superuser(source).await? {
+            true => source.query(servers).await?,
+            false => Settings::shown_to_a_client(source).await?,
+        };
         given
             .retain(|[name, value]| !ours.contains_key(name) && changes_meaning(name, value, None));
         given.extend(source.query(&stored).await?);
         let theirs = given.into_iter().map(|[name, value]| (name.to_lowercase(), [name, value]));
         Ok(Settings { theirs: theirs.collect(), ours })
+    }
+
+    /// Returns the server's settings for a login that cannot read its files. It takes a session that sets nothing.
+    async fn shown_to_a_client(source: &Side) -> anyhow::Result<Vec<[String; 2]>> {
+        let names = MEANINGFUL_SETTINGS.map(|(name, _)| name).join(",");
+        let sql = format!(
+            "SELECT pg_catalog.lower(name), setting, source FROM pg_catalog.pg_settings
+             WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY ('{{{names}}}')"
+        );
+        let info = source.info.clone().without("options");
+        let mut plain = Connection::open(&info, Mode::Plain).await.map_err(explain)?;
+        let mut given = Vec::new();
+        for [name, value, origin] in plain.query(&sql).await.map_err(explain)? {
+            match &*origin {
+                "configuration file" | "command line" => given.push([name, value]),
+                "user" | "database user" => {
+                    say!("Not carried: the server's {name}, which the login's own setting hides.")
+                }
+                _ => {}
+            }
+        }
+        say!("Not carried: custom settings in the server's files, which the login cannot read.");
+        Ok(given)
     }
 
     /// Those by which the statements of the database's present clients would store or answer something else.

@@ -31,7 +31,7 @@ impl Fact {
 }
 
 pub async fn require_same(import: &mut Import) -> anyhow::Result<()> {
-    let Record { roles: mut imported, texts: first, .. } =
+    let Record { roles: mut imported, texts: first, pause, .. } =
         Record::read(import).await?.unwrap_or_default();
     let mut problems = texts::differences(&first, &texts::read(import).await?);
     let Import { source, target, .. } = import;
@@ -51,10 +51,17 @@ pub async fn require_same(import: &mut Import) -> anyhow::Result<()> {
             problems.push(fact.only_on("the source"));
         }
     }
+    let revoked = pause.and_then(|it| it.admission);
+    let is_revoked_by_pause = |fact: &Fact| {
+        fact.object == "the database"
+            && fact.text.starts_with("CONNECT")
+            && revoked.as_ref().is_some_and(|it| it.has(&fact.role))
+    };
     for fact in
         ours.difference(&theirs).filter(|it| !it.may_be_added && shared.contains(&it.object))
     {
-        if matches!(&*fact.role, "" | "PUBLIC") || imported.contains(&fact.role) {
+        let is_compared = matches!(&*fact.role, "" | "PUBLIC") || imported.contains(&fact.role);
+        if is_compared && !is_revoked_by_pause(fact) {
             problems.push(fact.only_on("Ledgerline"));
         }
     }

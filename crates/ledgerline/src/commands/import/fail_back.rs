@@ -18,7 +18,7 @@ use super::record::Pause;
 use super::schema::RELATIONS;
 use super::sides::Side;
 use super::way_back::{self, WayBack};
-use super::{SUBSCRIPTION, compare, guard, inventory, pause, sequences};
+use super::{SUBSCRIPTION, compare, guard, inventory, login, pause, schema, sequences};
 
 const BEGIN_UNDER_LOCK: &str =
     "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = local;
@@ -60,6 +60,7 @@ pub async fn run(source: &mut Side, target: &mut Side, compares: bool) -> anyhow
     };
 
     // Whatever can fail or take long is tried first, while Ledgerline is still in use.
+    require_rights(source, Some(&follower)).await?;
     let former = Pause::stored(source, Some(target)).await?;
     require_no_subscription(target).await?;
     follower.cover_all(source, target).await?;
@@ -89,6 +90,16 @@ pub async fn run(source: &mut Side, target: &mut Side, compares: bool) -> anyhow
         .unless(tidied)
         .await
         .context("the source is open, but repeat the command to tidy up")
+}
+
+/// Fails unless the login can take every step, so that none is refused with both sides closed.
+async fn require_rights(source: &mut Side, follower: Option<&Follower>) -> anyhow::Result<()> {
+    let mut problems = login::problems(source).await?;
+    problems.extend(login::unsettable_sequences(source).await?);
+    if let Some(follower) = follower {
+        problems.extend(follower.foreign_owner(source).await?);
+    }
+    schema::list(&problems, "keep the source from taking over")
 }
 
 async fn hand_back(
@@ -157,7 +168,7 @@ async fn opening(
 /// Whether the source is still as `--finish` has left it.
 async fn has_yet_to_open(source: &mut Side) -> anyhow::Result<bool> {
     let has_returned = Follower::find(source).await?.is_some_and(|it| it.has_returned);
-    Ok(!has_returned && source.value(&format!("SELECT {}", guard::IS_CLOSED)).await? == "t")
+    Ok(!has_returned && source.value(&format!("SELECT {}", guard::is_closed())).await? == "t")
 }
 
 /// Ends `closing` unless the source has been opened. Says whether Ledgerline takes writes.
@@ -202,6 +213,7 @@ pub async fn without_ledgerline(
                  to give those changes up, drop the slot first"
             );
         }
+        require_rights(source, follower.as_ref()).await?;
         let former = Pause::stored(source, target).await?;
         match &follower {
             Some(follower) => follower.stop(source).await?,

@@ -10,7 +10,7 @@ use super::inventory::Inventory;
 use super::record::Pause;
 use super::views::Views;
 use super::way_back::{self, WayBack};
-use super::{Import, compare, definitions, locale, pause, schema, sequences};
+use super::{Import, compare, definitions, locale, login, pause, roles, schema, sequences};
 
 /// The source is given back to its clients if the pause lasts this long.
 const PAUSE_LIMIT: Duration = Duration::from_secs(60);
@@ -18,6 +18,7 @@ const PAUSE_LIMIT: Duration = Duration::from_secs(60);
 const RESUME: &str = "SET (stop_lsn = NONE)";
 
 pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()> {
+    schema::report(&login::problems(&mut import.source).await?)?;
     way_back::discard(import).await?;
     let way_back = if keeps_way_back { Some(WayBack::plan(import).await?) } else { None };
     let mut interruptions = Interruptions::watch()?;
@@ -55,6 +56,7 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
 /// Does all that needs no pause. Returns the tables that were found equal, and the views that were copied.
 async fn prepare(import: &mut Import) -> anyhow::Result<(Inventory, Views)> {
     require_movable(import).await?;
+    roles::list_missing_passwords(&mut import.source, &mut import.target).await?;
     import.alter_subscription(RESUME).await?;
     import.catch_up().await?;
     let inventory = Inventory::take(import).await?;

@@ -58,6 +58,16 @@ impl Follower {
         }))
     }
 
+    /// Says so if the login cannot alter the subscription.
+    pub async fn foreign_owner(&self, source: &mut Side) -> anyhow::Result<Option<String>> {
+        let sql = format!(
+            "SELECT format('subscription %I: the login needs the rights of its owner %s', subname, subowner::regrole)
+             FROM pg_subscription WHERE oid = {} AND NOT pg_has_role(subowner, 'USAGE')",
+            self.oid
+        );
+        Ok(source.column(&sql).await?.pop())
+    }
+
     /// Fails unless the source has all of Ledgerline's tables, columns and sequences, and no other tables.
     /// Then it subscribes to the tables that are new.
     pub async fn cover_all(&self, source: &mut Side, target: &mut Side) -> anyhow::Result<()> {
@@ -218,7 +228,13 @@ impl Follower {
             "SELECT remote_lsn FROM pg_replication_origin_status
              WHERE external_id = 'pg_{oid}' AND remote_lsn > '0/0'"
         );
-        match source.column(&sql).await?.pop() {
+        let may_read = "SELECT has_table_privilege('pg_replication_origin_status', 'SELECT')
+            AND has_function_privilege('pg_show_replication_origin_status()', 'EXECUTE')";
+        let position = match &*source.value(may_read).await? {
+            "t" => source.column(&sql).await?.pop(),
+            _ => Some("the last change that it got, whose position this login cannot read".into()),
+        };
+        match position {
             Some(position) => {
                 say!("The source lacks whatever Ledgerline committed after {position}.")
             }

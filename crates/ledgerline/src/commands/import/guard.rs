@@ -9,6 +9,8 @@ use ledgerline_source::Connection;
 use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::state;
 
+use super::admission;
+use super::login::IS_SUPERUSER;
 use super::schema::RELATIONS;
 use super::sides::Side;
 
@@ -21,14 +23,30 @@ pub const SEQUENCE_TRIGGERS: &str = "ledgerline_way_back";
 /// No lock is awaited for longer, since the table's other users queue behind it, also once the command has ended.
 const LOCK_WAIT_MS: u32 = 1000;
 
-pub const IS_CLOSED: &str = "EXISTS (
-    SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
-    WHERE datname = current_database() AND datconnlimit = 0
-        AND 'default_transaction_read_only=on' = ANY (setconfig))";
+/// The condition that the database `d` admits only superusers, or only those and its owners.
+pub fn admits_nobody() -> String {
+    format!("(datconnlimit = 0 OR NOT EXISTS (SELECT FROM {}))", admission::GRANTS)
+}
+
+/// The condition that the source is as a pause leaves it.
+pub fn is_closed() -> String {
+    format!(
+        "EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
+         WHERE datname = current_database() AND {} AND 'default_transaction_read_only=on' = ANY (setconfig))",
+        admits_nobody()
+    )
+}
+
+/// The condition that the login may end the session of a row of `pg_stat_activity`. Only a superuser can end
+/// a superuser's, which on a managed server is the provider's. The triggers refuse its writes all the same.
+pub fn may_end() -> String {
+    format!("({IS_SUPERUSER} OR usesysid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper))")
+}
 
 /// Returns once every write that it would have refused has ended. It keeps `note` for as long as the triggers.
 pub async fn install(source: &mut Side, note: &str) -> anyhow::Result<()> {
-    run_patiently(source, &one_by_one(NAME, &drops(NAME), IS_CLOSED)).await?;
+    let is_closed = is_closed();
+    run_patiently(source, &one_by_one(NAME, &drops(NAME), &is_closed)).await?;
     let note = quote_literal(note);
     let function = format!(
         "DROP SCHEMA IF EXISTS {NAME} CASCADE; CREATE SCHEMA {NAME};
@@ -36,7 +54,7 @@ pub async fn install(source: &mut Side, note: &str) -> anyhow::Result<()> {
          LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
          BEGIN
              -- A snapshot that lacks this guard may be from before the closing.
-             IF EXISTS (SELECT FROM pg_namespace WHERE oid = to_regnamespace('{NAME}')) AND NOT {IS_CLOSED} THEN
+             IF EXISTS (SELECT FROM pg_namespace WHERE oid = to_regnamespace('{NAME}')) AND NOT {is_closed} THEN
                  RETURN NULL;
              END IF;
              RAISE read_only_sql_transaction USING MESSAGE = 'the database is closed for its move to Ledgerline',
@@ -51,14 +69,15 @@ pub async fn install(source: &mut Side, note: &str) -> anyhow::Result<()> {
          FROM {RELATIONS} WHERE relkind IN ('r', 'p')
              AND c.oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgfoid = '{NAME}.refuse()'::regprocedure)"
     );
-    run_patiently(source, &one_by_one(NAME, &creations, IS_CLOSED)).await
+    run_patiently(source, &one_by_one(NAME, &creations, &is_closed)).await
 }
 
-/// Returns what [`install`] was given, or else nothing. Only a superuser's function counts.
+/// Returns what [`install`] was given, or else nothing. Only a function counts whose owner could open the database.
 pub async fn note(source: &mut Side) -> anyhow::Result<String> {
     let sql = format!(
-        "SELECT max(obj_description(p.oid, 'pg_proc')) FROM pg_proc p JOIN pg_roles r ON r.oid = proowner
-         WHERE rolsuper AND pronamespace = to_regnamespace('{NAME}')"
+        "SELECT max(obj_description(p.oid, 'pg_proc')) FROM pg_proc p, pg_database
+         WHERE datname = current_database() AND pg_has_role(proowner, datdba, 'USAGE')
+             AND pronamespace = to_regnamespace('{NAME}')"
     );
     source.value(&sql).await
 }
@@ -71,7 +90,7 @@ pub async fn remove_sequence_triggers(source: &mut Side) -> anyhow::Result<()> {
 /// Drops the triggers of a source that has been opened, or says that they stay. One that `was_closed` before
 /// the pause looks no different now.
 pub async fn remove(source: &mut Side, was_closed: bool) {
-    let script = one_by_one(NAME, &drops(NAME), &format!("{was_closed} OR NOT {IS_CLOSED}"));
+    let script = one_by_one(NAME, &drops(NAME), &format!("{was_closed} OR NOT {}", is_closed()));
     if let Err(error) = source.execute(&script).await {
         say!("The schema {NAME} stays, and stops no write to an open source: {error:#}");
     }
@@ -95,7 +114,10 @@ fn one_by_one(schema: &str, statements: &str, condition: &str) -> String {
     let body = format!(
         "DECLARE it text; BEGIN
              FOR it IN {statements} LOOP
-                 SET LOCAL lock_timeout = {LOCK_WAIT_MS}; SET LOCAL synchronous_commit = off;
+                 -- A login that cannot end a vacuum waits until that gives way.
+                 PERFORM set_config('lock_timeout', ({LOCK_WAIT_MS} + CASE WHEN {IS_SUPERUSER} THEN 0
+                     ELSE 1000 * extract(epoch FROM current_setting('deadlock_timeout')::interval) END)::int::text, true);
+                 SET LOCAL synchronous_commit = off;
                  -- This locks the schema. PostgreSQL would let a trigger be made while its function is dropped.
                  COMMENT ON SCHEMA {schema} IS NULL;
                  IF NOT ({condition}) THEN
@@ -115,18 +137,22 @@ fn one_by_one(schema: &str, statements: &str, condition: &str) -> String {
 /// Repeats `script` until it has had its locks.
 async fn run_patiently(source: &mut Side, script: &str) -> anyhow::Result<()> {
     // A vacuum would give way too late, and one against wraparound not at all.
-    let end_vacuums = "SELECT FROM pg_stat_activity WHERE CASE
-        WHEN datname = current_database() AND backend_type = 'autovacuum worker'
-        THEN pg_terminate_backend(pid) END";
+    let end_vacuums = format!(
+        "SELECT FROM pg_stat_activity WHERE CASE
+         WHEN datname = current_database() AND backend_type = 'autovacuum worker' AND {IS_SUPERUSER}
+         THEN pg_terminate_backend(pid) END"
+    );
     // The pause has ended every client once. Those of superusers can come back, and between them hold a table for ever.
     let end_clients = format!(
         "SELECT FROM pg_stat_activity WHERE CASE
          WHEN datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid()
-             AND xact_start IS NOT NULL AND {IS_CLOSED}
-         THEN pg_terminate_backend(pid) END"
+             AND xact_start IS NOT NULL AND {} AND {}
+         THEN pg_terminate_backend(pid) END",
+        may_end(),
+        is_closed()
     );
     let work = async |source: &mut Connection| loop {
-        source.execute(end_vacuums).await?;
+        source.execute(&end_vacuums).await?;
         match source.execute(script).await {
             Err(error) if error.state == state::LOCK_NOT_AVAILABLE => {
                 source.execute(&end_clients).await?

@@ -10,10 +10,12 @@ macro_rules! say {
     }};
 }
 
+mod admission;
 mod closing;
 mod compare;
 mod database;
 mod definitions;
+mod dialect;
 mod fail_back;
 mod finish;
 mod follower;
@@ -21,6 +23,7 @@ mod guard;
 mod interruptions;
 mod inventory;
 mod locale;
+mod login;
 mod pause;
 mod record;
 mod roles;
@@ -114,8 +117,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         from = from.or_default("password", &password);
     }
     let mut source = Side::open("the source", from).await?;
-    // Any other role would be shut out by `--finish`, and could then not open the source again.
-    ensure!(source.value("SHOW is_superuser").await? == "on", "--from must log in as a superuser");
     let target = open_target(args.cluster, &args.database).await;
     if args.accept_loss {
         let mut target =
@@ -145,8 +146,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut import = Import { source, target, slot, accepted_locales };
     import.require_own_slot().await?;
     if pause::settle(&mut import).await? {
-        let closed = "pg_database WHERE datname = current_database() AND datconnlimit = 0";
-        if import.source.exists(closed).await? {
+        let closed = format!(
+            "pg_database d WHERE datname = current_database() AND {}",
+            guard::admits_nobody()
+        );
+        if import.source.exists(&closed).await? {
             say!("An earlier --finish has moved the database. Send the clients to Ledgerline.");
         } else {
             ensure!(args.abort, "the source has been opened since the move; only --abort is left");
@@ -224,6 +228,7 @@ impl Import {
     /// Does whatever an earlier run has not, and takes in the tables that have been made since.
     /// `copied` has the source's definitions as this run has dumped them, if it has.
     async fn subscribe(&mut self, copied: Option<texts::Digests>) -> anyhow::Result<()> {
+        schema::report(&login::problems(&mut self.source).await?)?;
         schema::report(&schema::unpublishable(&mut self.source).await?)?;
         let sql = format!("SELECT 'ONLY ' || name FROM {RELATIONS} WHERE relkind = 'r'");
         let list = self.source.column(&sql).await?;

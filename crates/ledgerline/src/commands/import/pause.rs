@@ -2,6 +2,8 @@
 
 use anyhow::{Context, ensure};
 
+use super::admission::Admission;
+use super::login::{self, IS_SUPERUSER};
 use super::record::{Pause, Record};
 use super::sides::Side;
 use super::{Import, POLL, guard};
@@ -10,15 +12,19 @@ const OVERTAKEN: &str = "another call of the command has taken the import over";
 
 /// Lists what would go on writing to the source once it is closed.
 pub async fn unstoppable(source: &mut Side) -> anyhow::Result<Vec<String>> {
-    let sql = "WITH here AS (SELECT oid FROM pg_database WHERE datname = current_database())
+    let sql = format!("WITH here AS (SELECT oid FROM pg_database WHERE datname = current_database())
         SELECT format('subscription %I: it would go on writing to the source; disable it', subname)
             FROM pg_subscription WHERE subenabled AND subdbid = (TABLE here)
         UNION SELECT format('role %I: it would go on writing to the source; '
                 'reset its default_transaction_read_only', rolname)
             FROM pg_db_role_setting JOIN pg_roles r ON r.oid = setrole, pg_options_to_table(setconfig)
-            WHERE rolsuper AND rolcanlogin AND setdatabase IN (0, (TABLE here))
-                AND CASE option_name WHEN 'default_transaction_read_only' THEN NOT option_value::bool END";
-    source.column(sql).await
+            WHERE rolcanlogin AND setdatabase IN (0, (TABLE here)) AND CASE WHEN {IS_SUPERUSER} THEN rolsuper
+                    ELSE NOT rolsuper AND pg_has_role(r.oid, (SELECT datdba FROM pg_database WHERE oid = (TABLE here)), 'USAGE') END
+                AND CASE option_name WHEN 'default_transaction_read_only' THEN NOT option_value::bool END
+        UNION SELECT format('%s: the login cannot end this, and the pause would wait for it; try again later', query)
+            FROM pg_stat_activity WHERE NOT {IS_SUPERUSER} AND datid = (TABLE here)
+                AND backend_type = 'autovacuum worker' AND query LIKE '%(to prevent wraparound)'");
+    source.column(&sql).await
 }
 
 pub async fn alter_database(side: &mut Side) -> anyhow::Result<String> {
@@ -26,8 +32,17 @@ pub async fn alter_database(side: &mut Side) -> anyhow::Result<String> {
 }
 
 impl Pause {
-    /// Notes how the database is now.
+    /// Notes how the source is now.
     pub async fn plan(source: &mut Side) -> anyhow::Result<Pause> {
+        let mut pause = Pause::of_settings(source).await?;
+        pause.looked_closed = source.value(&format!("SELECT {}", guard::is_closed())).await? == "t";
+        if !login::is_superuser(source).await? {
+            pause.admission = Some(Admission::read(source).await?);
+        }
+        Ok(pause)
+    }
+
+    async fn of_settings(source: &mut Side) -> anyhow::Result<Pause> {
         let sql = "SELECT datconnlimit, (
                 SELECT option_value::bool FROM pg_db_role_setting, pg_options_to_table(setconfig)
                 WHERE setdatabase = d.oid AND setrole = 0 AND option_name = 'default_transaction_read_only')
@@ -35,7 +50,7 @@ impl Pause {
         let [limit, read_only] =
             source.query(sql).await?.pop().context("the source has no database")?;
         let (id, limit) = (rand::random(), limit.parse()?);
-        Ok(Pause { id, limit, was_read_only: read_only == "t", has_moved: false })
+        Ok(Pause { id, limit, was_read_only: read_only == "t", ..Pause::default() })
     }
 
     /// Returns how a source that has moved was before that. An earlier release did not note it on the source,
@@ -43,8 +58,8 @@ impl Pause {
     pub async fn stored(source: &mut Side, target: Option<&mut Side>) -> anyhow::Result<Pause> {
         match (serde_json::from_str(&guard::note(source).await?), target) {
             (Ok(pause), _) => Ok(pause),
-            (Err(_), Some(target)) => Pause::plan(target).await,
-            (Err(_), None) => Ok(Pause { id: 0, limit: -1, was_read_only: false, has_moved: true }),
+            (Err(_), Some(target)) => Pause::of_settings(target).await,
+            (Err(_), None) => Ok(Pause { limit: -1, has_moved: true, ..Pause::default() }),
         }
     }
 
@@ -54,11 +69,14 @@ impl Pause {
             true => "SET default_transaction_read_only = on",
             false => "RESET default_transaction_read_only",
         };
-        format!("{alter} {setting}; {alter} CONNECTION LIMIT {}", self.limit)
+        match &self.admission {
+            Some(admission) => format!("{alter} {setting}; {}", admission.restore()),
+            None => format!("{alter} {setting}; {alter} CONNECTION LIMIT {}", self.limit),
+        }
     }
 
     fn was_closed(&self) -> bool {
-        self.limit == 0 && self.was_read_only
+        self.looked_closed || self.limit == 0 && self.was_read_only
     }
 
     /// Returns once the source has no session that could write, and Ledgerline has all its commits.
@@ -67,9 +85,11 @@ impl Pause {
         let close = |record: &mut Record| {
             ensure!(record.pause.get_or_insert_with(|| self.clone()).id == self.id, OVERTAKEN);
             // A client can override the setting, and a superuser the limit, so both are used.
-            Ok(format!(
-                "{alter} SET default_transaction_read_only = on; {alter} CONNECTION LIMIT 0"
-            ))
+            let shut_out = match &self.admission {
+                Some(admission) => admission.revoke(),
+                None => format!("{alter} CONNECTION LIMIT 0"),
+            };
+            Ok(format!("{alter} SET default_transaction_read_only = on; {shut_out}"))
         };
         Record::change(import, close).await?;
         drain(import).await?;
@@ -128,8 +148,9 @@ async fn drain(import: &mut Import) -> anyhow::Result<()> {
     // A role that may not see a session's start may not end it either, and so fails here.
     let end_sessions = format!(
         "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
-         WHERE datname = current_database() AND pid <> pg_backend_pid() AND usesysid IS NOT NULL
-             AND coalesce(backend_type <> 'walsender' AND backend_start <= '{closed}', true)"
+         WHERE datname = current_database() AND pid <> pg_backend_pid() AND usesysid IS NOT NULL AND {}
+             AND coalesce(backend_type <> 'walsender' AND backend_start <= '{closed}', true)",
+        guard::may_end()
     );
     // Its commit flushes the log, which may hold asynchronous commits.
     let mark = "SET LOCAL synchronous_commit = local; SELECT pg_logical_emit_message(true, 'ledgerline', '')";

@@ -10,6 +10,7 @@ use ledgerline_value::builtin::quote_literal;
 use serde::{Deserialize, Serialize};
 
 use super::Import;
+use super::admission::Admission;
 use super::texts::Texts;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -26,13 +27,19 @@ pub struct Record {
     pub pause: Option<Pause>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Pause {
     /// Tells one call of `--finish` from another.
     pub id: u32,
     /// The database's `CONNECTION LIMIT` and its own `default_transaction_read_only`, from before.
     pub limit: i32,
     pub was_read_only: bool,
+    /// Set if the source is closed by revoking `CONNECT`, and not by the limit.
+    #[serde(default)]
+    pub admission: Option<Admission>,
+    /// Whether it looked closed already. An earlier release did not note this.
+    #[serde(default)]
+    pub looked_closed: bool,
     /// Whether clients may have been sent to Ledgerline, so that only an operator may open the source.
     pub has_moved: bool,
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_value::builtin::{quote_ident, quote_literal};
 
+use super::login::{self, IS_SUPERUSER};
 use super::schema::Script;
 use super::sides::Side;
 
@@ -28,7 +29,7 @@ struct Role {
     attributes: String,
     /// Empty unless it is for SCRAM. Its salt is random, so only copies of one role have the same.
     verifier: String,
-    /// The source's system and its id for the role, if its password is for MD5 and so cannot be copied.
+    /// The source's system and its id for the role, if its password cannot be copied: it is for MD5, or hidden.
     origin: Option<String>,
     comment: String,
     /// Each with whether it has the admin option.
@@ -36,15 +37,24 @@ struct Role {
     members: BTreeSet<String>,
     /// Those for all databases.
     settings: BTreeMap<String, String>,
+    /// What the server shows of it, and the fields above lack.
+    left_out: Vec<String>,
 }
 
 pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> anyhow::Result<()> {
     let (mut theirs, ours) = (read(source).await?, read(target).await?);
-    let origins = "SELECT rolname, system_identifier || '/' || oid
-        FROM pg_authid, pg_control_system() WHERE rolpassword LIKE 'md5%'";
-    for [name, origin] in source.query(origins).await? {
+    let uncopied = match login::is_superuser(source).await? {
+        true => "pg_authid WHERE rolpassword LIKE 'md5%'",
+        false => "pg_roles WHERE rolcanlogin",
+    };
+    let origins = format!(
+        "SELECT rolname, system_identifier || '/' || oid FROM pg_control_system(), {uncopied}"
+    );
+    for [name, origin] in source.query(&origins).await? {
         theirs.entry(name).and_modify(|role| role.origin = Some(origin));
     }
+    leave_out_what_ledgerline_lacks(&mut theirs, target, |what| say!("Not carried: {what}."))
+        .await?;
     script.problems.extend(inexpressible(source).await?);
     let mut grants = Vec::new();
     for (name, role) in &theirs {
@@ -66,6 +76,43 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
     Ok(())
 }
 
+/// Takes from the source's roles the rights that Ledgerline could give only together with others, or not at all.
+/// A managed server's own roles have such rights, and its customer cannot revoke them.
+async fn leave_out_what_ledgerline_lacks(
+    roles: &mut Roles,
+    target: &mut Side,
+    tell: impl Fn(String),
+) -> anyhow::Result<()> {
+    let known = names(target).await?;
+    for (name, role) in roles {
+        let name = quote_ident(name);
+        role.member_of.retain(|group, _| {
+            let is_missing = group.starts_with("pg_") && !known.contains(group);
+            if is_missing {
+                tell(format!("the membership of {name} in {group}, which Ledgerline lacks"));
+            }
+            !is_missing
+        });
+        for what in role.left_out.drain(..) {
+            tell(format!("of role {name}, {what}"));
+        }
+    }
+    Ok(())
+}
+
+/// Names the source's logins that could not log in to Ledgerline.
+pub async fn list_missing_passwords(source: &mut Side, target: &mut Side) -> anyhow::Result<()> {
+    let logins = format!(
+        "SELECT rolname FROM pg_roles WHERE rolcanlogin AND ({IS_SUPERUSER} OR NOT rolsuper)"
+    );
+    let logins = source.column(&logins).await?;
+    let sql = "SELECT rolname FROM pg_authid WHERE rolpassword IS NULL ORDER BY rolname";
+    for name in target.column(sql).await?.iter().filter(|name| logins.contains(name)) {
+        say!("Role {} has no password in Ledgerline yet, so it cannot log in.", quote_ident(name));
+    }
+    Ok(())
+}
+
 pub async fn names(side: &mut Side) -> anyhow::Result<Vec<String>> {
     side.column("SELECT rolname FROM pg_roles").await
 }
@@ -76,7 +123,8 @@ pub async fn differences(
     target: &mut Side,
     imported: &BTreeSet<String>,
 ) -> anyhow::Result<Vec<String>> {
-    let (theirs, ours) = tokio::try_join!(read_in_database(source), read_in_database(target))?;
+    let (mut theirs, ours) = tokio::try_join!(read_in_database(source), read_in_database(target))?;
+    leave_out_what_ledgerline_lacks(&mut theirs, target, drop).await?;
     let difference = |name: &String| match (theirs.get(name), ours.get(name)) {
         (None, None) => None,
         (Some(_), None) => Some("only the source has it".to_owned()),
@@ -162,16 +210,25 @@ impl Role {
 
 /// Leaves the predefined roles out.
 async fn read(side: &mut Side) -> anyhow::Result<Roles> {
-    let attributes = "SELECT rolname, rolsuper, rolcanlogin, concat_ws(' ',
+    // Only a superuser can read the verifiers.
+    let sees_all = login::is_superuser(side).await?;
+    let catalog = if sees_all { "pg_authid" } else { "pg_roles" };
+    let has_options = side.value("SHOW server_version_num").await?.parse::<u32>()? >= OPTIONS_SINCE;
+    let would_gain = format!("({has_options} AND rolcreaterole AND NOT rolsuper)");
+    let attributes = format!("SELECT rolname, rolsuper, rolcanlogin, concat_ws(' ',
              CASE WHEN rolcanlogin THEN 'LOGIN' END, CASE WHEN rolsuper THEN 'SUPERUSER' END,
              CASE WHEN NOT rolinherit THEN 'NOINHERIT' END, CASE WHEN rolcreatedb THEN 'CREATEDB' END,
-             CASE WHEN rolcreaterole THEN 'CREATEROLE' END, CASE WHEN rolreplication THEN 'REPLICATION' END,
+             CASE WHEN rolcreaterole AND NOT {would_gain} THEN 'CREATEROLE' END,
+             CASE WHEN rolreplication THEN 'REPLICATION' END,
              CASE WHEN rolbypassrls THEN 'BYPASSRLS' END, 'CONNECTION LIMIT ' || nullif(rolconnlimit, -1),
              'VALID UNTIL ' || quote_literal(nullif(rolvaliduntil, 'infinity')::text)),
-             CASE WHEN rolpassword LIKE 'SCRAM-%' THEN rolpassword END, shobj_description(oid, 'pg_authid')
-         FROM pg_authid WHERE rolname !~ '^pg_'";
+             CASE WHEN rolpassword LIKE 'SCRAM-%' THEN rolpassword END, shobj_description(oid, 'pg_authid'),
+             CASE WHEN {would_gain} THEN 'CREATEROLE, which would give it power over every role but superusers' END
+         FROM {catalog} WHERE rolname !~ '^pg_'");
     let mut roles = Roles::new();
-    for [name, superuser, login, attributes, verifier, comment] in side.query(attributes).await? {
+    for [name, superuser, login, attributes, verifier, comment, left_out] in
+        side.query(&attributes).await?
+    {
         let (member_of, members, settings) = Default::default();
         let (is_superuser, can_log_in) = (superuser == "t", login == "t");
         let role = Role {
@@ -184,13 +241,22 @@ async fn read(side: &mut Side) -> anyhow::Result<Roles> {
             member_of,
             members,
             settings,
+            left_out: Vec::from_iter(Some(left_out).filter(|it| !it.is_empty())),
         };
         roles.insert(name, role);
     }
-    let memberships =
-        "SELECT pg_get_userbyid(member), pg_get_userbyid(roleid), bool_or(admin_option)
-         FROM pg_auth_members GROUP BY member, roleid";
-    for [member, group, is_admin] in side.query(memberships).await? {
+    // Whoever creates a role becomes such a member of it, who can only administer it.
+    let gives_rights = if has_options { "bool_or(set_option OR inherit_option)" } else { "true" };
+    let memberships = format!(
+        "SELECT pg_get_userbyid(member), pg_get_userbyid(roleid), bool_or(admin_option), {gives_rights}
+         FROM pg_auth_members GROUP BY member, roleid"
+    );
+    for [member, group, is_admin, gives_rights] in side.query(&memberships).await? {
+        if gives_rights != "t" {
+            let what = format!("its membership in {} without SET or INHERIT", quote_ident(&group));
+            roles.entry(member).and_modify(|role| role.left_out.push(what));
+            continue;
+        }
         if let Some(role) = roles.get_mut(&member) {
             role.member_of.insert(group.clone(), is_admin == "t");
         }
@@ -202,6 +268,8 @@ async fn read(side: &mut Side) -> anyhow::Result<Roles> {
          FROM pg_db_role_setting, pg_options_to_table(setconfig) WHERE setdatabase = 0 AND setrole <> 0";
     for [role, name, value] in side.query(settings).await? {
         match roles.get_mut(&role) {
+            // These are the provider's, and tune its own sessions.
+            Some(role) if role.is_superuser && !sees_all => {}
             Some(role) if name == ORIGIN => role.origin = Some(value),
             Some(role) => _ = role.settings.insert(name, value),
             None => {}
@@ -223,10 +291,8 @@ async fn inexpressible(source: &mut Side) -> anyhow::Result<Vec<String>> {
          UNION ALL SELECT format('role %s: its membership in %s can only be WITH INHERIT %s, SET TRUE; '
                  'grant it so, or revoke it', member::regrole, roleid::regrole, upper(rolinherit::text))
              FROM pg_auth_members JOIN pg_roles r ON r.oid = member GROUP BY member, roleid, rolinherit
-             HAVING NOT bool_or(set_option) OR bool_or(inherit_option) <> rolinherit
-         UNION ALL SELECT format('role %I: CREATEROLE would give it power over every role but superusers; '
-                 'make it NOCREATEROLE', rolname)
-             FROM pg_roles WHERE rolcreaterole AND NOT rolsuper";
+             HAVING bool_or(set_option OR inherit_option)
+                 AND (NOT bool_or(set_option) OR bool_or(inherit_option) <> rolinherit)";
     }
     source.column(&sql).await
 }

@@ -13,7 +13,7 @@ use tokio::process::Command;
 
 use super::sides::Side;
 use super::texts::{self, Digests};
-use super::{Import, database, guard, locale, roles, way_back};
+use super::{Import, database, dialect, guard, locale, login, roles, way_back};
 
 /// The users' relations, as `c`, each with its quoted `name`.
 pub const RELATIONS: &str = "(
@@ -94,6 +94,8 @@ pub fn list(problems: &[String], effect: &str) -> anyhow::Result<()> {
 pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<Digests> {
     let subscription = import.create_subscription();
     let Import { source, target, accepted_locales, .. } = import;
+    // Without these rights, the dump itself would fail.
+    report(&login::problems(source).await?)?;
     let mut script = Script { statements: Vec::new(), problems: unpublishable(source).await? };
     script.problems.extend(locale::problems(source, target, accepted_locales).await?);
     let leftover = guard::SEQUENCE_TRIGGERS;
@@ -105,9 +107,12 @@ pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<Dige
     database::plan(source, target, &mut script).await?;
     let Script { mut statements, mut problems } = script;
     let (dumped, digests) = dump_at_rest(source).await?;
+    let mut changes = dialect::Changes::default();
     for statement in dumped {
-        statements.push(locale::without_collations(&statement, accepted_locales)?);
+        statements
+            .extend(changes.apply(locale::without_collations(&statement, accepted_locales)?)?);
     }
+    changes.report();
     let ending = match problems.is_empty() && !only_checks {
         true => format!("{subscription}; COMMIT"),
         false => "ROLLBACK".into(),

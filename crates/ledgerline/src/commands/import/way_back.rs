@@ -10,7 +10,7 @@ use ledgerline_value::state;
 
 use super::schema::{self, RELATIONS};
 use super::sides::Side;
-use super::{Import, SUBSCRIPTION};
+use super::{Import, SUBSCRIPTION, login};
 
 /// The name of the publication, and of the slot unless another database has taken that.
 pub const NAME: &str = "way_back";
@@ -87,6 +87,8 @@ pub async fn obstacles(source: &mut Side) -> anyhow::Result<Vec<String>> {
         obstacles
             .extend(cause.map(|it| format!("{table}: the source {it}; give it a primary key")));
     }
+    let writes_as_itself = WayBack::through(source, NAME.into()).await?.needs_own_role;
+    obstacles.extend(login::way_back_obstacles(source, writes_as_itself).await?);
     Ok(obstacles.iter().map(|it| format!("No --way-back for {it}")).collect())
 }
 

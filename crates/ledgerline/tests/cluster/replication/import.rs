@@ -201,7 +201,7 @@ async fn a_finish_that_fails_or_is_interrupted_leaves_the_source_in_use_and_can_
     succeed(&mut import(&cluster, &postgres, "")).await;
     for (from, part) in [
         (postgres.create_database("other").await, "an import from another source"),
-        (postgres.dsn.replace("ledgerline@", "app@"), "must log in as a superuser"),
+        (postgres.dsn.replace("ledgerline@", "app@"), "the login needs its rights"),
     ] {
         let printed = failure(cluster.command(&format!("import --from {from}"))).await;
         assert!(printed.contains(part), "{printed}");

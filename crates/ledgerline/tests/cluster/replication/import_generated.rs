@@ -4,12 +4,13 @@
 
 use std::cell::Cell;
 
-use ledgerline_testbed::{connect, query, run, succeed, until};
+use ledgerline_testbed::{connect, query, succeed, until};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
 
+use super::import_managed::{as_role, make_managed};
 use super::import_return::follow;
 use super::servers;
 
@@ -103,8 +104,33 @@ async fn assert_alike(ours: &Client, theirs: &Client) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_drawn_source_moves_in_under_load_and_back() {
+    move_drawn_sources(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drawn_source_moves_through_a_login_that_is_no_superuser() {
+    move_drawn_sources(true).await;
+}
+
+/// Gives the managed server's login what the superuser has made, and the rights that the import asks for.
+const HAND_TO_MASTER: &str = "ALTER SCHEMA books OWNER TO master; ALTER SEQUENCE shared OWNER TO master;
+    DO $$ DECLARE it text; BEGIN
+        EXECUTE format('ALTER DATABASE %I OWNER TO master', current_database());
+        FOR it IN SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'p', 'm') AND oid >= 16384
+            AND relowner = current_user::regrole
+        LOOP EXECUTE format('ALTER TABLE %s OWNER TO master', it); END LOOP;
+    END $$;
+    GRANT ALL ON ALL TABLES IN SCHEMA public, books TO master";
+
+async fn move_drawn_sources(is_managed: bool) {
     let (cluster, postgres, [our_first, their_first]) = servers().await;
     query(&their_first, &ROLES.map(|it| format!("CREATE ROLE {it};")).concat()).await.unwrap();
+    let mut has_way_back = true;
+    if is_managed {
+        has_way_back = make_managed(&their_first).await >= 16;
+        let rights = format!("ALTER ROLE master BYPASSRLS; GRANT {} TO master", ROLES.join(", "));
+        query(&their_first, &rights).await.unwrap();
+    }
     // PostgreSQL would wait five seconds before it starts each subscriber.
     for sql in ["ALTER SYSTEM SET wal_retrieve_retry_interval = '200ms'", "SELECT pg_reload_conf()"]
     {
@@ -119,21 +145,20 @@ async fn a_drawn_source_moves_in_under_load_and_back() {
         query(&their_first, &zone).await.unwrap();
         query(&connect(&from).await.unwrap(), &schema).await.unwrap();
 
-        let call = format!("import --from {from} --database {name}");
-        let checked = run(&mut cluster.command(&format!("{call} --check"))).await;
-        if !checked.status.success() {
-            // From version 17 on, a dump may spell out this right, which Ledgerline lacks.
-            let printed = String::from_utf8_lossy(&checked.stdout);
-            assert!(printed.trim().split('\n').all(|it| it.contains("MAINTAIN")), "{checked:?}");
-            continue;
+        let mut login = from.clone();
+        if is_managed {
+            query(&connect(&from).await.unwrap(), HAND_TO_MASTER).await.unwrap();
+            login = as_role(&from, "master");
         }
+        let call = format!("import --from {login} --database {name}");
+        cluster.run(&format!("{call} --check")).await;
 
         // The client connects again whatever happens, so only the import can stop its writes.
         let has_moved = Cell::new(false);
         let load = async {
             let mut numbers = 0..;
             while !has_moved.get() {
-                let client = until("the source answers", async || connect(&from).await.ok()).await;
+                let client = until("the source answers", async || connect(&login).await.ok()).await;
                 while !has_moved.get()
                     && query(
                         &client,
@@ -146,8 +171,8 @@ async fn a_drawn_source_moves_in_under_load_and_back() {
         };
         let move_in = async {
             cluster.run(&call).await;
-            let printed =
-                succeed(&mut cluster.command(&format!("{call} --finish --way-back"))).await;
+            let flags = if has_way_back { "--finish --way-back" } else { "--finish" };
+            let printed = succeed(&mut cluster.command(&format!("{call} {flags}"))).await;
             has_moved.set(true);
             printed
         };
@@ -156,7 +181,10 @@ async fn a_drawn_source_moves_in_under_load_and_back() {
         let (ours, theirs) = (connect(&to).await.unwrap(), connect(&from).await.unwrap());
         assert_alike(&ours, &theirs).await;
 
-        follow(&from, &to, &printed).await;
+        if !has_way_back {
+            continue;
+        }
+        follow(&login, &to, &printed).await;
         let random = &mut StdRng::seed_from_u64(seed);
         for number in 0..100 {
             // PostgreSQL's subscriber cannot empty a table that a partitioned one references.

@@ -22,15 +22,13 @@ async fn as_operator(postgres: &Postgres, sql: &str) -> String {
 pub(super) async fn follow(from: &str, to: &str, printed: &str) {
     let statement = &printed[printed.find("CREATE SUBSCRIPTION").expect(printed)..];
     let theirs = connect(from).await.unwrap();
-    for sql in [
-        "SET default_transaction_read_only = off",
+    query(&theirs, "SET default_transaction_read_only = off").await.unwrap();
+    if query(&theirs, "SHOW is_superuser").await.unwrap() == "on" {
         // PostgreSQL would wait five seconds before it starts each worker.
-        "ALTER SYSTEM SET wal_retrieve_retry_interval = '200ms'",
-        "SELECT pg_reload_conf()",
-        &statement.lines().next().unwrap().replace('…', to),
-    ] {
-        query(&theirs, sql).await.unwrap();
+        query(&theirs, "ALTER SYSTEM SET wal_retrieve_retry_interval = '200ms'").await.unwrap();
+        query(&theirs, "SELECT pg_reload_conf()").await.unwrap();
     }
+    query(&theirs, &statement.lines().next().unwrap().replace('…', to)).await.unwrap();
 }
 
 async fn move_in(cluster: &Cluster, postgres: &Postgres, schema: &str) {

@@ -144,8 +144,8 @@ async fn a_membership_that_would_be_wider_here_is_refused() {
     for part in [
         "role no_set: its member",
         "role no_inherit: its member",
-        "role maker: CREATEROLE",
-        "3 problems",
+        "Not carried: of role maker, CREATEROLE",
+        "2 problems",
     ] {
         assert!(printed.contains(part), "{printed}");
     }

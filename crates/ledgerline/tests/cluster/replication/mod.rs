@@ -12,6 +12,7 @@ mod import_edges;
 mod import_finish;
 mod import_generated;
 mod import_locale;
+mod import_managed;
 mod import_proof;
 mod import_return;
 mod import_return_generated;

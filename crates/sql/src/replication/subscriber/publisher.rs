@@ -54,7 +54,7 @@ pub(crate) async fn tables(
 
 /// Returns the names of the tables' and domains' checks that old rows may break.
 pub(super) async fn unvalidated_checks(source: &mut Connection) -> Result<Vec<String>> {
-    let sql = "SELECT DISTINCT conname FROM pg_constraint WHERE contype = 'c' AND NOT convalidated";
+    let sql = "SELECT DISTINCT conname FROM pg_constraint WHERE contype IN ('c', 'n') AND NOT convalidated";
     Ok(source.query::<1>(sql).await?.into_flattened())
 }
 

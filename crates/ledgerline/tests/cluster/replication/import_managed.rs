@@ -1,0 +1,140 @@
+//! `ledgerline import` through the strongest login of a managed PostgreSQL, which is no superuser.
+//!
+//! `PGBIN` and `PATH` choose another PostgreSQL.
+
+use ledgerline_testbed::{Cluster, Postgres, connect, query, succeed};
+use tokio_postgres::Client;
+
+use super::import::failure;
+use super::servers;
+
+/// The roles are modelled on Amazon RDS's. `master` is the customer's.
+const PROVIDER: &str = "
+    CREATE ROLE rdsadmin LOGIN SUPERUSER;
+    ALTER ROLE rdsadmin SET default_transaction_read_only = off; ALTER ROLE rdsadmin SET exit_on_error = 0;
+    CREATE ROLE rds_superuser; GRANT pg_monitor, pg_signal_backend, pg_checkpoint TO rds_superuser WITH ADMIN OPTION;
+    CREATE ROLE master LOGIN CREATEDB CREATEROLE REPLICATION PASSWORD 'hidden' IN ROLE rds_superuser;
+    DO $$ BEGIN IF to_regrole('pg_create_subscription') IS NOT NULL THEN
+        GRANT pg_create_subscription, pg_use_reserved_connections TO rds_superuser;
+    END IF; END $$";
+
+/// Gives the server a provider's roles. Returns its version.
+pub(super) async fn make_managed(superuser: &Client) -> u32 {
+    query(superuser, PROVIDER).await.unwrap();
+    query(superuser, "SHOW server_version_num").await.unwrap().parse::<u32>().unwrap() / 10_000
+}
+
+pub(super) fn as_role(dsn: &str, role: &str) -> String {
+    dsn.replace("ledgerline@", &format!("{role}@"))
+}
+
+async fn managed_source() -> (Cluster, Postgres, String, u32) {
+    let (cluster, postgres, [_, superuser]) = servers().await;
+    let version = make_managed(&superuser).await;
+    for sql in ["ALTER SYSTEM SET timezone = 'Asia/Tokyo'", "SELECT pg_reload_conf()"] {
+        query(&superuser, sql).await.unwrap();
+    }
+    let dsn = postgres.create_database_with("shop", "OWNER master").await;
+    (cluster, postgres, dsn, version)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_login_that_lacks_a_right_is_refused_before_anything_changes() {
+    let (cluster, _postgres, dsn, _) = managed_source().await;
+    let superuser = connect(&dsn).await.unwrap();
+    let schema =
+        "CREATE ROLE other; CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t OWNER TO master;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY";
+    query(&superuser, schema).await.unwrap();
+    let call = format!("import --from {}", as_role(&dsn, "master"));
+    let state =
+        "SELECT datacl, (SELECT count(*) FROM pg_publication), (SELECT count(*) FROM pg_trigger),
+        (SELECT count(*) FROM pg_db_role_setting) FROM pg_database WHERE datname = 'shop'";
+    for flags in ["", "--finish"] {
+        for (spoil, part, fix) in [
+            (
+                "ALTER TABLE t OWNER TO other",
+                "GRANT other TO master",
+                "ALTER TABLE t OWNER TO master",
+            ),
+            (
+                "ALTER TABLE t FORCE ROW LEVEL SECURITY",
+                "hide rows",
+                "ALTER TABLE t NO FORCE ROW LEVEL SECURITY",
+            ),
+            ("REVOKE TRIGGER ON t FROM master", "needs TRIGGER", "GRANT TRIGGER ON t TO master"),
+            (
+                "ALTER ROLE master NOREPLICATION",
+                "cannot replicate",
+                "ALTER ROLE master REPLICATION",
+            ),
+            (
+                "REVOKE pg_signal_backend FROM rds_superuser",
+                "GRANT pg_signal_backend",
+                "GRANT pg_signal_backend TO rds_superuser WITH ADMIN OPTION",
+            ),
+        ] {
+            let before = query(&superuser, &format!("{spoil}; {state}")).await.unwrap();
+            let printed = failure(cluster.command(&format!("{call} {flags}"))).await;
+            assert!(printed.contains(part), "{printed}");
+            assert_eq!(query(&superuser, &format!("{fix}; {state}")).await.unwrap(), before);
+        }
+        cluster.run(&format!("{call} {flags}")).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_managed_source_is_closed_and_opened_again_and_what_is_not_carried_is_named() {
+    let (cluster, _postgres, dsn, version) = managed_source().await;
+    let from = as_role(&dsn, "master");
+    let mut schema = "CREATE ROLE app LOGIN PASSWORD 'pin'; CREATE EXTENSION pgcrypto;
+        GRANT CONNECT ON DATABASE shop TO app WITH GRANT OPTION;
+        CREATE TABLE t (id serial PRIMARY KEY, note text, cents int); INSERT INTO t (cents) VALUES (5);
+        ALTER TABLE t ALTER note SET STORAGE EXTERNAL, ALTER note SET COMPRESSION pglz, CLUSTER ON t_pkey;
+        CREATE STATISTICS s ON id, cents FROM t; GRANT USAGE ON t_id_seq TO app;
+        GRANT ALL ON t TO app; REVOKE DELETE, TRUNCATE ON t FROM app;"
+        .to_owned();
+    if version >= 18 {
+        schema += "ALTER TABLE t ADD token uuid DEFAULT uuidv7(), ADD twice int GENERATED ALWAYS AS (cents * 2),
+            ADD NOT NULL note NOT VALID; ALTER TABLE t RENAME cents TO amount;
+            ALTER TABLE t ALTER amount SET NOT NULL; ALTER TABLE t RENAME amount TO cents";
+    }
+    query(&connect(&from).await.unwrap(), &schema).await.unwrap();
+    let call = format!("import --from {from}");
+    let printed = succeed(&mut cluster.command(&call)).await;
+    let mut parts = vec!["Role app will need a password", "STORAGE", "extended statistics"];
+    if version >= 18 {
+        parts.extend(["MAINTAIN", "virtual", "NOT VALID", "CREATEROLE", "pg_create_subscription"]);
+    }
+    assert!(parts.iter().all(|part| printed.contains(part)), "{printed}");
+    let ours = cluster.writer().await;
+    assert_eq!(query(&ours, "SHOW timezone").await.unwrap(), "Asia/Tokyo");
+
+    // The provider's session cannot be ended, and must neither hold the pause up nor write.
+    let provider = connect(&as_role(&dsn, "rdsadmin")).await.unwrap();
+    let rights = "SELECT unnest(datacl)::text FROM pg_database WHERE datname = 'shop' ORDER BY 1";
+    let before = query(&provider, rights).await.unwrap();
+    let write = "INSERT INTO t (note, cents) VALUES ('a', 1)";
+    let app = connect(&as_role(&dsn, "app")).await.unwrap();
+    query(&app, write).await.unwrap();
+    if version < 16 {
+        let printed = failure(cluster.command(&format!("{call} --finish --way-back"))).await;
+        assert!(printed.contains("No --way-back for this login"), "{printed}");
+        query(&app, write).await.unwrap();
+    }
+    let printed = succeed(&mut cluster.command(&format!("{call} --finish"))).await;
+    assert!(printed.contains("Role app has no password"), "{printed}");
+    assert!(query(&app, write).await.is_err() && connect(&as_role(&dsn, "app")).await.is_err());
+    for client in [&provider, &connect(&from).await.unwrap()] {
+        query(client, "SET default_transaction_read_only = off").await.unwrap();
+        assert!(format!("{:?}", query(client, write).await.unwrap_err()).contains("is closed"));
+    }
+    let rows = "SET timezone = 'UTC'; SELECT * FROM t ORDER BY id";
+    assert_eq!(query(&ours, rows).await.unwrap(), query(&provider, rows).await.unwrap());
+    query(&ours, write).await.unwrap();
+    assert_eq!(query(&ours, "INSERT INTO t (cents) VALUES (1)").await.is_err(), version >= 18);
+
+    cluster.run(&format!("{call} --return --accept-loss")).await;
+    assert_eq!(query(&provider, rights).await.unwrap(), before);
+    query(&connect(&as_role(&dsn, "app")).await.unwrap(), write).await.unwrap();
+}
