@@ -19,7 +19,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Which disks to believe | [A node is its disk](a-node-is-its-disk.md); [how many replies](old-disks.md); [waiting for silent nodes](silent-nodes.md); [a name belongs to one machine](adopt.md); [one alarm for disks that are set aside](set-aside-disks.md); [restarts under a writer, and disks that return](restarted-disks.md); [the one limit](put-back-with-memory.md); [the rules that these replaced](rules-0.1.0.md); [the verdicts that led to it](stated-limits.md); [an empty directory answers for no disk](empty-directories.md) |
 | Which metadata to believe | [One value](one-metadata-value.md); [a generation, in place of a watch](generation.md); [reporting lost commits](lost-commits.md); [lost metadata](lost-metadata.md); [lost during a repair](rebuilding-during-repair.md) |
 | Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md); [the archive's memory](archive-memory.md); [the archive's identity](archive-identity.md); [a standby region](standby-region.md) |
-| Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [failing back](failing-back.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md) |
+| Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [moving from a managed server](managed-sources.md); [failing back](failing-back.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md) |
 | A storage node's files | [The layout](storage-node.md); [layers or an LSM store](layers-or-lsm.md); [the size of a page](page-size.md); [parity for bad blocks](bad-blocks.md); [memory and start](storage-memory.md); [CPU and bytes](storage-cpu.md) |
 | Merges and room | [Which layers to merge](merge-policy.md); [long merges](long-merges.md); [keeping out of the journal's way](background-bursts.md); [freeing files in steps](freeing-files.md); [dropped data](dropped-data.md); [one ledger for a disk's room](room-ledger.md) |
 | Reading pages | [A small cache](page-misses.md); [what the cache keeps](cache-admission.md); [its size](cache-size.md); [one disk read for a page](one-read-a-page.md); [scheduling reads](scheduling-reads.md); [keeping to fewer copies](spilling-reads.md); [leaves that are read once](reads-of-split-leaves.md); [cold keys side by side](foreseeing-keys.md) |
@@ -27,7 +27,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Snapshots | [Fresh reads in one round trip](fresh-reads.md); [where their time goes](tracing-a-read.md); [reading a page that has changed](old-snapshots.md); [a version of each changed page](pinned-versions.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
 | Hot rows | [Dependence by column](dependence-by-column.md); [handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
 | Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [one way to log pages ahead](logging-ahead.md); [a leaf at a time](large-updates.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
-| Planning and running SQL | [Three crates](three-sql-crates.md); [plans without statistics](plans-without-statistics.md); [statistics from the trees](statistics.md), [under locks and policies](statistics-under-locks-and-policies.md); [reading less than the whole table](reading-less.md); [the cost of functions](function-costs.md); [composite keys](composite-keys.md); [one row at a time](running-ahead.md); [where a function may write](writing-calls.md); [literals](literals.md); [decimals](numeric.md); [enum ranks](enum-ranks.md); [writable views and users' aggregates](writable-views.md); [notifications](notifications.md); [a session's state, by lifetime](session-lifetimes.md); [Locales](locales.md) |
+| Planning and running SQL | [Three crates](three-sql-crates.md); [plans without statistics](plans-without-statistics.md); [statistics from the trees](statistics.md), [under locks and policies](statistics-under-locks-and-policies.md); [reading less than the whole table](reading-less.md); [the cost of functions](function-costs.md); [composite keys](composite-keys.md); [one row at a time](running-ahead.md); [where a function may write](writing-calls.md); [literals](literals.md); [decimals](numeric.md); [enum ranks](enum-ranks.md); [writable views and users' aggregates](writable-views.md); [notifications](notifications.md); [a session's state, by lifetime](session-lifetimes.md); [Locales](locales.md), and [a language's order](text-order.md) |
 | The catalog and DDL | [Definitions stay text](definitions-stay-text.md); [stored SQL](stored-sql.md); [concurrent builds](concurrent-builds.md); [more databases than one](databases.md); [which catalog a statement sees](stale-catalogs.md); [concurrent DDL](concurrent-ddl.md); [DDL in an old snapshot](ddl-in-old-snapshots.md); [temporary tables](temporary-tables.md) |
 | Keeping clients apart | [Clients that vanish](vanished-clients.md); [a crowd of logins](logins-in-order.md). [Event loops](connection-threads.md); [stuck ones](stuck-event-loops.md); [bounded statements](bounded-statements.md); [one memory budget](client-memory.md); [metering compilation](metered-compilation.md); [panics](statement-panics.md); [whether a request has committed](request-outcomes.md) |
 | Security | [Whose rights code runs with](owners-code.md); [row security](row-security.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md); [certificates that expire](certificates.md); [revoking them](revoking-certificates.md); [failed logins](failed-logins.md) |

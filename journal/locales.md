@@ -1,7 +1,7 @@
 # A locale is honoured or refused
 
 **Decision.** A database stores its `LC_CTYPE` and `LC_COLLATE`, each C or `C.UTF-8`. The binder derives a collation for every expression, and chooses
-the variant of each built-in for it. The tables are glibc 2.36's, and are frozen. All other locales are refused.
+the variant of each built-in for it. The tables are glibc 2.36's, and are frozen. Languages came later, and have [an entry of their own](text-order.md).
 
 ## The problem
 `CREATE DATABASE … LOCALE 'C.UTF-8'` was accepted because that locale sorts as C does. Nobody had thought of its letters. A comparison with PostgreSQL

@@ -10,7 +10,7 @@ set -euo pipefail
 packages=(build-essential pkg-config clang libclang-dev protobuf-compiler libprotobuf-dev postgresql-client)
 if [[ ${1:-run} == test ]]; then
     # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
-    packages+=(postgresql etcd-server chromium curl openssl python3 python3-venv libpq5)
+    packages+=(postgresql locales etcd-server chromium curl openssl python3 python3-venv libpq5)
     # What checks/ cuts links and makes disks with.
     packages+=(nftables iproute2 e2fsprogs)
     # Stock clients, and what examples/ runs on.

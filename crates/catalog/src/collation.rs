@@ -1,5 +1,5 @@
-//! Text sorts by its bytes, so only the collations that do the same can be asked for. The default has
-//! the letters of the database's locale, and the others have those of ASCII.
+//! The default collation has the order and the letters of the database's locale. The others sort by bytes, and
+//! have the letters of ASCII.
 
 use ledgerline_value::{Category, Locale, Result, SqlError, Type, bail};
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,12 @@ impl Collation {
 }
 
 impl Catalog {
+    /// Whether the default collation sorts text otherwise than by its bytes.
+    #[inline]
+    pub fn has_own_order(&self) -> bool {
+        self.database().collate.has_own_order()
+    }
+
     /// Returns the locale that says what the letters of a column's values are.
     pub fn locale_of(&self, column: &Column) -> Locale {
         let of_name = (*column.ty.innermost() == Type::Name).then_some(Collation::C);

@@ -1,5 +1,6 @@
 //! What hangs on a table: indexes, constraints and triggers.
 
+use ledgerline_value::key::Order;
 use ledgerline_value::{Type, gin};
 use serde::{Deserialize, Serialize};
 
@@ -107,13 +108,22 @@ pub struct IndexKey {
     pub descending: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub nulls_first: bool,
-    /// The operator class, unless it is the default. Text sorts by bytes anyway, so `text_pattern_ops` and its
-    /// kin are only kept for dumps.
+    /// The operator class, unless it is the default. `text_pattern_ops` and its kin sort text by its bytes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub operator_class: Option<String>,
     /// The key's collation, if one was named that is not its column's.
     #[serde(default, skip_serializing_if = "is_default")]
     pub collation: Option<crate::Collation>,
+    /// The version of the locale's order that its text is stored in, or `None` for the order of bytes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub order_version: Option<OrderVersion>,
+}
+
+/// A release that lacks an order refuses the catalog, and so never searches a tree by other keys than it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrderVersion {
+    /// That of [`ledgerline_value::collation`].
+    First,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -216,6 +226,15 @@ impl Trigger {
 }
 
 impl IndexKey {
+    pub fn order(&self) -> Order {
+        let IndexKey { descending, nulls_first, .. } = *self;
+        Order { descending, nulls_first, is_in_locale: self.order_version.is_some() }
+    }
+
+    pub fn set_in_locale(&mut self, is_in_locale: bool) {
+        self.order_version = is_in_locale.then_some(OrderVersion::First);
+    }
+
     /// Returns its operator class, as a key of a GIN index.
     pub fn gin_class(&self) -> Option<gin::Class> {
         match &self.operator_class {

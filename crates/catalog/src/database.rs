@@ -58,7 +58,7 @@ pub struct Database {
     /// Whether it has ever had a subscription. The writer need not read the other databases' catalogs.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_subscribed: bool,
-    /// Its `LC_COLLATE`, which is only shown, since all our locales sort alike.
+    /// Its `LC_COLLATE`, which never changes either. If that has an order of its own, `ctype` is not C.
     #[serde(default, skip_serializing_if = "is_default")]
     pub collate: Locale,
     /// Its `LC_CTYPE`. It never changes, since the keys of indexes depend on it.

@@ -33,15 +33,26 @@ impl Postgres {
 
     /// Each of `settings` reads `name=value`.
     pub async fn start_with(site: &Site, settings: &[&str]) -> Self {
+        Self::start_knowing(site, settings, &[]).await
+    }
+
+    /// Its databases can also have glibc's UTF-8 locales of these `languages`, such as `en_US`.
+    pub async fn start_knowing(site: &Site, settings: &[&str], languages: &[&str]) -> Self {
         let folder = TempDir::with_prefix("ledgerline-postgres-").unwrap();
         if geteuid().is_root() {
             chown(folder.path(), Some(NOBODY), Some(NOBODY)).unwrap();
+        }
+        for language in languages {
+            let compiled = folder.path().join(format!("{language}.UTF-8"));
+            succeed(Command::new("localedef").args(["-f", "UTF-8", "-i", language]).arg(compiled))
+                .await;
         }
         let program = |name: &str| {
             let mut command = Command::new(programs().join(name));
             if geteuid().is_root() {
                 command.uid(NOBODY).gid(NOBODY);
             }
+            command.envs((!languages.is_empty()).then(|| ("LOCPATH", folder.path())));
             command.current_dir(folder.path()).args(["-D", "data"]).env("TZ", "UTC");
             command
         };

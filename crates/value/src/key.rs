@@ -6,7 +6,7 @@
 
 use crate::json::Jsonb;
 use crate::value::{float_order, unpadded};
-use crate::{Numeric, Result, SqlError, Type, Value, error};
+use crate::{Numeric, Result, SqlError, Type, Value, collation, error};
 
 /// Ends a string or a list, and is below whatever could continue one.
 const END: u8 = 0x00;
@@ -23,17 +23,25 @@ const STRING: u8 = 0xe0;
 const FIXED_8: u8 = 0xe1;
 const FIXED_16: u8 = 0xe2;
 const LIST: u8 = 0xe3;
+/// Starts a string that is a text's [`collation::sort_key`].
+const IN_LOCALE: u8 = 0xe4;
 const NULL_HIGH: u8 = 0xfe;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Order {
     pub descending: bool,
     pub nulls_first: bool,
+    /// Whether text has the order of [`collation`], and not that of its bytes. Only encoding needs to know.
+    pub is_in_locale: bool,
 }
 
 impl Order {
-    pub const ASC: Order = Order { descending: false, nulls_first: false };
-    pub const DESC: Order = Order { descending: true, nulls_first: true };
+    pub const ASC: Order = Order { descending: false, nulls_first: false, is_in_locale: false };
+    pub const DESC: Order = Order { descending: true, nulls_first: true, is_in_locale: false };
+
+    pub const fn in_locale(self, is_in_locale: bool) -> Order {
+        Order { is_in_locale, ..self }
+    }
 
     #[inline]
     fn mask(self) -> u8 {
@@ -49,7 +57,7 @@ pub fn encode(out: &mut Vec<u8>, value: &Value, order: Order) {
     match value {
         Value::Int(value) => put_int(out, *value),
         Value::Null => return out.push(if order.nulls_first { NULL_LOW } else { NULL_HIGH }),
-        _ => put(out, value),
+        _ => put(out, value, order.is_in_locale),
     }
     if order.descending {
         flip(&mut out[start..]);
@@ -79,19 +87,21 @@ pub fn decode(input: &mut &[u8], ty: &Type, order: Order) -> Result<Value> {
 
 fn decode_bytes(input: &mut &[u8], first: u8, mask: u8, ty: &Type) -> Result<Value> {
     let raw = match first {
-        STRING => take_string(input, mask)?,
+        STRING | IN_LOCALE => take_string(input, mask)?,
         FIXED_16 => input.split_off(..16).ok_or_else(damaged)?,
         _ => return Err(damaged()),
     };
-    if mask == 0 && !raw.contains(&ESCAPE) {
+    if mask == 0 && first != IN_LOCALE && !raw.contains(&ESCAPE) {
         return crate::row::from_bytes(raw, ty);
     }
     let mut raw = raw.iter().map(|byte| byte ^ mask);
     let unescaped = std::iter::from_fn(|| match raw.next()? {
-        ESCAPE if first == STRING => raw.next().map(|byte| byte.wrapping_sub(1)),
+        ESCAPE if first != FIXED_16 => raw.next().map(|byte| byte.wrapping_sub(1)),
         byte => Some(byte),
     });
-    crate::row::from_bytes(&unescaped.collect::<Vec<u8>>(), ty)
+    let bytes =
+        if first == IN_LOCALE { collation::text_of(unescaped) } else { unescaped.collect() };
+    crate::row::from_bytes(&bytes, ty)
 }
 
 /// Returns the length of a key's first column, taken to be ascending. For a descending one the
@@ -123,7 +133,7 @@ fn try_skip(input: &mut &[u8], mask: u8) -> Option<()> {
                 open_lists += 1;
                 0
             }
-            STRING => memchr::memchr(END ^ mask, input)? + 1,
+            STRING | IN_LOCALE => memchr::memchr(END ^ mask, input)? + 1,
             FIXED_8 => 8,
             FIXED_16 => 16,
             first => int_length(first)?,
@@ -135,7 +145,7 @@ fn try_skip(input: &mut &[u8], mask: u8) -> Option<()> {
     }
 }
 
-fn put(out: &mut Vec<u8>, value: &Value) {
+fn put(out: &mut Vec<u8>, value: &Value, is_in_locale: bool) {
     let mut fixed = |first: u8, bytes: &[u8]| {
         out.push(first);
         out.extend_from_slice(bytes);
@@ -154,25 +164,25 @@ fn put(out: &mut Vec<u8>, value: &Value) {
         Value::Lsn(position) => fixed(FIXED_8, &position.0.to_be_bytes()),
         Value::Uuid(bytes) => fixed(FIXED_16, bytes),
         Value::Interval(interval) => fixed(FIXED_16, &(interval.span() ^ i128::MIN).to_be_bytes()),
-        Value::Text(text) => put_string(out, text.as_bytes()),
+        Value::Text(text) => put_text(out, text, is_in_locale),
         Value::Json(text) => put_string(out, text.as_bytes()),
-        Value::BpChar(text) => put_string(out, unpadded(text).as_bytes()),
+        Value::BpChar(text) => put_text(out, unpadded(text), is_in_locale),
         Value::Bytea(bytes) => put_string(out, bytes),
         Value::Inet(address) => put_string(out, &address.sort_key()),
         Value::Numeric(number) => put_numeric(out, number),
         Value::Jsonb(json) => put_list(out, |out| {
             put_int(out, i64::from(!json.is_empty_array()));
-            put_json(out, json);
+            put_json_in(out, json, is_in_locale);
         }),
         Value::Array(array) => put_list(out, |out| {
-            put_list(out, |out| array.items().iter().for_each(|item| put(out, item)));
+            put_list(out, |out| array.items().iter().for_each(|item| put(out, item, is_in_locale)));
             for number in array.shape() {
                 put_int(out, number.into());
             }
         }),
-        Value::Record(record) => {
-            put_list(out, |out| record.values.iter().for_each(|field| put(out, field)))
-        }
+        Value::Record(record) => put_list(out, |out| {
+            record.values.iter().for_each(|field| put(out, field, is_in_locale))
+        }),
     }
 }
 
@@ -204,6 +214,16 @@ fn take_int(input: &mut &[u8], first: u8, mask: u8) -> Result<i64> {
         int_length(first).and_then(|length| input.split_off(..length)).ok_or_else(damaged)?;
     let sign = if first < ZERO { -1 } else { 0 };
     Ok(bytes.iter().fold(sign, |value, byte| value << 8 | i64::from(byte ^ mask)))
+}
+
+#[inline]
+fn put_text(out: &mut Vec<u8>, text: &str, is_in_locale: bool) {
+    if !is_in_locale {
+        return put_string(out, text.as_bytes());
+    }
+    let start = out.len();
+    put_string(out, &collation::sort_key(text));
+    out[start] = IN_LOCALE;
 }
 
 pub(crate) fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
@@ -251,23 +271,27 @@ fn put_numeric(out: &mut Vec<u8>, number: &Numeric) {
 }
 
 pub(crate) fn put_json(out: &mut Vec<u8>, json: &Jsonb) {
+    put_json_in(out, json, false);
+}
+
+fn put_json_in(out: &mut Vec<u8>, json: &Jsonb, is_in_locale: bool) {
     put_int(out, json.rank().into());
     match json {
         Jsonb::Null => {}
         Jsonb::Bool(value) => put_int(out, i64::from(*value)),
         Jsonb::Number(number) => put_numeric(out, number),
-        Jsonb::String(text) => put_string(out, text.as_bytes()),
+        Jsonb::String(text) => put_text(out, text, is_in_locale),
         Jsonb::Array(items) => {
             put_int(out, items.len() as i64);
             for item in items.iter() {
-                put_json(out, item);
+                put_json_in(out, item, is_in_locale);
             }
         }
         Jsonb::Object(pairs) => {
             put_int(out, pairs.len() as i64);
             for (key, value) in pairs {
-                put_string(out, key.as_bytes());
-                put_json(out, value);
+                put_text(out, key, is_in_locale);
+                put_json_in(out, value, is_in_locale);
             }
         }
     }

@@ -9,6 +9,7 @@ mod array;
 mod bits;
 pub mod builtin;
 mod cast;
+pub mod collation;
 mod context;
 pub mod datetime;
 mod error;

@@ -1,7 +1,7 @@
 //! A locale says which characters are letters, and what their other case is.
 //!
 //! `lower('É')` is `É` in the locale C, which knows only ASCII, and `é` in `C.UTF-8`. Both sort text by its
-//! code points. The answers end up in indexes, so they must never change: `C.UTF-8` is that of glibc 2.36,
+//! code points. A language has the letters of `C.UTF-8`, as in glibc, and the order of [`crate::collation`]. The answers end up in indexes, so they must never change: `C.UTF-8` is that of glibc 2.36,
 //! and a character that is newer than Unicode 14 has no case and is in no class. The libraries' newer
 //! tables are cut back to that, and a test pins the result.
 
@@ -16,6 +16,29 @@ pub enum Locale {
     #[default]
     C,
     CUtf8,
+    Language(Language),
+}
+
+/// The locales to which glibc gives no rules beyond those that all its languages share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Language {
+    EnUs,
+    EnGb,
+    DeDe,
+    FrFr,
+}
+
+impl Language {
+    const ALL: [Language; 4] = [Language::EnUs, Language::EnGb, Language::DeDe, Language::FrFr];
+
+    fn name(self) -> &'static str {
+        match self {
+            Language::EnUs => "en_US.UTF-8",
+            Language::EnGb => "en_GB.UTF-8",
+            Language::DeDe => "de_DE.UTF-8",
+            Language::FrFr => "fr_FR.UTF-8",
+        }
+    }
 }
 
 // These sets are in the syntax of `regex-syntax`.
@@ -32,14 +55,29 @@ impl Locale {
         match &*name.to_ascii_lowercase() {
             "c" | "posix" => Some(Locale::C),
             "c.utf-8" | "c.utf8" => Some(Locale::CUtf8),
-            _ => None,
+            other => {
+                let name = other.replace(".utf8", ".utf-8");
+                let mut all = Language::ALL.into_iter();
+                all.find(|it| it.name().eq_ignore_ascii_case(&name)).map(Locale::Language)
+            }
         }
+    }
+
+    /// Returns the simplest locale that has the same letters.
+    pub fn letters(self) -> Locale {
+        if self.has_own_order() { Locale::CUtf8 } else { self }
+    }
+
+    /// Whether it sorts text otherwise than by its bytes.
+    pub fn has_own_order(self) -> bool {
+        matches!(self, Locale::Language(_))
     }
 
     pub fn name(self) -> &'static str {
         match self {
             Locale::C => "C",
             Locale::CUtf8 => "C.UTF-8",
+            Locale::Language(language) => language.name(),
         }
     }
 
@@ -101,14 +139,14 @@ impl Locale {
         static UNICODE: LazyLock<Vec<char>> = LazyLock::new(|| among(Locale::CUtf8, '\u{1ffff}'));
         match self {
             Locale::C => &ASCII,
-            Locale::CUtf8 => &UNICODE,
+            Locale::CUtf8 | Locale::Language(_) => &UNICODE,
         }
     }
 
     /// Returns a class of POSIX, such as `alpha`, in the syntax of `regex-syntax`.
     pub(crate) fn class(self, name: &str) -> String {
         let of = |name| self.class(name);
-        match (self, name) {
+        match (self.letters(), name) {
             (Locale::CUtf8, "alnum") => {
                 format!(r"[\p{{Alphabetic}}\p{{Nd}}&&{ASSIGNED}--{LATER_ALPHABETIC}]")
             }

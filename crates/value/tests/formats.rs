@@ -53,7 +53,11 @@ fn typed_pairs() -> impl Strategy<Value = (Type, Value, Value)> {
 }
 
 fn orders() -> impl Strategy<Value = Order> {
-    any::<(bool, bool)>().prop_map(|(descending, nulls_first)| Order { descending, nulls_first })
+    any::<(bool, bool)>().prop_map(|(descending, nulls_first)| Order {
+        descending,
+        nulls_first,
+        is_in_locale: false,
+    })
 }
 
 fn key_of(value: &Value, order: Order) -> Vec<u8> {

@@ -21,8 +21,8 @@ pub struct PartitionMap {
     /// In the order of their bounds, with the default partition last.
     pub oids: Vec<Oid>,
     strategy: Strategy,
-    /// How many parts the key has.
-    width: usize,
+    /// The order of each part of the key.
+    pub orders: Vec<Order>,
     /// In order, and none overlaps another.
     intervals: Vec<Interval>,
     /// In ascending order. Each divides the next.
@@ -71,15 +71,15 @@ fn encode(key: &PartitionKey, datums: &[Datum]) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     for (datum, part) in datums.iter().zip(&key.parts).take_while(|it| *it.0 != Datum::MinValue) {
         // A null sorts above every value and lies in no range, so it can stand for `MAXVALUE`.
-        key::encode(&mut bytes, &datum.value(&part.ty)?.unwrap_or_default(), Order::ASC);
+        key::encode(&mut bytes, &datum.value(&part.ty)?.unwrap_or_default(), part.order());
     }
     Ok(bytes)
 }
 
-fn encode_values(values: &[Value]) -> Vec<u8> {
+fn encode_values(values: &[Value], orders: &[Order]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(32);
-    for value in values {
-        key::encode(&mut bytes, value, Order::ASC);
+    for (value, order) in values.iter().zip(orders) {
+        key::encode(&mut bytes, value, *order);
     }
     bytes
 }
@@ -96,8 +96,8 @@ impl PartitionMap {
         }
         sorted.sort_unstable();
         let (oids, intervals, moduli, hashed, default) = Default::default();
-        let (strategy, width) = (key.strategy, key.parts.len());
-        let mut map = PartitionMap { oids, strategy, width, intervals, moduli, hashed, default };
+        let (strategy, orders) = (key.strategy, key.parts.iter().map(|it| it.order()).collect());
+        let mut map = PartitionMap { oids, strategy, orders, intervals, moduli, hashed, default };
         for (partition, (is_default, hash, intervals, oid)) in sorted.into_iter().enumerate() {
             map.oids.push(oid);
             map.default = is_default.then_some(partition);
@@ -129,7 +129,7 @@ impl PartitionMap {
             }
             Strategy::Range if key.iter().any(Value::is_null) => self.default,
             Strategy::Range | Strategy::List => {
-                let key = encode_values(key);
+                let key = encode_values(key, &self.orders);
                 let found = self.ending_after(&key).first().filter(|it| it.start <= key);
                 found.map(|it| it.partition).or(self.default)
             }
@@ -153,15 +153,15 @@ impl PartitionMap {
         [low, high]: &[Option<(Value, bool)>; 2],
         found: &mut Vec<usize>,
     ) {
-        if prefix.len() == self.width {
+        if prefix.len() == self.orders.len() {
             return found.extend(self.find(prefix));
         } else if self.strategy == Strategy::Hash {
             return found.extend(0..self.oids.len());
         }
         let edge = |value: Option<&Value>, is_after: bool| {
-            let mut bytes = encode_values(prefix);
+            let mut bytes = encode_values(prefix, &self.orders);
             if let Some(value) = value {
-                key::encode(&mut bytes, value, Order::ASC);
+                key::encode(&mut bytes, value, self.orders[prefix.len()]);
             }
             bytes.extend(is_after.then_some(AFTER_ALL));
             bytes
@@ -179,7 +179,7 @@ impl PartitionMap {
             return;
         }
         // A key of several parts goes to the default if any is null, even from within a range.
-        let (mut covered_to, mut has_gap) = (&start, self.width > 1);
+        let (mut covered_to, mut has_gap) = (&start, self.orders.len() > 1);
         for interval in self.ending_after(&start).iter().take_while(|it| it.start < end) {
             has_gap |= interval.start > *covered_to;
             covered_to = &interval.end;

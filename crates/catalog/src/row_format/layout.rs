@@ -22,6 +22,8 @@ pub struct Layout {
     pub width: usize,
     /// The columns of the primary key. The list is empty if rows are keyed by id.
     pub key: Vec<ColumnId>,
+    /// The order of each of those columns, which is ascending.
+    pub key_orders: Vec<Order>,
     /// What the key gives back, in order; `None` for a part that it does not.
     from_key: Vec<Option<(ColumnId, Type)>>,
     /// What the value holds, in order; the type is `None` for a dropped column.
@@ -38,7 +40,12 @@ impl Layout {
     pub fn of(relation: &Relation) -> Result<Layout> {
         let table = relation.table().ok_or_else(|| SqlError::internal("not a table"))?;
         let key = table.primary_key.as_ref().and_then(|key| key.key_columns()).unwrap_or_default();
-        Layout::new(table.tree, key, &relation.columns)
+        let mut layout = Layout::new(table.tree, key, &relation.columns)?;
+        let parts = table.primary_key.iter().flat_map(|index| &index.keys);
+        for (order, part) in layout.key_orders.iter_mut().zip(parts) {
+            order.is_in_locale = part.order().is_in_locale;
+        }
+        Ok(layout)
     }
 
     /// For rows that are never stored, of which only the width matters. No tree has its id.
@@ -67,6 +74,7 @@ impl Layout {
             from_value,
             missing,
             own_ids: Vec::new(),
+            key_orders: vec![Order::ASC; key.len()],
             key,
             has_records: columns.iter().any(|it| matches!(it.ty.innermost(), Type::Composite(_))),
         })
@@ -103,8 +111,8 @@ impl Layout {
     #[inline]
     pub fn encode_key(&self, row: &[Value], out: &mut Vec<u8>) {
         out.clear();
-        for &id in &self.key {
-            encode_key_part(out, &row[id], Order::ASC);
+        for (&id, &order) in self.key.iter().zip(&self.key_orders) {
+            encode_key_part(out, &row[id], order);
         }
     }
 

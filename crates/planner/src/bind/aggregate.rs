@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_value::key::Order;
 use ledgerline_value::{Result, SqlError, Type, bail, error};
 use pg_query::protobuf::FuncCall;
 
@@ -57,6 +58,7 @@ impl Binder<'_> {
         for key in each!(call.agg_order, SortBy) {
             let value = self.operand(&key.node)?;
             let mut value = self.comparable(value, "ordering")?;
+            let key_order = self.order_by(key, &value)?;
             // As in PostgreSQL, a key that is written like an argument is converted with it.
             let is_alike = |it: &Expr| it.is_written_like(&value) && it.typmod == value.typmod;
             let argument = written.iter().position(is_alike);
@@ -90,7 +92,7 @@ impl Binder<'_> {
                 earlier.extend(shared.is_none().then(|| (inputs.len(), value.clone())));
                 shared
             };
-            order.push((shared.unwrap_or(inputs.len()), super::select::order_of(key)?));
+            order.push((shared.unwrap_or(inputs.len()), key_order));
             inputs.push(if shared.is_some() { Expr::null(value.ty.clone()) } else { value });
         }
         for input in inputs[..arguments].iter().filter(|_| call.agg_distinct) {
@@ -104,7 +106,13 @@ impl Binder<'_> {
         }
         let distinct = call.agg_distinct;
         let filtered = call.agg_filter.is_some();
-        let aggregate = AggregateCall { function, arguments, order, distinct, filtered };
+        // No order changes a count, and that of bytes is the cheapest.
+        let is_count = name == "count" && function.user().is_none();
+        let order_of = |input| if is_count { Order::ASC } else { self.order_of_distinct(input) };
+        let distinct_inputs = inputs[..arguments].iter().filter(|_| distinct);
+        let distinct_order = distinct_inputs.map(order_of).enumerate().collect();
+        let aggregate =
+            AggregateCall { function, arguments, order, distinct, distinct_order, filtered };
 
         // With `OVER` it is a window function, whose arguments may hold aggregates.
         if let Some(window) = &call.over {

@@ -445,7 +445,7 @@ impl Binder<'_> {
                 return Err(SqlError::unsupported(format!("{name} with these arguments")));
             }
             Callee::Builtin(function) => self.with_filled_row_tested(applied(
-                self.in_locale_of(function, &args),
+                self.in_text_order_of(self.in_locale_of(function, &args), &args)?,
                 args,
                 row_type(&function.columns, returns),
             ))?,

@@ -53,7 +53,7 @@ impl Derived {
         }
     }
 
-    fn collation(self) -> Collation {
+    pub(super) fn collation(self) -> Collation {
         match self {
             Derived::Default | Derived::ExplicitDefault => Collation::Default,
             Derived::OfName | Derived::DeclaredC | Derived::ExplicitC => Collation::C,
@@ -195,7 +195,7 @@ impl Binder<'_> {
         with_stack(|| self.strongest(inputs)).or_else(|| Some(self.collation_of_type(&expr.ty)))
     }
 
-    fn collation_of_type(&self, ty: &Type) -> Derived {
+    pub(super) fn collation_of_type(&self, ty: &Type) -> Derived {
         match self.env.catalog.domain_collation(ty) {
             Some(collation) => Derived::declared(collation),
             None if *ty.innermost() == Type::Name => Derived::OfName,

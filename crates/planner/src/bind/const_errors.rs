@@ -48,7 +48,7 @@ impl Binder<'_> {
                 return Some(error);
             }
             let guards_the_rest = match expr.kind {
-                Kind::And | Kind::Or | Kind::Coalesce | Kind::CompareRows(_) => true,
+                Kind::And | Kind::Or | Kind::Coalesce | Kind::CompareRows(..) => true,
                 Kind::Case => at % 2 == 0,
                 _ => false,
             };

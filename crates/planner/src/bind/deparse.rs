@@ -174,6 +174,9 @@ impl Deparser<'_> {
             Kind::Coalesce => call("COALESCE"),
             Kind::Greatest => call("GREATEST"),
             Kind::Least => call("LEAST"),
+            Kind::Call(function) if matches!(function.name, "GREATEST" | "LEAST") => {
+                call(function.name)
+            }
             Kind::Call(function) if function.name == "bit" && expr.typmod >= 0 => self.cast(expr),
             // The binder has given it an argument that cannot be written.
             Kind::Call(function) if function.name.contains("_populate_record") => None,

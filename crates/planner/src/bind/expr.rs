@@ -315,7 +315,7 @@ impl Binder<'_> {
         Ok(Expr::new(Kind::Case, branches.chain([otherwise]).collect(), ty).with_typmod(typmod))
     }
 
-    fn choice(&mut self, name: &str, kind: Kind, args: &[Node]) -> Result<Expr> {
+    fn choice(&mut self, name: &str, mut kind: Kind, args: &[Node]) -> Result<Expr> {
         let args = self.exprs(args)?;
         let (args, ty, typmod) = self.unify(name, args)?;
         if matches!(kind, Kind::Coalesce) {
@@ -324,6 +324,9 @@ impl Binder<'_> {
             bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
         } else {
             super::coerce::require_known_fields([&ty])?;
+            if self.sorts_in_locale(&Vec::from_iter(&args))? {
+                kind = Kind::Call(&ledgerline_value::builtin::in_locale_order(name)[0]);
+            }
         }
         Ok(Expr::new(kind, args, ty).with_typmod(typmod))
     }
@@ -495,7 +498,7 @@ impl Binder<'_> {
         Ok(Binder::fit(self.coerce(call, &ty, Coercion::Explicit)?, function.typmod, true))
     }
 
-    /// Binds a `COLLATE` clause. It may change the letters, but text always sorts by its bytes.
+    /// Binds a `COLLATE` clause. It may change the letters and the order, and no value.
     fn collate(&mut self, clause: &CollateClause) -> Result<Expr> {
         let arg = self.operand(&clause.arg)?;
         let ty = arg.ty.innermost();

@@ -32,6 +32,7 @@ mod set_op;
 mod shared_keys;
 mod stored_sql;
 mod subquery;
+mod text_order;
 mod user_aggregate;
 mod window;
 mod with;
@@ -67,6 +68,7 @@ pub use select::Query;
 pub use stored_sql::{
     bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition,
 };
+pub use text_order::{inherited_collation, key_sorts_in_locale};
 pub use write_view::{is_simple_view, updatable_columns};
 
 pub use group::is_subquery;

@@ -70,7 +70,8 @@ impl Binder<'_> {
             );
         }
         let args = self.coerce_all(args, &chosen.args)?;
-        Ok((self.in_locale_of(chosen.target, &args), args, chosen.returns))
+        let operator = self.in_text_order_of(self.in_locale_of(chosen.target, &args), &args)?;
+        Ok((operator, args, chosen.returns))
     }
 
     pub(super) fn operator(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
@@ -260,12 +261,13 @@ impl Binder<'_> {
                 .map(|(a, b)| applied(operator, vec![a.clone(), b.clone()], Type::Bool));
             Expr::test(kind, tests.collect())
         };
-        Ok(match operator.comparison {
+        Ok(match operator.comparison.or(operator.locale_comparison) {
             Some(Comparison::Eq) | None => pairs(Kind::And),
             Some(Comparison::Ne) => pairs(Kind::Or),
             Some(comparison) => {
+                let in_locale = self.fields_in_locale(&left, &right)?;
                 left.extend(right);
-                Expr::test(Kind::CompareRows(comparison), left)
+                Expr::test(Kind::CompareRows(comparison, in_locale), left)
             }
         })
     }
@@ -291,7 +293,7 @@ impl Binder<'_> {
                     "row comparison operator must yield type boolean, not type {ty}"
                 );
             }
-            if several && operator.comparison.is_none() {
+            if several && operator.comparison.or(operator.locale_comparison).is_none() {
                 return Err(SqlError::unsupported(format!("comparing these rows with {name}")));
             }
             chosen = Some(operator);

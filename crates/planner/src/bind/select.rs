@@ -83,7 +83,7 @@ pub(super) fn order_of(key: &SortBy) -> Result<Order> {
         SortByNulls::SortbyNullsLast => false,
         _ => descending,
     };
-    Ok(Order { descending, nulls_first })
+    Ok(Order { descending, nulls_first, is_in_locale: false })
 }
 
 impl Binder<'_> {
@@ -148,9 +148,10 @@ impl Binder<'_> {
 
         let mut order = Vec::new();
         for key in each!(select.sort_clause, SortBy) {
-            let at = self.target(required(&key.node)?, Clause::OrderBy, &mut targets)?;
+            let (at, is_in_locale) =
+                self.target(required(&key.node)?, Clause::OrderBy, &mut targets)?;
             if !order.iter().any(|(other, _)| *other == at) {
-                order.push((at, order_of(key)?));
+                order.push((at, order_of(key)?.in_locale(is_in_locale)));
             }
         }
         if is_set_operation && targets.exprs.len() > targets.names.len() {
@@ -162,7 +163,7 @@ impl Binder<'_> {
         }
         let mut distinct_on = Vec::new();
         for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {
-            distinct_on.push(self.target(node, Clause::DistinctOn, &mut targets)?);
+            distinct_on.push(self.target(node, Clause::DistinctOn, &mut targets)?.0);
         }
         let mut groups = self.group_by(select, &mut targets)?;
         self.share_window_keys(&mut targets)?;
@@ -359,12 +360,24 @@ impl Binder<'_> {
         Err(error.at(naming::location(node)))
     }
 
-    /// Finds a sort key among the targets, or adds it.
-    fn target(&mut self, node: &Node, clause: Clause, targets: &mut Targets) -> Result<usize> {
+    /// Finds a sort key among the targets, or adds it. Says too whether `ORDER BY` sorts it in the locale's order.
+    fn target(
+        &mut self,
+        node: &Node,
+        clause: Clause,
+        targets: &mut Targets,
+    ) -> Result<(usize, bool)> {
+        let is_sorted = clause == Clause::OrderBy;
+        // A `COLLATE` leaves no trace, so the key may be found in a target of another collation.
+        let is_in_locale;
         let at = match self.output_position(node, clause, targets)? {
-            Some(at) => at,
+            Some(at) => {
+                is_in_locale = is_sorted && self.sorts_in_locale(&[&targets.exprs[at]])?;
+                at
+            }
             None => {
                 let expr = self.expr_in(ExprContext::OUTPUT, node)?;
+                is_in_locale = is_sorted && self.sorts_in_locale(&[&expr])?;
                 let expr = self.shared_key(targets, expr)?;
                 targets.exprs.iter().position(|other| is_target(other, &expr)).unwrap_or_else(
                     || {
@@ -377,7 +390,7 @@ impl Binder<'_> {
         check_width("target lists", targets.exprs.len())?;
         let operator = if clause == Clause::OrderBy { "ordering" } else { "equality" };
         targets.exprs[at] = self.comparable(targets.exprs[at].clone(), operator)?;
-        Ok(at)
+        Ok((at, is_in_locale))
     }
 
     /// Returns the column that holds an expression, among some that are being computed together.
@@ -518,7 +531,7 @@ impl Binder<'_> {
                         "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
                     );
                 }
-                order.push((*at, Order::ASC));
+                order.push((*at, self.order_of_distinct(&exprs[*at])));
             }
         }
         if order.is_empty() {

@@ -119,6 +119,7 @@ impl Binder<'_> {
                 arguments: 0,
                 order: vec![],
                 distinct: false,
+                distinct_order: Vec::new(),
                 filtered: true,
             };
             let is_left = Expr::column(is_left, Type::Bool);

@@ -5,7 +5,6 @@ use ledgerline_catalog::{
     BOOTSTRAP_SUPERUSER, ColumnId, ColumnMap, Index, KeySource, Oid, Relation, SearchPath,
     StoredSql, View,
 };
-use ledgerline_value::key::Order;
 use ledgerline_value::{Coercion, Result, SqlError, Type};
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
@@ -128,7 +127,7 @@ impl Binder<'_> {
                 KeySource::Column(id) => Expr::column(ids[*id], key.ty.base().clone()),
                 KeySource::Expression(stored) => self.stored_expr(stored, items())?.into_base(),
             };
-            keys.push((value, Order { descending: key.descending, nulls_first: key.nulls_first }));
+            keys.push((value, key.order()));
         }
         let predicate = match &index.predicate {
             Some(stored) => self.stored_condition(stored, items())?.into_conjuncts(),
@@ -232,6 +231,17 @@ fn over_row<T>(
 /// Binds a stored condition over a relation's row, such as a `CHECK`.
 pub fn bind_stored(env: PlanEnv<'_>, relation: &Relation, stored: &StoredSql) -> Result<Expr> {
     Binder::new(env, &[], None).condition_over_row(relation, stored)
+}
+
+/// Binds a stored expression of any type over a relation's row, such as an index's key.
+pub(super) fn bind_stored_value(
+    env: PlanEnv<'_>,
+    relation: &Relation,
+    stored: &StoredSql,
+) -> Result<Expr> {
+    over_row(env, relation, |binder, ids| {
+        binder.stored_expr(stored, vec![item_of(relation, &relation.name, &ids)])
+    })
 }
 
 pub fn bind_generated(

@@ -66,6 +66,16 @@ impl Binder<'_> {
                 super::coerce::require_known_fields(
                     converted.iter().chain(&right).map(|it| &it.ty),
                 )?;
+                if converted.len() > 1
+                    && !matches!(name, "=" | "<>")
+                    && self.fields_in_locale(&converted, &right)? != Default::default()
+                {
+                    let what =
+                        format!("comparing rows that hold text with {name} ANY or {name} ALL");
+                    return Err(
+                        ledgerline_value::SqlError::unsupported(what).with_hint("Use EXISTS.")
+                    );
+                }
                 left = converted;
                 query.outputs = names.into_iter().zip(right).collect();
                 (

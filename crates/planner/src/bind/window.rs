@@ -10,7 +10,7 @@ use pg_query::protobuf::{Node, WindowDef};
 use prost::Message;
 
 use super::limits::check_width;
-use super::select::{Staged, Targets, order_of};
+use super::select::{Staged, Targets};
 use super::shared_keys::{read_key, varies};
 use super::{Binder, ExprContext, each};
 use crate::expr::{ColId, Expr, Kind};
@@ -104,7 +104,7 @@ impl Binder<'_> {
         for key in each!(window.order_clause, SortBy) {
             let value = self.in_place(DEFINITION, |binder| binder.operand(&key.node))?;
             args.push(self.comparable(value, "ordering")?);
-            order.push(order_of(key)?);
+            order.push(self.order_by(key, &args[args.len() - 1])?);
             keys.push((args[args.len() - 1].ty.clone(), order[order.len() - 1]));
         }
         // The frame comes last, because a `RANGE` offset depends on the sort key's type.

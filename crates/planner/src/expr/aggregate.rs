@@ -32,6 +32,11 @@ impl AggregateFunction {
         }
     }
 
+    /// Whether it is a `min` or `max` that does not go by [`Value::cmp`].
+    pub fn is_in_locale_order(&self) -> bool {
+        matches!(self, AggregateFunction::Builtin(it) if it.locale_comparison.is_some())
+    }
+
     pub fn user(&self) -> Option<&UserAggregate> {
         if let AggregateFunction::User(it) = self { Some(it) } else { None }
     }
@@ -65,6 +70,8 @@ pub struct AggregateCall {
     /// so that it is computed once, and leaves a null in its own place.
     pub order: Vec<(usize, Order)>,
     pub distinct: bool,
+    /// With `DISTINCT`, each argument with the order in which its values are taken.
+    pub distinct_order: Vec<(usize, Order)>,
     pub filtered: bool,
 }
 
@@ -111,6 +118,7 @@ impl AggregateCall {
 impl PartialEq for AggregateCall {
     fn eq(&self, other: &AggregateCall) -> bool {
         self.function == other.function
+            && self.distinct_order == other.distinct_order
             && (&self.order, self.distinct, self.filtered)
                 == (&other.order, other.distinct, other.filtered)
     }

@@ -9,6 +9,7 @@ use ledgerline_value::{
 };
 use smallvec::SmallVec;
 
+use super::FieldsInLocale;
 use super::{Expr, Kind};
 use ledgerline_value::panics::pure;
 
@@ -230,10 +231,10 @@ impl Expr {
                 None => (args[0].is_null() == *null).into(),
             },
             Kind::Compare(comparison) => compare(*comparison, &args[0], &args[1])?.into(),
-            Kind::CompareRows(comparison) => {
+            Kind::CompareRows(comparison, in_locale) => {
                 let (left, right) = args.split_at(args.len() / 2);
                 check_items(left, right)?;
-                compare_rows(*comparison, left, right).into()
+                compare_rows_in(*in_locale, *comparison, left, right).into()
             }
             Kind::Distinct(equality) => match (args[0].is_null(), args[1].is_null()) {
                 (false, false) => {
@@ -370,15 +371,26 @@ fn check_items(left: &[Value], right: &[Value]) -> Result<()> {
 /// Compares two row constructors as SQL does. A null ends an ordering at once, but a later
 /// difference still decides equality.
 pub fn compare_rows(comparison: Comparison, left: &[Value], right: &[Value]) -> Option<bool> {
+    compare_rows_in(FieldsInLocale::default(), comparison, left, right)
+}
+
+fn compare_rows_in(
+    in_locale: FieldsInLocale,
+    comparison: Comparison,
+    left: &[Value],
+    right: &[Value],
+) -> Option<bool> {
     let mut unknown = false;
-    for (a, b) in left.iter().zip(right) {
+    for (at, (a, b)) in left.iter().zip(right).enumerate() {
         if a.is_null() || b.is_null() {
             if !matches!(comparison, Comparison::Eq | Comparison::Ne) {
                 return None;
             }
             unknown = true;
         } else if a != b {
-            return Some(comparison.holds(a.cmp(b)));
+            let order =
+                if in_locale.contains(at) { value::collation::compare(a, b) } else { a.cmp(b) };
+            return Some(comparison.holds(order));
         }
     }
     (!unknown).then_some(comparison.holds(std::cmp::Ordering::Equal))

@@ -24,6 +24,6 @@ pub(crate) fn is_leakproof(expr: &Expr) -> bool {
             | Kind::Is(_)
             | Kind::Compare(_)
             | Kind::Among(_)
-    );
+    ) || matches!(expr.kind, Kind::Call(operator) if operator.locale_comparison.is_some());
     is_harmless && with_stack(|| expr.args.iter().all(is_leakproof))
 }

@@ -89,7 +89,7 @@ pub enum Kind {
     AllFieldsNull(bool),
     Compare(Comparison),
     /// The fields of one row, then those of the other.
-    CompareRows(Comparison),
+    CompareRows(Comparison, FieldsInLocale),
     /// `IS DISTINCT FROM`, by this equality.
     Distinct(&'static Builtin),
     /// An `op ANY` or `op ALL` test, whose arguments are `[value, array]`.
@@ -135,6 +135,17 @@ pub enum Kind {
     Aggregate(Arc<AggregateCall>),
     Window(Arc<WindowCall>),
     Grouping,
+}
+
+/// The fields of two rows that are compared in the order of the locale, with a bit for each.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct FieldsInLocale(pub(crate) u64);
+
+impl FieldsInLocale {
+    #[inline]
+    pub fn contains(self, field: usize) -> bool {
+        field < u64::BITS as usize && self.0 >> field & 1 == 1
+    }
 }
 
 impl Expr {
@@ -390,7 +401,8 @@ impl Expr {
             (Domain(a), Domain(b)) => a == b,
             (Partition(a), Partition(b)) => a == b,
             (AllFieldsNull(a), AllFieldsNull(b)) => a == b,
-            (Compare(a), Compare(b)) | (CompareRows(a), CompareRows(b)) => a == b,
+            (Compare(a), Compare(b)) => a == b,
+            (CompareRows(a, x), CompareRows(b, y)) => (a, x) == (b, y),
             (Distinct(a), Distinct(b)) | (Call(a), Call(b)) | (Int(_, a), Int(_, b)) => {
                 std::ptr::eq(*a, *b)
             }

@@ -145,6 +145,7 @@ pub(crate) fn cannot_fail(env: PlanEnv<'_>, expr: &Expr) -> bool {
     let is_harmless = match expr.kind {
         Const(_) | Param(_) | Column(_) | And | Or | Not | Is(_) | Coalesce => true,
         Compare(_) => !expr.args.iter().any(|it| it.ty.has_unknown_fields()),
+        Call(operator) if operator.locale_comparison.is_some() => true,
         Quantified { operator, .. } => {
             operator.comparison.is_some() && !expr.args[0].ty.has_unknown_fields()
         }

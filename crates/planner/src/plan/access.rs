@@ -443,7 +443,8 @@ pub(super) fn direction_for(
         };
         let reversed = wanted.descending != given.descending;
         let nulls_fit = (wanted.nulls_first != given.nulls_first) == reversed || never_null(key);
-        if *key != column || !nulls_fit || *backward.get_or_insert(reversed) != reversed {
+        let is_same_key = *key == column && wanted.is_in_locale == given.is_in_locale;
+        if !is_same_key || !nulls_fit || *backward.get_or_insert(reversed) != reversed {
             return None;
         }
         passed.push(*id);

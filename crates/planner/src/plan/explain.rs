@@ -378,7 +378,7 @@ impl<'p> Explain<'p> {
             Kind::AllFieldsNull(false) => format!("({} IS NOT NULL)", args[0]),
             Kind::Is(Some(truth)) => format!("({} IS {truth})", args[0]),
             Kind::Compare(comparison) => infix(comparison.symbol()),
-            Kind::CompareRows(comparison) => {
+            Kind::CompareRows(comparison, _) => {
                 let (left, right) = args.split_at(args.len() / 2);
                 format!("(({}) {} ({}))", left.join(", "), comparison.symbol(), right.join(", "))
             }

@@ -119,9 +119,10 @@ impl Planner<'_> {
             let (Kind::Aggregate(call), [value]) = (&expr.kind, &expr.args[..]) else {
                 return Ok(None);
             };
+            let ordered = |order: Order| order.in_locale(call.function.is_in_locale_order());
             let key = match (call.function.name(), value.as_column()) {
-                ("min", Some(id)) => (id, Order::ASC),
-                ("max", Some(id)) => (id, Order::DESC),
+                ("min", Some(id)) => (id, ordered(Order::ASC)),
+                ("max", Some(id)) => (id, ordered(Order::DESC)),
                 _ => return Ok(None),
             };
             let known = Expr::test(Kind::Is(None), vec![value.clone()]).negated();

@@ -156,7 +156,7 @@ impl Planner<'_> {
             Kind::Or | Kind::Trial => {
                 args.map(|arm| with_stack(|| self.guard_term(arm, own, guards))).collect()
             }
-            Kind::Compare(_) | Kind::CompareRows(_) | Kind::Quantified { .. } | Kind::Call(_) => {
+            Kind::Compare(_) | Kind::CompareRows(..) | Kind::Quantified { .. } | Kind::Call(_) => {
                 args.map(|operand| self.guard_operand(operand, own, guards)).collect()
             }
             _ => return Ok(term.clone()),

@@ -182,10 +182,23 @@ impl<'a> Matcher<'a> {
 
     /// Reads a filter as `key comparison value`.
     fn comparison(&self, filter: &'a Expr, key: &Expr) -> Option<(Comparison, &'a Expr)> {
-        let (Kind::Compare(comparison), [left, right]) = (&filter.kind, &filter.args[..]) else {
-            return None;
+        self.comparison_in(false, filter, key)
+    }
+
+    /// The same, for a comparison in the order of the locale, or else of bytes. An equality counts as the latter.
+    fn comparison_in(
+        &self,
+        is_in_locale: bool,
+        filter: &'a Expr,
+        key: &Expr,
+    ) -> Option<(Comparison, &'a Expr)> {
+        let comparison = match filter.kind {
+            Kind::Compare(comparison) if !is_in_locale => comparison,
+            Kind::Call(operator) if is_in_locale => operator.locale_comparison?,
+            _ => return None,
         };
-        let sides = [(left, *comparison, right), (right, comparison.commuted(), left)];
+        let [left, right] = &filter.args[..] else { return None };
+        let sides = [(left, comparison, right), (right, comparison.commuted(), left)];
         let found = sides.into_iter().find(|(side, _, value)| *side == key && self.is_known(value));
         found.map(|(_, comparison, value)| (comparison, value))
     }
@@ -262,10 +275,10 @@ impl<'a> Matcher<'a> {
     /// Returns a bound on the first of `keys`, and perhaps on more. Of the four kinds, only a plain
     /// comparison is taken.
     pub fn bound(&mut self, keys: &[(Expr, Order)], end: End) -> Option<KeyBound> {
-        let (key, _) = keys.first()?;
+        let (key, order) = keys.first()?;
         self.row_bound(keys, end)
-            .or_else(|| self.pattern_bound(key, end))
-            .or_else(|| self.take_comparison(key, end))
+            .or_else(|| self.pattern_bound(key, end).filter(|_| !order.is_in_locale))
+            .or_else(|| self.take_comparison(key, *order, end))
             .or_else(|| self.converted_time_bound(key, end))
     }
 
@@ -274,8 +287,11 @@ impl<'a> Matcher<'a> {
     fn row_bound(&self, keys: &[(Expr, Order)], end: End) -> Option<KeyBound> {
         let descending = keys.first()?.1.descending;
         self.conditions().find_map(|filter| {
-            let Kind::CompareRows(comparison) = filter.kind else { return None };
+            let Kind::CompareRows(comparison, in_locale) = filter.kind else { return None };
             let (left, right) = filter.args.split_at(filter.args.len() / 2);
+            let is_in_own_order =
+                |(at, key): &(usize, &(Expr, Order))| key.1.is_in_locale == in_locale.contains(*at);
+            let keys = keys.iter().enumerate().take_while(is_in_own_order).map(|(_, key)| key);
             let usable = left.iter().zip(right).zip(keys).take_while(|((left, right), key)| {
                 **left == key.0 && key.1.descending == descending && self.is_known(right)
             });
@@ -298,9 +314,9 @@ impl<'a> Matcher<'a> {
         Some(KeyBound { values, inclusive: end == End::Low, local: None })
     }
 
-    fn take_comparison(&mut self, key: &Expr, end: End) -> Option<KeyBound> {
+    fn take_comparison(&mut self, key: &Expr, order: Order, end: End) -> Option<KeyBound> {
         self.take(|matcher, filter| {
-            let (comparison, value) = matcher.comparison(filter, key)?;
+            let (comparison, value) = matcher.comparison_in(order.is_in_locale, filter, key)?;
             let inclusive = end.includes_value(comparison)?;
             Some(KeyBound { values: vec![value.clone()], inclusive, local: None })
         })

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use ledgerline_catalog::row_format::Layout;
 use ledgerline_catalog::{ColumnId, ColumnMap, Index, Relation, TreeId};
 use ledgerline_value::interrupt::checkpoint;
-use ledgerline_value::key::Order;
 use ledgerline_value::{Context, Result, Type, Value, datetime, error};
 
 use super::key_lists::Lists;
@@ -203,7 +202,8 @@ impl Planner<'_> {
         for level in 0..partitions.levels.len() {
             checkpoint();
             let key = partitions.key_over(level, &table.columns).into_iter();
-            let key: Vec<_> = key.map(|part| (part, Order::ASC)).collect();
+            let key: Vec<_> =
+                key.zip(partitions.levels[level].map.orders.iter().copied()).collect();
             let range = self.range_over(&key, &mut Matcher::new(&need.filters, &own), Lists::One);
             // Of a list of rows, only the first field is used. The bounds then follow no known prefix.
             let terms = range.equal.len();

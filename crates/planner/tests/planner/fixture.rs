@@ -235,6 +235,7 @@ impl TableBuilder {
             nulls_first: false,
             operator_class: None,
             collation: None,
+            order_version: None,
         };
         Index {
             deletes_only: false,

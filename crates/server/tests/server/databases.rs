@@ -230,7 +230,7 @@ async fn statements_on_databases_check_rights_and_options() {
         (&plain, "CREATE DATABASE d", "42501"),
         (&maker, "CREATE DATABASE d TEMPLATE ledgerline", "42501"),
         (&maker, "CREATE DATABASE d OWNER plain", "42501"),
-        (&maker, "CREATE DATABASE d LOCALE 'en_US.UTF-8'", "0A000"),
+        (&maker, "CREATE DATABASE d LOCALE 'sv_SE.UTF-8'", "0A000"),
         (&maker, "CREATE DATABASE d COLOUR red", "42601"),
         (&maker, "SELECT; CREATE DATABASE d", "25001"),
         (&maker, "CREATE DATABASE d TEMPLATE template0 ENCODING 'utf-8' LC_COLLATE 'C'", ""),
@@ -338,7 +338,7 @@ async fn a_locale_or_a_collation_is_honoured_or_refused() {
     let node = Node::writer();
     let admin = enter(&node, "postgres").await;
     for (options, answer) in [
-        ("LC_CTYPE 'en_US.UTF-8'", "0A000"),
+        ("LC_CTYPE 'sv_SE.UTF-8'", "0A000"),
         ("LC_COLLATE 'de_DE'", "0A000"),
         ("LOCALE 'pg_c_utf8'", "0A000"),
         ("LOCALE_PROVIDER icu", "0A000"),

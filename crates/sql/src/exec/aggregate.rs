@@ -186,7 +186,7 @@ impl<'p> Streaming<'p> {
                 return State::Running(call.start());
             }
             let mut keys = call.order.clone();
-            keys.extend(sort::ascending((0..call.arguments).filter(|_| call.distinct)));
+            keys.extend(&call.distinct_order);
             State::Sorting(Box::new((Sorter::new(run.cx), keys)))
         }));
     }

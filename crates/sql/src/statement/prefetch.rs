@@ -233,7 +233,9 @@ fn of_write(write: &WritePlan, key_templates: &mut Vec<KeyTemplate>) {
     match &write.action {
         WriteAction::Insert(insert) if insert.source.is_none() => {
             for row in insert.rows.iter().take(MAX_KEY_TEMPLATES) {
-                let row_key = || layout.key.iter().map(|&id| (row.get(id), Order::ASC));
+                let row_key = || {
+                    layout.key.iter().map(|&id| row.get(id)).zip(layout.key_orders.iter().copied())
+                };
                 let template = KeyTemplate::new(layout.tree, row_key(), true)
                     .and_then(|it| it.routed(&write.target, |id| row.get(id)));
                 key_templates

@@ -7,7 +7,7 @@ use ledgerline_catalog::{ColumnId, ColumnMap, EngineResult, Index, Relation, Tre
 use ledgerline_engine::spread;
 use ledgerline_log::Page;
 use ledgerline_planner::TableStatistics;
-use ledgerline_value::key::{self, Order};
+use ledgerline_value::key;
 use ledgerline_value::{Result, SqlError, Value};
 
 use crate::Context;
@@ -132,7 +132,7 @@ async fn count_keys(
             let (previous, whole) = (leaf.cell(slot - 1).key, leaf.cell(slot).key);
             let mut rest = whole;
             for (key, changes) in index.keys.iter().zip(&mut changes) {
-                let order = Order { descending: key.descending, nulls_first: key.nulls_first };
+                let order = key.order();
                 let is_same = key::skip(&mut rest, order).is_ok()
                     && previous.starts_with(&whole[..whole.len() - rest.len()]);
                 *changes += usize::from(!is_same);

@@ -6,7 +6,10 @@ mod partial;
 mod regression;
 
 use self::regression::{Estimate, Pairs};
+use std::cmp::Ordering;
+
 use crate::builtin::{Args, Registry, add_floats, narrow_float, out_of_range};
+use crate::collation;
 use crate::{Context, Numeric, Result, Value};
 use list::{Gather, List};
 use moments::{Moments, Statistic};
@@ -39,6 +42,8 @@ enum Fold {
     Mean,
     Min,
     Max,
+    MinInLocale,
+    MaxInLocale,
     BitAnd,
     BitOr,
     BitXor,
@@ -152,6 +157,14 @@ impl Fold {
             // Of two equal values PostgreSQL keeps the later, except for padded text.
             (Fold::Min | Fold::Max, Value::BpChar(_), _) if next == so_far => return Ok(()),
             (Fold::Min | Fold::Max, ..) => next.clone(),
+            (Fold::MinInLocale | Fold::MaxInLocale, ..) => {
+                match (self, collation::compare(next, so_far)) {
+                    (Fold::MinInLocale, Ordering::Greater)
+                    | (Fold::MaxInLocale, Ordering::Less) => return Ok(()),
+                    (_, Ordering::Equal) if matches!(next, Value::BpChar(_)) => return Ok(()),
+                    _ => next.clone(),
+                }
+            }
             (Fold::BitAnd, Int(a), Int(b)) => Int(a & b),
             (Fold::BitOr, Int(a), Int(b)) => Int(a | b),
             (Fold::BitXor, Int(a), Int(b)) => Int(a ^ b),
@@ -171,6 +184,17 @@ impl Fold {
             _ => return Err(next.mistyped()),
         };
         Ok(())
+    }
+}
+
+pub(crate) fn register_in_locale_order(r: &mut Registry) {
+    use crate::Comparison::{Gt, Lt};
+    for (name, fold, comparison) in [("min", Fold::MinInLocale, Lt), ("max", Fold::MaxInLocale, Gt)]
+    {
+        for ty in ["text", "bpchar", "anyarray"] {
+            r.aggregate(format!("{name}({ty}) {ty}"), Aggregate(Kind::Fold(fold)))
+                .with(|it| it.locale_comparison = Some(comparison));
+        }
     }
 }
 

@@ -7,24 +7,34 @@ use crate::array::{MAX_ITEMS, too_large};
 use crate::interrupt::checkpoint;
 use crate::{Array, Dimension, Result, Value, bail, wire};
 
+pub(super) const WIDTH_BUCKET: &str = "width_bucket(anycompatible, anycompatiblearray) int4";
+
+pub(super) fn width_bucket(
+    a: &[Value],
+    compare: fn(&Value, &Value) -> std::cmp::Ordering,
+) -> Result<Value> {
+    let thresholds = a.array(1)?;
+    if thresholds.dimensions().len() > 1 {
+        bail!(ARRAY_SUBSCRIPT_ERROR, "thresholds must be one-dimensional array");
+    } else if thresholds.items().contains(&Value::Null) {
+        bail!(NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
+    }
+    // Thresholds that are out of order give what this very search gives in PostgreSQL.
+    let mut low = 0;
+    let mut high = thresholds.items().len();
+    while low < high {
+        let middle = low.midpoint(high);
+        (low, high) = if compare(&a[0], &thresholds.items()[middle]).is_lt() {
+            (low, middle)
+        } else {
+            (middle + 1, high)
+        };
+    }
+    Ok((low as i64).into())
+}
+
 pub(super) fn register(r: &mut Registry) {
-    r.scalar("width_bucket(anycompatible, anycompatiblearray) int4", |_, a| {
-        let thresholds = a.array(1)?;
-        if thresholds.dimensions().len() > 1 {
-            bail!(ARRAY_SUBSCRIPT_ERROR, "thresholds must be one-dimensional array");
-        } else if thresholds.items().contains(&Value::Null) {
-            bail!(NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
-        }
-        // Thresholds that are out of order give what this very search gives in PostgreSQL.
-        let mut low = 0;
-        let mut high = thresholds.items().len();
-        while low < high {
-            let middle = low.midpoint(high);
-            (low, high) =
-                if a[0] < thresholds.items()[middle] { (low, middle) } else { (middle + 1, high) };
-        }
-        Ok((low as i64).into())
-    });
+    r.scalar(WIDTH_BUCKET, |_, a| width_bucket(a, Value::cmp));
     r.scalar("cardinality(anyarray) int4", |_, a| Ok((a.array(0)?.items().len() as i64).into()))
         .constant_time();
     r.scalar("array_length(anyarray, int4) int4", |_, a| {

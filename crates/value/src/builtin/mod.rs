@@ -21,6 +21,7 @@ mod missing;
 mod network;
 mod number_format;
 mod operator_functions;
+mod order;
 mod partition_hash;
 mod pattern;
 mod regex;
@@ -102,6 +103,9 @@ pub struct Builtin {
     pub columns: Arc<[Field]>,
     /// Set if this operator is just `Value::cmp`, so that indexes, hashing and sorting serve it.
     pub comparison: Option<Comparison>,
+    /// Set if this operator is just [`crate::collation::compare`]. For such a `min` or `max`, it is how the result
+    /// compares with the other values.
+    pub locale_comparison: Option<Comparison>,
     /// Set if this operator is integer arithmetic, which an executor may do in line.
     pub int_op: Option<IntOp>,
     /// An overload of PostgreSQL's that is listed only so that a call of it fails with 0A000.
@@ -114,12 +118,18 @@ impl Builtin {
     pub fn in_locale(&'static self, locale: Locale) -> &'static Builtin {
         let variants = match locale {
             Locale::C => return self,
-            Locale::CUtf8 => C_UTF8_REGISTRY.get(self.name),
+            Locale::CUtf8 | Locale::Language(_) => C_UTF8_REGISTRY.get(self.name),
         };
         variants
             .iter()
             .find(|variant| variant.signature.params == self.signature.params)
             .unwrap_or(self)
+    }
+
+    /// Returns its variant for text in the order of a locale, if it orders text.
+    pub fn in_locale_order(&self) -> Option<&'static Builtin> {
+        let variants = in_locale_order(self.name);
+        variants.iter().find(|variant| variant.signature.params == self.signature.params)
     }
 
     /// Returns the volatility of a call with arguments of these types.
@@ -211,6 +221,16 @@ impl InLocale for CUtf8 {
 fn in_locale<L: InLocale>(registry: &mut Registry) {
     case::register::<L>(registry);
     pattern::register_in::<L>(registry);
+}
+
+/// Returns the built-ins of this name that order text as a locale does. `GREATEST` and `LEAST` are among them.
+pub fn in_locale_order(name: &str) -> &'static [Builtin] {
+    static VARIANTS: LazyLock<Registry> = LazyLock::new(|| {
+        let mut registry = Registry::default();
+        order::register(&mut registry);
+        registry
+    });
+    VARIANTS.get(name)
 }
 
 static C_UTF8_REGISTRY: LazyLock<Registry> = LazyLock::new(|| {

@@ -304,7 +304,7 @@ impl Translator<'_> {
         }
         checkpoint();
         let (locale, range) = (self.flags.locale, from..=to);
-        for &letter in locale.cased().iter().filter(|letter| range.contains(letter)) {
+        for &letter in locale.cased().iter().filter(|&letter| range.contains(letter)) {
             for other in [locale.lower(letter), locale.upper(letter)] {
                 if !range.contains(&other) {
                     self.push_range(other, other);

@@ -78,6 +78,7 @@ impl Registry {
                 body,
                 columns: columns.clone().into(),
                 comparison: None,
+                locale_comparison: None,
                 int_op: None,
                 refused: false,
             });

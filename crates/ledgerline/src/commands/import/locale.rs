@@ -3,10 +3,12 @@
 //! Under `en_US`, `lower('É')` is `é`, and under `C` it stays `É`. So after a move from one to the other, a unique index
 //! on `lower(email)` admits a duplicate. A locale decides two things, the order of text and what counts as a letter.
 //! Both must be the same in Ledgerline's database, unless the operator accepts the change by the locale's name.
+//! Each version of glibc and ICU orders some text in its own way, so only the order of code points counts as the same.
 
 use std::collections::BTreeSet;
 
 use anyhow::Context;
+use ledgerline_value::Locale as Known;
 use ledgerline_value::builtin::quote_literal;
 use pg_query::protobuf::Token;
 
@@ -38,32 +40,28 @@ impl Locale {
         };
         // C sorts by bytes, and only in these encodings is that the order of code points.
         let keeps_order = matches!(&*encoding, "UTF8" | "LATIN1" | "SQL_ASCII");
-        match built_in(&order) {
-            Some(_) if !keeps_order => Locale { order: format!("C.{encoding}"), letters },
-            _ => Locale { order, letters },
+        match sorts_by_bytes(&order) && !keeps_order {
+            true => Locale { order: format!("C.{encoding}"), letters },
+            false => Locale { order, letters },
         }
     }
 
     /// Lists each of this locale's names whose rules a database of the locale `ours` would not follow.
     fn changed_by(&self, ours: &Locale) -> BTreeSet<&String> {
         let mut changed = BTreeSet::new();
-        if built_in(&self.order).is_none() {
+        if !(sorts_by_bytes(&self.order) && sorts_by_bytes(&ours.order)) {
             changed.insert(&self.order);
         }
-        if built_in(&self.letters) != built_in(&ours.letters) {
+        let letters = |name| Known::named(name).map(Known::letters);
+        if letters(&self.letters) != letters(&ours.letters) {
             changed.insert(&self.letters);
         }
         changed
     }
 }
 
-/// Returns Ledgerline's name for a locale that it has. Both of those sort by code points.
-fn built_in(name: &str) -> Option<&'static str> {
-    match &*name.to_ascii_lowercase() {
-        "c" | "posix" => Some("C"),
-        "c.utf-8" | "c.utf8" => Some("C.UTF-8"),
-        _ => None,
-    }
+fn sorts_by_bytes(name: &str) -> bool {
+    Known::named(name).is_some_and(|it| !it.has_own_order())
 }
 
 /// Lists the changes of the database's locale that have not been `accepted`.
@@ -75,12 +73,21 @@ pub async fn problems(
     let (theirs, ours) = (Locale::read(source).await?, Locale::read(target).await?);
     let mut problems = Vec::new();
     for name in theirs.changed_by(&ours).into_iter().filter(|name| !accepted.contains(*name)) {
-        let remedy = match built_in(name) {
+        let remedy = match Known::named(name).map(Known::name) {
+            Some(same) if same == ours.order && same == ours.letters => {
+                problems.push(format!(
+                    "locale {name}: Ledgerline's has the same letters and nearly the same order. Text may sort otherwise \
+                     if it differs only in case and punctuation, or has rare symbols or letters. To move, add {FLAG} {name}"
+                ));
+                continue;
+            }
             Some(same) => format!(
                 "import into one from CREATE DATABASE … TEMPLATE template0 LOCALE {}",
                 quote_literal(same)
             ),
-            None => "Ledgerline has only C and C.UTF-8".to_owned(),
+            None => {
+                "Ledgerline lacks this locale, and its en_US.UTF-8 may be the closest".to_owned()
+            }
         };
         problems.push(format!(
             "locale {name}: Ledgerline's database has {}, so text could sort, match or change case otherwise, \
@@ -126,7 +133,7 @@ mod tests {
         for (theirs, expected) in [
             ("POSIX|C|||LATIN1", ["", "C"]),
             ("C.utf8|C.utf8|c||UTF8", ["C.utf8", ""]),
-            ("C|en_US.UTF-8|c||UTF8", ["en_US.UTF-8"; 2]),
+            ("C|en_US.UTF-8|c||UTF8", ["en_US.UTF-8", ""]),
             ("de_DE.UTF-8|C|c||UTF8", ["de_DE.UTF-8", "C de_DE.UTF-8"]),
             ("C|C|i|en-US|UTF8", ["en-US-x-icu"; 2]),
             ("en_US|en_US|b|C.UTF-8|UTF8", ["C.UTF-8", ""]),

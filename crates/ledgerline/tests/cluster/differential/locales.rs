@@ -158,7 +158,7 @@ fn script(rng: &mut SmallRng) -> String {
 
 impl Servers {
     /// Returns the addresses of PostgreSQL's new database, and of ours.
-    async fn create_both(&self, name: &str, options: &str) -> [String; 2] {
+    pub(super) async fn create_both(&self, name: &str, options: &str) -> [String; 2] {
         let ours = connect(&self.ours()).await.unwrap();
         ours.batch_execute(&format!("CREATE DATABASE {name} {options}")).await.unwrap();
         let theirs = self.postgres.create_database_with(name, options).await;
@@ -166,7 +166,18 @@ impl Servers {
         [theirs, format!("{}{separator}dbname={name}", self.ours())]
     }
 
-    async fn agree_on(&self, [theirs, ours]: &[String; 2], sql: &str) {
+    /// Replaces PostgreSQL's database `name` with a dump of ours, and compares again.
+    pub(super) async fn agree_after_a_dump(&self, name: &str, both: &[String; 2], sql: &str) {
+        let dump = self.cluster.site.path("dump.sql");
+        succeed(Command::new("pg_dump").args(["--create", "-O", &both[1], "-f"]).arg(&dump)).await;
+        let first = format!("{}/postgres", both[0].rsplit_once('/').unwrap().0);
+        let drop = format!("DROP DATABASE {name} WITH (FORCE)");
+        connect(&first).await.unwrap().batch_execute(&drop).await.unwrap();
+        succeed(&mut crate::tools::strict_psql(&first, &dump)).await;
+        self.agree_on(both, sql).await;
+    }
+
+    pub(super) async fn agree_on(&self, [theirs, ours]: &[String; 2], sql: &str) {
         let script = self.cluster.site.path("locales.sql");
         std::fs::write(&script, sql).unwrap();
         let expected = succeed(&mut transcript(theirs, &script)).await;
@@ -186,16 +197,7 @@ async fn random_text_gets_postgresqls_answers_under_each_locale_and_collation() 
     let queries: String = (0..100).map(|_| query(rng)).collect();
     let copies = servers.create_both("copied", "TEMPLATE unicode").await;
     servers.agree_on(&copies, &queries).await;
-    let dump = servers.cluster.site.path("dump.sql");
-    succeed(Command::new("pg_dump").args(["--create", "-O", &copies[1], "-f"]).arg(&dump)).await;
-    connect(&servers.theirs())
-        .await
-        .unwrap()
-        .batch_execute("DROP DATABASE copied WITH (FORCE)")
-        .await
-        .unwrap();
-    succeed(&mut crate::tools::strict_psql(&servers.theirs(), &dump)).await;
-    servers.agree_on(&copies, &queries).await;
+    servers.agree_after_a_dump("copied", &copies, &queries).await;
 }
 
 /// PostgreSQL takes its tables from the system. If that knows a character of Unicode 15, it is newer than

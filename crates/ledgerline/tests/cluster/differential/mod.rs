@@ -21,9 +21,15 @@ mod scripts;
 mod short_cuts;
 mod statement;
 mod template;
+mod text_order;
 mod text_search;
 
 use ledgerline_testbed::{Cluster, Postgres};
+
+/// `DIFFERENTIAL_LANGUAGE=en_US` runs a test that knows nothing of locales in databases of that one.
+fn language() -> Option<String> {
+    std::env::var("DIFFERENTIAL_LANGUAGE").ok()
+}
 
 struct Servers {
     cluster: Cluster,
@@ -32,10 +38,25 @@ struct Servers {
 
 impl Servers {
     async fn start() -> Servers {
+        if let Some(language) = language() {
+            return Servers::start_in(&language).await;
+        }
         let cluster = Cluster::up("--replicas 0").await;
         let postgres = Postgres::start(&cluster.site).await;
         cluster.writer().await;
         Servers { cluster, postgres }
+    }
+
+    /// The two addresses lead to databases in the locale of `language`, which have its name in lower case.
+    async fn start_in(language: &str) -> Servers {
+        let cluster = Cluster::up("--replicas 0").await;
+        let postgres = Postgres::start_knowing(&cluster.site, &[], &[language]).await;
+        cluster.writer().await;
+        let mut servers = Servers { cluster, postgres };
+        let options = format!("TEMPLATE template0 LOCALE '{language}.UTF-8'");
+        [servers.postgres.dsn, servers.cluster.dsn] =
+            servers.create_both(&language.to_lowercase(), &options).await;
+        servers
     }
 
     fn ours(&self) -> String {

@@ -1,6 +1,6 @@
 //! A source's locale is honoured, or its change is refused until the operator accepts it by name.
 
-use ledgerline_testbed::{connect, query, succeed};
+use ledgerline_testbed::{Cluster, Postgres, connect, query, succeed};
 
 use super::import::failure;
 use super::servers;
@@ -64,4 +64,31 @@ async fn a_columns_collation_is_dropped_only_by_name_and_an_acceptance_lasts_for
     succeed(&mut call("--accept-locale-change C.UTF-8 --accept-locale-change de-x-icu")).await;
     succeed(&mut call("--finish")).await;
     assert_eq!(query(&ours, "SELECT name FROM t ORDER BY 1").await.unwrap(), "B\na");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_in_english_keeps_its_answers_and_its_partitions() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let postgres = Postgres::start_knowing(&cluster.site, &["wal_level=logical"], &["en_US"]).await;
+    let options = "TEMPLATE template0 LOCALE 'en_US.UTF-8'";
+    let from = postgres.create_database_with("shop", options).await;
+    query(&cluster.writer().await, &format!("CREATE DATABASE shop {options}")).await.unwrap();
+    let partitions = "CREATE TABLE names (name text PRIMARY KEY) PARTITION BY RANGE (name);
+        CREATE TABLE early PARTITION OF names FOR VALUES FROM ('a') TO ('M');
+        CREATE TABLE late PARTITION OF names DEFAULT; INSERT INTO names SELECT email FROM riders";
+    let theirs = connect(&from).await.unwrap();
+    query(&theirs, &format!("{SCHEMA}; {partitions}")).await.unwrap();
+    let call =
+        |flags: &str| cluster.command(&format!("import --from {from} --database shop {flags}"));
+    assert!(failure(call("")).await.contains("nearly the same order"));
+    succeed(&mut call("--accept-locale-change en_US.UTF-8")).await;
+    let changes = "INSERT INTO riders VALUES ('de Luca'), ('Dean'); UPDATE names SET name = 'Bob' WHERE name = 'Zoe';
+        DELETE FROM riders WHERE email = 'ann'";
+    query(&theirs, changes).await.unwrap();
+    succeed(&mut call("--finish")).await;
+    let ours = connect(&format!("{}/shop", cluster.dsn.rsplit_once('/').unwrap().0)).await.unwrap();
+    let theirs = connect(&from).await.unwrap();
+    for sql in [QUESTION, "SELECT tableoid::regclass, name FROM names ORDER BY name"] {
+        assert_eq!(query(&ours, sql).await.unwrap(), query(&theirs, sql).await.unwrap());
+    }
 }

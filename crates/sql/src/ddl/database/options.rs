@@ -22,13 +22,16 @@ impl Locales {
     pub fn apply(&self, database: &mut Database, template: &Database) -> Result<()> {
         database.collate = self.collate.or(self.both).unwrap_or(template.collate);
         database.ctype = self.ctype.or(self.both).unwrap_or(template.ctype);
+        if database.collate.has_own_order() && database.ctype == Locale::C {
+            let what = format!("LC_COLLATE {} with LC_CTYPE C", database.collate.name());
+            return Err(SqlError::unsupported(what).with_hint("Name the locale with LOCALE."));
+        }
         // The built-in provider's C.UTF-8 has other classes of characters than libc's.
-        let is_all_c =
-            database.ctype == Locale::C && self.builtin.or(self.both) != Some(Locale::CUtf8);
+        let is_all_c = database.ctype == Locale::C
+            && self.builtin.or(self.both).is_none_or(|it| it == Locale::C);
         if (self.has_builtin_provider || self.builtin.is_some()) && !is_all_c {
-            return Err(
-                SqlError::unsupported("C.UTF-8 with the provider builtin").with_hint(LOCALE_HINT)
-            );
+            return Err(SqlError::unsupported("a locale other than C with the provider builtin")
+                .with_hint(LOCALE_HINT));
         }
         for (what, new, old) in [
             ("collation", database.collate, template.collate),
@@ -47,8 +50,8 @@ impl Locales {
     }
 }
 
-const LOCALE_HINT: &str =
-    "A database has the encoding UTF8, and the locale C or C.UTF-8 of the provider libc.";
+const LOCALE_HINT: &str = "A database has the encoding UTF8, and the locale C, C.UTF-8, en_US.UTF-8, en_GB.UTF-8, \
+     de_DE.UTF-8 or fr_FR.UTF-8 of the provider libc.";
 
 /// Returns `None` for `DEFAULT`.
 fn locale(option: &DefElem) -> Result<Option<Locale>> {

@@ -9,6 +9,7 @@ use ledgerline_catalog::{
     Relation,
 };
 use ledgerline_engine::{LockMode, TreeId};
+use ledgerline_planner::bind;
 use ledgerline_planner::bind::output_name;
 use ledgerline_value::{Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
@@ -63,6 +64,7 @@ fn plain_key(source: KeySource, ty: Type) -> IndexKey {
         nulls_first: false,
         operator_class: None,
         collation: None,
+        order_version: None,
     }
 }
 
@@ -215,10 +217,24 @@ pub(super) fn key(
         SortByNulls::SortbyNullsLast => false,
         _ => descending,
     };
-    let inherited = key.column().and_then(|id| table.columns[id].collation);
-    let collation = Collation::named(&strings(&element.collation), &key.ty)?
-        .filter(|named| *named != inherited.unwrap_or(Collation::Default));
+    let mut collation = Collation::named(&strings(&element.collation), &key.ty)?;
+    if collation.is_some()
+        && collation == Some(bind::inherited_collation(cx.plan_env(), table, &key)?)
+    {
+        collation = None;
+    }
     Ok(IndexKey { descending, nulls_first, operator_class, collation, ..key })
+}
+
+/// Gives each key the order in which queries will ask for it. Its tree must be built afterwards. A record keeps the
+/// order of bytes, since its type may gain text between a table's index and a later partition's.
+pub(super) fn choose_orders(cx: &Context, table: &Relation, index: &mut Index) -> Result<()> {
+    let is_btree = !index.is_gin();
+    for key in &mut index.keys {
+        let may_follow = is_btree && !matches!(key.ty.innermost(), Type::Composite(_));
+        key.set_in_locale(may_follow && bind::key_sorts_in_locale(cx.plan_env(), table, key)?);
+    }
+    Ok(())
 }
 
 pub(super) fn check_pattern_class(class: &str, ty: &Type) -> Result<()> {
@@ -293,6 +309,7 @@ pub(super) async fn add(
     contents: Contents,
 ) -> Result<()> {
     check_key_types(&index)?;
+    choose_orders(cx, table, &mut index)?;
     partition::check_index(table, &index)?;
     if index.keys.len() + index.include.len() > MAX_KEYS {
         bail!(TOO_MANY_COLUMNS, "cannot use more than {MAX_KEYS} columns in an index");

@@ -82,7 +82,11 @@ async fn retype_table(
         }
         pin_meanings(cx, table, id, &column.ty)?;
         let mut indexed = table.indexes().flat_map(|index| index.expressions());
+        let reorders_an_index = cx.catalog.has_own_order()
+            && !cx.catalog.have_same_letters(&table.columns[id], &column)
+            && table.indexes().any(|index| index.reads(id));
         if definition_of(command)?.raw_default.is_some()
+            || reorders_an_index
             || !keeps_its_bytes(&table.columns[id], &column)
             || indexed.any(|expression| expression.columns.contains(&id))
         {
@@ -106,6 +110,12 @@ async fn retype_table(
         sequence::change(cx, owned, Some(table.columns[id].ty.clone()), &[]).await?;
     }
     if !conversions.is_empty() {
+        let retyped = table.clone();
+        for index in
+            table_mut(table)?.all_indexes_mut().filter(|it| changed.iter().any(|&id| it.reads(id)))
+        {
+            index::choose_orders(cx, &retyped, index)?;
+        }
         rewrite::rewrite(cx, &old, table, &conversions).await?;
     }
     // PostgreSQL makes these columns' indexes anew, those of constraints first. They are then the last

@@ -18,7 +18,6 @@ use ledgerline_engine::{
     Wait,
 };
 use ledgerline_value::builtin::quote_ident;
-use ledgerline_value::key::Order;
 use ledgerline_value::{Result, SqlError, Type, Value, key};
 use rustc_hash::FxHashMap;
 
@@ -186,8 +185,7 @@ pub fn locate_parent(
     for part in &index.keys {
         let at = key.parent_columns.iter().position(|&id| Some(id) == part.column());
         let at = at.ok_or_else(broken)?;
-        let order = Order { descending: part.descending, nulls_first: part.nulls_first };
-        key::encode(&mut bytes, &values[at], order);
+        key::encode(&mut bytes, &values[at], part.order());
     }
     let home = catalog.home_of_parent(parent, key, values)?;
     let index = match parent.is_partitioned() {

@@ -55,7 +55,7 @@ impl Compiler {
             | Is(_)
             | AllFieldsNull(_)
             | Compare(_)
-            | CompareRows(_)
+            | CompareRows(..)
             | Among(_)
             | Int(..)
             | Cast(_)

@@ -51,8 +51,9 @@ fn histories(usual: u64) -> Range<u64> {
 async fn start(flags: &str) -> Servers {
     let cluster = Cluster::up(&format!("--storage-nodes 6 --groups 8 --cache-mb 1 {flags}")).await;
     // With a plan for each call's own arguments, PostgreSQL computes values that no row needs.
+    let (settings, language) = (["plan_cache_mode=force_generic_plan"], super::language());
     let postgres =
-        Postgres::start_with(&cluster.site, &["plan_cache_mode=force_generic_plan"]).await;
+        Postgres::start_knowing(&cluster.site, &settings, language.as_deref().as_slice()).await;
     let servers = Servers { cluster, postgres };
     for way in [Way::Ungrouped, Way::Postgres] {
         connect(&servers, way, "ledgerline").await.must("CREATE ROLE ann; CREATE ROLE bob").await;
@@ -71,7 +72,9 @@ async fn chill(servers: &Servers) {
 }
 
 async fn create_database(servers: &Servers, way: Way, name: &str) {
-    connect(servers, way, "ledgerline").await.must(&format!("CREATE DATABASE {name}")).await;
+    let locale = super::language().map(|it| format!(" TEMPLATE template0 LOCALE '{it}.UTF-8'"));
+    let sql = format!("CREATE DATABASE {name}{}", locale.unwrap_or_default());
+    connect(servers, way, "ledgerline").await.must(&sql).await;
 }
 
 /// Waits for a writer if there is none.

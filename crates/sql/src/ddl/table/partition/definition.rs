@@ -50,7 +50,14 @@ pub(in crate::ddl) fn key(
             &IndexElem { name, expr, collation, opclass, ..Default::default() },
         )
     });
-    let key = PartitionKey { strategy, parts: parts.collect::<Result<_>>()? };
+    let mut key = PartitionKey { strategy, parts: parts.collect::<Result<_>>()? };
+    for part in key.parts.iter_mut().filter(|_| strategy == Strategy::Range) {
+        part.set_in_locale(ledgerline_planner::bind::key_sorts_in_locale(
+            cx.plan_env(),
+            table,
+            part,
+        )?);
+    }
 
     index::check_key_types(&index::unbuilt("", key.parts.clone()))?;
     for IndexKey { ty, .. } in &key.parts {

@@ -100,7 +100,7 @@ pub(super) fn can_serve_as(
     let traits =
         |it: &Index| (it.unique, it.nulls_not_distinct, it.keys.len(), it.predicate.is_some());
     let is_same_key = |(a, b): (&IndexKey, &IndexKey)| {
-        (a.descending, a.nulls_first) == (b.descending, b.nulls_first)
+        a.order() == b.order()
             && a.operator_class == b.operator_class
             && match (&a.source, &b.source) {
                 (KeySource::Expression(a), KeySource::Expression(b)) => {
