@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{encode, is_default};
 use crate::row_format::Layout;
-use crate::{Actions, Catalog, Column, ColumnId, Object, Oid, Relation, ReplicaIdentity};
+use crate::{
+    Actions, Catalog, Column, ColumnId, Object, Oid, Publication, Relation, ReplicaIdentity,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +28,32 @@ pub struct TableDescription {
     pub identity: Vec<ColumnId>,
     /// The oid, the name and the actions of each publication that had the table.
     pub publications: Vec<(Oid, String, Actions)>,
+    /// One for each of those that sent it under another name, or only some of its columns.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub forms: Vec<PublishedForm>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublishedForm {
+    pub publication: Oid,
+    pub ancestor: Option<AncestorDescription>,
+    pub columns: Option<Vec<ColumnId>>,
+}
+
+/// The partitioned table under whose name a partition's changes are sent. Columns have the partition's ids.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AncestorDescription {
+    pub oid: Oid,
+    pub schema: String,
+    pub name: String,
+    /// It is 0 for the partition's parent.
+    pub height: usize,
+    /// In the ancestor's order.
+    pub columns: Vec<ColumnId>,
+    pub replica_identity: ReplicaIdentity,
+    pub identity: Vec<ColumnId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,7 +100,7 @@ impl Catalog {
             dropped: column.dropped,
         };
         let key = table.table()?.primary_key.as_ref().and_then(|key| key.key_columns());
-        let publications = self.publications_of(table).into_iter();
+        let publications = self.publications_of(table);
         let description = TableDescription {
             database: self.database,
             oid: table.oid,
@@ -82,9 +110,34 @@ impl Catalog {
             key: key.unwrap_or_default(),
             replica_identity: table.replica_identity(),
             identity: table.identity_columns().unwrap_or_default(),
-            publications: publications.map(|it| (it.oid, it.name.clone(), it.actions)).collect(),
+            forms: publications.iter().filter_map(|it| self.published_form(it, table)).collect(),
+            publications: publications
+                .iter()
+                .map(|it| (it.oid, it.name.clone(), it.actions))
+                .collect(),
         };
         Some(encode(&description).into())
+    }
+
+    fn published_form(&self, publication: &Publication, table: &Relation) -> Option<PublishedForm> {
+        let sent_as = self.published_as(publication, table)?;
+        let own_id = |id: ColumnId| table.column_id(&sent_as.columns[id].name);
+        let height = self.ancestors(table.oid).position(|it| it.oid == sent_as.oid);
+        let ancestor = height.map(|height| AncestorDescription {
+            oid: sent_as.oid,
+            schema: self.schema_name(sent_as.schema).to_owned(),
+            name: sent_as.name.clone(),
+            height,
+            columns: sent_as.live_columns().filter_map(|(id, _)| own_id(id)).collect(),
+            replica_identity: sent_as.replica_identity(),
+            identity: sent_as.identity_columns().into_iter().flatten().filter_map(own_id).collect(),
+        });
+        let columns = publication.column_list(table, sent_as);
+        (ancestor.is_some() || columns.is_some()).then_some(PublishedForm {
+            publication: publication.oid,
+            ancestor,
+            columns,
+        })
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::is_default;
 use crate::{Acl, Catalog, ColumnId, FIRST_USER_OID, Index, Oid, Privileges, Relation, Secured};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +22,28 @@ pub struct Publication {
     pub all_tables: bool,
     /// The tables and the schemas that it lists, each with the oid of its membership.
     pub members: BTreeMap<Oid, Oid>,
+    /// `publish_via_partition_root`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_via_root: bool,
+    /// For each member that has a column list, its columns in the table's order. Then no member is a schema.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub column_lists: BTreeMap<Oid, Vec<ColumnId>>,
+}
+
+impl Publication {
+    pub fn remove(&mut self, member: Oid) {
+        self.members.remove(&member);
+        self.column_lists.remove(&member);
+    }
+
+    /// Returns the columns of `table` that it sends under the name of `sent_as`, which is that table or an ancestor.
+    /// Returns `None` if it has no list.
+    pub fn column_list(&self, table: &Relation, sent_as: &Relation) -> Option<Vec<ColumnId>> {
+        // An old snapshot's table may lack a column.
+        let listed =
+            self.column_lists.get(&sent_as.oid)?.iter().filter_map(|&id| sent_as.columns.get(id));
+        Some(listed.filter_map(|column| table.column_id(&column.name)).collect())
+    }
 }
 
 /// A set of the kinds of change.
@@ -105,19 +128,28 @@ impl Catalog {
             && !relation.is_unlogged()
     }
 
-    /// A partitioned table stands for its partitions, and has no changes of its own to publish.
-    pub fn publishes(&self, publication: &Publication, table: &Relation) -> bool {
-        let lists = |it: &Relation| {
-            [it.oid, it.schema].iter().any(|oid| publication.members.contains_key(oid))
+    /// Returns the table under whose name the publication sends this one's changes, if it sends them. A partitioned
+    /// table stands for its partitions. Its only changes of its own are truncations, which need `is_via_root`.
+    pub fn published_as<'c>(
+        &'c self,
+        publication: &Publication,
+        table: &'c Relation,
+    ) -> Option<&'c Relation> {
+        let lists = |it: &&Relation| {
+            publication.all_tables
+                || [it.oid, it.schema].iter().any(|oid| publication.members.contains_key(oid))
         };
-        (publication.all_tables || lists(table) || self.ancestors(table.oid).any(|it| lists(it)))
-            && self.is_publishable(table)
-            && !table.is_partitioned()
+        let upwards = std::iter::once(table).chain(self.ancestors(table.oid).map(|it| &**it));
+        let highest = upwards.filter(lists).last().filter(|_| self.is_publishable(table))?;
+        match publication.is_via_root {
+            true => Some(highest),
+            false => Some(table).filter(|it| !it.is_partitioned()),
+        }
     }
 
     /// In the order of their names.
     pub fn publications_of(&self, table: &Relation) -> Vec<&Arc<Publication>> {
-        self.publications().filter(|it| self.publishes(it, table)).collect()
+        self.publications().filter(|it| self.published_as(it, table).is_some()).collect()
     }
 
     /// Whether the table's changes go to the change log.

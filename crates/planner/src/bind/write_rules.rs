@@ -252,9 +252,30 @@ fn require_identity(catalog: &Catalog, table: &Relation, event: Command) -> Resu
         Command::Delete => Some((Actions::DELETE, "delete from", "deletes", "deleting from")),
         _ => None,
     };
-    if let Some((action, verb, plural, doing)) = needs_identity.filter(|_| identity.is_none())
-        && catalog.publications_of(table).iter().any(|it| it.actions.contains(action))
+    // A partitioned table's rows are tested in its partitions.
+    let Some((action, verb, plural, doing)) = needs_identity.filter(|_| !table.is_partitioned())
+    else {
+        return Ok(());
+    };
+    for publication in
+        catalog.publications_of(table).iter().filter(|it| it.actions.contains(action))
     {
+        if let Some(identity) = &identity {
+            let list = catalog
+                .published_as(publication, table)
+                .and_then(|it| publication.column_list(table, it));
+            let is_full = table.replica_identity() == ReplicaIdentity::Full;
+            if list.is_some_and(|list| is_full || identity.iter().any(|id| !list.contains(id))) {
+                return Err(error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "cannot {verb} table \"{}\"", table.name
+                )
+                .with_detail(
+                    "Column list used by the publication does not cover the replica identity.",
+                ));
+            }
+            continue;
+        }
         return Err(error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
             "cannot {verb} table \"{}\" because it does not have a replica identity and publishes {plural}",

@@ -390,6 +390,7 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
     match part {
         Item::Default(_, id) => relation.columns[id].default = None,
         Item::Column(_, id) => {
+            publication::require_unlisted(cx, relation, id)?;
             let name = format!("........pg.dropped.{}........", id + 1);
             // Stored values can be skipped without their type, which may be dropped next.
             relation.columns[id] = Column { dropped: true, ..Column::new(name, Type::Unknown, -1) };

@@ -10,6 +10,7 @@ mod pgoutput;
 mod plugin;
 mod requests;
 mod sender;
+mod shape;
 mod slots;
 mod start;
 pub(crate) mod subscriber;

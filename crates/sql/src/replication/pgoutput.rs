@@ -5,9 +5,7 @@
 use std::sync::Arc;
 
 use bytes::BufMut;
-use ledgerline_catalog::{
-    Actions, Catalog, ColumnDescription, ColumnId, Oid, ReplicaIdentity, TableDescription,
-};
+use ledgerline_catalog::{Actions, Catalog, Oid, ReplicaIdentity};
 use ledgerline_engine::{Change, StoredRow, Truncation};
 use ledgerline_value::{self as value, Result, Value, bail, error, wire};
 use rustc_hash::FxHashMap;
@@ -16,6 +14,7 @@ use super::plugin::{
     CommitInfo, MAX_KNOWN_TABLES, Messages, Options, Plugin, Table, check_length, flag,
     unknown_option,
 };
+use super::shape::{Heading, Shape};
 use crate::settings::table::split_names;
 
 pub(super) struct PgOutput {
@@ -24,8 +23,10 @@ pub(super) struct PgOutput {
     /// neither renaming a publication nor making it anew hides a change.
     publications: Vec<(Oid, String)>,
     is_binary: bool,
-    /// What the consumer was last told of each table.
-    told: FxHashMap<Oid, Arc<Table>>,
+    /// The shape of each table that has rows, for its last description.
+    shapes: FxHashMap<Oid, (Arc<Table>, Arc<Shape>)>,
+    /// What the consumer was last told of each table under whose name rows go.
+    told: FxHashMap<Oid, Arc<Shape>>,
     has_begun: bool,
     /// The tables so far of the `TRUNCATE` at hand.
     truncated: Vec<Oid>,
@@ -60,15 +61,34 @@ impl PgOutput {
         }
         let with_oid = |name: String| Ok((catalog.find_publication(&name)?.oid, name));
         let publications = names.into_iter().map(with_oid).collect::<Result<_>>()?;
-        let (told, truncated, row) = Default::default();
-        Ok(PgOutput { env, publications, is_binary, told, has_begun: false, truncated, row })
+        let (shapes, told, truncated, row) = Default::default();
+        Ok(PgOutput {
+            env,
+            publications,
+            is_binary,
+            shapes,
+            told,
+            has_begun: false,
+            truncated,
+            row,
+        })
     }
 
-    fn is_published(&self, table: &TableDescription, action: Actions) -> bool {
-        table.publications.iter().any(|(oid, name, actions)| {
-            actions.contains(action)
-                && self.publications.iter().any(|it| it.0 == *oid || it.1 == *name)
-        })
+    fn shape(&mut self, table: &Arc<Table>) -> Result<Arc<Shape>> {
+        let oid = table.description.oid;
+        if let Some((_, shape)) = self.shapes.get(&oid).filter(|(it, _)| Arc::ptr_eq(it, table)) {
+            return Ok(shape.clone());
+        }
+        let is_wanted =
+            |oid, name: &str| self.publications.iter().any(|it| it.0 == oid || it.1 == name);
+        let shape = Arc::new(Shape::of(&table.description, is_wanted)?);
+        if self.shapes.len() >= MAX_KNOWN_TABLES {
+            self.shapes.clear();
+            self.told.clear();
+        }
+        self.told.remove(&shape.heading.oid);
+        self.shapes.insert(oid, (table.clone(), shape.clone()));
+        Ok(shape)
     }
 
     /// Sends what must precede a change: the start of its transaction, and its table's definition.
@@ -76,7 +96,7 @@ impl PgOutput {
         &mut self,
         commit: &CommitInfo,
         position: u64,
-        table: &Arc<Table>,
+        shape: &Arc<Shape>,
         out: &mut Messages,
     ) {
         if !std::mem::replace(&mut self.has_begun, true) {
@@ -86,40 +106,36 @@ impl PgOutput {
             begin.put_i64(commit.time);
             begin.put_u32(commit.xid());
         }
-        let oid = table.description.oid;
-        if !self.told.get(&oid).is_some_and(|told| Arc::ptr_eq(told, table)) {
-            if self.told.len() >= MAX_KNOWN_TABLES {
-                self.told.clear();
-            }
-            self.told.insert(oid, table.clone());
-            describe(&table.description, position, out);
+        let heading = &shape.heading;
+        if !self
+            .told
+            .get(&heading.oid)
+            .is_some_and(|told| Arc::ptr_eq(told, shape) || told.heading == *heading)
+        {
+            self.told.insert(heading.oid, shape.clone());
+            describe(heading, position, out);
         }
-    }
-
-    fn put_row(&mut self, table: &Table, stored: StoredRow<'_>, out: &mut Vec<u8>) -> Result<()> {
-        table.decode(stored, &mut self.row)?;
-        self.put_values(&table.description, out)
     }
 
     fn put_old_row(
         &mut self,
-        table: &Table,
+        (table, shape): (&Table, &Shape),
         stored: StoredRow<'_>,
         out: &mut Vec<u8>,
     ) -> Result<()> {
         let description = &table.description;
-        let is_full = description.replica_identity == ReplicaIdentity::Full;
+        let is_full = shape.heading.replica_identity == ReplicaIdentity::Full;
         out.put_u8(if is_full { b'O' } else { b'K' });
         table.decode(stored, &mut self.row)?;
         for id in description.key.iter().filter(|id| !description.identity.contains(id)) {
             self.row[*id] = Value::Null;
         }
-        self.put_values(description, out)
+        self.put_values(shape, out)
     }
 
-    fn put_values(&mut self, table: &TableDescription, out: &mut Vec<u8>) -> Result<()> {
-        out.put_u16(sent_columns(table).count() as u16);
-        for (id, column) in sent_columns(table) {
+    fn put_values(&mut self, shape: &Shape, out: &mut Vec<u8>) -> Result<()> {
+        out.put_u16(shape.ids.len() as u16);
+        for (&id, (column, _)) in shape.ids.iter().zip(&shape.heading.columns) {
             let value = std::mem::take(&mut self.row[id]);
             if value.is_null() {
                 out.put_u8(b'n');
@@ -162,32 +178,37 @@ impl Plugin for PgOutput {
         change: Change<'_>,
         out: &mut Messages,
     ) -> Result<()> {
+        let shape = self.shape(table)?;
         let (action, kind, old, new) = match change {
             Change::Insert(new) => (Actions::INSERT, b'I', None, Some(new)),
             Change::Update { old, new } => (Actions::UPDATE, b'U', old, Some(new)),
             Change::Delete(old) => (Actions::DELETE, b'D', old, None),
             Change::Truncate(truncation) => {
-                if self.is_published(&table.description, Actions::TRUNCATE) {
-                    self.introduce(commit, position, table, out);
+                // Under its ancestor's name, a partition's truncation would empty the others too.
+                if shape.actions.contains(Actions::TRUNCATE)
+                    && shape.heading.oid == table.description.oid
+                {
+                    self.introduce(commit, position, &shape, out);
                     self.truncated.push(table.description.oid);
                 }
                 self.end_truncation(truncation, position, out);
                 return Ok(());
             }
         };
-        if !self.is_published(&table.description, action) {
+        if !shape.actions.contains(action) {
             return Ok(());
         }
-        self.introduce(commit, position, table, out);
+        self.introduce(commit, position, &shape, out);
         let out = out.add(position);
         out.put_u8(kind);
-        out.put_u32(table.description.oid);
+        out.put_u32(shape.heading.oid);
         if let Some(old) = old {
-            self.put_old_row(table, old, out)?;
+            self.put_old_row((table, &shape), old, out)?;
         }
         if let Some(new) = new {
             out.put_u8(b'N');
-            self.put_row(table, new, out)?;
+            table.decode(new, &mut self.row)?;
+            self.put_values(&shape, out)?;
         }
         Ok(())
     }
@@ -203,12 +224,8 @@ impl Plugin for PgOutput {
     }
 }
 
-fn sent_columns(table: &TableDescription) -> impl Iterator<Item = (ColumnId, &ColumnDescription)> {
-    table.columns.iter().enumerate().filter(|(_, column)| !column.dropped && !column.generated)
-}
-
-fn describe(table: &TableDescription, position: u64, out: &mut Messages) {
-    for (_, column) in sent_columns(table) {
+fn describe(table: &Heading, position: u64, out: &mut Messages) {
+    for (column, _) in &table.columns {
         let Some(schema) = &column.type_schema else { continue };
         let out = out.add(position);
         out.put_u8(b'Y');
@@ -224,9 +241,9 @@ fn describe(table: &TableDescription, position: u64, out: &mut Messages) {
     put_name(out, &table.schema);
     put_name(out, &table.name);
     out.put_slice(table.replica_identity.code().as_bytes());
-    out.put_u16(sent_columns(table).count() as u16);
-    for (id, column) in sent_columns(table) {
-        out.put_u8(table.identity.contains(&id).into());
+    out.put_u16(table.columns.len() as u16);
+    for (column, is_in_identity) in &table.columns {
+        out.put_u8((*is_in_identity).into());
         put_name(out, &column.name);
         out.put_u32(column.ty.oid());
         out.put_i32(column.typmod.unwrap_or(-1));

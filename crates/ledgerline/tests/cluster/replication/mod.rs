@@ -18,6 +18,7 @@ mod import_return;
 mod import_return_generated;
 mod import_rights;
 mod like_postgresql;
+mod published_forms;
 mod put_back;
 
 use ledgerline_testbed::{Cluster, Postgres, connect, query, until};

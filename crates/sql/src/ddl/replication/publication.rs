@@ -1,8 +1,10 @@
 //! `CREATE PUBLICATION`, `ALTER PUBLICATION` and `REPLICA IDENTITY`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_catalog::{Actions, Oid, Privileges, Publication, Relation, ReplicaIdentity};
+use ledgerline_catalog::{
+    Actions, ColumnId, Oid, Privileges, Publication, Relation, ReplicaIdentity,
+};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, bail, error};
 use pg_query::NodeEnum;
@@ -12,8 +14,8 @@ use pg_query::protobuf::{
 };
 
 use crate::Context;
-use crate::ddl::access::{refuse_system_schema, table_mut, table_of};
-use crate::ddl::syntax::{Name, each, options, refuse, required, text_option};
+use crate::ddl::access::{column_of, refuse_system_schema, table_mut, table_of};
+use crate::ddl::syntax::{Name, each, options, refuse, required, strings, text_option};
 use crate::settings::table::{parse_bool, split_names};
 
 pub(in crate::ddl) async fn create(
@@ -34,10 +36,14 @@ pub(in crate::ddl) async fn create(
         actions: Actions::ALL,
         all_tables: statement.for_all_tables,
         members: BTreeMap::new(),
+        is_via_root: false,
+        column_lists: BTreeMap::new(),
     };
     set_options(&mut publication, &statement.options)?;
-    for member in listed(cx, &statement.pubobjects)? {
-        add(cx, &mut publication, member).await?;
+    let members = listed(cx, &statement.pubobjects)?;
+    check_column_lists(cx, &publication, &members)?;
+    for (member, columns) in members {
+        add(cx, &mut publication, member, &columns).await?;
     }
     cx.save(publication).await
 }
@@ -59,25 +65,31 @@ pub(in crate::ddl) async fn alter(
         );
     }
     if statement.action() == AlterPublicationAction::ApSetObjects {
-        publication.members.retain(|member, _| members.contains(member));
+        publication.members.retain(|member, _| members.contains_key(member));
+        publication.column_lists.clear();
+    } else if statement.action() == AlterPublicationAction::ApDropObjects
+        && members.values().any(|columns| !columns.is_empty())
+    {
+        bail!(SYNTAX_ERROR, "column list must not be specified in ALTER PUBLICATION ... DROP");
     }
-    for member in members {
+    if statement.action() != AlterPublicationAction::ApDropObjects {
+        check_column_lists(cx, &publication, &members)?;
+    }
+    for (member, columns) in members {
         let what = match cx.catalog.relation(member) {
             Some(table) => format!("relation \"{}\"", table.name),
             None => format!("schema \"{}\"", cx.catalog.schema_name(member)),
         };
         match (statement.action(), publication.members.contains_key(&member)) {
-            (AlterPublicationAction::ApDropObjects, true) => {
-                _ = publication.members.remove(&member)
-            }
+            (AlterPublicationAction::ApDropObjects, true) => publication.remove(member),
             (AlterPublicationAction::ApDropObjects, false) => {
                 bail!(UNDEFINED_OBJECT, "{what} is not part of the publication")
             }
             (AlterPublicationAction::ApAddObjects, true) => {
                 bail!(DUPLICATE_OBJECT, "{what} is already member of publication \"{name}\"")
             }
-            (_, true) => {}
-            (_, false) => add(cx, &mut publication, member).await?,
+            (_, true) if columns.is_empty() => {}
+            _ => add(cx, &mut publication, member, &columns).await?,
         }
     }
     cx.save(publication).await
@@ -98,7 +110,7 @@ pub(in crate::ddl) fn check_new_name(cx: &Context, name: &str) -> Result<()> {
 pub(in crate::ddl) async fn forget_member(cx: &mut Context, member: Oid) -> Result<()> {
     let listing = cx.catalog.publications().filter(|it| it.members.contains_key(&member));
     for mut publication in listing.map(|it| Publication::clone(it)).collect::<Vec<_>>() {
-        publication.members.remove(&member);
+        publication.remove(member);
         cx.save(publication).await?;
     }
     Ok(())
@@ -112,7 +124,7 @@ fn set_options(publication: &mut Publication, list: &[Node]) -> Result<()> {
             ("publish", None) => bail!(SYNTAX_ERROR, "publish requires a parameter"),
             (name @ "publish_via_partition_root", text) => {
                 match text.map_or(Some(true), parse_bool) {
-                    Some(is_on) => refuse(is_on, name)?,
+                    Some(is_on) => publication.is_via_root = is_on,
                     None => bail!(SYNTAX_ERROR, "{name} requires a Boolean value"),
                 }
             }
@@ -135,15 +147,84 @@ fn actions(list: &str) -> Result<Actions> {
     })
 }
 
-/// Returns the tables and schemas that a statement names, each once.
-fn listed(cx: &mut Context, objects: &[Node]) -> Result<Vec<Oid>> {
-    let mut members = Vec::new();
+/// Returns the tables and schemas that a statement names, each with its column list, which may be empty.
+fn listed<'a>(cx: &mut Context, objects: &'a [Node]) -> Result<BTreeMap<Oid, Vec<&'a str>>> {
+    let mut members = BTreeMap::new();
     for object in each!(objects, PublicationObjSpec) {
-        members.push(cx.look_up(|cx| find_member(cx, object))?);
+        let member = cx.look_up(|cx| find_member(cx, object))?;
+        let columns = object.pubtable.as_ref().map(|it| strings(&it.columns)).unwrap_or_default();
+        let has_list = !columns.is_empty();
+        if members
+            .insert(member, columns)
+            .is_some_and(|earlier: Vec<_>| has_list || !earlier.is_empty())
+        {
+            let name = cx.draft(member)?.name;
+            bail!(DUPLICATE_OBJECT, "conflicting or redundant column lists for table \"{name}\"");
+        }
     }
-    members.sort_unstable();
-    members.dedup();
     Ok(members)
+}
+
+fn column_ids(table: &Relation, names: &[&str]) -> Result<Vec<ColumnId>> {
+    let mut ids = BTreeSet::new();
+    for name in names {
+        let id = column_of(table, name)?;
+        if table.columns[id].generated {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "cannot use generated column \"{name}\" in publication column list"
+            );
+        } else if !ids.insert(id) {
+            bail!(DUPLICATE_OBJECT, "duplicate column \"{name}\" in publication column list");
+        }
+    }
+    Ok(ids.into_iter().collect())
+}
+
+/// Refuses a list that would not keep the other columns out of the stream.
+fn check_column_lists(
+    cx: &Context,
+    publication: &Publication,
+    added: &BTreeMap<Oid, Vec<&str>>,
+) -> Result<()> {
+    let mut members = publication.members.keys().chain(added.keys());
+    let has_schema = members.any(|&oid| cx.catalog.schema(oid).is_some());
+    let with_new_lists =
+        added.iter().filter(|(_, columns)| !columns.is_empty()).map(|(oid, _)| oid);
+    for table in publication
+        .column_lists
+        .keys()
+        .chain(with_new_lists)
+        .filter_map(|&oid| cx.catalog.relation(oid))
+    {
+        let cause = if has_schema {
+            "Column lists cannot be specified in publications containing FOR TABLES IN SCHEMA elements."
+        } else if table.is_partitioned() && !publication.is_via_root {
+            "Column lists cannot be specified for partitioned tables when publish_via_partition_root is false."
+        } else {
+            continue;
+        };
+        let (table, name) = (&table.name, &publication.name);
+        let error = error!(
+            INVALID_PARAMETER_VALUE,
+            "cannot use column list for relation \"{table}\" in publication \"{name}\""
+        );
+        return Err(error.with_detail(cause));
+    }
+    Ok(())
+}
+
+/// Fails if a column that is being dropped is in a publication's list.
+pub(in crate::ddl) fn require_unlisted(cx: &Context, table: &Relation, id: ColumnId) -> Result<()> {
+    let lists =
+        |it: &Publication| it.column_lists.get(&table.oid).is_some_and(|ids| ids.contains(&id));
+    let Some(publication) = cx.catalog.publications().find(|it| lists(it)) else { return Ok(()) };
+    let (column, table, name) = (&table.columns[id].name, &table.name, &publication.name);
+    Err(error!(
+        DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot drop column {column} of table {table} because publication {name} lists it"
+    )
+    .with_hint("Change the list first, with ALTER PUBLICATION ... SET TABLE."))
 }
 
 fn find_member(cx: &Context, object: &PublicationObjSpec) -> Result<Oid> {
@@ -159,13 +240,17 @@ fn find_member(cx: &Context, object: &PublicationObjSpec) -> Result<Oid> {
         _ => {
             let table = required(&object.pubtable)?;
             refuse(table.where_clause.is_some(), "a publication's row filter")?;
-            refuse(!table.columns.is_empty(), "a publication's column list")?;
             Ok(cx.find_relation(Name::of(cx, required(&table.relation)?)?)?.oid)
         }
     }
 }
 
-async fn add(cx: &mut Context, publication: &mut Publication, member: Oid) -> Result<()> {
+async fn add(
+    cx: &mut Context,
+    publication: &mut Publication,
+    member: Oid,
+    columns: &[&str],
+) -> Result<()> {
     if let Some(schema) = cx.catalog.schema(member) {
         if !cx.catalog.is_superuser(cx.path.role) {
             bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to publish the tables in a schema");
@@ -183,6 +268,9 @@ async fn add(cx: &mut Context, publication: &mut Publication, member: Oid) -> Re
             .with_detail("Only users' permanent tables can be published."));
         }
         cx.lock_object(member, LockMode::ShareUpdateExclusive).await?;
+        if !columns.is_empty() {
+            publication.column_lists.insert(member, column_ids(&cx.draft(member)?, columns)?);
+        }
     }
     publication.members.insert(member, cx.new_oids(1)?);
     Ok(())
