@@ -61,9 +61,8 @@ pub fn family(ty: &Type) -> String {
         Enum(_) => "enum_".into(),
         Domain(domain) => family(&domain.under),
         Composite(_) => "record_".into(),
-        Json | Jsonb | Numeric | Uuid | Inet | PgLsn | PgNodeTree | PgSnapshot | TxidSnapshot => {
-            ty.name() + "_"
-        }
+        Json | Jsonb | JsonPath | Numeric | Uuid | Inet | PgLsn | PgNodeTree | PgSnapshot
+        | TxidSnapshot => ty.name() + "_",
         _ if matches!(
             ty.category(),
             Category::BitString | Category::DateTime | Category::Timespan | Category::Pseudo

@@ -19,7 +19,7 @@ use crate::{
 const REFUSED_TYPES: &str = "anycompatiblemultirange anycompatiblenonarray \
     anycompatiblerange anymultirange anyrange box cid cidr circle cstring datemultirange \
     daterange event_trigger fdw_handler gtsvector index_am_handler int4multirange int4range \
-    int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money \
+    int8multirange int8range internal language_handler line lseg macaddr macaddr8 money \
     nummultirange numrange path pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command \
     pg_dependencies pg_mcv_list pg_ndistinct point polygon refcursor \
     regcollation regdictionary table_am_handler tid timetz tsm_handler tsmultirange \

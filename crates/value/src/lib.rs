@@ -19,6 +19,7 @@ mod holdings;
 mod inet;
 pub mod interrupt;
 pub mod json;
+mod json_path;
 pub mod key;
 mod locale;
 mod lsn;

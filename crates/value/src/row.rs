@@ -227,7 +227,7 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
     let input = &mut bytes;
     Ok(match ty {
         Text | Varchar | Name | Char | Unknown | AclItem | PgNodeTree | Void | PgSnapshot
-        | TxidSnapshot | TsVector | TsQuery | Bit | VarBit => Value::text(utf8(input)?),
+        | TxidSnapshot | JsonPath | TsVector | TsQuery | Bit | VarBit => Value::text(utf8(input)?),
         BpChar => Value::BpChar(utf8(input)?.into()),
         Json => Value::Json(utf8(input)?.into()),
         Jsonb => self::Jsonb::parse(utf8(input)?)?.into(),

@@ -191,6 +191,7 @@ types! {
     PgSnapshot 5038 5039 "pg_snapshot" "pg_snapshot" -1 User,
     TxidSnapshot 2970 2949 "txid_snapshot" "txid_snapshot" -1 User,
     TsVector 3614 3643 "tsvector" "tsvector" -1 User,
+    JsonPath 4072 4073 "jsonpath" "jsonpath" -1 User,
     TsQuery 3615 3645 "tsquery" "tsquery" -1 User,
     RegConfig 3734 3735 "regconfig" "regconfig" 4 Numeric,
     Bit 1560 1561 "bit" "bit" -1 BitString,
@@ -287,6 +288,7 @@ impl Type {
             Type::Json | Type::Void | Type::Trigger | Type::PgSnapshot | Type::TxidSnapshot => {
                 false
             }
+            Type::JsonPath => false,
             Type::Array(element) => element.is_ordered(),
             Type::Domain(ty) => ty.under.is_ordered(),
             Type::Composite(ty) => ty.fields.iter().all(|field| field.ty.is_ordered()),

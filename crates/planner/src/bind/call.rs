@@ -512,6 +512,8 @@ impl Binder<'_> {
             "make_timestamptz" => "year month mday hour min sec timezone",
             "jsonb_set" => "jsonb_in path replacement create_if_missing",
             "jsonb_insert" => "jsonb_in path replacement insert_after",
+            _ if name.starts_with("jsonb_path_") => "target path vars silent",
+            "parse_ident" => "str strict",
             _ => return Err(SqlError::unsupported(format!("naming the arguments of {name}"))),
         };
         let unknown =
@@ -525,8 +527,16 @@ impl Binder<'_> {
                 return Err(unknown());
             }
         }
-        let default = || (name == "make_interval").then(|| Expr::constant(0, Type::Int4));
-        placed.into_iter().map(|arg| arg.or_else(default).ok_or_else(unknown)).collect()
+        let default = |parameter| match parameter {
+            "vars" => {
+                Some(Expr::constant(ledgerline_value::Jsonb::Object(Vec::new()), Type::Jsonb))
+            }
+            _ => (name == "make_interval").then(|| Expr::constant(0, Type::Int4)),
+        };
+        let placed = placed.into_iter().zip(parameters.split(' ').chain(std::iter::repeat("")));
+        placed
+            .map(|(arg, parameter)| arg.or_else(|| default(parameter)).ok_or_else(unknown))
+            .collect()
     }
 
     /// Binds `date(x)` and the like, or a row's `column(row)`, where no function has that name.

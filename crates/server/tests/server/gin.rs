@@ -247,7 +247,6 @@ async fn what_is_not_built_is_refused() {
         "CREATE INDEX ON t USING gist (to_tsvector('english', note))",
         "CREATE TEXT SEARCH CONFIGURATION own (COPY = english)",
         "SELECT to_tsvector('hindi', note) FROM t",
-        "SELECT doc @@ '$.a' FROM t",
         "SELECT ts_headline(doc, 'a'::tsquery) FROM t",
         "SELECT ts_debug(note) FROM t",
     ] {

@@ -1,17 +1,18 @@
 //! Access lists as `aclitem`s, and the `has_…_privilege` functions.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ledgerline_catalog::{
     Catalog, Grant, Object, ObjectClass, Oid, PUBLIC, Privileges, Relation, Secured,
 };
-use ledgerline_value::{ObjectNames, Result, Type, Value, bail, error};
+use ledgerline_value::{Field, ObjectNames, Result, Type, Value, bail, error};
 
 use super::info_functions::class_oid;
 use crate::Context;
 use crate::system_object::function::{oid, text};
 use crate::system_object::relation::attnum;
-use crate::system_object::{Function, builtins};
+use crate::system_object::{Function, builtins, row};
 
 const WITH_OPTION: &str = " WITH GRANT OPTION";
 
@@ -60,7 +61,49 @@ pub(super) fn functions() -> Vec<Function> {
             default_acl(&cx.catalog, text(&args[0]), oid(&args[1]));
     };
     all.extend(defaults.into_iter().map(Function::returning_array));
+    let sets = builtins! { |cx, args| Stable "aclexplode" [(AnyArray)] -> Record = explode(cx, &args[0])?; };
+    all.extend(sets.into_iter().map(|function| function.set_of(exploded_fields())));
     all
+}
+
+fn exploded_fields() -> Arc<[Field]> {
+    let columns = [
+        ("grantor", Type::Oid),
+        ("grantee", Type::Oid),
+        ("privilege_type", Type::Text),
+        ("is_grantable", Type::Bool),
+    ];
+    Arc::new(columns.map(|(name, ty)| Field::new(name, ty)))
+}
+
+/// Gives a record for each privilege in items such as `app=r*w/owner`.
+fn explode(cx: &Context, list: &Value) -> Result<Value> {
+    let role = |name: &str| match name.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+        Some(quoted) => role_oid(cx, &quoted.replace("\"\"", "\"").into()),
+        None => role_oid(cx, &if name.is_empty() { "public" } else { name }.into()),
+    };
+    let mut records = Vec::new();
+    for item in list.as_array().map_or(&[][..], |it| it.items()) {
+        let invalid = || {
+            error!(
+                INVALID_TEXT_REPRESENTATION,
+                "aclexplode takes an array of aclitem without nulls"
+            )
+        };
+        let (item, mut is_quoted) = (item.as_str().ok_or_else(invalid)?, false);
+        let ends_grantee = |c| {
+            is_quoted ^= c == '"';
+            c == '=' && !is_quoted
+        };
+        let (grantee, rest) = item.split_once(ends_grantee).ok_or_else(invalid)?;
+        let (letters, grantor) = rest.split_once('/').ok_or_else(invalid)?;
+        for &(_, word, letter) in Privileges::NAMED.iter().filter(|it| letters.contains(it.2)) {
+            let is_grantable = letters.contains(&format!("{letter}*"));
+            let values = row![role(grantor)?, role(grantee)?, word, is_grantable];
+            records.push(Value::record(exploded_fields(), values));
+        }
+    }
+    Ok(Value::array(records))
 }
 
 /// Returns an object's `aclitem[]`, which is null until the first GRANT or REVOKE.

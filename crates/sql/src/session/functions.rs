@@ -31,6 +31,7 @@ pub(crate) fn functions() -> Vec<Function> {
         Volatile "pg_cancel_backend" [(Int4)] -> Bool = signal(cx, &args[0], Interrupt::Cancel)?;
         Volatile "pg_terminate_backend" [(Int4)] -> Bool = signal(cx, &args[0], Interrupt::Terminate)?;
         Stable "inet_client_addr" [()] -> Inet = cx.session.backend.address.map(|it| Value::Inet(it.ip().into()));
+        Stable "inet_client_port" [()] -> Int4 = cx.session.backend.address.map(|it| i32::from(it.port()));
         Stable "pg_trigger_depth" [()] -> Int4 = cx.calls.trigger_depth;
         Volatile "pg_sleep_for" [(Interval)] -> Void = sleep_for(cx, &args[0]).await?;
         Volatile "pg_sleep" [(Float8)] -> Void = sleep(cx, &args[0]).await?;

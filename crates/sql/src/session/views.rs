@@ -121,6 +121,8 @@ fn setting(cx: &Context, definition: &Definition) -> Vec<Value> {
         Kind::Kilobytes => (Some("kB"), "integer"),
         Kind::Megabytes => (Some("MB"), "integer"),
         Kind::Choice(_) => (None, "enum"),
+        Kind::Fixed if matches!(definition.default, "on" | "off") => (None, "bool"),
+        Kind::Fixed if definition.default.parse::<u32>().is_ok() => (None, "integer"),
         _ => (None, "string"),
     };
     let bare = |text: &str| {

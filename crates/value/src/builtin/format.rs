@@ -29,6 +29,13 @@ const KEYWORDS: &str = "\
 
 pub(super) fn register(r: &mut Registry) {
     r.scalar("quote_ident(text) text", |_, a| Ok(quote_ident(a.str(0)?).into()));
+    r.scalar("parse_ident(text, bool?) text[]", |_, a| parse_ident(a.str(0)?, a.flag(1, true)));
+    r.scalar("nameconcatoid(name, oid) name", |_, a| {
+        /// The most bytes of a name.
+        const LONGEST: usize = 63;
+        let (name, suffix) = (a.str(0)?, format!("_{}", a.int(1)?));
+        Ok(format!("{}{suffix}", &name[..name.floor_char_boundary(LONGEST - suffix.len())]).into())
+    });
     for ty in ["text", "anyelement"] {
         r.scalar(format!("quote_literal({ty}) text"), |cx, a| {
             Ok(quote_literal(&as_text(cx, &a[0])).into())
@@ -46,6 +53,38 @@ pub(super) fn register(r: &mut Registry) {
     })
     .takes_nulls()
     .stable();
+}
+
+/// Splits a qualified name. Unless `is_strict`, anything may follow it.
+fn parse_ident(text: &str, is_strict: bool) -> Result<Value> {
+    let invalid =
+        || error!(INVALID_PARAMETER_VALUE, "string is not a valid identifier: \"{text}\"");
+    let is_start = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    let (mut rest, mut parts) = (text.trim_ascii_start(), Vec::new());
+    loop {
+        crate::interrupt::checkpoint();
+        let mut part = String::new();
+        if rest.starts_with(is_start) {
+            let end =
+                rest.find(|c| !is_start(c) && !matches!(c, '0'..='9' | '$')).unwrap_or(rest.len());
+            (part, rest) = (rest[..end].to_ascii_lowercase(), &rest[end..]);
+        } else {
+            while let Some(quoted) = rest.strip_prefix('"') {
+                let (piece, after) = quoted.split_once('"').ok_or_else(invalid)?;
+                part.extend([piece, if after.starts_with('"') { "\"" } else { "" }]);
+                rest = after;
+            }
+        }
+        if part.is_empty() {
+            return Err(invalid());
+        }
+        parts.push(part.into());
+        match rest.trim_ascii_start().strip_prefix('.') {
+            Some(after) => rest = after.trim_ascii_start(),
+            None if is_strict && !rest.trim_ascii().is_empty() => return Err(invalid()),
+            None => return Value::array(parts).bounded(),
+        }
+    }
 }
 
 /// Quotes an identifier if it needs it.

@@ -15,6 +15,7 @@ mod float;
 mod format;
 mod integer;
 mod json_build;
+mod json_path;
 mod json_read;
 mod lsn;
 mod missing;
@@ -24,6 +25,7 @@ mod operator_functions;
 mod order;
 mod partition_hash;
 mod pattern;
+mod pgp;
 mod regex;
 mod regex_choice;
 mod registry;
@@ -49,6 +51,7 @@ pub use format::{quote_ident, quote_literal};
 pub use integer::IntOp;
 pub(crate) use integer::{division_by_zero, out_of_range};
 pub(crate) use json_build::{json_list, json_object, jsonb_array, jsonb_object};
+pub(crate) use json_path::like_regex;
 pub(crate) use missing::is_missing;
 pub use partition_hash::PartitionHash;
 pub(crate) use registry::Registry;
@@ -221,6 +224,7 @@ impl InLocale for CUtf8 {
 fn in_locale<L: InLocale>(registry: &mut Registry) {
     case::register::<L>(registry);
     pattern::register_in::<L>(registry);
+    json_path::register::<L>(registry);
 }
 
 /// Returns the built-ins of this name that order text as a locale does. `GREATEST` and `LEAST` are among them.
@@ -250,6 +254,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         bytes::register,
         uuid::register,
         crypto::register,
+        pgp::register,
         format::register,
         pattern::register,
         in_locale::<C>,

@@ -10,6 +10,8 @@ use crate::{Context, Result, SqlError, Type, Value, error, state, wire};
 const MAX_BYTES: usize = 200;
 
 pub(crate) fn parse(context: &Context, ty: &Type, text: &str) -> Result<Value> {
+    // PostgreSQL passes over quotes, which come along when a value is cut out of a partition's bound.
+    let text = text.trim_matches(['\'', '"']);
     read(context, ty, text).map_err(|fault| match fault {
         Fault::Syntax if may_be_unusual(ty, text) => {
             SqlError::unsupported(format_args!("the form of the {ty} \"{text}\""))

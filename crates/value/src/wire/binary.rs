@@ -64,7 +64,7 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
             days: take_i32(input)?,
             months: take_i32(input)?,
         }),
-        Type::Jsonb if take(input)? != [JSONB_VERSION] => return Err(malformed()),
+        Type::Jsonb | Type::JsonPath if take(input)? != [JSONB_VERSION] => return Err(malformed()),
         Type::Array(element) => read_array(context, element, input)?.into(),
         Type::Int2Vector | Type::OidVector => {
             Array::vector(read_array(context, ty.element().unwrap_or(ty), input)?.items().into())
@@ -182,6 +182,9 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
         }
         Value::Text(text) if *ty == Type::TsVector => Vector::parse(text)?.write_binary(out),
         Value::Text(text) if *ty == Type::TsQuery => Query::parse(text, None)?.write_binary(out),
+        Value::Text(text) if *ty == Type::JsonPath => {
+            out.extend([JSONB_VERSION].iter().chain(text.as_bytes()))
+        }
         Value::Text(text) => out.extend_from_slice(text.as_bytes()),
         Value::BpChar(text) | Value::Json(text) => out.extend_from_slice(text.as_bytes()),
         Value::Enum(label) => out.extend_from_slice(label.name.as_bytes()),

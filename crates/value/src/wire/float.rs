@@ -6,7 +6,7 @@ use std::str::FromStr;
 use super::{bad_syntax, show, trim};
 use crate::{Result, Type, bail};
 
-pub(super) trait Float: Copy + FromStr + LowerExp + Into<f64> {
+pub(crate) trait Float: Copy + FromStr + LowerExp + Into<f64> {
     /// From this power of ten on, the exponent is written.
     const DIGITS: i32;
     const MANTISSA_BITS: u32;
@@ -22,7 +22,7 @@ impl Float for f64 {
     const MANTISSA_BITS: u32 = f64::MANTISSA_DIGITS;
 }
 
-pub(super) fn parse<F: Float>(ty: &Type, text: &str) -> Result<F> {
+pub(crate) fn parse<F: Float>(ty: &Type, text: &str) -> Result<F> {
     let value: F = trim(text).parse().map_err(|_| bad_syntax(ty, text))?;
     let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
     if (value.into().is_infinite() || value.into() == 0.0)

@@ -2,7 +2,7 @@
 
 mod binary;
 mod container;
-mod float;
+pub(crate) mod float;
 mod scalar;
 
 use std::fmt::Display;
@@ -32,6 +32,7 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
         PgSnapshot | TxidSnapshot => crate::XidSnapshot::parse(text)
             .ok_or_else(|| bad_syntax(Type::PgSnapshot, text))?
             .into(),
+        JsonPath => crate::json_path::JsonPath::to_value(text)?,
         TsVector => Vector::parse(text)?.to_value()?,
         TsQuery => Query::parse(text, None)?.to_value()?,
         Bool => Value::Bool(scalar::parse_bool(text)?),

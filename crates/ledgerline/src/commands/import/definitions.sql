@@ -39,7 +39,7 @@ WITH schemas AS (
             format(' on its new objects of kind %s in %s', defaclobjtype, coalesce(nspname, 'any schema')), defaclacl
         FROM pg_default_acl LEFT JOIN pg_namespace n ON n.oid = defaclnamespace
 ), grants AS (
-    -- Ledgerline has no aclexplode. An item reads grantee=letters/grantor, and a name may be in quotes.
+    -- An item reads grantee=letters/grantor, and a name may be in quotes.
     SELECT object, scope, coalesce(replace(part[1], '""', '"'), part[2]) AS grantee, part[3] AS letters
     FROM (SELECT object, scope, regexp_match(item, '^(?:"((?:[^"]|"")*)"|([^"=]*))=([^/]*)') AS part
         FROM lists, unnest(acl::text[]) AS item OFFSET 0) AS items

@@ -103,7 +103,9 @@ pub(super) fn storage_options(list: &[Node]) -> Result<Vec<String>> {
                 super::index::check_fillfactor(&value)?;
                 kept.push(format!("{name}={value}"));
             }
-            "fillfactor" | "parallel_workers" => kept.push(format!("{name}={value}")),
+            "fillfactor" | "parallel_workers" | "toast_tuple_target" => {
+                kept.push(format!("{name}={value}"))
+            }
             _ if name.starts_with("autovacuum_") => kept.push(format!("{name}={value}")),
             _ => return Err(SqlError::unsupported(format_args!("storage parameter \"{name}\""))),
         }
