@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::interrupt::checkpoint;
 use crate::key::{self, Order};
 use crate::text_search::{Node, Operator, Query, Vector};
-use crate::{Jsonb, Result, Type, Value};
+use crate::{Jsonb, Result, Type, Value, trigram};
 
 /// Beyond this many bytes a term has a hash in place of the rest, so that any value can be indexed.
 const MAX_PLAIN_BYTES: usize = 96;
@@ -29,6 +29,7 @@ enum Tag {
     /// A hash of the keys that lead to a scalar in a document, and then the scalar.
     Scalar = b's',
     Lexeme = b'l',
+    Trigram = b't',
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,8 @@ pub enum Class {
     /// It lacks the terms of [`Class::Jsonb`] that serve `?`, `?|` and `?&`.
     JsonbPath,
     TsVector,
+    /// That of the extension `pg_trgm`. It is no type's default.
+    Trigram,
 }
 
 /// What a condition asks of an indexed value, as an operator that has the value on its left.
@@ -51,6 +54,8 @@ pub enum Strategy {
     HasAnyKey,
     HasAllKeys,
     Matches,
+    Like,
+    Ilike,
 }
 
 /// The rows that may pass a condition.
@@ -107,6 +112,8 @@ impl Strategy {
             Strategy::HasAnyKey => "?|",
             Strategy::HasAllKeys => "?&",
             Strategy::Matches => "@@",
+            Strategy::Like => "~~",
+            Strategy::Ilike => "~~*",
         }
     }
 
@@ -116,14 +123,15 @@ impl Strategy {
             Strategy::Contains => Some("<@"),
             Strategy::ContainedBy => Some("@>"),
             Strategy::HasKey | Strategy::HasAnyKey | Strategy::HasAllKeys => None,
+            Strategy::Like | Strategy::Ilike => None,
             symmetric => Some(symmetric.operator()),
         }
     }
 }
 
 impl Class {
-    /// A type's default class comes before its others.
-    pub const ALL: [Class; 4] = [Class::Array, Class::Jsonb, Class::JsonbPath, Class::TsVector];
+    pub const ALL: [Class; 5] =
+        [Class::Array, Class::Jsonb, Class::JsonbPath, Class::TsVector, Class::Trigram];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -131,6 +139,7 @@ impl Class {
             Class::Jsonb => "jsonb_ops",
             Class::JsonbPath => "jsonb_path_ops",
             Class::TsVector => "tsvector_ops",
+            Class::Trigram => "gin_trgm_ops",
         }
     }
 
@@ -139,12 +148,21 @@ impl Class {
             Class::Array => Type::AnyArray,
             Class::Jsonb | Class::JsonbPath => Type::Jsonb,
             Class::TsVector => Type::TsVector,
+            Class::Trigram => Type::Text,
         }
     }
 
     pub fn accepts(self, ty: &Type) -> bool {
         let ty = ty.base();
-        if self == Class::Array { ty.element().is_some() } else { self.input_type() == *ty }
+        match self {
+            Class::Array => ty.element().is_some(),
+            Class::Trigram => matches!(ty, Type::Text | Type::Varchar),
+            _ => self.input_type() == *ty,
+        }
+    }
+
+    pub fn is_default(self) -> bool {
+        !matches!(self, Class::JsonbPath | Class::Trigram)
     }
 
     pub fn named(name: &str) -> Option<Class> {
@@ -152,7 +170,7 @@ impl Class {
     }
 
     pub fn default_for(ty: &Type) -> Option<Class> {
-        Class::ALL.into_iter().find(|class| class.accepts(ty))
+        Class::ALL.into_iter().find(|class| class.is_default() && class.accepts(ty))
     }
 
     pub fn strategies(self) -> &'static [Strategy] {
@@ -162,6 +180,7 @@ impl Class {
             Class::Jsonb => &[Contains, HasKey, HasAnyKey, HasAllKeys],
             Class::JsonbPath => &[Contains],
             Class::TsVector => &[Matches],
+            Class::Trigram => &[Like, Ilike, Equals],
         }
     }
 }
@@ -183,6 +202,9 @@ impl Key {
             }
             Value::Array(array) => out.extend(array.items().iter().map(|it| self.element(it))),
             Value::Jsonb(json) => self.add_document(json, out),
+            Value::Text(text) if self.class == Class::Trigram => {
+                out.extend(trigram::of_text(text).into_iter().map(|it| self.trigram(it)))
+            }
             Value::Text(vector) => {
                 let words = Vector::parse(vector)?.words;
                 out.extend(words.iter().map(|word| self.term(Tag::Lexeme, word.lexeme.as_bytes())));
@@ -219,6 +241,14 @@ impl Key {
             (Strategy::HasAllKeys, Value::Array(_)) => Search::all(keys),
             (Strategy::Matches, Value::Text(query)) => {
                 self.search_text(&Query::parse(query, None)?)
+            }
+            (Strategy::Like | Strategy::Ilike | Strategy::Equals, Value::Text(text)) => {
+                let read = if strategy == Strategy::Equals {
+                    trigram::of_text
+                } else {
+                    trigram::of_pattern
+                };
+                Search::all(read(text).into_iter().map(|it| Search::Term(self.trigram(it))))
             }
             _ => return Err(operand.mistyped()),
         })
@@ -297,6 +327,10 @@ impl Key {
                 out.push(self.term(Tag::Scalar, &bytes));
             }
         }
+    }
+
+    fn trigram(self, letters: [char; 3]) -> Term {
+        self.term(Tag::Trigram, String::from_iter(letters).as_bytes())
     }
 
     fn element(self, item: &Value) -> Term {

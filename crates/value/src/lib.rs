@@ -32,6 +32,7 @@ pub mod row;
 pub mod stack;
 pub mod state;
 pub mod text_search;
+mod trigram;
 mod types;
 mod typmod;
 mod value;

@@ -92,6 +92,14 @@ impl Binder<'_> {
                     self.named_source(name).map_err(|error| error.at(name.location))?;
                 (query, item, &name.alias)
             }
+            NodeEnum::RangeTableSample(sample) => {
+                let NodeEnum::RangeVar(name) = inner(required(&sample.relation)?)? else {
+                    return Err(malformed());
+                };
+                let (rows, item) =
+                    self.named_source(name).map_err(|error| error.at(name.location))?;
+                (self.sampled(rows, item.table.as_deref(), sample)?, item, &name.alias)
+            }
             NodeEnum::RangeSubselect(sub) => {
                 let Some(alias) = &sub.alias else {
                     bail!(SYNTAX_ERROR, "subquery in FROM must have an alias");

@@ -26,6 +26,7 @@ mod partition_rows;
 mod partitions;
 mod pulled_up;
 mod row_security;
+mod sample;
 mod scope;
 mod select;
 mod set_op;

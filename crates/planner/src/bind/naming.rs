@@ -49,7 +49,6 @@ pub(super) fn kind(node: &NodeEnum) -> &'static str {
     use NodeEnum::*;
     match node {
         XmlExpr(_) | XmlSerialize(_) | RangeTableFunc(_) => "XML",
-        RangeTableSample(_) => "TABLESAMPLE",
         MergeSupportFunc(_) => "MERGE_ACTION",
         JsonTable(_)
         | JsonFuncExpr(_)

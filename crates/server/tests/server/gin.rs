@@ -243,7 +243,7 @@ async fn what_is_not_built_is_refused() {
     let client = node.client().await;
     ask(&client, "CREATE TABLE t (doc jsonb, note text)").await;
     for sql in [
-        "CREATE INDEX ON t USING gin (note gin_trgm_ops)",
+        "CREATE INDEX ON t USING gin (note gin_hstore_ops)",
         "CREATE INDEX ON t USING gist (to_tsvector('english', note))",
         "CREATE TEXT SEARCH CONFIGURATION own (COPY = english)",
         "SELECT to_tsvector('hindi', note) FROM t",

@@ -6,6 +6,7 @@ use ledgerline_catalog::{
     StoredSql, Table,
 };
 use ledgerline_value::Type;
+use ledgerline_value::gin::Class;
 
 /// Anything that DDL can name. A part of a table comes with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -335,6 +336,11 @@ impl Graph<'_> {
             self.columns(item, oid, &read, Link::Automatic);
             for expression in index.expressions() {
                 self.sql(item, expression);
+            }
+            if index.gin_keys().iter().any(|key| key.class == Class::Trigram)
+                && let Some((extension, _)) = super::extension::TRIGRAMS.installed(self.catalog)
+            {
+                self.object(item, extension);
             }
         }
         for check in &table.checks {

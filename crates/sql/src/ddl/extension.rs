@@ -20,8 +20,16 @@ pub(crate) struct Extension {
     script: &'static str,
 }
 
+/// It also has the operator class `gin_trgm_ops`.
+pub(crate) const TRIGRAMS: Extension = Extension {
+    name: "pg_trgm",
+    version: "1.6",
+    comment: "text similarity measurement and index searching based on trigrams",
+    script: include_str!("extensions/pg_trgm.sql"),
+};
+
 /// The first is always installed.
-pub(crate) const AVAILABLE: [Extension; 4] = [
+pub(crate) const AVAILABLE: [Extension; 5] = [
     Extension {
         name: "plpgsql",
         version: "1.0",
@@ -35,6 +43,7 @@ pub(crate) const AVAILABLE: [Extension; 4] = [
         comment: "track planning and execution statistics of all SQL statements executed",
         script: include_str!("extensions/pg_stat_statements.sql"),
     },
+    TRIGRAMS,
     Extension {
         name: "pgcrypto",
         version: "1.3",

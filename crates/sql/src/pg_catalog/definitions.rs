@@ -117,7 +117,13 @@ pub(super) fn key_definition(
     key: &IndexKey,
     pretty: bool,
 ) -> String {
-    let class = key.operator_class.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
+    let mut class = key.operator_class.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
+    if key.gin_class() == Some(ledgerline_value::gin::Class::Trigram)
+        && let Some((_, schema)) = crate::ddl::extension::TRIGRAMS.installed(&cx.catalog)
+        && !cx.path.searched().any(|it| it == schema)
+    {
+        class = format!(" {}", cx.namer().qualified(schema, class.trim_start()));
+    }
     let collation = key.collation.map(|it| format!(" COLLATE \"{}\"", it.name()));
     format!("{}{}{class}", key_source(cx, table, key, pretty), collation.unwrap_or_default())
 }

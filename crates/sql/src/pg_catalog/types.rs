@@ -224,7 +224,7 @@ pub(super) fn gin_class_oid(class: gin::Class) -> Oid {
 pub(super) fn gin_term_type(class: gin::Class, ty: &Type) -> &Type {
     match class {
         gin::Class::Array => ty.element().unwrap_or(ty),
-        gin::Class::JsonbPath => &Type::Int4,
+        gin::Class::JsonbPath | gin::Class::Trigram => &Type::Int4,
         _ => &Type::Text,
     }
 }
@@ -232,7 +232,7 @@ pub(super) fn gin_term_type(class: gin::Class, ty: &Type) -> &Type {
 fn operator_classes(_: &Context) -> Vec<Row> {
     const BTREE: Oid = IndexMethod::BTree.oid();
     let of_gin = gin::Class::ALL.map(|class| {
-        let (ty, is_default) = (class.input_type(), class != gin::Class::JsonbPath);
+        let (ty, is_default) = (class.input_type(), class.is_default());
         row![gin_class_oid(class), IndexMethod::Gin.oid(), class.name(), ty.oid(), is_default]
     });
     let indexable = |ty: &&Type| match ty.category() {

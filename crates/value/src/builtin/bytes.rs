@@ -60,6 +60,18 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("hashtextextended(text, int8) int8", |_, a| {
         Ok((lookup3(a.str(0)?.as_bytes(), a.int(1)? as u64) as i64).into())
     });
+    r.scalar("ledgerline_is_sampled(bytea, float4, float8) bool", |_, a| {
+        let Some(percent) = a[1].as_float().filter(|it| (0.0..=100.0).contains(it)) else {
+            bail!(INVALID_TABLESAMPLE_ARGUMENT, "sample percentage must be between 0 and 100");
+        };
+        let Some(seed) = a[2].as_float() else {
+            bail!(INVALID_TABLESAMPLE_REPEAT, "TABLESAMPLE REPEATABLE parameter cannot be null");
+        };
+        let Value::Bytea(key) = &a[0] else { return Ok(Value::Null) };
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(key, seed.to_bits()) as u32;
+        Ok((f64::from(hash) < percent / 100.0 * 2f64.powi(32)).into())
+    })
+    .takes_nulls();
     r.scalar("md5(text) text", |_, a| Ok(wire::hex(&hash::<Md5>(a.str(0)?.as_bytes())).into()));
     r.scalar("md5(bytea) text", |_, a| Ok(wire::hex(&hash::<Md5>(a.bytes(0)?)).into()));
     r.scalar("sha224(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha224>(a.bytes(0)?)]));

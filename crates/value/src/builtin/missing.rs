@@ -9,8 +9,9 @@ const FUNCTIONS: &str = include_str!("postgresql_functions.txt");
 /// The rest of the extensions that can be installed.
 const OF_EXTENSIONS: &str = "armor crypt dearmor decrypt decrypt_iv encrypt encrypt_iv gen_salt \
     pgp_armor_headers pgp_key_id pgp_pub_decrypt pgp_pub_decrypt_bytea pgp_pub_encrypt \
-    pgp_pub_encrypt_bytea uuid_generate_v1 uuid_generate_v1mc";
-const OPERATORS: &str = "~<=~ ~<~ ~>=~ ~>~ *= *<> *< *> *<= *>=";
+    pgp_pub_encrypt_bytea uuid_generate_v1 uuid_generate_v1mc \
+    set_limit show_limit show_trgm strict_word_similarity word_similarity";
+const OPERATORS: &str = "<% %> <<% %>> ~<=~ ~<~ ~>=~ ~>~ *= *<> *< *> *<= *>=";
 
 /// Tells whether `name` is a function or operator of PostgreSQL's that is not implemented. Call it
 /// only for a name that has no overloads here.
@@ -29,6 +30,7 @@ pub(super) fn register(r: &mut Registry) {
         "age(xid) int4",
         "ts_parse(oid, text) record",
         "<->(text, text) float4",
+        "%(text, text) bool",
         "ts_headline(jsonb, tsquery, text?) jsonb",
         "ts_headline(json, tsquery, text?) json",
         "ts_headline(regconfig, jsonb, tsquery, text?) jsonb",

@@ -41,6 +41,10 @@ pub(super) fn register_in<L: InLocale>(r: &mut Registry) {
         r.scalar(format!("!~*{operands}"), |_, a| Ok((!is_match(a, "i", L::LOCALE)?).into()));
     }
 
+    r.scalar("ledgerline_similarity(text, text) float4", |_, a| {
+        Ok(crate::trigram::similarity(L::LOCALE, a.str(0)?, a.str(1)?).into())
+    });
+
     // Register the functions that take a pattern.
     r.scalar("substring(text, text) text", |_, a| first_group(L::LOCALE, a.str(0)?, a.str(1)?));
     r.scalar("substring(text, text, text) text", |_, a| {

@@ -25,6 +25,7 @@ mod statement;
 mod template;
 mod text_order;
 mod text_search;
+mod trigrams;
 
 use ledgerline_testbed::{Cluster, Postgres};
 

@@ -5,6 +5,8 @@ use ledgerline_value::gin::Class;
 use ledgerline_value::{Result, SqlError, Type, bail, error};
 use pg_query::protobuf::{IndexStmt, SortByDir, SortByNulls};
 
+use crate::Context;
+use crate::ddl::extension::TRIGRAMS;
 use crate::ddl::syntax::each;
 
 pub(in crate::ddl) fn check_clauses(statement: &IndexStmt) -> Result<()> {
@@ -25,10 +27,12 @@ pub(in crate::ddl) fn check_clauses(statement: &IndexStmt) -> Result<()> {
 }
 
 /// Returns what to store for an operator class that a key names, which is nothing for the default one.
-pub(in crate::ddl) fn stored_class(name: &str, ty: &Type) -> Result<Option<String>> {
-    match Class::named(name) {
+pub(in crate::ddl) fn stored_class(cx: &Context, name: &str, ty: &Type) -> Result<Option<String>> {
+    let exists =
+        |class: &Class| *class != Class::Trigram || TRIGRAMS.installed(&cx.catalog).is_some();
+    match Class::named(name).filter(exists) {
         Some(class) => Ok((Class::default_for(ty) != Some(class)).then(|| name.to_owned())),
-        None if matches!(name, "gin_trgm_ops" | "gin_hstore_ops" | "gin__int_ops") => {
+        None if matches!(name, "gin_hstore_ops" | "gin__int_ops") => {
             Err(SqlError::unsupported(format_args!("operator class {name}")))
         }
         None => bail!(

@@ -203,7 +203,7 @@ pub(super) fn key(
     };
     let operator_class = match strings(&element.opclass).last() {
         None => None,
-        Some(class) if method == IndexMethod::Gin => gin::stored_class(class, &key.ty)?,
+        Some(class) if method == IndexMethod::Gin => gin::stored_class(cx, class, &key.ty)?,
         Some(class) if class.strip_suffix("_ops") == Some(&key.ty.name()) => None,
         Some(&class @ ("text_pattern_ops" | "varchar_pattern_ops" | "bpchar_pattern_ops")) => {
             check_pattern_class(class, &key.ty)?;
