@@ -42,3 +42,5 @@ The first version never ended: it turned `NOT NULL c NOT VALID` into a check tha
 
 The target allows each single thread 16.7 µs. The source's one sender took over three times as long as Ledgerline's busiest thread, so a faster worker would have gained nothing here, and none was built.
 Passing the sender needs several slots, each for some of the tables. A transaction would then arrive in parts, and Ledgerline would show half a transfer until the move. That was not tried.
+
+The test that moves Farepath in under load cannot pass in the `edit` profile on a crowded machine. Its payers made about 5,000 payments a second, and the unoptimised worker fell ever further behind.

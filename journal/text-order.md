@@ -41,7 +41,7 @@ The finished order then sorted 20,000 random texts of up to five characters from
 Since no library is any one glibc, and Amazon's services pin an old one, `import` still asks for the change to be accepted by name.
 
 ## How it is checked
-- A generated comparison with PostgreSQL on glibc's `en_US.UTF-8` crosses keys, foreign keys, partitions, windows, spills, changes of collation, `verify` and a dump.
+- A generated comparison with PostgreSQL on glibc's `en_US.UTF-8` crosses keys, foreign keys, partitions, windows, spills, changes of collation, `verify` and a dump. With the planner's test of an index's order taken out, it fails in 41 places.
 - `DIFFERENTIAL_LANGUAGE=en_US` runs the other generated comparisons in such a database.
 - A property test holds ICU's `compare` against its sort keys, since filters use the one and indexes the other. A digest pins the key of every character.
 
