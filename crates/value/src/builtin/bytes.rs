@@ -1,4 +1,4 @@
-//! Functions on `bytea`: slicing, encodings and digests; and random UUIDs.
+//! Functions on `bytea`: slicing, encodings and digests.
 
 use std::ops::Range;
 
@@ -60,21 +60,24 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("hashtextextended(text, int8) int8", |_, a| {
         Ok((lookup3(a.str(0)?.as_bytes(), a.int(1)? as u64) as i64).into())
     });
+    r.scalar("ledgerline_is_sampled(bytea, float4, float8) bool", |_, a| {
+        let Some(percent) = a[1].as_float().filter(|it| (0.0..=100.0).contains(it)) else {
+            bail!(INVALID_TABLESAMPLE_ARGUMENT, "sample percentage must be between 0 and 100");
+        };
+        let Some(seed) = a[2].as_float() else {
+            bail!(INVALID_TABLESAMPLE_REPEAT, "TABLESAMPLE REPEATABLE parameter cannot be null");
+        };
+        let Value::Bytea(key) = &a[0] else { return Ok(Value::Null) };
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(key, seed.to_bits()) as u32;
+        Ok((f64::from(hash) < percent / 100.0 * 2f64.powi(32)).into())
+    })
+    .takes_nulls();
     r.scalar("md5(text) text", |_, a| Ok(wire::hex(&hash::<Md5>(a.str(0)?.as_bytes())).into()));
     r.scalar("md5(bytea) text", |_, a| Ok(wire::hex(&hash::<Md5>(a.bytes(0)?)).into()));
     r.scalar("sha224(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha224>(a.bytes(0)?)]));
     r.scalar("sha256(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha256>(a.bytes(0)?)]));
     r.scalar("sha384(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha384>(a.bytes(0)?)]));
     r.scalar("sha512(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha512>(a.bytes(0)?)]));
-
-    r.scalar("gen_random_uuid() uuid", |cx, _| {
-        let mut bytes = (cx.entropy)().to_be_bytes();
-        // Version 4, variant 1.
-        bytes[6] = bytes[6] & 0x0f | 0x40;
-        bytes[8] = bytes[8] & 0x3f | 0x80;
-        Ok(Value::Uuid(bytes))
-    })
-    .volatile();
 }
 
 /// In pieces, so that a cancel need not wait for all of it.

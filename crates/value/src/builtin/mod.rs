@@ -15,14 +15,17 @@ mod float;
 mod format;
 mod integer;
 mod json_build;
+mod json_path;
 mod json_read;
 mod lsn;
 mod missing;
 mod network;
 mod number_format;
 mod operator_functions;
+mod order;
 mod partition_hash;
 mod pattern;
+mod pgp;
 mod regex;
 mod regex_choice;
 mod registry;
@@ -36,6 +39,7 @@ mod time_fields;
 mod time_format;
 mod time_scan;
 mod time_template;
+mod uuid;
 mod xid_snapshot;
 
 use std::cmp::Ordering;
@@ -47,6 +51,7 @@ pub use format::{quote_ident, quote_literal};
 pub use integer::IntOp;
 pub(crate) use integer::{division_by_zero, out_of_range};
 pub(crate) use json_build::{json_list, json_object, jsonb_array, jsonb_object};
+pub(crate) use json_path::like_regex;
 pub(crate) use missing::is_missing;
 pub use partition_hash::PartitionHash;
 pub(crate) use registry::Registry;
@@ -101,6 +106,9 @@ pub struct Builtin {
     pub columns: Arc<[Field]>,
     /// Set if this operator is just `Value::cmp`, so that indexes, hashing and sorting serve it.
     pub comparison: Option<Comparison>,
+    /// Set if this operator is just [`crate::collation::compare`]. For such a `min` or `max`, it is how the result
+    /// compares with the other values.
+    pub locale_comparison: Option<Comparison>,
     /// Set if this operator is integer arithmetic, which an executor may do in line.
     pub int_op: Option<IntOp>,
     /// An overload of PostgreSQL's that is listed only so that a call of it fails with 0A000.
@@ -113,12 +121,18 @@ impl Builtin {
     pub fn in_locale(&'static self, locale: Locale) -> &'static Builtin {
         let variants = match locale {
             Locale::C => return self,
-            Locale::CUtf8 => C_UTF8_REGISTRY.get(self.name),
+            Locale::CUtf8 | Locale::Language(_) => C_UTF8_REGISTRY.get(self.name),
         };
         variants
             .iter()
             .find(|variant| variant.signature.params == self.signature.params)
             .unwrap_or(self)
+    }
+
+    /// Returns its variant for text in the order of a locale, if it orders text.
+    pub fn in_locale_order(&self) -> Option<&'static Builtin> {
+        let variants = in_locale_order(self.name);
+        variants.iter().find(|variant| variant.signature.params == self.signature.params)
     }
 
     /// Returns the volatility of a call with arguments of these types.
@@ -210,6 +224,17 @@ impl InLocale for CUtf8 {
 fn in_locale<L: InLocale>(registry: &mut Registry) {
     case::register::<L>(registry);
     pattern::register_in::<L>(registry);
+    json_path::register::<L>(registry);
+}
+
+/// Returns the built-ins of this name that order text as a locale does. `GREATEST` and `LEAST` are among them.
+pub fn in_locale_order(name: &str) -> &'static [Builtin] {
+    static VARIANTS: LazyLock<Registry> = LazyLock::new(|| {
+        let mut registry = Registry::default();
+        order::register(&mut registry);
+        registry
+    });
+    VARIANTS.get(name)
 }
 
 static C_UTF8_REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
@@ -227,7 +252,9 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         decimal::register,
         text::register,
         bytes::register,
+        uuid::register,
         crypto::register,
+        pgp::register,
         format::register,
         pattern::register,
         in_locale::<C>,

@@ -12,11 +12,13 @@ mod import_edges;
 mod import_finish;
 mod import_generated;
 mod import_locale;
+mod import_managed;
 mod import_proof;
 mod import_return;
 mod import_return_generated;
 mod import_rights;
 mod like_postgresql;
+mod published_forms;
 mod put_back;
 
 use ledgerline_testbed::{Cluster, Postgres, connect, query, until};
