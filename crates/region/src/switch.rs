@@ -53,6 +53,9 @@ pub(crate) struct State {
     /// The record on the volume's page. It may be out of date, unless `is_known`.
     pub standing: Option<Standing>,
     pub is_known: bool,
+    /// The last word of freshness that came while the record was unknown. The engine is told it only once
+    /// that is known, so that no request is served by a node that may not know it is in a standby.
+    withheld_freshness: Option<Instant>,
     /// Rises whenever the page may have changed, so that a read which was overtaken is not believed.
     version: u64,
     terms: u64,
@@ -150,7 +153,7 @@ impl Switch {
                     continue;
                 }
                 Some(Err(error)) if !std::mem::replace(&mut has_complained, true) => {
-                    tracing::error!("{error}; a later release wrote it, and this one cannot lead");
+                    tracing::error!("{error}; a later release wrote it, and this one cannot serve");
                 }
                 Some(Err(_)) | None => {}
             }
@@ -171,6 +174,9 @@ impl Switch {
         self.follows.store(follows, SeqCst);
         (state.standing, state.is_known) = (standing, true);
         state.version += 1;
+        if let Some(as_of) = state.withheld_freshness.take() {
+            self.engine.fresh(as_of);
+        }
         self.changed.notify_waiters();
     }
 
@@ -222,7 +228,7 @@ impl Switch {
     fn depose_engine(&self, state: &mut State) {
         self.engine.settle_last_reads(false);
         self.engine.depose();
-        state.point = None;
+        (state.point, state.withheld_freshness) = (None, None);
         self.forget(state);
     }
 
@@ -235,8 +241,10 @@ impl Compute for Switch {
     fn skip(&self, to: ReadPoint, changed: Option<&[PageId]>) {
         let mut state = self.state.lock();
         state.point = Some(to.clone());
-        if !state.is_known || changed.is_none_or(|pages| pages.contains(&STANDING_PAGE)) {
+        if changed.is_none_or(|pages| pages.contains(&STANDING_PAGE)) {
             self.forget(&mut state);
+        } else if !state.is_known {
+            self.changed.notify_waiters();
         }
         self.engine.skip(to, changed);
     }
@@ -246,7 +254,11 @@ impl Compute for Switch {
     }
 
     fn fresh(&self, as_of: Instant) {
-        self.engine.fresh(as_of);
+        let mut state = self.state.lock();
+        match state.is_known {
+            true => self.engine.fresh(as_of),
+            false => state.withheld_freshness = state.withheld_freshness.max(Some(as_of)),
+        }
     }
 
     fn is_warm(&self) -> bool {
@@ -259,6 +271,7 @@ impl Compute for Switch {
         let (_alive, ended) = oneshot::channel();
         self.lease_end.store(0, SeqCst);
         let mut state = self.state.lock();
+        state.withheld_freshness = None;
         state.terms += 1;
         let id = state.terms;
         state.term = Some(Term {

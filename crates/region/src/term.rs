@@ -89,7 +89,14 @@ impl Leader {
                     Duty::Stopped(stop)
                 }
                 Duty::Follows(upstream) => {
-                    Duty::Promotes(Some(self.follow(&standing, upstream, &mut orders).await?))
+                    let promotion = self.follow(&standing, upstream, &mut orders).await?;
+                    // A claim on a standby was made by mistake, unless its maker has been forced to write.
+                    let claims = self.switch.volume.successors().into_iter();
+                    Successor::merge(
+                        &mut standing.answered,
+                        claims.filter(|it| it.taken.is_none()),
+                    );
+                    Duty::Promotes(Some(promotion))
                 }
                 Duty::Promotes(promotion) => {
                     self.prepare(promotion.as_ref().is_some_and(|it| it.is_lossless)).await?;

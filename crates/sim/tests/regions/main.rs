@@ -8,13 +8,15 @@ mod site;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join;
 use ledgerline_archive::{Archive, Key, Location, Target};
 use ledgerline_host::Host;
 use ledgerline_log::clock::CLOCK_PAGE;
-use ledgerline_log::{GroupId, PageId};
+use ledgerline_log::{GroupId, Lsn, PageId};
+use ledgerline_protocol::archiving::Successor;
 use ledgerline_region::{Answer, Duty, Manner, Order, Promotion, STANDING_PAGE};
 use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_sim::events::Events;
@@ -191,9 +193,7 @@ impl World {
     /// Returns the pages of a region's archive, less their LSNs and the two that are each volume's own.
     async fn archived_pages(&self, region: usize) -> Option<BTreeSet<(PageId, Vec<u8>)>> {
         let (host, site) = (&self.operator, &self.sites[region]);
-        let cluster = site.leader()?.1.cluster()?;
-        let volumes = ledgerline_archive::volumes(host, &site.archive).await.ok()?;
-        let id = volumes.into_iter().rfind(|id| id.cluster == cluster)?;
+        let id = site.archive_id(host).await?;
         let archive = Archive::open(host, &site.archive, id).await.ok()?;
         let snapshot = archive.catalog().await.ok()?.snapshot(Target::Latest).await.ok()?;
         let mut pages = BTreeSet::new();
@@ -467,6 +467,44 @@ fn a_source_that_no_claim_can_reach_is_stopped_by_its_successors_archive() {
         world.until_commits_in(0).await;
         assert!(matches!(world.rejoin(0).await, Answer::Refused(_)));
         world.check_disaster(&promotion).await;
+    });
+}
+
+#[test]
+fn a_claim_that_was_made_on_a_standby_does_not_stop_it_once_it_is_promoted() {
+    for_seeds(false, async |world| {
+        let (host, site) = (&world.operator, &world.sites[1]);
+        let stray = Successor { cluster: 7, since: Lsn(1), taken: None };
+        let is_seen = async || {
+            let id = site.archive_id(host).await?;
+            ledgerline_archive::claim(host, &site.archive, id, stray).await.ok()?;
+            site.leader()?.1.successors().contains(&stray).then_some(())
+        };
+        until(&world.sim, "the standby has seen the claim", is_seen).await;
+        assert!(world.promote(1, Manner::Planned).await.is_lossless);
+        world.chaos(3 * SECOND).await;
+        world.until_commits_in(1).await;
+    });
+}
+
+/// Logins go by the same flag, and would check the source's password without it.
+#[test]
+fn a_standbys_replica_admits_no_request_before_it_knows_what_it_is() {
+    for_seeds(false, async |world| {
+        let site = &world.sites[1];
+        world.record.lock().is_resting = true;
+        for _ in 0..10 {
+            let leader = until(&world.sim, "a node leads", async || site.leader()).await;
+            site.boot(1 - leader.0);
+            let follows = site.on_node(1 - leader.0, |_, region| async move {
+                let (engine, follows) = (region.engine(), region.follows());
+                while engine.check_readable().is_err() {
+                    engine.host().sleep(MILLISECOND / 20).await;
+                }
+                follows.load(SeqCst)
+            });
+            assert_eq!(follows.await, Some(true));
+        }
     });
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, Location, Settings, Target, Tuning};
+use ledgerline_archive::{Archive, Location, Settings, Target, Tuning, VolumeId};
 use ledgerline_engine::{Config, Engine};
 use ledgerline_host::{BoxFuture, Host};
 use ledgerline_meta::embedded;
@@ -233,6 +233,12 @@ impl Site {
         nodes.filter(|it| it.1.status().role == Role::Writer).max_by_key(|it| it.1.status().epoch)
     }
 
+    pub async fn archive_id(&self, host: &Host) -> Option<VolumeId> {
+        let cluster = self.leader()?.1.cluster()?;
+        let volumes = ledgerline_archive::volumes(host, &self.archive).await.ok()?;
+        volumes.into_iter().rfind(|id| id.cluster == cluster)
+    }
+
     pub fn status(&self) -> Option<Status> {
         self.leader()?.2.status()
     }
@@ -246,7 +252,15 @@ impl Site {
         &self,
         work: impl FnOnce(Volume, Region) -> Work,
     ) -> Option<T> {
-        let (at, volume, region) = self.leader()?;
+        self.on_node(self.leader()?.0, work).await
+    }
+
+    pub async fn on_node<T: Send + 'static, Work: Future<Output = T> + Send + 'static>(
+        &self,
+        at: usize,
+        work: impl FnOnce(Volume, Region) -> Work,
+    ) -> Option<T> {
+        let (volume, region) = self.databases.lock()[at].clone()?;
         let ((done, outcome), work) = (tokio::sync::oneshot::channel(), work(volume, region));
         self.machines[at].process()?.host().spawn(async move { _ = done.send(work.await) });
         self.sim.timeout(15_000 * MILLISECOND, outcome).await?.ok()
