@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
-"""Measures a standby region on this machine: its lag under load, its cost to the source, and promotion.
+"""Measures a standby region and clones on this machine: the lag under load, their cost to the source, and their times.
 
 Usage: scripts/measure_region.py BINARY FOLDER [--rate 60000] [--seconds 30] [--away 300]
+       scripts/measure_region.py BINARY FOLDER --clones 1000000 10000000
+
+The second form only times clones, of a ledger with each number of riders.
 
 Both archives are in a local S3 server that stands for the standby's region. The source reaches it through a delay.
 """
@@ -12,6 +15,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import subprocess
 import threading
 import time
@@ -47,7 +51,7 @@ async def delay(port: int, target: int, round_trip: float) -> None:
 class Cluster:
     def __init__(self, binary: str, folder: Path, port: int, store_ports: tuple[int, int]) -> None:
         """The cluster reaches the store at the first of its ports, and the other region at the second."""
-        self.binary, self.folder = binary, folder
+        self.binary, self.folder, self.port = binary, folder, port
         own, self.archive = (f"s3://backups/{folder.name}?endpoint=http://127.0.0.1:{it}" for it in store_ports)
         self.shape = f"--port {port} --archive {own} --storage-nodes 6 --replicas 1"
 
@@ -67,6 +71,49 @@ class Cluster:
         return next(f"{it['http']}metrics" for it in nodes if it["role"] == "writer")
 
 
+def stored_bytes(folder: Path) -> int:
+    """Counts pages and log in a cluster's layers or in a bucket, and not the journals, whose size is fixed."""
+    total = 0
+    for path in folder.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_size if path.is_file() and "journal" not in path.name else 0
+    return total
+
+
+def make_clone(parent: Cluster, clone: Cluster, moment: str = "") -> None:
+    clone.timed(f"clone --from {parent.archive} {moment} --port {clone.port} --storage-nodes 6 --replicas 1")
+
+
+def discard(clone: Cluster) -> None:
+    clone.run("down")
+    shutil.rmtree(clone.folder)
+
+
+def measure_clones(west: Cluster, clone: Cluster, args: argparse.Namespace) -> None:
+    """Clones the parent while it is idle, while it takes payments, and as of a moment that is archived."""
+    for riders in args.clones:
+        west.run(f"up --detach {west.shape}")
+        west.run(f"bench --quiet --seconds 0 --riders {riders}")
+        west.run("status --wait 60")
+        while not json.loads(west.run("status --json"))["archive"]["lag_ms"] < 5000:
+            time.sleep(1)
+        west.run("snapshot create loaded")
+        print(f"{riders} riders:", flush=True)
+        for case, moment in [("As of a snapshot", "--snapshot loaded"), ("Idle", ""), ("Busy", "")]:
+            load = pay(west, args, 10) if case == "Busy" else None
+            time.sleep(2)
+            print(f"  {case}, ", end="")
+            make_clone(west, clone, moment)
+            own, parents = (stored_bytes(it.folder / "data") for it in (clone, west))
+            print(f"    It stores {own / 1e6:.2f} MB, and its parent {parents / 1e6:.0f} MB: {own / parents:.3%}.")
+            if load:
+                load.communicate()
+                print("    Payments on the clone:", pay(clone, args, 5).communicate()[0], flush=True)
+            discard(clone)
+        discard(west)
+        shutil.rmtree(args.folder / "s3/backups" / west.folder.name)
+
+
 def metric(url: str, name: str) -> float:
     with urllib.request.urlopen(url) as reply:
         found = re.search(rf"^ledgerline_{name} (\S+)", reply.read().decode(), re.MULTILINE)
@@ -80,10 +127,17 @@ def pay(source: Cluster, args: argparse.Namespace, seconds: int) -> subprocess.P
     return subprocess.Popen(source.command(words), stdout=subprocess.PIPE, text=True)
 
 
-def measure(west: Cluster, east: Cluster, args: argparse.Namespace) -> None:
+def measure(west: Cluster, east: Cluster, clone: Cluster, args: argparse.Namespace) -> None:
     west.run(f"up --detach {west.shape}")
     west.run(f"bench --quiet --seconds 0 --riders {args.riders}")
     print("Without a standby:", pay(west, args, args.seconds).communicate()[0], flush=True)
+
+    # The clone pays a little, so that it reads from the archive without taking the source's cores.
+    make_clone(west, clone)
+    beside = pay(clone, argparse.Namespace(rate=args.clone_rate), args.seconds)
+    print("With a clone:", pay(west, args, args.seconds).communicate()[0], flush=True)
+    print("The clone itself:", beside.communicate()[0], flush=True)
+    discard(clone)
 
     east.timed(f"restore --from {west.archive} --follow {east.shape}")
     url, source_url, lags, archive_lags = east.metrics_url(), west.metrics_url(), [], []
@@ -126,6 +180,8 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--riders", type=int, default=1_000_000)
     parser.add_argument("--away", type=int, default=0, help="then stop the standby for so many seconds of load")
+    parser.add_argument("--clone-rate", type=int, default=500, help="payments a second on the clone, beside the source's")
+    parser.add_argument("--clones", type=int, nargs="+", metavar="RIDERS")
     parser.add_argument("--round-trip-ms", type=float, default=70)
     parser.add_argument("--port", type=int, default=16_400)
     args = parser.parse_args()
@@ -140,11 +196,16 @@ def main() -> None:
     time.sleep(1)
     west = Cluster(args.binary, folder / "west", args.port, (far, near))
     east = Cluster(args.binary, folder / "east", args.port + 200, (near, far))
+    clone = Cluster(args.binary, folder / "clone", args.port - 200, (near, far))
     try:
-        measure(west, east, args)
+        if args.clones:
+            measure_clones(west, clone, args)
+        else:
+            measure(west, east, clone, args)
     finally:
-        for cluster in (east, west):
-            subprocess.run(cluster.command("down"), check=False)
+        for cluster in (clone, east, west):
+            if cluster.folder.exists():
+                subprocess.run(cluster.command("down"), check=False)
         store.terminate()
 
 

@@ -880,7 +880,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9271: a standby of a standby is promoted beside the writer](W9271-a-standby-of-a-standby-is-promoted.md) | Mended |
 | [W9272: a gateway reads from a region that has stopped](W9272-a-gateway-reads-from-a-stopped-region.md) | Mended |
 | [W9273: `promote` waits 15 s for a leader that hangs](W9273-promote-waits-for-a-leader-that-hangs.md) | Mended |
-| [W9274: a standby's replica briefly checks the source's password](W9274-a-standbys-replica-briefly-checks-the-sources-password.md) | **Open** |
+| [W9274: a standby's replica briefly checks the source's password](W9274-a-standbys-replica-briefly-checks-the-sources-password.md) | Mended |
 
 ## Partitions
 | Bug | Status |

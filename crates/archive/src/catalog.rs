@@ -44,7 +44,7 @@ impl Catalog {
 
     /// Returns about how much the archive holds.
     pub fn stored_bytes(&self) -> u64 {
-        let heads = self.groups.iter().flat_map(|group| &group.listed);
+        let heads = self.groups.iter().flat_map(|group| group.listed.iter().chain(&group.kept));
         let parts = self.manifests.line.iter().flat_map(|manifest| &manifest.parts);
         heads
             .map(|layer| layer.bytes)

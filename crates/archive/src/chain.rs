@@ -22,14 +22,25 @@ const GROUPS_PER_PAGE: usize = 16;
 
 pub struct GroupLayers {
     pub(crate) group: GroupId,
-    /// Every head that was listed, needless ones too.
+    /// Every head that was listed, needless ones too, except those that are set apart as kept.
     pub(crate) listed: Vec<Layer>,
+    /// The layers that have expired, and are there only for named snapshots. No window has them.
+    pub(crate) kept: Vec<Layer>,
+    /// The nonces of the layers that are noted as such, some of which may be gone.
+    pub(crate) kept_notes: Vec<u64>,
     /// The parts and runs that no other contains, in order. So both their ends rise.
     pub(crate) log: Vec<Layer>,
     /// One for the empty volume and one for each base, in order.
     pub(crate) chains: Vec<Chain>,
     /// The nonces of the layers that are noted as damaged.
     pub(crate) damaged: Vec<u64>,
+}
+
+/// Whether chains may use the layers that are kept only for named snapshots.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kept {
+    Apart,
+    Included,
 }
 
 pub(crate) struct Chain {
@@ -83,6 +94,15 @@ impl Archive {
         groups: &[GroupId],
         manifests: &Manifests,
     ) -> Result<Vec<GroupLayers>, Error> {
+        self.list_layers(groups, manifests, Kept::Apart).await
+    }
+
+    pub(crate) async fn list_layers(
+        &self,
+        groups: &[GroupId],
+        manifests: &Manifests,
+        kept: Kept,
+    ) -> Result<Vec<GroupLayers>, Error> {
         let all_groups = manifests.newest().map_or(0, |newest| newest.tails.len());
         let folders = match groups.len() > all_groups.div_ceil(GROUPS_PER_PAGE) {
             true => vec![self.id().all_layers()],
@@ -95,23 +115,27 @@ impl Archive {
             heads.entry(head.id.stretch.group).or_default().push(head);
         }
         let names = listed.iter().flatten().map(|it| &it.name);
-        let notes: Vec<_> = names.filter_map(|name| names::parse_damage_note(name)).collect();
+        let notes: Vec<_> = names.clone().filter_map(|it| names::parse_damage_note(it)).collect();
+        let mut kept_notes: BTreeMap<GroupId, Vec<u64>> = BTreeMap::new();
+        for (group, nonce) in names.filter_map(|name| names::parse_kept_note(name)) {
+            kept_notes.entry(group).or_default().push(nonce);
+        }
         let layers = |&group: &GroupId| {
             let damaged = notes.iter().filter(|it| it.0 == group).map(|it| it.1).collect();
             let parts = manifests.parts_of(group).map(|(lsn, part)| self.id().part(lsn, part));
-            GroupLayers::new(
-                group,
-                heads.remove(&group).unwrap_or_default(),
-                damaged,
-                parts,
-                manifests,
-            )
+            let kept_notes = kept_notes.remove(&group).unwrap_or_default();
+            let is_apart = |it: &Layer| kept == Kept::Apart && kept_notes.contains(&it.id.nonce);
+            let heads = heads.remove(&group).unwrap_or_default().into_iter();
+            let (kept, listed) = heads.partition(is_apart);
+            let layers = GroupLayers::new(group, listed, damaged, parts, manifests);
+            GroupLayers { kept, kept_notes, ..layers }
         };
         Ok(groups.iter().map(layers).collect())
     }
 
-    pub(crate) async fn relist(&self, group: GroupId) -> Result<GroupLayers, Error> {
-        self.layers(group, &self.manifests().await?).await
+    pub(crate) async fn relist(&self, group: GroupId, kept: Kept) -> Result<GroupLayers, Error> {
+        let mut layers = self.list_layers(&[group], &self.manifests().await?, kept).await?;
+        Ok(layers.pop().expect("one was asked for"))
     }
 }
 
@@ -134,7 +158,15 @@ impl GroupLayers {
 
         let mut bases: Vec<&Layer> = of_kind(Kind::Base).collect();
         bases.dedup_by_key(|base| base.id.stretch);
-        let mut layers = Self { group, listed: Vec::new(), log, chains: Vec::new(), damaged };
+        let mut layers = Self {
+            group,
+            listed: Vec::new(),
+            kept: Vec::new(),
+            kept_notes: Vec::new(),
+            log,
+            chains: Vec::new(),
+            damaged,
+        };
         for base in [None].into_iter().chain(bases.into_iter().rev().cloned().map(Some)) {
             let mut chain = Chain { base, end: Lsn::ZERO, witness: None, damaged_from: None };
             let log = layers.log_from(chain.start());

@@ -12,8 +12,9 @@ use ledgerline_protocol::archiving::ManifestId;
 
 use crate::hold::HOLD_LASTS;
 use crate::layer::{Kind, LayerId};
+use crate::named::Needs;
 use crate::objects::{BLANK, side_by_side};
-use crate::{Catalog, Error, GroupLayers, names};
+use crate::{Archive, Catalog, Error, GroupLayers, names};
 
 /// What collection has recorded as restorable, by which a loss is told from expiry and from a gap.
 #[derive(Default)]
@@ -30,36 +31,46 @@ impl Extent {
     }
 }
 
-impl Catalog {
-    /// Deletes all that is not needed to restore any batch of the last `retention`.
-    pub async fn collect(&self, retention: Duration) -> Result<(), Error> {
-        let outcome = self.horizon(retention).await;
-        // Without the clock page or the holds nothing expires, but what has been replaced can still go.
-        let horizon = outcome.clone().unwrap_or(Lsn::ZERO);
-        self.record_horizon(horizon).await?;
-        self.archive.collect_terms().await?;
-        self.collect_manifests(horizon).await?;
-        let swept = self.archive.host().random() as usize % self.groups.len().max(1);
-        let groups = self.groups.iter().enumerate();
-        side_by_side(
-            groups.map(|(at, it)| self.collect_layers(it, horizon, at == swept)).collect(),
-        )
-        .await?;
-        outcome.err().filter(|error| !error.is_of_an_object()).map_or(Ok(()), Err)
-    }
-
+impl Archive {
     pub(crate) async fn recorded_extent(&self) -> Result<Extent, Error> {
-        let listed = self.archive.0.objects.list(&self.archive.id().horizons()).await?;
+        let listed = self.0.objects.list(&self.id().horizons()).await?;
         Ok(Extent {
             horizons: listed.iter().filter_map(|it| names::parse_horizon(&it.name)).collect(),
             starts: listed.iter().filter_map(|it| names::parse_window_start(&it.name)).collect(),
         })
     }
+}
+
+impl Catalog {
+    /// Deletes all that is not needed to restore any batch of the last `retention`, or a named snapshot.
+    pub async fn collect(&self, retention: Duration) -> Result<(), Error> {
+        let mut named = Vec::new();
+        let outcome = self.horizon(retention, &mut named).await;
+        // Without the clock page or the holds nothing expires, but what has been replaced can still go.
+        let horizon = outcome.clone().unwrap_or(Lsn::ZERO);
+        self.record_horizon(horizon).await?;
+        // Whoever makes a snapshot after this listing will find that horizon. A batch that passes from one
+        // name to another may be missed by one listing, but not by both (R29).
+        if horizon > Lsn::ZERO || self.groups.iter().any(|group| !group.kept_notes.is_empty()) {
+            named.extend(self.archive.named_snapshots().await?.into_iter().map(|it| it.lsn));
+        }
+        self.archive.collect_terms().await?;
+        self.collect_manifests(horizon).await?;
+        let swept = self.archive.host().random() as usize % self.groups.len().max(1);
+        let groups = self.groups.iter().enumerate();
+        side_by_side(
+            groups
+                .map(|(at, it)| self.collect_layers(it, (horizon, &named), at == swept))
+                .collect(),
+        )
+        .await?;
+        outcome.err().filter(|error| !error.is_of_an_object()).map_or(Ok(()), Err)
+    }
 
     /// Records how far expiry is about to come, so that a loss at the old end is not taken for it. The
     /// record is made anew each time, or whatever deletes old objects would take it first.
     async fn record_horizon(&self, horizon: Lsn) -> Result<(), Error> {
-        let (archive, earlier) = (&self.archive, self.recorded_extent().await?);
+        let (archive, earlier) = (&self.archive, self.archive.recorded_extent().await?);
         let starts = Vec::from_iter(self.spans().iter().map(|span| *span.start()));
         let Some(reached) = earlier.horizon().or(starts.first().copied()) else { return Ok(()) };
         let seconds = u64::try_from(archive.host().runtime.wall_micros() / 1_000_000).unwrap_or(0);
@@ -79,7 +90,8 @@ impl Catalog {
     /// Returns the oldest batch that must stay restorable. It is one that can be restored now, so the
     /// last base never goes. It has to be older than the retention by the writers' clocks and also by
     /// storage's. So one clock that is wrong, or was for a while, expires nothing early.
-    async fn horizon(&self, retention: Duration) -> Result<Lsn, Error> {
+    /// The batches of named snapshots, which it finds among the holds, are added to `named`.
+    async fn horizon(&self, retention: Duration, named: &mut Vec<Lsn>) -> Result<Lsn, Error> {
         let Some(newest) = self.manifests.newest() else { return Ok(Lsn::ZERO) };
         let now = self.archive.host().runtime.wall_micros();
         let pauses = self.archive.pauses(newest.time).await?;
@@ -90,7 +102,7 @@ impl Catalog {
         let old = logged.min(self.last_stored_by(pauses.go_back(now, retention)));
         let spans = self.spans();
         // This comes last, to leave a new reader the least time in which it goes unseen.
-        let mut held = self.archive.held_since(held_from).await?;
+        let mut held = self.archive.held_since(held_from, named).await?;
         held.retain(|lsn| spans.iter().any(|span| span.contains(lsn)));
         let old = held.into_iter().fold(old, Lsn::min);
         let span = self.sound_spans().into_iter().rfind(|span| *span.start() <= old);
@@ -153,7 +165,7 @@ impl Catalog {
     async fn collect_layers(
         &self,
         group: &GroupLayers,
-        horizon: Lsn,
+        (horizon, named): (Lsn, &[Lsn]),
         is_swept: bool,
     ) -> Result<(), Error> {
         let (objects, volume) = (&self.archive.0.objects, self.archive.id());
@@ -162,20 +174,27 @@ impl Catalog {
         let oldest_part = self.manifests.parts_of(group.group).next();
         let oldest_log =
             oldest_part.map_or(Lsn::MAX, |(_, part)| part.stretch.after).min(oldest_base);
-        let is_needless = |id: LayerId| {
-            let has_expired = match id.kind {
-                Kind::Base => id.stretch.upto < oldest_base,
-                _ => id.stretch.upto <= oldest_log,
-            };
-            has_expired || group.supersedes(id)
+        let has_expired = |id: LayerId| match id.kind {
+            _ if group.kept_notes.contains(&id.nonce) => true,
+            Kind::Base => id.stretch.upto < oldest_base,
+            _ => id.stretch.upto <= oldest_log,
         };
-        let heads = group.listed.iter().filter(|layer| is_needless(layer.id));
+        let needs = Needs::of(group, named);
+        let is_needless = |id| group.supersedes(id) || has_expired(id) && !needs.include(id);
+        // A note takes a layer out of the windows as its deletion would.
+        for layer in group.listed.iter().filter(|it| has_expired(it.id) && !is_needless(it.id)) {
+            self.archive.put(&volume.kept_note(group.group, layer.id.nonce), BLANK).await?;
+        }
+        let all = group.listed.iter().chain(&group.kept);
+        let heads = all.clone().filter(|layer| is_needless(layer.id));
         let has_pieces = heads.clone().any(|layer| layer.bytes > layer.head.end);
         objects.delete_all(heads.map(|layer| layer.object.to_string()).collect()).await?;
-        let is_gone = |nonce: &&u64| group.listed.iter().all(|layer| layer.id.nonce != **nonce);
-        let notes =
+        let is_gone = |nonce: &&u64| all.clone().all(|layer| layer.id.nonce != **nonce);
+        let damage_notes =
             group.damaged.iter().filter(is_gone).map(|&it| volume.damage_note(group.group, it));
-        objects.delete_all(notes.collect()).await?;
+        let kept_notes =
+            group.kept_notes.iter().filter(is_gone).map(|&it| volume.kept_note(group.group, it));
+        objects.delete_all(damage_notes.chain(kept_notes).collect()).await?;
         if !has_pieces && !is_swept {
             return Ok(());
         }

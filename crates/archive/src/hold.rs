@@ -34,14 +34,19 @@ impl Archive {
         }
     }
 
-    /// Returns the batches that have been held since `time`, and deletes the older holds.
-    pub(crate) async fn held_since(&self, time: i64) -> Result<Vec<Lsn>, Error> {
+    /// Returns the batches that have been held since `time`, and deletes the older holds. It adds the
+    /// batches of named snapshots to `named`.
+    pub(crate) async fn held_since(
+        &self,
+        time: i64,
+        named: &mut Vec<Lsn>,
+    ) -> Result<Vec<Lsn>, Error> {
         let (mut held, mut lapsed) = (Vec::new(), Vec::new());
         for listed in self.0.objects.list(&self.id().holds()).await? {
             match names::parse_hold(&listed.name) {
                 Some((lsn, made)) if made >= time => held.push(lsn),
                 Some(_) => lapsed.push(listed.name),
-                None => {}
+                None => named.extend(names::parse_named_snapshot(&listed.name).map(|it| it.lsn)),
             }
         }
         // In a folder they may be another user's. One that stays does no harm.

@@ -4,6 +4,7 @@
 // The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod ancestry;
 mod cache;
 mod catalog;
 mod chain;
@@ -16,6 +17,7 @@ mod layer;
 mod manifests;
 mod merge;
 mod mixture;
+mod named;
 mod names;
 mod objects;
 mod pack;
@@ -33,6 +35,9 @@ mod verify;
 mod volume;
 mod window;
 
+pub use ancestry::{
+    Ancestry, Locate, MOST_ANCESTORS, PARENT_PAGE, WholePages, first_pages_of_clone, parent_of,
+};
 pub use catalog::Catalog;
 pub use chain::GroupLayers;
 pub use error::Error;
@@ -40,6 +45,7 @@ pub use layer::{LayerId, LayerWriter};
 pub use ledgerline_log::site::{Site, SiteId};
 pub use manifests::Manifests;
 pub use merge::MergeError;
+pub use named::{NamedSnapshot, SnapshotRecord, check_snapshot_name};
 pub use names::VolumeId;
 pub use pack::PackWriter;
 pub use plan::Merge;

@@ -13,9 +13,11 @@
 //! VOLUME/horizons/LSN
 //! VOLUME/pauses/FROM-UNTIL
 //! VOLUME/holds/LSN-TIME
+//! VOLUME/holds/SNAPSHOT/LSN-FOR_EVER
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
 //! VOLUME/layers/GROUP/damaged-NONCE
+//! VOLUME/layers/GROUP/kept-NONCE
 //! VOLUME/pieces/GROUP/UPTO-NOT_AFTER-KIND-NONCE-NUMBER
 //! ```
 //!
@@ -29,10 +31,12 @@ use std::str::FromStr;
 use ledgerline_log::{Epoch, GroupId, Lsn, Malformed};
 use ledgerline_protocol::archiving::{ManifestId, Part, Stretch, Successor};
 
-use crate::SiteId;
 use crate::layer::{Kind, Layer, LayerId};
+use crate::{NamedSnapshot, SiteId};
 
 pub const MARKERS: &str = "volumes";
+/// Stands in the place of a hold's time, in the name of a named snapshot.
+const FOR_EVER: u64 = i64::MAX as u64;
 
 /// Returns the name of a blank object, which says that a directory is this cluster's archive.
 pub fn identity(cluster: u64) -> String {
@@ -138,6 +142,10 @@ impl VolumeId {
         format!("{}/{:016x}-{time:016x}", self.holds(), lsn.0)
     }
 
+    pub(crate) fn named_snapshot(self, NamedSnapshot { name, lsn }: &NamedSnapshot) -> String {
+        format!("{}/{name}/{:016x}-{FOR_EVER:016x}", self.holds(), lsn.0)
+    }
+
     pub(crate) fn packs(self) -> String {
         format!("{self}/packs")
     }
@@ -157,6 +165,12 @@ impl VolumeId {
     /// Returns the name of a blank object, which says that the layer with this nonce could not be read.
     pub(crate) fn damage_note(self, group: GroupId, nonce: u64) -> String {
         format!("{}/damaged-{nonce:016x}", self.layers(group))
+    }
+
+    /// Returns the name of a blank object, which says that the layer with this nonce has expired, and is
+    /// there only for named snapshots.
+    pub(crate) fn kept_note(self, group: GroupId, nonce: u64) -> String {
+        format!("{}/kept-{nonce:016x}", self.layers(group))
     }
 
     pub(crate) fn pieces(self, group: GroupId) -> String {
@@ -253,7 +267,12 @@ pub fn parse_pause(name: &str) -> Option<(i64, i64)> {
 }
 
 pub fn parse_hold(name: &str) -> Option<(Lsn, i64)> {
-    numbers(name).map(|[lsn, time]| (Lsn(lsn), time as i64))
+    numbers(name).filter(|&[_, time]| time != FOR_EVER).map(|[lsn, time]| (Lsn(lsn), time as i64))
+}
+
+pub fn parse_named_snapshot(object: &str) -> Option<NamedSnapshot> {
+    let [lsn, _] = numbers(object).filter(|&[_, time]| time == FOR_EVER)?;
+    Some(NamedSnapshot { name: object.rsplit('/').nth(1)?.to_owned(), lsn: Lsn(lsn) })
 }
 
 pub fn parse_manifest(name: &str) -> Option<ManifestId> {
@@ -271,7 +290,15 @@ fn parse_group(name: &str) -> Option<GroupId> {
 }
 
 pub fn parse_damage_note(name: &str) -> Option<(GroupId, u64)> {
-    Some((parse_group(name)?, u64::from_str_radix(name.rsplit_once("/damaged-")?.1, 16).ok()?))
+    parse_note(name, "/damaged-")
+}
+
+pub fn parse_kept_note(name: &str) -> Option<(GroupId, u64)> {
+    parse_note(name, "/kept-")
+}
+
+fn parse_note(name: &str, kind: &str) -> Option<(GroupId, u64)> {
+    Some((parse_group(name)?, u64::from_str_radix(name.rsplit_once(kind)?.1, 16).ok()?))
 }
 
 pub fn parse_head(name: &str, object_bytes: u64) -> Option<Layer> {

@@ -8,7 +8,7 @@ use ledgerline_log::{GroupId, Lsn, Page, PageId};
 use ledgerline_protocol::Geometry;
 use parking_lot::Mutex;
 
-use crate::chain::{Link, RELISTINGS};
+use crate::chain::{Kept, Link, RELISTINGS};
 use crate::layer::Entry;
 use crate::merge::Merged;
 use crate::objects::REQUESTS_AT_ONCE;
@@ -32,9 +32,26 @@ impl Catalog {
 
 impl Snapshot {
     pub(crate) fn new(catalog: &Catalog, batch: Batch) -> Self {
-        let links = |group| Mutex::new(catalog.links_at(GroupId(group), batch.lsn).into());
-        let groups = (0..catalog.groups.len() as u32).map(links).collect();
-        Self { archive: catalog.archive.clone(), batch, groups }
+        let links = |group| catalog.links_at(GroupId(group), batch.lsn);
+        Self::of_links(
+            &catalog.archive,
+            batch,
+            (0..catalog.groups.len() as u32).map(links).collect(),
+        )
+    }
+
+    pub(crate) fn of_links(archive: &Archive, batch: Batch, groups: Vec<Vec<Link>>) -> Self {
+        let groups = groups.into_iter().map(|links| Mutex::new(links.into())).collect();
+        Self { archive: archive.clone(), batch, groups }
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// Returns, for each group, an LSN between which and the batch it had no slice.
+    pub(crate) fn group_ends(&self) -> Vec<Lsn> {
+        self.groups.iter().map(|links| end_of(&links.lock())).collect()
     }
 
     pub fn batch(&self) -> Batch {
@@ -97,14 +114,18 @@ impl Snapshot {
         if !is_as_used(&self.links(group)) {
             return Ok(());
         }
-        let layers = self.archive.relist(group).await?;
+        let layers = self.archive.relist(group, Kept::Included).await?;
         // The group had no slice between the old layers' end and the batch, whatever is listed now.
-        let lsn = used.last().map_or(Lsn::ZERO, |link| link.upto);
+        let lsn = end_of(used);
         let links = layers.chain_at(lsn).map(|chain| layers.links(chain, lsn));
         *self.groups[group.index()].lock() =
             links.filter(|it| !is_as_used(it)).ok_or(error)?.into();
         Ok(())
     }
+}
+
+fn end_of(links: &[Link]) -> Lsn {
+    links.last().map_or(Lsn::ZERO, |link| link.upto)
 }
 
 /// Asks the layers for the page from the newest down, `at_once` at a time, until one has a base.

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_log::{GroupId, Lsn};
 
-use crate::chain::{Link, RELISTINGS};
+use crate::chain::{Kept, Link, RELISTINGS};
 use crate::layer::{Kind, Layer};
 use crate::merge::Merged;
-use crate::{Catalog, Error, GroupLayers, Target};
+use crate::{Catalog, Error, GroupLayers, GroupPages, Target};
 
 /// So many chains are read side by side, to hide the store's latency.
 const CHAINS_AT_ONCE: usize = 16;
@@ -29,7 +29,8 @@ impl Catalog {
         let mut errors: Vec<Error> = self.manifests.damaged.values().cloned().collect();
         errors.extend(self.check_one_history(Lsn::MAX).await.err());
         // This is listed after the layers, so it covers whatever had expired from those.
-        let extent = self.recorded_extent().await.map_err(|it| errors.push(it)).unwrap_or_default();
+        let extent =
+            self.archive.recorded_extent().await.map_err(|it| errors.push(it)).unwrap_or_default();
         let horizon = extent.horizon().unwrap_or(Lsn::MAX);
         errors.extend(self.groups.iter().flat_map(|layers| losses(layers, horizon)));
         errors.extend(self.check_windows(extent.starts).await.err());
@@ -47,8 +48,42 @@ impl Catalog {
         while let Some(outcome) = outcomes.next().await {
             errors.extend(outcome.err().filter(|error| !errors.contains(error)));
         }
+        if let Err(error) = self.verify_named_snapshots(&mut errors).await {
+            errors.push(error);
+        }
         progress(all, all);
         errors
+    }
+
+    /// Rebuilds every page of the named snapshots that no window has.
+    async fn verify_named_snapshots(&self, errors: &mut Vec<Error>) -> Result<(), Error> {
+        let (archive, spans) = (&self.archive, self.spans());
+        let mut rebuilt = Vec::new();
+        for named in archive.named_snapshots().await? {
+            let is_due = !spans.iter().any(|span| span.contains(&named.lsn))
+                && !rebuilt.contains(&named.lsn);
+            rebuilt.push(named.lsn);
+            let check = async {
+                archive.snapshot_record(&named).await?;
+                if !is_due {
+                    return Ok(());
+                }
+                let snapshot = archive.snapshot_at(named.lsn).await?;
+                let rebuild = |mut pages: GroupPages| async move {
+                    while pages.next().await?.is_some() {}
+                    Ok(())
+                };
+                let groups = (0..snapshot.groups()).map(|it| rebuild(snapshot.pages(GroupId(it))));
+                let groups = Vec::from_iter(groups);
+                stream::iter(groups).buffer_unordered(CHAINS_AT_ONCE).try_collect().await
+            };
+            if let Err(error) = check.await
+                && archive.named_snapshots().await?.contains(&named)
+            {
+                errors.push(error);
+            }
+        }
+        Ok(())
     }
 
     /// Fails if one of the windows that began at `starts` has lost its bases. Its log cannot show that,
@@ -61,7 +96,7 @@ impl Catalog {
         }
         // The window may have begun since the layers were listed, or have expired.
         let later = self.archive.catalog().await?;
-        let horizon = later.recorded_extent().await?.horizon().unwrap_or_default();
+        let horizon = self.archive.recorded_extent().await?.horizon().unwrap_or_default();
         match starts.into_iter().find(|start| *start > horizon && lacks(&later, start)) {
             Some(start) => Err(Error::Missing(format!("with a base for the window from {start}"))),
             None => Ok(()),
@@ -81,7 +116,7 @@ impl Catalog {
                 outcome => return outcome,
             };
             relistings += 1;
-            let layers = self.archive.relist(leg.group).await?;
+            let layers = self.archive.relist(leg.group, Kept::Apart).await?;
             let chain =
                 layers.chains.iter().find(|it| it.start() == leg.start && it.end >= leg.end);
             let Some(chain) = chain else {

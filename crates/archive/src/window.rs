@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use ledgerline_log::clock::{CLOCK_PAGE, time_of};
 use ledgerline_log::{Lsn, Page};
 
-use crate::chain::RELISTINGS;
+use crate::chain::{Kept, RELISTINGS};
 use crate::{Catalog, Error, Snapshot, mixture, snapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -195,7 +195,7 @@ impl Catalog {
                 }
                 outcome => return outcome,
             }
-            let newer = self.archive.relist(group).await?;
+            let newer = self.archive.relist(group, Kept::Apart).await?;
             *self.relisted_clock.lock() = Some(newer);
         }
     }

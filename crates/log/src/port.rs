@@ -104,6 +104,12 @@ pub trait Pages: Send + Sync {
         host.spawn(async move { request.recipient.receive(read.await) });
     }
 
+    /// In a clone, a page with this LSN or an earlier one is its parent's, and storage lacks it (R29).
+    /// Any other volume gives zero.
+    fn inherited_upto(&self, _at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
+        Box::pin(async { Ok(Lsn::ZERO) })
+    }
+
     /// A request waits for [`Compute::fresh`] to name a time after `arrived`.
     fn hasten_freshness(&self, _arrived: Instant) {}
 }

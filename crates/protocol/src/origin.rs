@@ -44,6 +44,18 @@ pub struct Origin {
     /// The new volume is a standby region, which goes on applying the archive's log (R26).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub follows: bool,
+    /// The new volume fetches nothing, and shares the batch's pages until it changes them (R29).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub clone: Option<Sharing>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sharing {
+    /// The name under which the batch is kept, as is that of each ancestor in its own archive.
+    pub snapshot: String,
+    /// When the batch was logged, in microseconds since 1970.
+    pub time: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

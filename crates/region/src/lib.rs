@@ -1,10 +1,12 @@
-//! Standby regions: a cluster that follows another's archive, its promotion, and the old region's stop.
+//! Volumes that live on another's archive: standby regions, with their promotion, and clones.
 //!
 #![doc = include_str!("../README.md")]
 // The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod archived;
 mod following;
+mod inheriting;
 mod orders;
 mod ports;
 mod rejoining;
@@ -15,6 +17,7 @@ mod term;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+pub use archived::ArchivedPages;
 use ledgerline_archive::Location;
 use ledgerline_engine::Engine;
 use ledgerline_host::{BoxFuture, Host};
@@ -26,6 +29,7 @@ pub use standing::{
     Duty, MOST_SOURCE_BYTES, Promotion, STANDING_PAGE, Source, Standing, Stop, Upstream,
 };
 
+use crate::inheriting::VolumePages;
 use crate::ports::StandbyPages;
 use crate::switch::Switch;
 
@@ -62,7 +66,8 @@ impl Region {
         surroundings: Arc<dyn Surroundings>,
         new_engine: impl FnOnce(Arc<dyn Pages>) -> Arc<Engine>,
     ) -> Self {
-        let pages = Arc::new(StandbyPages { inner: volume.pages(), relay: Default::default() });
+        let inner = VolumePages::new(&host, volume.pages(), surroundings.clone());
+        let pages = Arc::new(StandbyPages { inner, relay: Default::default() });
         let engine = new_engine(pages.clone());
         let switch = Switch::new((host, store), volume, surroundings, (engine, pages));
         switch.host.spawn(switch.clone().keep_standing_known());
@@ -81,6 +86,11 @@ impl Region {
     /// Returns a flag that is set while the volume has another region's roles and slots.
     pub fn follows(&self) -> Arc<AtomicBool> {
         self.0.follows.clone()
+    }
+
+    /// Returns the pages that the volume has inherited, once it is known to be a clone.
+    pub fn parent(&self) -> Option<&ArchivedPages> {
+        self.0.pages.inner.parent()
     }
 
     /// Returns `None` for a volume that has never followed, and never stopped for another.

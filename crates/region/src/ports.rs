@@ -10,6 +10,7 @@ use ledgerline_log::port::{Load, Log, PageRequest, Pages, ReadError, Room};
 use ledgerline_log::{Lsn, Page, PageId, ReadPoint, Record};
 use parking_lot::RwLock;
 
+use crate::inheriting::VolumePages;
 use crate::switch::Switch;
 
 /// Present while this node holds the epoch, and its engine follows the batches that it appends.
@@ -21,7 +22,7 @@ pub(crate) struct Relay {
 }
 
 pub(crate) struct StandbyPages {
-    pub inner: Arc<dyn Pages>,
+    pub inner: VolumePages,
     pub relay: RwLock<Option<Relay>>,
 }
 
@@ -41,6 +42,10 @@ impl Pages for StandbyPages {
 
     fn request(&self, host: &Host, request: PageRequest) {
         self.inner.request(host, request);
+    }
+
+    fn inherited_upto(&self, at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
+        self.inner.inherited_upto(at)
     }
 
     /// A leader has no writer to ask, and is fresh by a confirmation of its own epoch (R11).

@@ -19,6 +19,10 @@ fn wait(error: Error) -> Answer {
     Answer::Wait(error.to_string())
 }
 
+fn changing() -> Answer {
+    Answer::Wait("the cluster is changing its role".into())
+}
+
 impl Leader {
     /// Answers a writer's orders, and returns once one leads to a successor whose claim never arrived.
     pub async fn await_successor(
@@ -66,6 +70,15 @@ impl Leader {
         stop: Stop,
         source: Source,
     ) -> Result<(Source, Lsn), Answer> {
+        // The successor's records assume whole pages, which a clone's storage does not have.
+        let at = self.switch.state.lock().point.clone().ok_or_else(changing)?;
+        let inherited = self.switch.pages.inner.inherited_upto(at).await;
+        if inherited.map_err(|error| Answer::Wait(error.to_string()))? > Lsn::ZERO {
+            return Err(Answer::Refused(
+                "this region has stopped, but is a clone, which cannot follow; restore a new standby"
+                    .into(),
+            ));
+        }
         let ((location, volumes), cluster) = (self.list(&source).await?, stop.successor.cluster);
         let id = volumes.into_iter().rfind(|id| id.cluster == cluster).ok_or_else(|| {
             Answer::Refused(format!("{} has no archive of cluster {cluster:016x}", source.url))

@@ -8,6 +8,7 @@ use ledgerline_log::page::{Cell, Change};
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 use ledgerline_protocol::archiving::Successor;
 use ledgerline_protocol::codec;
+use ledgerline_protocol::origin::Origin;
 use serde::{Deserialize, Serialize};
 
 /// One of the engine's reserved pages.
@@ -79,6 +80,12 @@ pub struct Stop {
     pub successor: Successor,
     /// The last batch that can have a commit.
     pub last: Lsn,
+}
+
+impl Source {
+    pub(crate) fn of(Origin { url, key_file, volume, .. }: &Origin) -> Self {
+        Self { url: url.clone(), key_file: key_file.clone(), volume: volume.clone() }
+    }
 }
 
 impl Upstream {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::try_join;
 use ledgerline_engine::Engine;
 use ledgerline_host::{BoxFuture, Host, Instant, Priority};
 use ledgerline_log::port::{Compute, LEASE, Log};
@@ -165,7 +166,11 @@ impl Switch {
         if at.lsn() == Lsn::ZERO {
             return Some(ledgerline_log::Page::zeroed());
         }
-        self.pages.inner.read(STANDING_PAGE, at).await.ok()
+        // The node learns here too whether the volume is a clone, so that no failover has to.
+        let pages = &self.pages.inner;
+        let reads =
+            try_join(pages.stored().read(STANDING_PAGE, at.clone()), pages.inherited_upto(at));
+        reads.await.ok().map(|(page, _)| page)
     }
 
     fn learn(&self, state: &mut State, standing: Option<Standing>) {

@@ -128,9 +128,7 @@ impl Leader {
             }
         };
         if let Some(origin) = origin.filter(|origin| origin.follows) {
-            let source =
-                Source { url: origin.url, key_file: origin.key_file, volume: origin.volume };
-            let mut upstream = self.upstream(source, origin.lsn)?;
+            let mut upstream = self.upstream(Source::of(&origin), origin.lsn)?;
             // The page still has the source's record, and an idle source may never write it again.
             self.with_state(|state| upstream.note_source(self.cluster, state.standing.as_ref()))?;
             standing.duty = Duty::Follows(upstream);
@@ -258,7 +256,7 @@ impl Leader {
     /// Has a private writer make the volume ready, while clients still find a replica here.
     async fn prepare(&self, is_lossless: bool) -> Result<(), Ended> {
         let Switch { host, surroundings, pages, .. } = &*self.switch;
-        let private = Engine::new(host.clone(), surroundings.private_engine(), pages.inner.clone());
+        let private = Engine::new(host.clone(), surroundings.private_engine(), pages.clone());
         let log = PrivateLog {
             inner: self.log.clone(),
             switch: Arc::downgrade(&self.switch),

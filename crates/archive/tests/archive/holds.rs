@@ -10,18 +10,23 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 impl Model {
     /// Archives a round and a base each hour, and keeps only the last of them.
-    async fn run_for(&mut self, hours: u32) {
-        self.settings.retention = Duration::from_secs(1);
+    pub async fn run_for(&mut self, hours: u32) {
         for _ in 0..hours {
-            self.host.sleep(HOUR).await;
-            let mut manifest = self.pack(BATCHES_PER_ROUND).await;
-            manifest.time = self.host.runtime.wall_micros();
-            self.archive().await.publish(&manifest).await.unwrap();
-            (self.batch, self.previous) = (self.batch + BATCHES_PER_ROUND, Some(manifest.id));
-            self.merge(1).await;
-            self.write_bases().await;
+            self.age().await;
             self.collect().await;
         }
+    }
+
+    /// Archives one such hour, and deletes nothing yet.
+    pub async fn age(&mut self) {
+        self.settings.retention = Duration::from_secs(1);
+        self.host.sleep(HOUR).await;
+        let mut manifest = self.pack(BATCHES_PER_ROUND).await;
+        manifest.time = self.host.runtime.wall_micros();
+        self.archive().await.publish(&manifest).await.unwrap();
+        (self.batch, self.previous) = (self.batch + BATCHES_PER_ROUND, Some(manifest.id));
+        self.merge(1).await;
+        self.write_bases().await;
     }
 
     async fn has(&self, batch: u64) -> bool {

@@ -6,6 +6,7 @@ mod formats;
 mod holds;
 mod model;
 mod mount_points;
+mod named;
 mod refusals;
 mod scrubbing;
 mod stand_ins;

@@ -20,7 +20,8 @@ use crate::usage::{self, WaitEvent};
 use crate::{Error, Result, wait_until};
 
 /// All commits wait for the applier, so its pauses stay short. It has few reads under way.
-const RELOADS: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(320));
+pub(super) const RELOADS: Backoff =
+    Backoff::new(Duration::from_millis(20), Duration::from_millis(320));
 /// Reading ahead stops while this fraction of the cache is on its way, or this many pages if that is more.
 const READ_AHEAD_SHARE: usize = 16;
 const LEAST_READ_AHEAD: usize = 8;

@@ -11,6 +11,7 @@ mod evict;
 mod filter;
 mod follow;
 mod in_flight;
+mod inherited;
 mod load;
 mod packed;
 mod probe;

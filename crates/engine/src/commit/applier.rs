@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 use super::costs::Costs;
 use super::fit::RECORD_HEADER_BYTES;
 use super::history::History;
+use super::inherited::Inherited;
 use super::progress::Shipped;
 use super::sharing::{Division, Grain, Sample};
 use super::threads::{PlannedShares, Threads};
@@ -55,6 +56,7 @@ pub(super) struct Applier {
     samples: Vec<Sample>,
     costs: Costs,
     history: History,
+    inherited: Inherited,
     /// One for each transaction that is staging leaves.
     watches: Vec<Weak<Watch>>,
     /// How many free pages the round may erase.
@@ -104,6 +106,7 @@ impl Applier {
             samples: Vec::new(),
             costs: Costs::default(),
             history: History::default(),
+            inherited: Inherited::default(),
             watches: Vec::new(),
             to_erase: 0,
             marks_ahead: None,
@@ -217,6 +220,8 @@ impl Applier {
     ) -> Result<(PlannedShares, Plan)> {
         // What tasks and large commits log has no bound before it is planned.
         let is_bounded = closed.pending.tasks.is_empty() && !closed.has_large_commit();
+        // Nor is it known how many batches of a clone's inherited pages will go ahead.
+        let is_bounded = !self.inherited.is_clone(&self.cache).await? && is_bounded;
         let mut chores = Plan::default();
         // Tasks come first, since they may add rows of the applier's own to the round.
         for task in std::mem::take(&mut closed.pending.tasks) {
@@ -374,6 +379,12 @@ impl Applier {
         shipped: impl Fn(Lsn) -> Shipped,
     ) -> Result<()> {
         let all = || shares.plans.iter().map(|planned| &planned.plan).chain([chores]);
+        self.inherited.note_round(all().flat_map(Plan::records));
+        while let Some(images) =
+            self.inherited.next_images((&self.writer, &self.cache), self.point.lsn()).await?
+        {
+            self.ship_early_batches(&images, |_, _, _| {}).await?;
+        }
         let has_early_batches = self.marks_ahead.is_some();
         match self.marks_ahead.take() {
             Some(marks) => self.ship_early_batches(&marks, Cache::apply).await?,

@@ -10,6 +10,7 @@ mod fit;
 mod gate;
 mod growth;
 mod history;
+mod inherited;
 mod key_updates;
 mod lingering;
 mod loads;

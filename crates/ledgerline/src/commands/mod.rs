@@ -108,6 +108,11 @@ pub enum Command {
     Backups(backup::listing::Args),
     /// Make a new cluster from an archive, as it was at any moment
     Restore(Box<backup::restore::Args>),
+    /// Open a writable volume in seconds, which shares an archive's pages until it changes them
+    Clone(Box<backup::restore::NewVolumeFlags>),
+    /// Keep a moment beyond the archive's retention, or list or drop those that are kept
+    #[command(subcommand)]
+    Snapshot(backup::snapshots::Command),
     /// Make a standby region the one that takes commits, and stop its source
     Promote(region::PromoteArgs),
     /// Have a region that has stopped for another follow that one, without a new copy
@@ -332,7 +337,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             backup::init::run(&connect(cluster).await?, new).await
         }
         Command::Backups(args) => backup::listing::run(args).await,
-        Command::Restore(args) => backup::restore::run(*args).await,
+        Command::Restore(args) => backup::restore::restore(*args).await,
+        Command::Clone(flags) => backup::restore::clone(*flags).await,
+        Command::Snapshot(command) => backup::snapshots::run(command).await,
         Command::Promote(args) => region::promote(args).await,
         Command::Rejoin(args) => region::rejoin(args).await,
         Command::Switchover { to, cluster } => {

@@ -35,7 +35,7 @@ use super::traffic::{self, History, Stages};
 use crate::config::metadata;
 use crate::config::secrets::SUPERUSER;
 use crate::config::{Cluster, DEFAULT_GROUPS, FanOut, Node, Standbys};
-use crate::status::{DbReport, Observer, region};
+use crate::status::{DbReport, Observer, clone, region};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
@@ -183,6 +183,7 @@ impl Db {
         let (volume, history) = (self.volume.status(), self.history.lock());
         DbReport {
             region: self.region.status(),
+            parent: self.region.parent().map(clone::Report::of),
             leads_read_only: volume.role == Role::Writer && !self.engine.is_writer(),
             warming: volume.role == Role::Replica && !self.engine.is_warm(),
             volume,

@@ -5,26 +5,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
-use ledgerline_archive::{Archive, Error, Snapshot, Target};
+use anyhow::Context;
 use ledgerline_engine::Engine;
-use ledgerline_host::{BoxFuture, Host, Instant};
-use ledgerline_log::port::{Compute, Pages, ReadError, Tails};
-use ledgerline_log::{Page, PageId, ReadPoint};
-use ledgerline_protocol::Geometry;
+use ledgerline_host::{Host, Instant};
+use ledgerline_log::ReadPoint;
+use ledgerline_log::port::{Compute, Tails};
 use ledgerline_protocol::origin::Origin;
+use ledgerline_region::ArchivedPages;
 use ledgerline_server::Server;
+use ledgerline_storage::Origins;
 use ledgerline_volume::status::NodeStatus;
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::db::{new_engine, server_config};
-use crate::config::archive::location_of;
+use crate::config::archive::RealOrigins;
 use crate::config::{Cluster, Node};
 use crate::status::DbReport;
-
-/// Bounds the pages that are being read. Each takes a request to every layer that it may be in.
-const MAX_READS: usize = 128;
 
 pub struct ReadOnly {
     status: NodeStatus,
@@ -39,16 +34,9 @@ impl ReadOnly {
         host: &Host,
         origin: &Origin,
     ) -> anyhow::Result<Self> {
-        let volume = origin.volume.parse().map_err(|_| anyhow!("the origin names no volume"))?;
-        let archive = Archive::open(host, &location_of(origin)?, volume).await?;
-        let snapshot = archive.catalog().await?.snapshot(Target::Lsn(origin.lsn)).await?;
-        tokio::spawn(archive.clone().keep_holding(origin.lsn));
-        let pages = ArchivedPages(Arc::new(Reader {
-            snapshot,
-            geometry: archive.geometry(),
-            turns: Semaphore::new(MAX_READS),
-            last_error: Mutex::default(),
-        }));
+        let locate = Arc::new(|origin: &Origin| RealOrigins.locate(origin));
+        let pages = ArchivedPages::new(host, origin.clone(), locate);
+        tokio::spawn(pages.open().await?.keep_holding());
         let engine = new_engine(cluster, node, host, Arc::new(pages));
         engine.skip(ReadPoint(Arc::new(Tails { lsn: origin.lsn, groups: Vec::new() })), None);
         // The past is never stale.
@@ -78,33 +66,5 @@ impl ReadOnly {
             connections: self.server.stats().connections,
             ..DbReport::default()
         }
-    }
-}
-
-struct ArchivedPages(Arc<Reader>);
-
-struct Reader {
-    snapshot: Snapshot,
-    geometry: Geometry,
-    turns: Semaphore,
-    /// A scan meets one bad object many times over, and the log says so once.
-    last_error: Mutex<Option<Error>>,
-}
-
-impl Pages for ArchivedPages {
-    fn read(&self, page: PageId, _at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
-        let reader = self.0.clone();
-        Box::pin(async move {
-            let _turn = reader.turns.acquire().await;
-            reader.snapshot.page(page).await.map_err(|error| {
-                if reader.last_error.lock().replace(error.clone()).as_ref() != Some(&error) {
-                    tracing::error!("cannot read page {}: {error}", page.0);
-                }
-                match error {
-                    Error::Unavailable(_) => ReadError::Unavailable(reader.geometry.group_of(page)),
-                    _ => ReadError::BadArchive(page),
-                }
-            })
-        })
     }
 }

@@ -91,6 +91,7 @@ pub(super) fn status(
         short_of_room: fleet.is_some_and(|fleet| fleet.short_of_room),
         archive: archive.map(Into::into),
         region: None,
+        parent: None,
         events: events(&seen),
         stages: (databases.iter().map(|db| &db.stages).find(|stages| !stages.is_empty()))
             .cloned()
@@ -167,6 +168,7 @@ pub(super) fn status(
         true => "no node could be asked".to_owned(),
         false => headline(&status),
     };
+    super::clone::describe(&mut status, databases.iter().copied());
     let of_region = leader.into_iter().chain(databases).find_map(|db| db.region.as_ref());
     if let Some(region) = of_region {
         super::region::describe(&mut status, region);

@@ -4,6 +4,7 @@
 mod archive;
 mod assemble;
 mod certificates;
+pub mod clone;
 pub mod control;
 mod diagnose;
 mod observation;
@@ -114,6 +115,9 @@ pub struct DbReport {
     /// Absent unless the volume has followed another region, or has stopped for one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region: Option<ledgerline_region::Status>,
+    /// Absent unless the volume is a clone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent: Option<clone::Report>,
     /// The node holds the epoch, and its engine is a replica all the same.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leads_read_only: bool,
@@ -273,6 +277,9 @@ pub struct Status {
     /// Absent unless the cluster has followed another region, or has stopped for one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub region: Option<region::Region>,
+    /// Absent unless the volume is a clone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent: Option<clone::Parent>,
     pub events: Vec<Event>,
     pub traffic: Vec<Second>,
     /// The writer's stages of a commit, in order.

@@ -50,6 +50,7 @@ impl Status {
         rows.extend((!groups.is_empty()).then(|| ["groups".to_owned(), groups.join(", ")]));
         rows.extend(self.repair.iter().map(|repair| ["repair".to_owned(), repair.summary.clone()]));
         rows.extend(self.region.iter().map(|it| ["region".to_owned(), it.summary.clone()]));
+        rows.extend(self.parent.iter().map(|it| ["clone".to_owned(), it.summary()]));
         rows.extend(self.archive.iter().map(|it| ["backup".to_owned(), it.summary.clone()]));
         if self.standbys.total > 0 {
             let summary = format!("{} of {} ready", self.standbys.ready, self.standbys.total);

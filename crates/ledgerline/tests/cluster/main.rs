@@ -9,6 +9,7 @@ mod bad_disks;
 mod bad_input;
 mod certificates;
 mod clients;
+mod clones;
 mod commands;
 mod console;
 mod crowds;

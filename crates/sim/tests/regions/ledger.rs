@@ -59,7 +59,7 @@ impl Record {
     }
 }
 
-fn number(bytes: &[u8], at: usize) -> u64 {
+pub fn number(bytes: &[u8], at: usize) -> u64 {
     u64::from_be_bytes(bytes[at * 8..][..8].try_into().unwrap())
 }
 

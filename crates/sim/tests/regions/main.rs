@@ -1,8 +1,11 @@
 //! Two regions of the shipped code, each with an archive, while nodes and stores fail on both sides.
 //!
-//! A seed follows for a while, and then tells one of the stories below. `REGION_SEEDS=FIRST..END` runs
+//! A seed follows for a while, and then tells one of the stories below. `clones.rs` has those of clones.
+//! `REGION_SEEDS=FIRST..END` runs
 //! other seeds, and `SIM_LOG=info` shows the nodes' logs.
 
+mod clones;
+mod keys;
 mod ledger;
 mod site;
 
@@ -11,8 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures::future::join;
-use ledgerline_archive::{Archive, Key, Location, Target};
+use futures::future::{join, join_all};
+use ledgerline_archive::{Key, Location, Target};
+use ledgerline_engine::Config;
 use ledgerline_host::Host;
 use ledgerline_log::clock::CLOCK_PAGE;
 use ledgerline_log::{GroupId, Lsn, PageId};
@@ -24,7 +28,7 @@ use ledgerline_simhost::{Bucket, BucketConditions, Sim, WALL_START};
 use parking_lot::Mutex;
 
 use crate::ledger::{Record, Told};
-use crate::site::{Shape, Site};
+use crate::site::{Making, Shape, Site};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -47,13 +51,23 @@ struct World {
     sim: Sim,
     operator: Host,
     shape: Arc<Shape>,
-    buckets: [Bucket; 2],
-    sites: [Site; 2],
+    buckets: [Bucket; 3],
+    /// The third is not started unless a story does so.
+    sites: [Site; 3],
     record: Arc<Mutex<Record>>,
 }
 
 /// Tells a story for each seed, once region 1 follows region 0.
 fn for_seeds(leaves_gaps: bool, story: impl AsyncFn(&World)) {
+    for_worlds((leaves_gaps, false), async |world| {
+        let [source, standby, _] = &world.sites;
+        standby.restore(&world.operator, source, Making::Standby, Lsn::ZERO).await;
+        story(world).await;
+    });
+}
+
+/// Tells a story for each seed, once region 0 has taken commits for a while.
+fn for_worlds((leaves_gaps, has_keys): (bool, bool), story: impl AsyncFn(&World)) {
     let seeds = std::env::var("REGION_SEEDS").map_or(SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("REGION_SEEDS is FIRST..END");
         first.parse().unwrap()..end.parse().unwrap()
@@ -62,13 +76,12 @@ fn for_seeds(leaves_gaps: bool, story: impl AsyncFn(&World)) {
         println!("seed {seed}");
         let sim = Sim::new(seed);
         Events::listen(&sim, std::env::var("SIM_LOG").ok().map(|level| level.parse().unwrap()));
-        let world = World::new(&sim, leaves_gaps);
+        let world = World::new(&sim, leaves_gaps, has_keys);
         println!("{:?}", world.shape);
         sim.run(async {
             world.sites[0].boot_all();
             world.until_commits_in(0).await;
             sim.sleep(sim.rng().duration(SECOND..5 * SECOND)).await;
-            world.sites[1].restore(&world.operator, &world.sites[0]).await;
             story(&world).await;
         });
         Events::stop_listening();
@@ -78,9 +91,9 @@ fn for_seeds(leaves_gaps: bool, story: impl AsyncFn(&World)) {
 }
 
 impl World {
-    fn new(sim: &Sim, leaves_gaps: bool) -> Self {
-        let (mut rng, buckets) = (sim.rng(), [sim.bucket(), sim.bucket()]);
-        let mut archives = [0, 1].map(|at| {
+    fn new(sim: &Sim, leaves_gaps: bool, has_keys: bool) -> Self {
+        let (mut rng, buckets) = (sim.rng(), [(); 3].map(|()| sim.bucket()));
+        let mut archives = [0, 1, 2].map(|at| {
             buckets[at].set_conditions(FAIR_WEATHER);
             let key = rng.chance(0.5).then(|| Key::new([at as u8; 32]));
             Location { url: format!("sim://{at}"), store: Arc::new(buckets[at].clone()), key }
@@ -93,17 +106,29 @@ impl World {
             retention: *rng.pick(&[8 * SECOND, 100_000 * SECOND]),
             leaves_gaps,
             replay_bytes: *rng.pick(&[2 << 10, 100 << 10, 64 << 20]),
-            cache_bytes: *rng.pick(&[256 << 10, 16 << 20]),
+            engine: Config {
+                first_column: |key| (key.len() >= 8).then_some(8),
+                always_probes: has_keys && rng.chance(0.5),
+                always_shares: has_keys && rng.chance(0.5),
+                ..Config::with_cache(
+                    *rng.pick(&[256 << 10, if has_keys { 1 << 20 } else { 16 << 20 }]),
+                )
+            },
+            has_keys,
             group_bytes: *rng.pick(&[128 << 10, 1 << 30]),
         });
         let record = Arc::default();
-        let sites = [0, 1].map(|number| Site::new(sim, number, &shape, &record));
+        let sites = [0, 1, 2].map(|number| Site::new(sim, number, &shape, &record));
         let operator = sim.machine("operator").start().host();
         Self { sim: sim.clone(), operator, shape, buckets, sites, record }
     }
 
-    /// Strikes both regions and both stores, each fault after the last has been mended.
     async fn chaos(&self, length: Duration) {
+        self.strike(&[0, 1], length).await;
+    }
+
+    /// Strikes these sites and their stores, each fault after the site's last has been mended.
+    async fn strike(&self, sites: &[usize], length: Duration) {
         let strike = async |site: &Site| {
             let (end, mut rng) = (self.sim.now() + length, self.sim.rng());
             while self.sim.now() < end {
@@ -150,7 +175,7 @@ impl World {
                 }
             }
         };
-        join(strike(&self.sites[0]), strike(&self.sites[1])).await;
+        join_all(sites.iter().map(|&site| strike(&self.sites[site]))).await;
         for machine in self.sites.iter().flat_map(|site| &site.machines) {
             assert_eq!(machine.halted(), None, "{} has halted", machine.name());
         }
@@ -193,8 +218,7 @@ impl World {
     /// Returns the pages of a region's archive, less their LSNs and the two that are each volume's own.
     async fn archived_pages(&self, region: usize) -> Option<BTreeSet<(PageId, Vec<u8>)>> {
         let (host, site) = (&self.operator, &self.sites[region]);
-        let id = site.archive_id(host).await?;
-        let archive = Archive::open(host, &site.archive, id).await.ok()?;
+        let archive = site.open_archive(host).await?;
         let snapshot = archive.catalog().await.ok()?.snapshot(Target::Latest).await.ok()?;
         let mut pages = BTreeSet::new();
         for mut group in (0..snapshot.groups()).map(|group| snapshot.pages(GroupId(group))) {
@@ -309,7 +333,7 @@ fn planned_moves_to_and_fro_keep_one_history_whatever_fails() {
 fn a_lost_region_is_replaced_by_a_prefix_and_takes_no_commit_when_it_returns() {
     for_seeds(false, async |world| {
         world.chaos(12 * SECOND).await;
-        let [old, new] = &world.sites;
+        let [old, new, _] = &world.sites;
         world.record.lock().is_resting = world.sim.rng().chance(0.3);
         world.sim.sleep(world.sim.rng().duration(SECOND..6 * SECOND)).await;
         old.power_off();
@@ -390,7 +414,7 @@ fn log_that_has_expired_or_lost_any_groups_layers_stops_the_standby_at_a_prefix(
 #[test]
 fn a_source_that_resumes_by_force_is_followed_again_by_a_standby_that_missed_its_stop() {
     for_seeds(false, async |world| {
-        let [old, new] = &world.sites;
+        let [old, new, _] = &world.sites;
         let is_asked =
             |answer| matches!(answer, Answer::Wait(why) if why.contains("has been asked"));
         let ask =

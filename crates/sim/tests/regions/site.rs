@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, Location, Settings, Target, Tuning, VolumeId};
+use ledgerline_archive::{Ancestry, Archive, Location, Settings, Target, Tuning, VolumeId};
 use ledgerline_engine::{Config, Engine};
 use ledgerline_host::{BoxFuture, Host};
+use ledgerline_log::Lsn;
 use ledgerline_meta::embedded;
-use ledgerline_protocol::origin::Origin;
+use ledgerline_protocol::origin::{Origin, Sharing};
 use ledgerline_protocol::reads::retention::ARCHIVE_SHARE_OF_ROOM;
 use ledgerline_region::{Answer, Duty, Order, Region, Source, Status, Surroundings};
 use ledgerline_simhost::{Machine, Sim};
@@ -18,7 +19,7 @@ use ledgerline_volume::{Creation, FanOut, Volume};
 use parking_lot::Mutex;
 
 use crate::ledger::{self, Client, Head, Record};
-use crate::{MILLISECOND, until};
+use crate::{MILLISECOND, keys, until};
 
 const STORAGE: [&str; 6] = ["a1", "a2", "b1", "b2", "c1", "c2"];
 const DATABASES: [&str; 2] = ["db1", "db2"];
@@ -27,12 +28,14 @@ const DATABASES: [&str; 2] = ["db1", "db2"];
 #[derive(Debug)]
 pub struct Shape {
     /// Each region's archive. A test may change the key with which a standby reads one.
-    pub archives: Mutex<[Location; 2]>,
+    pub archives: Mutex<[Location; 3]>,
     pub retention: Duration,
     /// Storage holds so little log for the archive that an outage of the store leaves a gap.
     pub leaves_gaps: bool,
     pub replay_bytes: usize,
-    pub cache_bytes: usize,
+    pub engine: Config,
+    /// Each writer also runs the workload of `keys.rs`.
+    pub has_keys: bool,
     pub group_bytes: u64,
 }
 
@@ -79,6 +82,13 @@ impl Surroundings for Around {
     fn replay_bytes(&self) -> usize {
         self.shape.replay_bytes
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Making {
+    Copy,
+    Standby,
+    Clone,
 }
 
 pub struct Site {
@@ -175,12 +185,15 @@ impl Site {
         let volume = Volume::new(host.clone(), store.clone(), config);
         let around = Arc::new(Around { shape: self.shape.clone(), archive: self.archive.clone() });
         let region = Region::new((host.clone(), store), volume.clone(), around, |pages| {
-            Engine::new(host.clone(), Config::with_cache(self.shape.cache_bytes), pages)
+            Engine::new(host.clone(), self.shape.engine.clone(), pages)
         });
         volume.start(region.compute()).unwrap();
         host.spawn(self.client(&region).keep_writing());
         host.spawn(self.client(&region).keep_writing());
         host.spawn(self.client(&region).keep_reading());
+        if self.shape.has_keys {
+            host.spawn(keys::keep_writing(region.engine(), self.record.clone(), self.sim.rng()));
+        }
         self.databases.lock()[at] = Some((volume, region));
     }
 
@@ -189,23 +202,32 @@ impl Site {
         Client { sim, engine: region.engine(), region: self.number, record }
     }
 
-    /// Restores this site as a standby of another.
-    pub async fn restore(&self, host: &Host, source: &Site) {
+    /// Makes this site from the end of another's archive, once that has reached `least`.
+    pub async fn restore(&self, host: &Host, source: &Site, making: Making, least: Lsn) -> Origin {
         let find = async || {
-            let id = *ledgerline_archive::volumes(host, &source.archive).await.ok()?.first()?;
-            let archive = Archive::open(host, &source.archive, id).await.ok()?;
+            let archive = source.open_archive(host).await?;
             let snapshot = archive.catalog().await.ok()?.snapshot(Target::Latest).await.ok()?;
-            archive.hold(snapshot.batch().lsn).await.ok()?;
-            Some(Origin {
+            let batch = Some(snapshot.batch()).filter(|batch| batch.lsn >= least)?;
+            let name = format!("clone-{}-{:x}", self.number, batch.lsn.0);
+            let sharing = Sharing { snapshot: name.clone(), time: batch.time };
+            let origin = Origin {
                 url: source.archive.url.clone(),
                 key_file: None,
-                volume: id.to_string(),
+                volume: archive.id().to_string(),
                 asked: String::new(),
-                lsn: snapshot.batch().lsn,
+                lsn: batch.lsn,
                 groups: snapshot.groups(),
                 geometry: archive.geometry(),
-                follows: true,
-            })
+                follows: making == Making::Standby,
+                clone: Some(sharing).filter(|_| making == Making::Clone),
+            };
+            let locate = |origin: &Origin| self.shape.at(&origin.url);
+            let ancestry = Ancestry::above(host, &locate, origin.clone(), snapshot).await.ok()?;
+            match making {
+                Making::Clone => ancestry.keep_as(&name, "").await.ok()?,
+                Making::Copy | Making::Standby => archive.hold(batch.lsn).await.ok()?,
+            }
+            Some(Origin { groups: ancestry.groups(), ..origin })
         };
         let (origin, store) =
             (until(&self.sim, "the source can be restored", find).await, self.store(host));
@@ -218,9 +240,12 @@ impl Site {
                 origin::advance((host, &*store), (&origin, &names), false, host.random()).await;
             (stage == Ok(Stage::Recorded)).then_some(())
         };
-        until(&self.sim, "the standby is restored", is_recorded).await;
-        until(&self.sim, "the standby has recorded its source", async || self.status()).await;
+        until(&self.sim, "the volume is restored", is_recorded).await;
+        if origin.follows {
+            until(&self.sim, "the standby has recorded its source", async || self.status()).await;
+        }
         while origin::end(&*store).await.is_err() {}
+        origin
     }
 
     /// Returns the running node that holds the latest epoch.
@@ -237,6 +262,15 @@ impl Site {
         let cluster = self.leader()?.1.cluster()?;
         let volumes = ledgerline_archive::volumes(host, &self.archive).await.ok()?;
         volumes.into_iter().rfind(|id| id.cluster == cluster)
+    }
+
+    pub async fn open_archive(&self, host: &Host) -> Option<Archive> {
+        Archive::open(host, &self.archive, self.archive_id(host).await?).await.ok()
+    }
+
+    pub async fn position(&self) -> Lsn {
+        let position = async || Some(self.leader()?.2.engine().position());
+        until(&self.sim, "a node leads", position).await
     }
 
     pub fn status(&self) -> Option<Status> {

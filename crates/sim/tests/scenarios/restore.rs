@@ -71,6 +71,7 @@ fn back_up() -> Backup {
             groups: snapshot.groups(),
             geometry: stage.recorded().unwrap().layout.geometry,
             follows: false,
+            clone: None,
         };
         let objects = stage.site().bucket.with_objects(|all| all.clone());
         backup.replace(Some(Backup { objects, location, origin, pages }));

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{Either, join_all, select};
-use ledgerline_archive::{self as archive, Archive, Location, Snapshot, Target};
+use ledgerline_archive::{self as archive, Ancestry, Location};
 use ledgerline_host::Priority;
-use ledgerline_log::Lsn;
+use ledgerline_log::{GroupId, Lsn, Page, PageId};
 use ledgerline_meta as meta;
 use ledgerline_protocol::History;
 use ledgerline_protocol::fleet::assignment::Assignments;
@@ -49,10 +50,28 @@ pub trait Origins: fmt::Debug + Send + Sync {
     fn locate(&self, origin: &Origin) -> Result<Location, String>;
 }
 
+/// The pages with which the volume begins.
+enum Contents {
+    Archived(Ancestry),
+    /// A clone's, in order. Its storage never reads its parent's archive.
+    Few(Vec<(PageId, Page)>),
+}
+
+impl Contents {
+    fn archived(&self) -> Option<&Ancestry> {
+        if let Self::Archived(ancestry) = self { Some(ancestry) } else { None }
+    }
+
+    fn bytes(&self, group: GroupId) -> u64 {
+        self.archived().map_or(0, |ancestry| ancestry.bytes(group))
+    }
+}
+
 /// What the threads of one attempt share.
 struct Fetch {
     store: Arc<Store>,
-    snapshot: Snapshot,
+    origin: Origin,
+    contents: Contents,
     /// The segments that no thread has taken. A failure empties this, which stops the others.
     waiting: Mutex<Vec<Arc<Segment>>>,
     done_bytes: AtomicU64,
@@ -114,14 +133,15 @@ impl Process {
     ) -> Result<(), Standing> {
         // Find out what is left to fetch.
         let store = self.assign(identity, state).await?;
-        let (archive, snapshot) = self.open(origin).await?;
+        let contents = self.open(origin).await?;
         let segments = store.segments();
-        let weigh = |segment: &Arc<Segment>| snapshot.bytes(segment.group);
+        let weigh = |segment: &Arc<Segment>| contents.bytes(segment.group);
         let is_missing = |segment: &&Arc<Segment>| segment.stack().layers().is_empty();
         let waiting: Vec<_> = segments.values().filter(is_missing).cloned().collect();
         report.all_bytes = segments.values().map(weigh).sum();
         let done_bytes = AtomicU64::new(report.all_bytes - waiting.iter().map(weigh).sum::<u64>());
-        let fetch = Arc::new(Fetch { store, snapshot, waiting: Mutex::new(waiting), done_bytes });
+        let (origin, waiting) = (origin.clone(), Mutex::new(waiting));
+        let fetch = Arc::new(Fetch { store, origin, contents, waiting, done_bytes });
 
         // Start the threads, and report until they have all ended.
         let start_thread = |_| {
@@ -133,7 +153,10 @@ impl Process {
         let threads = MAX_THREADS.min(THREADS_PER_CORE * self.host.runtime.cores());
         let mut ended = join_all((0..threads).map(start_thread).collect::<Vec<_>>());
         let pause = REPORT_PAUSE_PER_NODE * state.layout.nodes.len() as u32;
-        let mut holding = Box::pin(archive.keep_holding(origin.lsn));
+        let mut holding = match fetch.contents.archived() {
+            Some(ancestry) => Box::pin(ancestry.keep_holding()).left_future(),
+            None => std::future::pending().right_future(),
+        };
         let outcomes = loop {
             report.done_bytes = fetch.done_bytes.load(Relaxed);
             self.report(report).await.ok();
@@ -174,17 +197,15 @@ impl Process {
         Ok(self.open_store(identity.clone(), &loaded).await.map_err(failed)?.0)
     }
 
-    async fn open(&self, origin: &Origin) -> Result<(Archive, Snapshot), Standing> {
+    async fn open(&self, origin: &Origin) -> Result<Contents, Standing> {
+        if origin.clone.is_some() {
+            return archive::first_pages_of_clone(origin).map(Contents::Few).map_err(failed);
+        }
         let origins = self.config.origins.as_ref();
-        let location = origins.ok_or_else(|| failed("it cannot reach archives"))?.locate(origin);
-        let volume = origin.volume.parse().map_err(|_| failed("the plan names no volume"))?;
-        let location = location.map_err(failed)?;
-        let opening = async {
-            let archive = Archive::open(&self.host, &location, volume).await?;
-            let snapshot = archive.catalog().await?.snapshot(Target::Lsn(origin.lsn)).await?;
-            Ok((archive, snapshot))
-        };
-        opening.await.map_err(archive_failed)
+        let origins = origins.ok_or_else(|| failed("it cannot reach archives"))?;
+        let locate = |origin: &Origin| origins.locate(origin);
+        let opened = Ancestry::open(&self.host, &locate, origin).await;
+        opened.map(Contents::Archived).map_err(archive_failed)
     }
 }
 
@@ -227,25 +248,39 @@ impl Fetch {
         segment: &Segment,
         output: &mut Output<'_>,
     ) -> Result<Option<Draft>, Standing> {
-        let mut pages = self.snapshot.pages(segment.group);
         let mut builder = Builder::new(output, self.store.host.random());
-        let expected_bytes = self.snapshot.bytes(segment.group);
+        let expected_bytes = self.contents.bytes(segment.group);
         let (mut counted, mut is_empty) = (0, true);
         let mut count_upto = |bytes: u64| {
             let more = bytes.min(expected_bytes).saturating_sub(counted);
             counted += more;
             self.done_bytes.fetch_add(more, Relaxed);
         };
-        while let Some((id, page)) = pages.next().await.map_err(archive_failed)? {
+        let mut add = |builder: &mut Builder<'_, '_>, id, page: Page| {
             let image = builder.seal_image(&Version { lsn: page.lsn(), page });
             builder.add_image(id, &image);
-            builder.spill().await.map_err(disk_failed)?;
-            count_upto(pages.fetched_bytes());
             is_empty = false;
+        };
+        match &self.contents {
+            Contents::Archived(ancestry) => {
+                let mut pages = ancestry.pages(segment.group);
+                while let Some((id, page)) = pages.next().await.map_err(archive_failed)? {
+                    add(&mut builder, id, page);
+                    builder.spill().await.map_err(disk_failed)?;
+                    count_upto(pages.fetched_bytes());
+                }
+            }
+            Contents::Few(pages) => {
+                let geometry = self.origin.geometry;
+                for (id, page) in pages.iter().filter(|it| geometry.group_of(it.0) == segment.group)
+                {
+                    add(&mut builder, *id, page.clone());
+                }
+            }
         }
         count_upto(expected_bytes);
         // The origin's batch stands in for the group's last slice, on every copy alike.
-        let lsn = self.snapshot.batch().lsn;
+        let lsn = self.origin.lsn;
         let totals = Totals { folded: lsn, ..Totals::default() };
         Ok((!is_empty).then(|| builder.finish((Lsn::ZERO, lsn), totals)))
     }

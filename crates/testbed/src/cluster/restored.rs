@@ -13,15 +13,27 @@ impl Cluster {
 
     /// The command that restores into this folder. `flags` must have `--from`.
     pub fn restore_command(&self, flags: &str) -> tokio::process::Command {
-        let mut command = self.command(&format!("restore --port {} {flags}", self.site.first_port));
+        self.command_that_fills("restore", flags)
+    }
+
+    fn command_that_fills(&self, verb: &str, flags: &str) -> tokio::process::Command {
+        let mut command = self.command(&format!("{verb} --port {} {flags}", self.site.first_port));
         for (flag, value) in DEFAULT_FLAGS.into_iter().filter(|(flag, _)| !flags.contains(flag)) {
             command.args([flag, value]);
         }
         command
     }
 
-    pub async fn restore_from(mut self, flags: &str) -> Self {
-        succeed(&mut self.restore_command(flags)).await;
+    pub async fn restore_from(self, flags: &str) -> Self {
+        self.filled_by("restore", flags).await
+    }
+
+    pub async fn clone_from(self, flags: &str) -> Self {
+        self.filled_by("clone", flags).await
+    }
+
+    async fn filled_by(mut self, verb: &str, flags: &str) -> Self {
+        succeed(&mut self.command_that_fills(verb, flags)).await;
         self.dsn = self.status().await.dsn;
         self
     }

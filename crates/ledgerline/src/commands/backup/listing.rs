@@ -2,31 +2,20 @@
 
 use std::io::Write;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use ledgerline_archive::{Archive, Batch, Error, Location, VolumeId};
 use ledgerline_host::{Host, real};
 use serde::Serialize;
 
-use super::SourceFlags;
+use super::WhichArchive;
 use super::progress::Progress;
-use crate::config::archive::{Moment, checked_url, location};
-use crate::config::{Cluster, LOCAL_FILE};
+use crate::config::archive::Moment;
 use crate::status::size;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("which").required(true).multiple(true))]
 pub struct Args {
-    /// The archive [default: the cluster's]
-    #[arg(long, alias = "archive", value_name = "URL", value_parser = checked_url, group = "which")]
-    from: Option<String>,
-    /// The folder of a cluster made by `up`
-    #[arg(long, group = "which", conflicts_with = "config")]
-    dir: Option<std::path::PathBuf>,
-    /// The cluster's configuration file
-    #[arg(long, value_name = "FILE", group = "which")]
-    config: Option<std::path::PathBuf>,
     #[command(flatten)]
-    source: SourceFlags,
+    which: WhichArchive,
     /// Read and check every object that a restore could need, and fail if one is missing or damaged
     #[arg(long)]
     verify: bool,
@@ -74,15 +63,9 @@ impl From<Batch> for Point {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let file = args.dir.as_ref().map(|dir| dir.join(LOCAL_FILE)).or(args.config.clone());
-    let cluster = file.as_deref().map(Cluster::read).transpose()?.unwrap_or_default();
-    let url = args.from.clone().or(cluster.archive);
-    let url = url.context("this cluster has no archive; give it one with `up --archive URL`")?;
-    let location = location(&url, args.source.key_or(cluster.archive_key.as_deref()))?;
-    let host = real::host(None);
-
-    let mut listing = Listing { url, volumes: Vec::new() };
-    for id in args.source.volumes(&host, &location).await? {
+    let (host, location) = (real::host(None), args.which.location()?);
+    let mut listing = Listing { url: location.url.clone(), volumes: Vec::new() };
+    for id in args.which.source.volumes(&host, &location).await? {
         let mut volume = Volume { volume: id.to_string(), ..Volume::default() };
         let outcome = volume.examine(&host, &location, id, args.verify).await;
         volume.errors.extend(outcome.err().map(|error| error.to_string()));

@@ -1,18 +1,49 @@
-//! The commands for an archive: `init-archive`, `backups` and `restore`.
+//! The commands for an archive: `init-archive`, `backups`, `snapshot`, `restore` and `clone`.
 
 pub mod init;
 pub mod listing;
+mod moment;
 mod progress;
 pub mod restore;
 mod rollout;
+pub mod snapshots;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, bail, ensure};
 use ledgerline_archive::{Location, VolumeId};
 use ledgerline_host::Host;
 
-use crate::config::archive::absolute;
+use crate::config::archive::{absolute, checked_url, location};
+use crate::config::{Cluster, LOCAL_FILE};
+
+/// An archive, by its URL or by the cluster that writes it.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("which").required(true).multiple(true))]
+struct WhichArchive {
+    /// The archive [default: the cluster's]
+    #[arg(long, alias = "archive", value_name = "URL", value_parser = checked_url, group = "which")]
+    from: Option<String>,
+    /// The folder of a cluster made by `up`
+    #[arg(long, group = "which", conflicts_with = "config")]
+    dir: Option<PathBuf>,
+    /// The cluster's configuration file
+    #[arg(long, value_name = "FILE", group = "which")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    source: SourceFlags,
+}
+
+impl WhichArchive {
+    fn location(&self) -> anyhow::Result<Location> {
+        let file = self.dir.as_ref().map(|dir| dir.join(LOCAL_FILE)).or(self.config.clone());
+        let cluster = file.as_deref().map(Cluster::read).transpose()?.unwrap_or_default();
+        let url = self.from.clone().or(cluster.archive);
+        let url =
+            url.context("this cluster has no archive; give it one with `up --archive URL`")?;
+        location(&url, self.source.key_or(cluster.archive_key.as_deref()))
+    }
+}
 
 /// Which archive at a URL is meant, and how to read it.
 #[derive(clap::Args)]
@@ -47,6 +78,13 @@ impl SourceFlags {
         ensure!(found.contains(&wanted), "{} has only {}", location.url, list(&found));
         Ok(vec![wanted])
     }
+}
+
+fn the_only(url: &str, volumes: &[VolumeId]) -> anyhow::Result<VolumeId> {
+    let [volume] = volumes[..] else {
+        bail!("{url} holds several volumes; add --volume and one of {}", list(volumes))
+    };
+    Ok(volume)
 }
 
 fn list(volumes: &[VolumeId]) -> String {

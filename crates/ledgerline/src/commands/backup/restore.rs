@@ -1,42 +1,43 @@
-//! `restore`: choosing the batch to go back to, and the cluster that is to hold it.
+//! `restore` and `clone`: choosing the batch to begin from, and the cluster that is to hold it.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use ledgerline_archive::{Archive, Catalog, Error, Snapshot, Target};
+use anyhow::{Context, ensure};
+use ledgerline_archive::{Ancestry, Archive, MOST_ANCESTORS};
 use ledgerline_host::real;
-use ledgerline_log::Lsn;
-use ledgerline_protocol::origin::Origin;
+use ledgerline_protocol::origin::{Origin, Sharing};
 use ledgerline_region::MOST_SOURCE_BYTES;
+use ledgerline_storage::Origins;
 use ledgerline_volume::origin::Error::HasVolume;
-use tokio::time::sleep;
 
+use super::moment::MomentFlags;
 use super::rollout::Rollout;
-use super::{SourceFlags, list};
+use super::snapshots::OF_A_CLONE;
+use super::{SourceFlags, the_only};
 use crate::commands::local;
-use crate::config::archive::{Moment, checked_url, location};
+use crate::config::archive::{Moment, RealOrigins, checked_url, location};
 use crate::config::{Cluster, LOCAL_FILE, Role};
 use crate::status::Observer;
 
-/// A target that was a moment ago may still be on its way to the archive, for this long.
-const ARCHIVE_LAG: Duration = Duration::from_secs(10);
-/// A running cluster adds to its archive at least this often, unless the store holds it up.
-const NEXT_ROUND: Duration = Duration::from_secs(5);
-const ARCHIVE_POLL: Duration = Duration::from_millis(250);
-
 #[derive(clap::Args)]
 pub struct Args {
+    /// Copy nothing, and start one node that reads its pages straight from the archive
+    #[arg(long, conflicts_with_all = ["config", "archive", "storage_nodes", "replicas", "etcd"])]
+    read_only: bool,
+    /// Make a standby region, which serves reads and keeps applying the archive's log until `promote`
+    #[arg(long, conflicts_with_all = ["read_only", "snapshot"])]
+    follow: bool,
+    #[command(flatten)]
+    flags: NewVolumeFlags,
+}
+
+#[derive(clap::Args)]
+pub struct NewVolumeFlags {
     /// The archive: s3://BUCKET/PREFIX or file:///FOLDER
     #[arg(long, value_name = "URL", value_parser = checked_url)]
     from: String,
-    /// Keep every commit that was acknowledged by this time, and none that began later. Without an
-    /// offset it is UTC [default: the end of the archive]
-    #[arg(long, value_name = "TIMESTAMP", conflicts_with = "to_lsn")]
-    to_time: Option<Moment>,
-    /// Keep the log up to this position, as `SHOW ledgerline.lsn` gives it
-    #[arg(long, value_name = "LSN")]
-    to_lsn: Option<Lsn>,
+    #[command(flatten)]
+    moment: MomentFlags,
     #[command(flatten)]
     source: SourceFlags,
     /// Make a cluster on this machine, in this new folder
@@ -45,43 +46,59 @@ pub struct Args {
     /// Fill the cluster of this file instead. Its metadata store and its disks must be empty
     #[arg(long, value_name = "FILE", conflicts_with_all = ["dir", "Shape"])]
     config: Option<PathBuf>,
-    /// Copy nothing, and start one node that reads its pages straight from the archive
-    #[arg(long, conflicts_with_all = ["config", "archive", "storage_nodes", "replicas", "etcd"])]
-    read_only: bool,
-    /// Make a standby region, which serves reads and keeps applying the archive's log until `promote`
-    #[arg(long, conflicts_with = "read_only")]
-    follow: bool,
     #[command(flatten, next_help_heading = "The new cluster, as for `up`")]
     shape: local::Shape,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    match (&args.dir, &args.config) {
-        (Some(dir), _) => args.restore_here(dir).await,
-        (_, Some(file)) => args.restore_elsewhere(file).await,
-        _ => unreachable!("one of them is required"),
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Copy,
+    ReadOnly,
+    Standby,
+    Clone,
 }
 
-impl Args {
+pub async fn restore(Args { read_only, follow, flags }: Args) -> anyhow::Result<()> {
+    let kind = match (read_only, follow) {
+        (true, _) => Kind::ReadOnly,
+        (_, true) => Kind::Standby,
+        _ => Kind::Copy,
+    };
+    flags.run(kind).await
+}
+
+pub async fn clone(flags: NewVolumeFlags) -> anyhow::Result<()> {
+    flags.run(Kind::Clone).await
+}
+
+impl NewVolumeFlags {
+    async fn run(&self, kind: Kind) -> anyhow::Result<()> {
+        match (&self.dir, &self.config) {
+            (Some(dir), _) => self.restore_here(dir, kind).await,
+            (_, Some(file)) => self.restore_elsewhere(file, kind).await,
+            _ => unreachable!("one of them is required"),
+        }
+    }
+
     /// The folder's file keeps the origin until the restore is finished. So a rerun goes on to the
     /// same batch, and `up` does not take the folder for a new, empty cluster.
-    async fn restore_here(&self, dir: &Path) -> anyhow::Result<()> {
-        let mut earlier = None;
+    async fn restore_here(&self, dir: &Path, kind: Kind) -> anyhow::Result<()> {
+        let (mut earlier, read_only) = (None, kind == Kind::ReadOnly);
         if dir.join(LOCAL_FILE).exists() {
             let cluster = Cluster::read_local(dir)?;
-            earlier = cluster.origin.filter(|_| cluster.read_only == self.read_only);
+            earlier = cluster.origin.filter(|_| cluster.read_only == read_only);
             // A read-only node on "the latest" would be opened again on an older one.
-            let is_open = cluster.read_only && self.target() == Target::Latest;
+            let is_open = cluster.read_only && self.moment.is_latest();
             ensure!(
                 earlier.is_some() && !is_open,
                 "{} already holds a cluster; restore into a new folder",
                 dir.display()
             );
         }
-        let origin = self.choose(earlier, self.shape.archive_key()).await?;
-        let cluster = local::prepare_restore(dir, &self.shape, &origin, self.read_only).await?;
-        if !self.read_only {
+        let (origin, ancestry) = self.choose(kind, earlier, self.shape.archive_key()).await?;
+        let cluster = local::prepare_restore(dir, &self.shape, &origin, read_only).await?;
+        keep_for_clone(&origin, &ancestry, dir).await?;
+        if !read_only {
             let outcome = self.fill_here(dir, cluster, origin).await;
             if outcome.is_err() {
                 local::down(dir).await?;
@@ -107,48 +124,49 @@ impl Args {
         local::finish_restore(dir)
     }
 
-    async fn restore_elsewhere(&self, file: &Path) -> anyhow::Result<()> {
+    async fn restore_elsewhere(&self, file: &Path, kind: Kind) -> anyhow::Result<()> {
         let cluster = Cluster::read(file)?;
         let observer = Observer::connect(cluster.clone(), None)?;
         let earlier = Rollout::under_way(&observer).await?;
         // A run that was killed leaves its plan, though the volume may have served for long since.
         let is_restored = earlier.is_some() && Rollout::has_volume(&observer).await?;
-        let origin = self.choose(earlier, cluster.archive_key.as_deref()).await;
-        let origin = if is_restored { origin.context(HasVolume)? } else { origin? };
+        let chosen = self.choose(kind, earlier, cluster.archive_key.as_deref()).await;
+        let (origin, ancestry) = if is_restored { chosen.context(HasVolume)? } else { chosen? };
         if is_restored {
             eprintln!(
                 "warning: an earlier run has restored this volume, and this one only finishes it; \
                  commits that it has taken since are not undone"
             );
         }
-        let rollout = Rollout::new(observer, origin);
+        let rollout = Rollout::new(observer, origin.clone());
         rollout.begin().await?;
+        keep_for_clone(&origin, &ancestry, file).await?;
         println!("Start the storage and database nodes now, if they are not running.");
         rollout.fetch().await?;
         rollout.finish().await?;
-        let duty = if self.follow { "follows its source" } else { "takes commits" };
+        let duty = if kind == Kind::Standby { "follows its source" } else { "takes commits" };
         println!("Ledgerline is up, and {duty}.");
         warn_if_unarchived(&cluster);
         Ok(())
     }
 
-    fn target(&self) -> Target {
-        let time = self.to_time.map(|Moment(time)| Target::Time(time));
-        time.or(self.to_lsn.map(Target::Lsn)).unwrap_or(Target::Latest)
-    }
-
     /// Settles which batch of which volume is meant. If an `earlier` run was asked for the same, its
     /// choice stands, although the archive may have gone on since.
-    async fn choose(&self, earlier: Option<Origin>, key: Option<&Path>) -> anyhow::Result<Origin> {
-        let asked = match self.target() {
-            Target::Latest => "the end".to_owned(),
-            Target::Time(time) => Moment(time).to_string(),
-            Target::Lsn(lsn) => format!("LSN {lsn}"),
+    async fn choose(
+        &self,
+        kind: Kind,
+        earlier: Option<Origin>,
+        key: Option<&Path>,
+    ) -> anyhow::Result<(Origin, Ancestry)> {
+        let asked = match kind {
+            Kind::Standby => self.moment.asked() + ", with --follow,",
+            Kind::Clone => self.moment.asked() + ", by `clone`,",
+            Kind::Copy | Kind::ReadOnly => self.moment.asked(),
         };
-        let asked = if self.follow { asked + ", with --follow," } else { asked };
         let key_file = self.source.key_or(key);
         let source_bytes = self.from.len() + key_file.map_or(0, |path| path.as_os_str().len());
-        ensure!(!self.follow || source_bytes <= MOST_SOURCE_BYTES, "the archive's URL is too long");
+        let is_recorded = matches!(kind, Kind::Standby | Kind::Clone);
+        ensure!(!is_recorded || source_bytes <= MOST_SOURCE_BYTES, "the archive's URL is too long");
         let (host, location) = (real::host(None), location(&self.from, key_file)?);
         let mut volumes = self.source.volumes(&host, &location).await?;
         if let Some(earlier) = &earlier {
@@ -160,20 +178,27 @@ impl Args {
                 earlier.asked
             );
         }
-        let [volume] = volumes[..] else {
-            bail!("{} holds several volumes; add --volume and one of {}", self.from, list(&volumes))
-        };
+        let volume = the_only(&self.from, &volumes)?;
         let archive = Archive::open(&host, &location, volume).await?;
-        let target = earlier.map_or(self.target(), |earlier| Target::Lsn(earlier.lsn));
-        let snapshot = find(&archive, target).await?;
+        let snapshot = self.moment.open(&archive, earlier.as_ref().map(|it| it.lsn)).await?;
         let batch = snapshot.batch();
-        if let Err(error) = archive.hold(batch.lsn).await {
+        if kind != Kind::Clone
+            && let Err(error) = archive.hold(batch.lsn).await
+        {
             eprintln!("warning: cannot keep that moment from expiring meanwhile, since {error}");
         }
-        let time = batch.time.map(|time| format!(", logged at {}", Moment(time)));
-        println!("Restoring volume {volume} to LSN {}{}.", batch.lsn, time.unwrap_or_default());
+        let time =
+            batch.time.map(|time| format!(", logged at {}", Moment(time))).unwrap_or_default();
+        match kind {
+            Kind::Clone => println!("Cloning volume {volume} at LSN {}{time}.", batch.lsn),
+            _ => println!("Restoring volume {volume} to LSN {}{time}.", batch.lsn),
+        }
         let key_file = key_file.map(|path| path.to_str().context("the key's path is not UTF-8"));
-        Ok(Origin {
+        let new_sharing = || Sharing {
+            snapshot: format!("{OF_A_CLONE}{:012x}", rand::random::<u64>() >> 16),
+            time: batch.time,
+        };
+        let origin = Origin {
             url: self.from.clone(),
             key_file: key_file.transpose()?.map(str::to_owned),
             volume: volume.to_string(),
@@ -181,66 +206,31 @@ impl Args {
             lsn: batch.lsn,
             geometry: archive.geometry(),
             groups: snapshot.groups(),
-            follows: self.follow,
-        })
-    }
-}
-
-/// Finds the target, and waits for it if a live archive may be about to reach it.
-async fn find(archive: &Archive, target: Target) -> anyhow::Result<Snapshot> {
-    let (began, asked_at) = (Instant::now(), jiff::Timestamp::now().as_microsecond());
-    loop {
-        let catalog = archive.catalog().await?;
-        match catalog.snapshot(target).await {
-            Ok(_)
-                if target == Target::Latest
-                    && may_yet_reach(&catalog, asked_at)
-                    && began.elapsed() < NEXT_ROUND =>
-            {
-                sleep(ARCHIVE_POLL).await;
-            }
-            Ok(snapshot) => {
-                catalog.check_one_history(snapshot.batch().lsn).await?;
-                return Ok(snapshot);
-            }
-            Err(Error::NotRestorable(_))
-                if is_on_its_way(&catalog, target) && began.elapsed() < ARCHIVE_LAG =>
-            {
-                sleep(ARCHIVE_POLL).await;
-            }
-            // A live archive may have merged an object away since it was listed.
-            Err(Error::Missing(_)) if began.elapsed() < ARCHIVE_POLL * 4 => {}
-            Err(Error::NotRestorable(why)) => bail!("{why}{}", times_on_offer(&catalog).await),
-            Err(error) => return Err(error.into()),
+            follows: kind == Kind::Standby,
+            clone: (kind == Kind::Clone)
+                .then(|| earlier.and_then(|it| it.clone).unwrap_or_else(new_sharing)),
+        };
+        let locate = |origin: &Origin| RealOrigins.locate(origin);
+        let ancestry = Ancestry::above(&host, &locate, origin.clone(), snapshot).await?;
+        for (ancestor, _) in &ancestry.generations()[1..] {
+            println!("It has pages of volume {}, at {}.", ancestor.volume, ancestor.url);
         }
+        ensure!(
+            kind != Kind::Clone || ancestry.generations().len() <= MOST_ANCESTORS,
+            "a clone may have {MOST_ANCESTORS} ancestors; restore this volume, and clone that"
+        );
+        Ok((Origin { groups: ancestry.groups(), ..origin }, ancestry))
     }
 }
 
-/// Says whether the archive ends before `time`, and so recently that its cluster may be running. A
-/// clone waits for that, so that it has every commit that was acknowledged before it was asked for.
-fn may_yet_reach(catalog: &Catalog, time: i64) -> bool {
-    let heard = catalog.newest().and_then(|newest| newest.time).unwrap_or_default();
-    let silence = jiff::Timestamp::now().as_microsecond().saturating_sub(heard);
-    heard < time && silence < NEXT_ROUND.as_micros() as i64
-}
-
-fn is_on_its_way(catalog: &Catalog, target: Target) -> bool {
-    let Some(newest) = catalog.newest() else { return true };
-    let now = jiff::Timestamp::now().as_microsecond();
-    let heard = newest.time.unwrap_or_default();
-    let is_live = now.saturating_sub(heard) < ARCHIVE_LAG.as_micros() as i64;
-    match target {
-        Target::Latest => false,
-        Target::Time(time) => is_live && (heard..=now).contains(&time),
-        Target::Lsn(lsn) => is_live && lsn > newest.lsn,
-    }
-}
-
-async fn times_on_offer(catalog: &Catalog) -> String {
-    let windows = catalog.windows().await.unwrap_or_default();
-    let times = windows.iter().filter_map(|window| window.first.time.zip(window.last.time));
-    let times: Vec<_> = times.map(|(a, b)| format!("{} to {}", Moment(a), Moment(b))).collect();
-    if times.is_empty() { String::new() } else { format!(" (logged {})", times.join(", and ")) }
+/// Keeps what a clone needs. This comes once its name is recorded, so that a rerun leaves no second snapshot.
+async fn keep_for_clone(origin: &Origin, ancestry: &Ancestry, place: &Path) -> anyhow::Result<()> {
+    let Some(Sharing { snapshot, .. }) = &origin.clone else { return Ok(()) };
+    let note = format!("the clone of {}", std::path::absolute(place)?.display());
+    let kept = ancestry.keep_as(snapshot, &note).await;
+    kept.context("cannot keep the parent's pages from expiring")?;
+    println!("Snapshot {snapshot} keeps its parent's pages. Drop that once the clone is gone.");
+    Ok(())
 }
 
 fn warn_if_unarchived(cluster: &Cluster) {

@@ -1,0 +1,159 @@
+//! Named snapshots: batches that stay readable until they are dropped, without the log since (R29).
+//!
+//! A snapshot's record lies among the holds, so the collector learns of it from a listing that it makes anyway.
+//! Its name there is that of a hold which never lapses, and an earlier release's collector takes it for one.
+
+use ledgerline_log::{GroupId, Lsn};
+use serde::{Deserialize, Serialize};
+
+use crate::chain::Kept;
+use crate::layer::{Kind, LayerId};
+use crate::volume::{read_value, seal_value};
+use crate::{Archive, Batch, Error, GroupLayers, Snapshot, Target, names};
+
+/// Bounds what each collection lists and compares.
+const MOST_SNAPSHOTS: usize = 1000;
+const MOST_NAME_BYTES: usize = 63;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NamedSnapshot {
+    pub name: String,
+    pub lsn: Lsn,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotRecord {
+    /// When the batch was logged, in microseconds since 1970.
+    pub time: Option<i64>,
+    /// Tells an operator what the snapshot is for.
+    pub note: String,
+    /// Each group has no slice between this LSN and the batch. The manifest that showed it will expire.
+    pub groups: Vec<Lsn>,
+}
+
+/// Accepts only what can be part of an object's name in every store.
+pub fn check_snapshot_name(name: &str) -> Result<(), String> {
+    let is_sound = name.len() <= MOST_NAME_BYTES
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    is_sound.then_some(()).ok_or_else(|| {
+        format!(
+            "a snapshot's name begins with a letter or digit, may have `-`, `_` and `.` too, and has \
+             at most {MOST_NAME_BYTES} bytes"
+        )
+    })
+}
+
+impl Archive {
+    /// Lists the snapshots, by name.
+    pub async fn named_snapshots(&self) -> Result<Vec<NamedSnapshot>, Error> {
+        let listed = self.0.objects.list(&self.id().holds()).await?;
+        Ok(listed.iter().filter_map(|it| names::parse_named_snapshot(&it.name)).collect())
+    }
+
+    pub async fn snapshot_record(&self, named: &NamedSnapshot) -> Result<SnapshotRecord, Error> {
+        read_value(&self.0.objects, self.0.key.as_ref(), &self.id().named_snapshot(named)).await
+    }
+
+    /// Deletes a snapshot's record. The next collection deletes what only it needed.
+    pub async fn drop_snapshot(&self, named: &NamedSnapshot) -> Result<(), Error> {
+        self.0.objects.delete_all(vec![self.id().named_snapshot(named)]).await
+    }
+
+    /// Returns the volume as of a batch that a named snapshot keeps, or that is in a window.
+    pub async fn snapshot_at(&self, lsn: Lsn) -> Result<Snapshot, Error> {
+        let mut damage = None;
+        for named in self.named_snapshots().await?.iter().filter(|it| it.lsn == lsn) {
+            match self.snapshot_record(named).await {
+                Ok(record) => return self.snapshot_of(named, &record).await,
+                Err(Error::Missing(_)) => {}
+                Err(error @ Error::Damaged(..)) => damage = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        let in_window = self.catalog().await?.snapshot(Target::Lsn(lsn)).await;
+        in_window.map_err(|error| damage.unwrap_or(error))
+    }
+
+    async fn snapshot_of(
+        &self,
+        named: &NamedSnapshot,
+        record: &SnapshotRecord,
+    ) -> Result<Snapshot, Error> {
+        let groups = Vec::from_iter((0..record.groups.len() as u32).map(GroupId));
+        let listed = self.list_layers(&groups, &self.manifests().await?, Kept::Included).await?;
+        let links = |(layers, &end): (&GroupLayers, &Lsn)| {
+            let chain = layers.chain_at(end).ok_or_else(|| {
+                Error::Missing(format!("with group {} of snapshot {}", layers.group.0, named.name))
+            })?;
+            Ok(layers.links(chain, end))
+        };
+        let groups: Result<Vec<_>, Error> = listed.iter().zip(&record.groups).map(links).collect();
+        Ok(Snapshot::of_links(self, Batch { lsn: named.lsn, time: record.time }, groups?))
+    }
+
+    /// Fails unless a snapshot may be made under this name, or has been.
+    async fn check_keepable(&self, new: &NamedSnapshot, is_put: bool) -> Result<(), Error> {
+        let refuse = |why: String| Err(Error::NotRestorable(why));
+        let mut others = self.named_snapshots().await?;
+        others.retain(|it| !(is_put && it == new));
+        if others.iter().any(|it| it.name == new.name && it.lsn != new.lsn) {
+            return refuse(format!("volume {} has a snapshot named {}", self.id(), new.name));
+        }
+        if others.len() >= MOST_SNAPSHOTS {
+            return refuse(format!("a volume may have {MOST_SNAPSHOTS} snapshots; drop some"));
+        }
+        let is_kept = others.iter().any(|it| it.lsn == new.lsn);
+        if !is_kept && self.recorded_extent().await?.horizon() > Some(new.lsn) {
+            return refuse(format!("{} has passed the retention, and is being deleted", new.lsn));
+        }
+        Ok(())
+    }
+}
+
+impl Snapshot {
+    /// Keeps the batch under a name until that is dropped. It may be called again with the same name.
+    ///
+    /// A collector records its horizon and then lists the snapshots, and this puts the snapshot and then
+    /// lists the horizons. So the collector spares the batch, or this fails, however they are timed.
+    pub async fn keep_as(&self, name: &str, note: &str) -> Result<(), Error> {
+        check_snapshot_name(name).map_err(Error::NotRestorable)?;
+        let (archive, Batch { lsn, time }) = (self.archive(), self.batch());
+        let named = NamedSnapshot { name: name.to_owned(), lsn };
+        if archive.named_snapshots().await?.contains(&named) {
+            return archive.snapshot_at(lsn).await.map(drop);
+        }
+        archive.check_keepable(&named, false).await?;
+        let record = SnapshotRecord { time, note: note.to_owned(), groups: self.group_ends() };
+        let object = archive.id().named_snapshot(&named);
+        let sealed = seal_value(archive.host(), archive.0.key.as_ref(), &object, &record);
+        archive.0.objects.put(&object, sealed).await?;
+        let outcome = archive.check_keepable(&named, true).await;
+        if outcome.is_err() {
+            archive.drop_snapshot(&named).await?;
+        }
+        outcome
+    }
+}
+
+/// What the snapshots need of one group: for each, the LSNs from its base to its batch.
+pub(crate) struct Needs(Vec<(Lsn, Lsn)>);
+
+impl Needs {
+    /// Any chain that gives a batch passes through every later base, so the last sound one will do.
+    pub fn of(group: &GroupLayers, batches: &[Lsn]) -> Self {
+        let layers = group.listed.iter().chain(&group.kept);
+        let bases = layers.filter(|it| it.id.kind == Kind::Base && !group.is_damaged(it));
+        let starts = bases.map(|base| base.id.stretch.upto);
+        let start = |batch| starts.clone().filter(|&it| it <= batch).max().unwrap_or_default();
+        Self(batches.iter().map(|&batch| (start(batch), batch)).collect())
+    }
+
+    pub fn include(&self, LayerId { stretch, kind, .. }: LayerId) -> bool {
+        self.0.iter().any(|&(start, batch)| match kind {
+            Kind::Base => (start..=batch).contains(&stretch.upto),
+            _ => stretch.upto > start && stretch.after < batch,
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! Named snapshots outlive the retention, and keep nothing else (R29).
+
+use std::time::Duration;
+
+use futures::future::join;
+use ledgerline_archive::{Error, Key, NamedSnapshot, Snapshot, Target};
+use ledgerline_simhost::BucketConditions;
+
+use crate::model::{GROUPS, Model, lsn, pages_at, run};
+
+impl Model {
+    async fn open_batch(&self, batch: u64) -> Snapshot {
+        self.archive().await.snapshot_at(lsn(batch)).await.unwrap()
+    }
+
+    async fn drop_snapshot(&self, name: &str, batch: u64) {
+        let named = NamedSnapshot { name: name.to_owned(), lsn: lsn(batch) };
+        self.archive().await.drop_snapshot(&named).await.unwrap();
+    }
+}
+
+async fn check(snapshot: &Snapshot, batch: u64) {
+    for group in GROUPS {
+        let mut stream = snapshot.pages(group);
+        for (id, page) in pages_at(batch, group) {
+            assert!(snapshot.page(id).await.unwrap() == page, "{id:?} in batch {batch}");
+            assert!(stream.next().await.unwrap() == Some((id, page)), "{id:?} in {batch}");
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_outlives_the_retention_without_the_log_since_and_shows_no_gap() {
+    for (batch, key) in [(3, None), (10, None), (13, Some(Key::new([1; 32])))] {
+        run(0, key, async |model| {
+            model.rounds(2).await;
+            model.write_bases().await;
+            model.rounds(1).await;
+            let opened_early = model.open_batch(batch).await;
+            opened_early.keep_as("year-end", "").await.unwrap();
+            model.run_for(4).await;
+            let layers = model.count("/layers/");
+            model.run_for(30).await;
+            assert_eq!(model.count("/layers/"), layers);
+
+            check(&opened_early, batch).await;
+            check(&model.open_batch(batch).await, batch).await;
+            model.check([model.batch]).await;
+            let catalog = model.archive().await.catalog().await.unwrap();
+            assert_eq!(catalog.windows().await.unwrap().len(), 1);
+            assert!(catalog.snapshot(Target::Lsn(lsn(20))).await.is_err());
+
+            // The batch passes to another name, and goes with the last.
+            model.open_batch(batch).await.keep_as("again", "").await.unwrap();
+            model.drop_snapshot("year-end", batch).await;
+            model.run_for(2).await;
+            check(&model.open_batch(batch).await, batch).await;
+            model.drop_snapshot("again", batch).await;
+            model.run_for(2).await;
+            assert!(model.archive().await.snapshot_at(lsn(batch)).await.is_err());
+            assert_eq!(model.count("/kept-"), 0);
+            assert_eq!(model.count(&format!("/00000/{:016x}-", lsn(10).0)), 0);
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_that_races_expiry_is_whole_or_is_refused() {
+    let (mut kept, mut refused) = (0, 0);
+    for seed in 0..150 {
+        run(seed, None, async |model| {
+            for _ in 0..4 {
+                model.age().await;
+            }
+            let (snapshot, archive) = (model.open_batch(3).await, model.archive().await);
+            let catalog = archive.catalog().await.unwrap();
+            let longest_delay = Duration::from_millis(50);
+            model.bucket.set_conditions(BucketConditions {
+                longest_delay,
+                fail_chance: 0.0,
+                loss_chance: 0.0,
+                down: false,
+            });
+            let keep = async {
+                model.host.sleep(Duration::from_millis(10 * seed)).await;
+                snapshot.keep_as("late", "").await
+            };
+            let (collected, outcome) = join(catalog.collect(model.settings.retention), keep).await;
+            collected.unwrap();
+            model.run_for(2).await;
+            if outcome.is_ok() {
+                check(&model.open_batch(3).await, 3).await;
+                kept += 1;
+            } else {
+                assert_eq!(archive.named_snapshots().await.unwrap(), []);
+                refused += 1;
+            }
+        });
+    }
+    assert!(kept > 0 && refused > 0, "{kept} were kept, and {refused} refused");
+}
+
+#[test]
+fn a_name_means_one_batch_and_stays_in_its_folder() {
+    run(0, None, async |model| {
+        model.rounds(2).await;
+        let (first, second) = (model.open_batch(3).await, model.open_batch(4).await);
+        first.keep_as("one", "").await.unwrap();
+        first.keep_as("one", "").await.unwrap();
+        assert!(matches!(second.keep_as("one", "").await, Err(Error::NotRestorable(_))));
+        for name in ["", "..", "a/b", "../terms", "é", &"n".repeat(64)] {
+            assert!(first.keep_as(name, "").await.is_err(), "{name}");
+        }
+        assert_eq!(model.count("/holds/"), 1);
+    });
+}
+
+#[test]
+fn verifying_finds_a_lost_object_that_only_a_snapshot_needs() {
+    run(0, None, async |model| {
+        model.run_for(1).await;
+        model.open_batch(5).await.keep_as("old", "").await.unwrap();
+        model.run_for(5).await;
+        model.check([model.batch]).await;
+        let base = format!("/layers/00000/{:016x}-", lsn(5).0);
+        model.bucket.with_objects(|all| all.retain(|name, _| !name.contains(&base)));
+        let errors = model.archive().await.catalog().await.unwrap().verify(&|_, _| {}).await;
+        assert!(matches!(&errors[..], [Error::Missing(what)] if what.contains("snapshot old")));
+    });
+}
