@@ -63,17 +63,19 @@ impl Archive {
 
     /// Returns the volume as of a batch that a named snapshot keeps, or that is in a window.
     pub async fn snapshot_at(&self, lsn: Lsn) -> Result<Snapshot, Error> {
-        let mut damage = None;
-        for named in self.named_snapshots().await?.iter().filter(|it| it.lsn == lsn) {
+        // A batch in a window can be read without the holds.
+        let listed = self.named_snapshots().await;
+        let mut trouble = listed.as_ref().err().cloned();
+        for named in listed.unwrap_or_default().iter().filter(|it| it.lsn == lsn) {
             match self.snapshot_record(named).await {
                 Ok(record) => return self.snapshot_of(named, &record).await,
                 Err(Error::Missing(_)) => {}
-                Err(error @ Error::Damaged(..)) => damage = Some(error),
+                Err(error @ Error::Damaged(..)) => trouble = Some(error),
                 Err(error) => return Err(error),
             }
         }
         let in_window = self.catalog().await?.snapshot(Target::Lsn(lsn)).await;
-        in_window.map_err(|error| damage.unwrap_or(error))
+        in_window.map_err(|error| trouble.unwrap_or(error))
     }
 
     async fn snapshot_of(

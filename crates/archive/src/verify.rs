@@ -48,17 +48,14 @@ impl Catalog {
         while let Some(outcome) = outcomes.next().await {
             errors.extend(outcome.err().filter(|error| !errors.contains(error)));
         }
-        if let Err(error) = self.verify_named_snapshots(&mut errors).await {
-            errors.push(error);
-        }
         progress(all, all);
         errors
     }
 
-    /// Rebuilds every page of the named snapshots that no window has.
-    async fn verify_named_snapshots(&self, errors: &mut Vec<Error>) -> Result<(), Error> {
+    /// Returns all that is wrong with the named snapshots. It rebuilds every page of those that no window has.
+    pub async fn verify_named_snapshots(&self) -> Result<Vec<Error>, Error> {
         let (archive, spans) = (&self.archive, self.spans());
-        let mut rebuilt = Vec::new();
+        let (mut rebuilt, mut errors) = (Vec::new(), Vec::new());
         for named in archive.named_snapshots().await? {
             let is_due = !spans.iter().any(|span| span.contains(&named.lsn))
                 && !rebuilt.contains(&named.lsn);
@@ -83,7 +80,7 @@ impl Catalog {
                 errors.push(error);
             }
         }
-        Ok(())
+        Ok(errors)
     }
 
     /// Fails if one of the windows that began at `starts` has lost its bases. Its log cannot show that,

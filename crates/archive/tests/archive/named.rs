@@ -121,10 +121,14 @@ fn verifying_finds_a_lost_object_that_only_a_snapshot_needs() {
         model.run_for(1).await;
         model.open_batch(5).await.keep_as("old", "").await.unwrap();
         model.run_for(5).await;
-        model.check([model.batch]).await;
+        let verify = async || {
+            let catalog = model.archive().await.catalog().await.unwrap();
+            catalog.verify_named_snapshots().await.unwrap()
+        };
+        assert_eq!(verify().await, []);
         let base = format!("/layers/00000/{:016x}-", lsn(5).0);
         model.bucket.with_objects(|all| all.retain(|name, _| !name.contains(&base)));
-        let errors = model.archive().await.catalog().await.unwrap().verify(&|_, _| {}).await;
+        let errors = verify().await;
         assert!(matches!(&errors[..], [Error::Missing(what)] if what.contains("snapshot old")));
     });
 }

@@ -1,6 +1,6 @@
 //! Finds the pages that a clone still shares with its parent. Their LSNs show it (R29).
 
-use ledgerline_log::{Lsn, Page, PageId};
+use ledgerline_log::{Lsn, PAGE_SIZE, Page, PageId};
 
 use super::Cache;
 use super::load::{RELOADS, checked};
@@ -14,6 +14,12 @@ impl Cache {
             Ok(self.pages.inherited_upto(durable).await?)
         })
         .await
+    }
+
+    /// Returns the most bytes that changes to so many pages can log ahead of themselves.
+    pub async fn room_for_images(&self, pages: usize) -> Result<u64> {
+        let is_clone = self.inherited_upto().await? > Lsn::ZERO;
+        Ok(if is_clone { (pages * PAGE_SIZE) as u64 } else { 0 })
     }
 
     /// Returns the page if the parent wrote it last. The applier calls this while it applies nothing.

@@ -62,6 +62,7 @@ impl Transaction {
             self.retain_leaves_again(&commit.writes);
             return Ok((Need::Upkeep(0), None));
         };
+        let for_images = self.view.base.cache.room_for_images(leaves.len() + blind).await?;
         let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
         shares.check_commit(pages)?;
         let (mut steps, mut turn) = (self.steps(for_steps)?, None);
@@ -89,7 +90,8 @@ impl Transaction {
         self.fetch_leaves(leaves, true).await?;
         self.retain_leaves_again(writes);
         self.charge_for_unstaged(large)?;
-        Ok((Need::of(commit, unstaged, steps.logged_bytes()).with_blind(blind), turn))
+        let need = Need::of(commit, unstaged, steps.logged_bytes()).with_blind(blind);
+        Ok((need.and(Need::Upkeep(for_images)), turn))
     }
 
     /// Whether the rows go to so many leaves that they must commit from disk, though they fit in memory.

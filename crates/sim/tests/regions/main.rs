@@ -35,6 +35,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(120);
 const OUTAGE: BucketConditions = BucketConditions { down: true, ..FAIR_WEATHER };
 const SEEDS: std::ops::Range<u64> = 0..8;
+/// These take several times as long each.
+const SEEDS_WITH_KEYS: std::ops::Range<u64> = 0..4;
 
 async fn until<T>(sim: &Sim, what: &str, mut found: impl AsyncFnMut() -> Option<T>) -> T {
     let began = sim.now();
@@ -68,7 +70,8 @@ fn for_seeds(leaves_gaps: bool, story: impl AsyncFn(&World)) {
 
 /// Tells a story for each seed, once region 0 has taken commits for a while.
 fn for_worlds((leaves_gaps, has_keys): (bool, bool), story: impl AsyncFn(&World)) {
-    let seeds = std::env::var("REGION_SEEDS").map_or(SEEDS, |text| {
+    let usual = if has_keys { SEEDS_WITH_KEYS } else { SEEDS };
+    let seeds = std::env::var("REGION_SEEDS").map_or(usual, |text| {
         let (first, end) = text.split_once("..").expect("REGION_SEEDS is FIRST..END");
         first.parse().unwrap()..end.parse().unwrap()
     });
