@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::FutureExt;
+use futures::future::{FusedFuture, join};
 use ledgerline_archive::{Error, Key, NamedSnapshot, Snapshot, Target};
 use ledgerline_simhost::BucketConditions;
 
@@ -81,12 +82,19 @@ fn a_snapshot_that_races_expiry_is_whole_or_is_refused() {
                 loss_chance: 0.0,
                 down: false,
             });
-            let keep = async {
-                model.host.sleep(Duration::from_millis(10 * seed)).await;
-                snapshot.keep_as("late", "").await
+            // The collector is paused at any point, or runs beside the snapshot's maker from there.
+            let mut collecting = Box::pin(catalog.collect(model.settings.retention).fuse());
+            model.host.timeout(Duration::from_millis(10 * seed), &mut collecting).await;
+            let keeping = snapshot.keep_as("late", "");
+            let rest = async {
+                if !collecting.is_terminated() {
+                    collecting.await.unwrap();
+                }
             };
-            let (collected, outcome) = join(catalog.collect(model.settings.retention), keep).await;
-            collected.unwrap();
+            let outcome = match seed % 3 {
+                0 => join(keeping, rest).await.0,
+                _ => (keeping.await, rest.await).0,
+            };
             model.run_for(2).await;
             if outcome.is_ok() {
                 check(&model.open_batch(3).await, 3).await;

@@ -80,7 +80,7 @@ async fn a_clone_under_load_has_every_payment_and_keeps_its_parents_keys_unique(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clone_leaves_its_parents_slots_and_sources_alone() {
     let (parent, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
-    let source = Cluster::up_at(parent.site.annex(2), "--storage-nodes 6 --replicas 0").await;
+    let source = Cluster::up("--storage-nodes 6 --replicas 0").await;
     let table = "CREATE TABLE fed (n int PRIMARY KEY)";
     ask(&source, &format!("{table}; CREATE PUBLICATION p FOR TABLE fed")).await;
     ask(&parent, table).await;
@@ -145,13 +145,13 @@ async fn snapshots_of_an_encrypted_archive_are_cloned_restored_listed_and_droppe
     let changed = ask(&clone, DIGEST).await;
     clone.run("down").await;
 
-    for (place, kind) in [(2, "--read-only"), (3, SHAPE)] {
-        let restored = parent.annex(place).restore_from(&format!("--from {own} {kind}")).await;
+    for kind in ["--read-only", SHAPE] {
+        let restored = parent.annex(2).restore_from(&format!("--from {own} {kind}")).await;
         assert_eq!(ask(&restored, DIGEST).await, changed);
         assert!(!restored.run("status --json").await.contains("\"parent\""));
         restored.run("down").await;
     }
-    let second = parent.annex(4).clone_from(&format!("--from {own} {SHAPE}")).await;
+    let second = parent.annex(3).clone_from(&format!("--from {own} {SHAPE}")).await;
     let dropping = format!("snapshot drop {name}");
     assert!(complaint(&mut parent.command(&dropping)).await.contains("--force"));
     parent.run(&format!("{dropping} --force")).await;

@@ -99,7 +99,8 @@ impl Volume {
         if verify {
             let progress = Progress::new("verified");
             let errors = catalog.verify(&|done, all| progress.show(done, all)).await;
-            self.errors = errors.iter().map(Error::to_string).collect();
+            let of_snapshots = catalog.verify_named_snapshots().await.unwrap_or_else(|it| vec![it]);
+            self.errors = errors.iter().chain(&of_snapshots).map(Error::to_string).collect();
         }
         let (windows, newest) = (catalog.windows().await?, catalog.newest());
         self.archived_until = newest.and_then(|newest| newest.time).map(Moment);
