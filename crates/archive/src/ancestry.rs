@@ -106,6 +106,14 @@ impl Ancestry {
         Ok(())
     }
 
+    /// Fails if an archive is not there at all, as when its directory is not mounted.
+    pub async fn check_present(&self) -> Result<(), Error> {
+        for archive in self.snapshots().map(Snapshot::archive) {
+            archive.0.objects.get(&archive.id().marker()).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the number of groups. No later group has a page.
     pub fn groups(&self) -> u32 {
         self.snapshots().map(Snapshot::groups).max().unwrap_or(0)

@@ -64,6 +64,10 @@ impl Catalog {
                 .collect(),
         )
         .await?;
+        // A writer deletes its own feed, unless it dies first. In a folder those may be another user's.
+        if let Some(newest) = self.newest().filter(|_| self.archive.was_ever_followed()) {
+            self.archive.trim_feed(newest.lsn).await.ok();
+        }
         outcome.err().filter(|error| !error.is_of_an_object()).map_or(Ok(()), Err)
     }
 

@@ -10,6 +10,7 @@ mod catalog;
 mod chain;
 mod collect;
 mod error;
+mod feed;
 mod gathering;
 mod hold;
 mod identity;

@@ -14,6 +14,7 @@
 //! VOLUME/pauses/FROM-UNTIL
 //! VOLUME/holds/LSN-TIME
 //! VOLUME/holds/SNAPSHOT/LSN-FOR_EVER
+//! VOLUME/feed/FIRST-LAST-NONCE
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
 //! VOLUME/layers/GROUP/damaged-NONCE
@@ -31,6 +32,7 @@ use std::str::FromStr;
 use ledgerline_log::{Epoch, GroupId, Lsn, Malformed};
 use ledgerline_protocol::archiving::{ManifestId, Part, Stretch, Successor};
 
+use crate::feed::FeedId;
 use crate::layer::{Kind, Layer, LayerId};
 use crate::{NamedSnapshot, SiteId};
 
@@ -144,6 +146,14 @@ impl VolumeId {
 
     pub(crate) fn named_snapshot(self, NamedSnapshot { name, lsn }: &NamedSnapshot) -> String {
         format!("{}/{name}/{:016x}-{FOR_EVER:016x}", self.holds(), lsn.0)
+    }
+
+    pub(crate) fn feed(self) -> String {
+        format!("{self}/feed")
+    }
+
+    pub(crate) fn feed_object(self, FeedId { first, last, lineage }: FeedId) -> String {
+        format!("{}/{:016x}-{:016x}-{lineage:016x}", self.feed(), first.0, last.0)
     }
 
     pub(crate) fn packs(self) -> String {
@@ -273,6 +283,14 @@ pub fn parse_hold(name: &str) -> Option<(Lsn, i64)> {
 pub fn parse_named_snapshot(object: &str) -> Option<NamedSnapshot> {
     let [lsn, _] = numbers(object).filter(|&[_, time]| time == FOR_EVER)?;
     Some(NamedSnapshot { name: object.rsplit('/').nth(1)?.to_owned(), lsn: Lsn(lsn) })
+}
+
+pub fn parse_feed_object(name: &str) -> Option<FeedId> {
+    numbers(name).map(|[first, last, lineage]| FeedId {
+        first: Lsn(first),
+        last: Lsn(last),
+        lineage,
+    })
 }
 
 pub fn parse_manifest(name: &str) -> Option<ManifestId> {

@@ -71,7 +71,12 @@ impl Replay {
 
     /// Once the archive's last batch has been taken: the time by which no later commit had been acknowledged.
     pub fn end(&self) -> Option<i64> {
-        (self.last == self.newest.id.lsn && self.is_newest_known).then_some(self.newest.time)
+        (self.last >= self.newest.id.lsn && self.is_newest_known).then_some(self.newest.time)
+    }
+
+    /// Whether the reader has batches from the feed that the archive has yet to reach.
+    pub fn is_ahead(&self) -> bool {
+        self.last > self.newest.id.lsn
     }
 }
 
@@ -112,12 +117,12 @@ impl Archive {
         let newest = check_continues(manifests, from)?;
         // An older manifest must not pass for the archive's end.
         let unread = manifests.damaged.last_key_value().filter(|(id, _)| id.lsn > newest.id.lsn);
-        if let Some((_, error)) = unread.filter(|_| newest.id.lsn == from.lsn) {
+        if let Some((_, error)) = unread.filter(|_| newest.id.lsn <= from.lsn) {
             return Err(error.clone());
         }
         let recent = self.recent_parts(from.lsn, most_bytes / PACKED_SHARE, manifests);
         let (links, upto) = match recent.filter(|_| may_use_parts) {
-            _ if newest.id.lsn == from.lsn => (Vec::new(), from.lsn),
+            _ if newest.id.lsn <= from.lsn => (Vec::new(), from.lsn),
             Some((links, upto)) => {
                 self.fetch_packs(&links).await?;
                 (links, upto)
@@ -243,7 +248,12 @@ impl Archive {
 
 /// Returns the newest manifest, unless its log is not one that has `from` in it.
 fn check_continues(manifests: &Manifests, from: Position) -> Result<&Arc<Manifest>, Error> {
-    let newest = manifests.line.last().filter(|it| it.id.lsn >= from.lsn).ok_or_else(|| {
+    // The feed may have taken the reader further, but only in the epoch that the archive is in.
+    let may_reach = |it: &&Arc<Manifest>| {
+        it.id.lsn >= from.lsn
+            || from.lineage.is_some() && Position::in_history(from.lsn, &it.history) == from
+    };
+    let newest = manifests.line.last().filter(may_reach).ok_or_else(|| {
         Error::NotRestorable(format!(
             "the archive ends before LSN {}, so it is an older copy, or has been emptied",
             from.lsn

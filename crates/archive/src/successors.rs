@@ -67,6 +67,11 @@ impl Archive {
         self.0.standbys.lock().followed_at.is_some_and(is_recent)
     }
 
+    /// The last such word stays among the terms, however old it is.
+    pub(crate) fn was_ever_followed(&self) -> bool {
+        self.0.standbys.lock().followed_at.is_some()
+    }
+
     /// Tells the volume that a standby follows it. Like a hold, that is dated by the newest manifest.
     pub async fn announce_follower(&self) -> Result<(), Error> {
         let Some(time) = self.manifests().await?.newest().map(|it| it.time) else { return Ok(()) };

@@ -51,9 +51,12 @@ pub enum Error {
     /// 72000
     #[error("snapshot too old")]
     SnapshotTooOld,
-    /// 58030
-    #[error("no copy of group {group} can be reached")]
-    Unavailable { group: u32 },
+    /// 58030. Without a group, the page is one that only an archive has.
+    #[error("{}", match group {
+        Some(group) => format!("no copy of group {group} can be reached"),
+        None => "a page is only in an archive that cannot be read; the node's log says why".into(),
+    })]
+    Unavailable { group: Option<u32> },
 
     // The client asked for this.
     /// 55P03
@@ -90,7 +93,8 @@ impl From<ReadError> for Error {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::TooOld => Self::SnapshotTooOld,
-            ReadError::Unavailable(group) => Self::Unavailable { group: group.0 },
+            ReadError::Unavailable(group) => Self::Unavailable { group: Some(group.0) },
+            ReadError::NoArchive => Self::Unavailable { group: None },
             ReadError::Abandoned => Self::Cancelled,
             ReadError::BadArchive(page) => Self::BadArchive { page: page.0 },
         }

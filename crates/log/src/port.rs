@@ -61,6 +61,9 @@ pub enum ReadError {
     /// A node that reads straight from an archive needs an object that is missing or damaged.
     #[error("page {} cannot be read from the archive", .0.0)]
     BadArchive(PageId),
+    /// Such a node cannot read that archive at all. The same read may succeed later.
+    #[error("the archive cannot be read")]
+    NoArchive,
 }
 
 /// A read that ends with a call, and so needs no task to wait for it.

@@ -342,6 +342,11 @@ impl Leader {
         self.archiving.as_ref().map_or(0.0, Archiving::room_taken)
     }
 
+    /// Whether a standby region has lately said that it follows the archive.
+    pub fn is_followed(&self) -> bool {
+        self.archiving.as_ref().is_some_and(Archiving::is_followed)
+    }
+
     pub fn is_archive_late(&self, now: Instant) -> bool {
         self.archiving.as_ref().is_some_and(|archiving| archiving.is_late(now))
     }

@@ -72,10 +72,19 @@ impl ArchivedPages {
         outcome
     }
 
-    async fn page(&self, id: PageId) -> Result<Page, Error> {
-        let ancestry = self.open().await?;
+    /// Tells a bad object from an archive that an operator can bring back, for which a commit will wait.
+    async fn page(&self, id: PageId) -> Result<Page, (Error, ReadError)> {
+        let away = |error| (error, ReadError::NoArchive);
+        let ancestry = self.open().await.map_err(away)?;
         let _turn = self.0.turns.acquire().await;
-        ancestry.page(id).await
+        match ancestry.page(id).await {
+            Ok(page) => Ok(page),
+            Err(error @ Error::Unavailable(_)) => Err(away(error)),
+            Err(error) => {
+                ancestry.check_present().await.map_err(away)?;
+                Err((error, ReadError::BadArchive(id)))
+            }
+        }
     }
 }
 
@@ -84,22 +93,14 @@ impl Pages for ArchivedPages {
         let pages = self.clone();
         Box::pin(async move {
             let outcome = pages.page(id).await;
-            let error = outcome.as_ref().err().cloned();
+            let error = outcome.as_ref().err().map(|(error, _)| error.clone());
             let before = std::mem::replace(&mut *pages.0.last_error.lock(), error);
-            outcome.map_err(|error| {
+            outcome.map_err(|(error, for_engine)| {
                 if before.as_ref() != Some(&error) {
-                    tracing::error!(
-                        "cannot read page {} from {}: {error}",
-                        id.0,
-                        pages.origin().url
-                    );
+                    let url = &pages.origin().url;
+                    tracing::error!("cannot read page {} from {url}: {error}", id.0);
                 }
-                match error {
-                    Error::Unavailable(_) => {
-                        ReadError::Unavailable(pages.origin().geometry.group_of(id))
-                    }
-                    _ => ReadError::BadArchive(id),
-                }
+                for_engine
             })
         })
     }

@@ -1,9 +1,11 @@
 //! A standby's leader: it appends its source's batches as its own, until it is promoted (R26).
+//!
+//! It has them from the archive's rounds, and beyond their end from the writer's feed (R30).
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, Position, VolumeId};
+use ledgerline_archive::{Archive, Error, Position, VolumeId};
 use ledgerline_host::Instant;
 use ledgerline_log::clock::{CLOCK_PAGE, time_of};
 use ledgerline_log::{Lsn, Malformed, Page, Record, Records};
@@ -16,6 +18,15 @@ use crate::{Answer, Duty, Manner, Order, Promotion, STANDING_PAGE, Standing, Ups
 
 /// The archive is listed this often while the standby has all of it.
 const POLL_EVERY: Duration = Duration::from_millis(100);
+/// While the feed brings batches, it is listed this often, and the archive only after so long.
+const FEED_POLL: Duration = Duration::from_millis(40);
+const FED_POLL_EVERY: Duration = Duration::from_millis(500);
+/// A feed that takes longer to read is left alone for a while, so that it does not hold the rounds up.
+const FEED_PATIENCE: Duration = Duration::from_secs(1);
+const FEED_REST: Duration = Duration::from_secs(3);
+/// The feed takes the standby at most this far beyond the archive's end, by the source's clock. So an archive
+/// that is further behind is an older copy, and a source that has stopped archiving, and sees no claim, shows as lag.
+const MOST_AHEAD_MICROS: i64 = 5_000_000;
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 const HOLD_EVERY: Duration = Duration::from_secs(60 * 60);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -125,13 +136,27 @@ impl Follower<'_> {
     async fn read_on(&self) -> Result<(), Failure> {
         let (leader, archive) = (self.leader, self.open().await?);
         let (host, most_bytes) = (&leader.switch.host, leader.switch.surroundings.replay_bytes());
+        let mut feed_rests_until = host.now();
         loop {
             let (listed_at, from) = (host.now(), self.upstream().position);
             let mut replay = archive.replay(from, most_bytes).await?;
             while let Some((position, records)) = replay.next_batch()? {
                 self.append(position, &records).await?;
             }
+            let mut is_fed = false;
             if let Some(time) = replay.end() {
+                let limit = time.saturating_add(MOST_AHEAD_MICROS);
+                if replay.is_ahead() && self.upstream().as_of > Some(limit) {
+                    let why = "the archive ends long before the standby, so it is an older copy";
+                    return Err(Failure::Problem(why.into()));
+                }
+                // The feed is read before the standby counts as caught up, so that a promotion has all of it.
+                if !self.upstream().is_handed_to(leader.cluster) && listed_at >= feed_rests_until {
+                    match self.read_feed(&archive, limit).await? {
+                        Some(has_batches) => is_fed = has_batches,
+                        None => feed_rests_until = host.now() + FEED_REST,
+                    }
+                }
                 if leader.switch.age_of(time) > SILENT_AFTER {
                     self.check_timeline(archive.id()).await?;
                 }
@@ -143,15 +168,42 @@ impl Follower<'_> {
                 }
                 reached.upstream.as_of = reached.upstream.as_of.max(Some(time));
                 reached.caught_up_at = Some(listed_at);
-                if reached.upstream.is_handed_to(leader.cluster) {
+                // A promotion that is lossless rests on the archive, as the old region's recovery does (R22).
+                if reached.upstream.is_handed_to(leader.cluster) && !replay.is_ahead() && !is_fed {
                     return Ok(());
                 }
             }
             leader.set_problem(None);
-            if replay.end().is_some() {
-                host.runtime.sleep_until(listed_at + POLL_EVERY).await;
+            let Some(time) = replay.end() else { continue };
+            let next_listing = listed_at + if is_fed { FED_POLL_EVERY } else { POLL_EVERY };
+            while is_fed && host.now() + FEED_POLL < next_listing {
+                host.sleep(FEED_POLL).await;
+                let limit = time.saturating_add(MOST_AHEAD_MICROS);
+                is_fed = self.read_feed(&archive, limit).await?.is_some();
             }
+            host.runtime.sleep_until(listed_at + POLL_EVERY).await;
         }
+    }
+
+    /// Appends the feed's next batches, up to those logged at the time `limit`, and says whether it had any.
+    /// `None` means that it could not be read, which is no problem, since the archive's rounds bring the same.
+    async fn read_feed(&self, archive: &Archive, limit: i64) -> Result<Option<bool>, Failure> {
+        let from = self.upstream().position;
+        let read = self.leader.switch.host.timeout(FEED_PATIENCE, archive.read_feed(from)).await;
+        let batches = match read {
+            Some(Ok(batches)) => batches,
+            Some(Err(Error::Missing(_))) => Vec::new(),
+            Some(Err(_)) | None => return Ok(None),
+        };
+        for (position, records) in batches {
+            let clock = Records(&records).flatten().find(|record| record.page == CLOCK_PAGE);
+            if clock.map(|it| time_in(it.change)).transpose()?.flatten().is_none_or(|it| it > limit)
+            {
+                break;
+            }
+            self.append(position, &records).await?;
+        }
+        Ok(Some(self.upstream().position != from))
     }
 
     /// Fails if the source is silent here because it has gone on in another history (R13).

@@ -74,8 +74,16 @@ impl Leader {
         cut != Some(Lsn::ZERO) && cut == self.switch.volume.first_cut() && !has_record
     }
 
-    pub async fn run(
-        self,
+    pub async fn run(self, orders: mpsc::Receiver<Request>, has_led: bool) -> Result<(), Ended> {
+        tokio::select! {
+            biased;
+            outcome = self.do_duties(orders, has_led) => outcome,
+            never = self.keep_feeding() => match never {},
+        }
+    }
+
+    async fn do_duties(
+        &self,
         mut orders: mpsc::Receiver<Request>,
         mut has_led: bool,
     ) -> Result<(), Ended> {
@@ -224,12 +232,10 @@ impl Leader {
         let Switch { host, surroundings, .. } = &*self.switch;
         let is_recent = |time| self.switch.age_of(time) < REJOIN_WITHIN;
         while let Some(promotion) = promotion.filter(|it| it.upstream.as_of.is_some_and(is_recent))
-            && let Some(location) = surroundings.own_archive()
+            && surroundings.own_archive().is_some()
         {
             let hold = async {
-                let volumes = ledgerline_archive::volumes(host, &location).await.ok()?;
-                let id = volumes.into_iter().rfind(|id| id.cluster == self.cluster)?;
-                let archive = Archive::open(host, &location, id).await.ok()?;
+                let archive = self.open_own_archive().await.ok()?;
                 // A hold is dated by a manifest.
                 archive.manifests().await.ok()?.newest()?;
                 archive.hold(promotion.at).await.ok()
@@ -240,6 +246,17 @@ impl Leader {
             host.sleep(HOLD_AGAIN_AFTER).await;
         }
         std::future::pending().await
+    }
+
+    /// Opens this volume's latest timeline.
+    pub async fn open_own_archive(&self) -> Result<Archive, String> {
+        let Switch { host, surroundings, .. } = &*self.switch;
+        let location = surroundings.own_archive().ok_or("this node lacks `archive`, or its key")?;
+        let volumes = ledgerline_archive::volumes(host, &location).await;
+        let mut volumes = volumes.map_err(|error| error.to_string())?.into_iter();
+        let id = volumes.rfind(|id| id.cluster == self.cluster);
+        let id = id.ok_or_else(|| format!("{} lacks this volume", location.url))?;
+        Archive::open(host, &location, id).await.map_err(|error| error.to_string())
     }
 
     pub async fn claim(&self, source: &Source, claim: Successor) -> Result<(), String> {

@@ -490,6 +490,9 @@ impl LeaderDriver<'_> {
         if let Some(publisher) = &self.publisher {
             publisher.push(batch.whole(), point.clone());
         }
+        if self.leader.is_followed() {
+            self.node.tap.push(&self.leader.state().history, batch.whole());
+        }
         point
     }
 

@@ -31,6 +31,7 @@ mod reader;
 mod recorder;
 mod replica;
 mod restore;
+mod tap;
 mod vitals;
 mod volume_key;
 pub mod wire_version;
@@ -48,6 +49,7 @@ pub use ledgerline_protocol::fleet::creation::Creation;
 pub use ledgerline_protocol::fleet::repair::RepairPolicy;
 pub use ledgerline_protocol::fleet::standby::StandbyPolicy;
 pub use ledgerline_protocol::status;
+pub use tap::Tapped;
 
 use crate::node::VolumeNode;
 use crate::replica::Replica;
@@ -151,6 +153,11 @@ impl Volume {
     /// The standby regions' claims on the volume that this node has learnt of in its latest term (R27).
     pub fn successors(&self) -> Vec<ledgerline_protocol::archiving::Successor> {
         self.0.shared_status.lock().successors.clone()
+    }
+
+    /// Takes the batches that have become durable here since the last call, while a standby region followed.
+    pub fn take_tapped(&self) -> Vec<Tapped> {
+        self.0.tap.take()
     }
 
     /// The oldest cut that this node's latest term knows of. In a restored volume it is the origin.

@@ -83,6 +83,7 @@ pub struct VolumeNode {
     pub shared_status: Mutex<SharedStatus>,
     pub examination: Examination,
     pub bad_frames: BadFrames,
+    pub tap: crate::tap::Tap,
 }
 
 impl VolumeNode {
@@ -100,6 +101,7 @@ impl VolumeNode {
             confirmer: Mutex::default(),
             shared_status: Mutex::default(),
             examination: Examination::default(),
+            tap: Default::default(),
         }
     }
 

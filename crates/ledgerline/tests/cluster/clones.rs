@@ -9,6 +9,7 @@ use tokio_postgres::error::SqlState;
 use crate::backups::archived;
 
 const SHAPE: &str = "--storage-nodes 6 --replicas 1";
+const PARENT: &str = "--storage-nodes 6 --replicas 0 --groups 4";
 const DIGEST: &str = "SELECT count(*), md5(string_agg(k::text, ',' ORDER BY id)) FROM keys k";
 const KEYS: &str = "CREATE TABLE keys (id uuid PRIMARY KEY, n int UNIQUE, pad text);
     INSERT INTO keys SELECT md5(n::text)::uuid, n, repeat(md5(n::text), 8) FROM generate_series(1, 60000) n";
@@ -35,7 +36,7 @@ async fn payments(cluster: &Cluster) -> u64 {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clone_under_load_has_every_payment_and_keeps_its_parents_keys_unique() {
-    let (parent, url, _) = archived(&format!("{SHAPE} --groups 4 --group-mb 4")).await;
+    let (parent, url, _) = archived(&format!("{PARENT} --group-mb 4")).await;
     ask(&parent, KEYS).await;
     let (load, digest) = (parent.pay("").await, ask(&parent, DIGEST).await);
     load.until_more(200).await;
@@ -79,7 +80,7 @@ async fn a_clone_under_load_has_every_payment_and_keeps_its_parents_keys_unique(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clone_leaves_its_parents_slots_and_sources_alone() {
-    let (parent, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
+    let (parent, url, _) = archived(PARENT).await;
     let source = Cluster::up("--storage-nodes 6 --replicas 0").await;
     let table = "CREATE TABLE fed (n int PRIMARY KEY)";
     ask(&source, &format!("{table}; CREATE PUBLICATION p FOR TABLE fed")).await;
@@ -114,7 +115,7 @@ async fn snapshots_of_an_encrypted_archive_are_cloned_restored_listed_and_droppe
     std::fs::write(&key, "ab".repeat(32)).unwrap();
     std::fs::set_permissions(&key, PermissionsExt::from_mode(0o600)).unwrap();
     let (url, key) = (format!("file://{}", folder.display()), key.display());
-    let flags = format!("--archive {url} --archive-key {key} {SHAPE} --groups 4");
+    let flags = format!("--archive {url} --archive-key {key} {PARENT}");
     let (parent, from) = (Cluster::up_at(site, &flags).await, format!("--from {url} --key {key}"));
     ask(&parent, KEYS).await;
     let digest = ask(&parent, DIGEST).await;
@@ -162,11 +163,11 @@ async fn snapshots_of_an_encrypted_archive_are_cloned_restored_listed_and_droppe
     // Without its parent's archive, a clone says so.
     parent.run("down").await;
     std::fs::rename(&folder, folder.with_extension("away")).unwrap();
-    second.kill(&["db-2"]).await;
-    second.start_together(&["db-2"]).await;
-    let says_so =
-        async || second.run("status").await.find("could not read from the clone's parent");
-    until("status names the parent", says_so).await;
+    second.run("down").await;
+    second.run("up --detach").await;
+    assert_eq!(refusal(&second, DIGEST).await, SqlState::IO_ERROR);
+    assert!(second.run("status").await.contains("could not read from the clone's parent"));
     std::fs::rename(folder.with_extension("away"), &folder).unwrap();
+    assert_eq!(ask(&second, DIGEST).await, changed);
     second.until_healthy().await;
 }

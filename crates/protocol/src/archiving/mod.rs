@@ -155,6 +155,10 @@ impl Archiving {
         &self.nodes
     }
 
+    pub fn is_followed(&self) -> bool {
+        self.is_followed
+    }
+
     /// Returns the point above which storage should fold nothing, as it is not yet archived (R21).
     pub fn floor(&self) -> Lsn {
         if self.has_given_way { Lsn::MAX } else { self.archived.lsn }

@@ -213,6 +213,20 @@ fn a_clone_outlasts_an_outage_that_leaves_gaps_in_both_archives() {
 }
 
 #[test]
+fn a_clone_waits_while_its_parents_directory_is_not_mounted() {
+    for_seeds(false, async |world, origin| {
+        world.sites[0].power_off();
+        world.sim.sleep(SECOND).await;
+        let is_parents = |name: &String, _: &mut _| name.contains(&origin.volume);
+        let away =
+            world.buckets[0].with_objects(|all| Vec::from_iter(all.extract_if(.., is_parents)));
+        world.strike(&[1], 8 * SECOND).await;
+        world.buckets[0].with_objects(|all| all.extend(away));
+        world.check_sites(&[1]).await;
+    });
+}
+
+#[test]
 fn a_clone_that_cannot_read_its_parent_fails_and_takes_no_page_for_empty() {
     for_seeds(false, async |world, _| {
         let clone = &world.sites[1];

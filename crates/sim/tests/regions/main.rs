@@ -5,6 +5,7 @@
 //! other seeds, and `SIM_LOG=info` shows the nodes' logs.
 
 mod clones;
+mod feed;
 mod keys;
 mod ledger;
 mod site;
