@@ -93,7 +93,9 @@ impl WatchedRead {
             Err(ReadError::TooOld) => "page read: too old",
             Err(ReadError::Unavailable(_)) => "page read: unavailable",
             Err(ReadError::Abandoned) => "page read: abandoned",
-            Err(ReadError::BadArchive(_)) => unreachable!("a volume reads from its storage nodes"),
+            Err(ReadError::BadArchive(_) | ReadError::NoArchive) => {
+                unreachable!("a volume reads from its storage nodes")
+            }
         });
     }
 }
