@@ -73,6 +73,9 @@ fn a_snapshot_that_races_expiry_is_whole_or_is_refused() {
             for _ in 0..4 {
                 model.age().await;
             }
+            // No run expires while a manifest names its parts, so those go first.
+            let catalog = model.archive().await.catalog().await.unwrap();
+            catalog.collect(Duration::from_secs(1 << 32)).await.unwrap();
             let (snapshot, archive) = (model.open_batch(3).await, model.archive().await);
             let catalog = archive.catalog().await.unwrap();
             let longest_delay = Duration::from_millis(50);
