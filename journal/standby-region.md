@@ -52,7 +52,28 @@ The standby's leader took 0.36 cores at 51,200 a second. Of a disaster's promoti
 
 The floor of this design is the round, plus four or five requests of the source and three of the standby. Most of the lag is the archive's own: one node packs the groups in turn.
 Rounds shorter than half a second would not fit those requests, and each halving doubles the parts that a read-only restore asks for each page.
-So under 0.5 s needs the writer's feed, with trust between two clusters' certificates. That is not built.
+So under 0.5 s needs the writer's feed.
+
+## The writer's feed
+| Option | Verdict |
+|---|---|
+| The standby's leader subscribes as a replica does | Not built. It needs trust between two clusters' certificates, and a way to find the writer. A far subscriber would also hold back storage's folding. |
+| A replica of the source puts what it follows | Not built. It needs an election, and a replica may be sent no records. |
+| **The leader puts its durable batches in the archive, ten times a second** | Built. It needs no new port, trust or key, and the commit path only pushes a reference. |
+
+The feed is only a shortcut, so it may drop anything. The standby takes it within the epoch that a manifest has shown it, which spares the feed the terms that guard the rounds.
+The cost is that a standby may now have commits which the archive lacks, and which its veto (R22) does not guard. If the source's whole site is put back and loses just those, the standby stops, where before it went on.
+Being beyond the archive's end used to mean an older copy of the bucket. It now means that only beyond 5 s, which is as far as the feed may lead.
+
+These are single runs as above, over S3 and 70 ms, at a load average of 110 to 120. The machine could not give the 60,000 a second that were offered.
+
+| Payments a second | Lag in s: median, p99, most | The archive's own: median, most |
+|---|---|---|
+| 45,000 | 0.22, 0.42, 0.43 | |
+| 24,800, with the writer starved of CPU | 0.26, 0.64, 0.67 | 1.16, 1.93 |
+
+In the first run the thread that feeds took 0.27 of the writer's 18.8 CPU seconds. The same machine gave 56,600 a second without a standby, but the standby's nodes and the store shared its cores, so the source's p99 beside a standby is still to be measured.
+The delay in these runs has no slow start, and the store answers faster than S3 does. Planted bug 118 follows another history's feed, and the first seed catches it.
 
 ## Catching up
 Runs are sorted by page, and a batch needs all its pages. The first version kept the earliest 256 MB of a scan, and scanned again for the rest.
@@ -65,7 +86,7 @@ Only 64 could be in flight, on a machine where one took some 40 ms to be durable
 So what limits catching up is not known, and on this machine may be the processor. The run with 64 also lagged by 3.8 s once, against 0.9 s.
 
 ## What the tests found
-`crates/sim/tests/regions` has eleven stories of two regions, with faults on both sides and in both stores.
+`crates/sim/tests/regions` has seventeen stories of two regions, with faults on both sides and in both stores.
 
 | Found by | What |
 |---|---|

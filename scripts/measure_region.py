@@ -72,11 +72,10 @@ class Cluster:
 
 
 def stored_bytes(folder: Path) -> int:
-    """Counts pages and log in a cluster's layers or in a bucket, and not the journals, whose size is fixed."""
     total = 0
     for path in folder.rglob("*"):
         with contextlib.suppress(FileNotFoundError):
-            total += path.stat().st_size if path.is_file() and "journal" not in path.name else 0
+            total += path.stat().st_blocks * 512
     return total
 
 
