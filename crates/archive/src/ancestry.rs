@@ -172,9 +172,12 @@ impl Next {
 impl WholePages {
     pub async fn next(&mut self) -> Result<Option<(PageId, Page)>, Error> {
         for scan in &mut self.0 {
-            while matches!(scan.next, Next::Unread | Next::Page(PARENT_PAGE, _)) {
-                let read = scan.pages.next().await?;
-                scan.next = read.map_or(Next::End, |(id, page)| Next::Page(id, page));
+            while matches!(scan.next, Next::Unread) {
+                scan.next = match scan.pages.next().await? {
+                    Some((PARENT_PAGE, page)) if parent_of(&page) != Ok(None) => Next::Unread,
+                    Some((id, page)) => Next::Page(id, page),
+                    None => Next::End,
+                };
             }
         }
         let Some(lowest) = self.0.iter().filter_map(|scan| scan.next.id()).min() else {
