@@ -372,35 +372,49 @@ async fn a_groups_cold_keys_are_probed_together_as_soon_as_they_are_named() {
 #[tokio::test]
 async fn a_key_that_is_written_while_a_groups_probe_is_under_way_has_that_value() {
     let mut index = Index::load(13, Config { always_probes: true, ..CONFIG }).await;
-    let keys = [index.rng.random(), *index.keys.iter().nth(OLD_KEYS / 3).unwrap()];
+    // Nobody else writes the third, so the group waits for the answers.
+    let old = *index.keys.iter().nth(OLD_KEYS / 3).unwrap();
+    let keys = [index.rng.random(), old, index.rng.random()];
     let (before, mut inserts) = (index.writer.stats().probes, Inserts::begin(&index, &keys));
-    assert_eq!(index.writer.stats().probes, before + 2);
+    assert_eq!(index.writer.stats().probes, before + 3);
     index.insert(keys[0], false).await;
     let mut deleter = begin(&index.writer);
     deleter.delete(index.tree, &keys[1]).await.unwrap();
     commit(deleter).await;
     // These take those commits out of the overlay.
     index.insert_new(3).await;
-    assert_eq!(inserts.find().await, [true, false]);
+    assert_eq!(inserts.find().await, [true, false, false]);
 }
 
 #[tokio::test]
 async fn a_group_does_not_probe_a_leaf_that_was_split_off_after_its_snapshot() {
-    let mut index = Index::load(14, Config { always_probes: true, ..CONFIG }).await;
+    let index = Index::load(14, CONFIG).await;
     let (tree, key) = (index.tree, *index.keys.iter().nth(OLD_KEYS / 2).unwrap());
+    // Unchecked writes make a leaf leave no filter, which would keep it from being probed.
+    let split_below = async |key: RandomKey| {
+        for below in (1..100).rev() {
+            let (mut transaction, near) = (begin(&index.writer), u128::from_be_bytes(key) - below);
+            transaction.write_unlocked(tree, &near.to_be_bytes(), Some(&VALUE)).await.unwrap();
+            commit(transaction).await;
+        }
+    };
+    // The parent splits now if it is full. Later, that alone would make the group take the old pages.
+    let neighbour = *index.keys.iter().nth(OLD_KEYS / 2 + 150).unwrap();
+    split_below(neighbour).await;
     let mut inserts = Inserts::begin(&index, &[]);
-    for below in (1..100).rev() {
-        index.insert((u128::from_be_bytes(key) - below).to_be_bytes(), false).await;
-    }
-    // These evict the leaf that has the key now.
+    split_below(key).await;
+    // These evict the leaf that has the key now, and keep its parent at hand.
     let mut reader = begin(&index.writer);
     let snapshot = reader.statement().unwrap();
-    for other in index.keys.iter().step_by(10).take(OLD_KEYS / 200) {
+    for other in index.keys.iter().take(OLD_KEYS / 3).step_by(60).cycle().take(40_000) {
         reader.get(&snapshot, tree, other).await.unwrap();
+        reader.get(&snapshot, tree, &neighbour).await.unwrap();
     }
+    let before = index.writer.stats().probes;
     inserts.rows.push(inserts.group.row(tree, &key, Purpose::Insert));
     inserts.group.read_cached().unwrap();
     assert_eq!(inserts.find().await, [true]);
+    assert_eq!(index.writer.stats().probes, before + 1, "the leaf was still cached");
 }
 
 #[tokio::test]
@@ -445,4 +459,50 @@ async fn a_leaf_that_is_probed_again_and_again_is_read_and_then_needs_no_probe()
         index.insert((first + step).to_be_bytes(), false).await;
     }
     assert!(index.writer.stats().probes - before <= 4, "{:?}", index.writer.stats());
+}
+
+#[tokio::test]
+async fn a_cold_writers_group_reads_each_inner_page_once_and_then_probes() {
+    let mut index = Index::load(18, CONFIG).await;
+    index.fail_over(Config { always_probes: true, ..Config::with_cache(4 << 20) });
+    let keys: Vec<RandomKey> = (0..300).map(|_| index.rng.random()).collect();
+    let mut inserts = Inserts::begin(&index, &keys);
+    assert_eq!(index.writer.stats().probes, 0);
+    assert!(!inserts.find().await.contains(&true));
+    let stats = index.writer.stats();
+    assert!(stats.probes > 270 && stats.cache_misses < 60, "{stats:?}");
+    inserts.commit_new_keys().await;
+    index.keys.extend(keys);
+    index.check().await;
+}
+
+/// Long keys with a long common start make the parents about as large as the cache, which has room for them
+/// only if some are packed.
+#[tokio::test]
+async fn parents_that_fit_only_when_some_are_packed_are_not_dropped_for_leaves() {
+    let (volume, mut rng) = (MemoryVolume::new(), StdRng::seed_from_u64(19));
+    let mut new_key = || [&[9; 100][..], &rng.random::<RandomKey>()].concat();
+    let loader = volume.replica_with(CONFIG);
+    volume.promote(&loader);
+    let tree = tree_with(&loader, &[]).await;
+    let mut transaction = begin(&loader);
+    for key in BTreeSet::from_iter((0..100_000).map(|_| new_key())) {
+        transaction.insert(tree, &key, &[7; 900]).await.unwrap();
+    }
+    commit(transaction).await;
+    let writer = volume.replica_with(Config::with_cache(2 << 20));
+    volume.promote(&writer);
+    let mut stats = Vec::new();
+    for _ in 0..3 {
+        for _ in 0..200 {
+            let mut transaction = begin(&writer);
+            for _ in 0..10 {
+                assert_eq!(transaction.insert(tree, &new_key(), b"").await, Ok(None));
+            }
+            commit(transaction).await;
+        }
+        stats.push(writer.stats());
+    }
+    assert!(stats[2].cache_unpacks > stats[1].cache_unpacks + 100, "{stats:?}");
+    assert!(stats[2].inner_page_misses < stats[1].inner_page_misses + 20, "{stats:?}");
 }
