@@ -62,7 +62,7 @@ The cause was not profiled. Each read asks every part that has yet to be merged,
 | The archive's old tests | A restore had come to depend on listing the holds. |
 | Planted bug 113 | The first test of the race with expiry never hit it, as the collector's window is shorter than the maker's three requests. It now pauses the collector, after a first collection has let the runs expire. |
 
-Planted bugs 110 to 114 and 117 are of clones. The first seed catches each but 110, which takes the third.
+Planted bugs 110 to 114 and 117 are of clones. The first seed catches each but 110, which takes the third, and 113, which a sweep of the collector's pauses catches.
 
 ## What stands in the way
 - Most of a clone's time is the start of a cluster. An idle parent adds up to 4 s, as only its next manifest shows that no commit is on its way.
