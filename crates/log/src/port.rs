@@ -61,6 +61,9 @@ pub enum ReadError {
     /// A node that reads straight from an archive needs an object that is missing or damaged.
     #[error("page {} cannot be read from the archive", .0.0)]
     BadArchive(PageId),
+    /// Such a node cannot read that archive at all. The same read may succeed later.
+    #[error("the archive cannot be read")]
+    NoArchive,
 }
 
 /// A read that ends with a call, and so needs no task to wait for it.
@@ -120,6 +123,12 @@ pub trait Pages: Send + Sync {
     fn request(&self, host: &Host, request: PageRequest) {
         let read = self.read(request.page, request.at);
         host.spawn(async move { request.recipient.receive(read.await) });
+    }
+
+    /// In a clone, a page with this LSN or an earlier one is its parent's, and storage lacks it (R29).
+    /// Any other volume gives zero.
+    fn inherited_upto(&self, _at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
+        Box::pin(async { Ok(Lsn::ZERO) })
     }
 
     /// A request waits for [`Compute::fresh`] to name a time after `arrived`.
