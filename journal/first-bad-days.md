@@ -37,3 +37,7 @@ Of its 36,000 messages a second, 5,600 were batches. By arithmetic, some 17,000 
 Two changes followed. A replica spaces its questions by a quarter of their answers' time. And the thread that sends reads lengthens a round by 120 µs for each node that it reaches, up to a third of an answer's time.
 
 **A wrong figure.** The report showed replicas up to 10 s behind, though they refused no read. `bench --lag` asked for a sample every 20 ms, one at a time, and a read took longer than that. It now asks for all at once.
+
+## The second cluster, at 8fb14924
+**Questions.** With fewer packets, and [a cache that no longer spins](probes-in-groups.md), what do random keys and look-ups wait at the full rate?
+And with [one level of relays](wide-batches.md), how do 300 storage machines of one core, with all 400 groups written, compare with 18 in the same hour? The simulator cannot say what a relay's messages cost there.
