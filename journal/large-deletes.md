@@ -4,8 +4,18 @@
 and a `DELETE` that touches no index, trigger or foreign key goes through [the loop without futures](large-updates.md).
 
 ## The problem
-A `DELETE` of a million rows took ten times PostgreSQL's time, and three times that of our own `UPDATE` of as many. In its profile, entering and removing
+A `DELETE` of a million rows was reported to take ten times PostgreSQL's time. On a busy machine it took twice that of our own `UPDATE` of as many. In its profile, entering and removing
 the locks had about a third of the samples, and the nested futures of the general path most of the rest.
+
+On a quiet 32-core machine, release builds deleted a million neighbouring rows of eight million, with no secondary index. Each figure includes the commit.
+
+| | ms |
+|---|---|
+| Before | 1,247; 1,321; 1,251 |
+| With runs and the loop, which were not timed apart | 944; 974; 931 |
+| PostgreSQL 18.6 at four of six copies | 1,379; 1,711; 1,334 |
+
+That is a quarter less. It does not reproduce the tenfold gap, whose table and peer we did not have.
 
 ## Why it is safe
 | Concern | Answer |
@@ -20,5 +30,5 @@ At the end the rows, the key updates and the departures must be the model's. It 
 a key update that is not listed, and a departure that is not noted. The server's `large_deletes.rs` crosses such deletes with partitions, indexes, triggers, foreign keys and SERIALIZABLE.
 
 ## Not done
-- PostgreSQL only marks the rows, and leaves them and their index entries to a vacuum. We remove both before the commit, so a table with secondary indexes still costs several times as much.
+- PostgreSQL only marks the rows, and leaves them and their index entries to a vacuum. We remove both before the commit, so a table with secondary indexes probably still costs more. That was not timed.
 - A `GROUP BY` with many groups is [still merged by its leader](reading-less.md). A piece ends with its leaves' parent and at 2 MB of output, so larger pieces would need both limits lifted.

@@ -43,12 +43,32 @@ tables is one run of 3 s. The ORM's rate fell from 36,000 to 31,000 over its tur
 | As it was | 0.48 |
 | It asks ahead | 0.38 |
 | And its loop polls for the confirmation | 0.33 |
-| And for the next request (chosen) | 0.26 |
+| And for the next request (chosen, unless short of cores) | 0.26 |
 | And the thread that reads echoes stays awake 0.3 ms longer | 0.24 |
 | No confirmation and no polling | 0.14 |
 
 A fresh read needs one round trip to four voters that begins after its snapshot, and nothing else. Of the five wake-ups around that, polling removes the
 loop's two. The voters', the echo reader's and the client's remain. The last switch would keep one more core busy, for a gain within the noise, and was not kept.
+
+## The kept build, which did not repeat that gain
+One cluster of each build, with no replicas (c97bc360, and its script). The host withheld 2.6 cores from the old one, so its loaded figures are void.
+
+| A second | Old | New |
+|---|---|---|
+| ORM | Void | 32,367; 33,300; 33,059 |
+| TPC-C | Void | 8,737; 9,150; 9,133 |
+| A lone read, for 1 s each, just after those loads | 2,309; 2,078; 2,197 | **2,131; 2,114; 2,157** |
+| A lone ORM transaction; `orm-hot` with 32 clients | 391; 1,728 | 337; 1,809 |
+
+**So no gain is shown for the kept build, loaded or alone.** The 0.26 ms above was with polling forced on. We suspect that the rule for a crowded machine, which is that of naps, kept polling off here, and have not checked.
+Putting holders first was not timed alone. `scripts/benchmark_plans.py` was not run again.
+
+`scripts/benchmark_pgbench.py --scale 50 --seconds 2 --clients 1 128` ran once, with no TLS, while the host withheld cores. These are our rates over PostgreSQL 18.6's.
+
+| Simple; prepared | One client | 128 clients |
+|---|---|---|
+| `tpcb-like` | 1.25; 0.98 | 3.43; 2.38 |
+| `select-only` | 0.54; 0.45 | 0.85; 0.62 |
 
 ## Why asking ahead is safe
 The rule was already there for a read-only transaction with one snapshot: its rows are the state as of that snapshot, so any later confirmation shows that they
