@@ -126,3 +126,8 @@ impl Host {
         }
     }
 }
+
+/// Switches for experiments, which are read from a file.
+pub static KNOBS: [std::sync::atomic::AtomicU64; 16] = [const { std::sync::atomic::AtomicU64::new(0) }; 16];
+/// One of them.
+pub fn knob(i: usize) -> u64 { KNOBS[i].load(std::sync::atomic::Ordering::Relaxed) }

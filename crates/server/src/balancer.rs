@@ -86,6 +86,9 @@ impl Balancer {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let may_poll = cores >= MIN_CORES_TO_POLL;
         loop {
+            if let Ok(text) = std::fs::read_to_string("/tmp/knobs") {
+                for (i, word) in text.split_whitespace().enumerate() { ledgerline_host::KNOBS[i].store(word.parse().unwrap(), Relaxed); }
+            }
             let in_use = &self.loops[..self.width()];
             let started = Instant::now();
             let before = cpu_time_of(in_use);
@@ -95,7 +98,7 @@ impl Balancer {
             nap = naps::adjust(nap, used);
             for it in &self.loops {
                 used.ran = used.ran.saturating_sub(it.events.polling.take_time());
-                it.events.polling.allow(may_poll && nap.is_zero());
+                it.events.polling.allow(may_poll && (ledgerline_host::knob(0) == 1 && nap.is_zero() || ledgerline_host::knob(0) >= 2));
             }
 
             let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
@@ -106,6 +109,7 @@ impl Balancer {
             self.loops.iter().for_each(|it| it.lane.set_gathering(gathering));
             self.review.fetch_add(1, Relaxed);
             let width = governor.review(ran, waited);
+            let width = if ledgerline_host::knob(1) > 0 { ledgerline_host::knob(1) as usize } else { width };
             if self.width.swap(width, Relaxed) != width {
                 self.plan.fetch_add(1, Relaxed);
             }

@@ -173,7 +173,7 @@ async fn converse(
             is_asleep = wait == Some(WaitEvent::Sleep);
             watch_grace(&backend, &mut grace, task);
             let mut socket = socket.lock();
-            if socket.send(task) && socket.outbox.leaves_block_open {
+            if socket.send(task) && (socket.outbox.leaves_block_open || ledgerline_host::knob(0) == 3) {
                 assignment.events.polling.expect_event();
             }
             backend.show_wait(wait.or_else(|| socket.outbox.wait_event()));

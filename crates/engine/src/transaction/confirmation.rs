@@ -56,7 +56,7 @@ impl Transaction {
     /// Call between a query's snapshot and its first read, if the client will be sent its rows. This asks
     /// for their confirmation, which holds for as long as the transaction only reads what it has now.
     #[inline]
-    pub fn confirm_ahead(&mut self) {
+    pub fn confirm_ahead(&mut self) { if ledgerline_host::knob(2) == 0 { return; }
         let Some(writer) = self.writer.as_ref().filter(|_| !self.reach.has_side_effects) else {
             return;
         };

@@ -41,7 +41,7 @@ async fn stay_awake_after_replies() {
     loop {
         REPLIED.notified().await;
         let mut replied = Instant::now();
-        while replied.elapsed() < AWAKE_FOR {
+        while replied.elapsed() < AWAKE_FOR + Duration::from_micros(crate::knob(4)) {
             // Tokio looks at the sockets before it resumes a task that has yielded.
             tokio::task::yield_now().await;
             if REPLIED.notified().now_or_never().is_some() {
