@@ -3,7 +3,7 @@
 use parking_lot::{Mutex, MutexGuard};
 
 /// Some tens of microseconds, which outlasts a turn for every other core.
-const MAX_SPINS: usize = 2048;
+pub(crate) const MAX_SPINS: usize = 2048;
 
 pub(crate) trait LockSpinning<T> {
     /// Locks the mutex, and sleeps only if its holder seems to have lost its core.
@@ -36,11 +36,16 @@ impl<T> LockSpinning<T> for Mutex<T> {
 
 #[cold]
 fn spin_for<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    for _ in 0..MAX_SPINS {
-        std::hint::spin_loop();
-        if let Some(guard) = mutex.try_lock() {
-            return guard;
-        }
-    }
-    mutex.lock()
+    spin(MAX_SPINS, || mutex.try_lock()).unwrap_or_else(|| mutex.lock())
+}
+
+/// Tries at most so many times, with a pause of the processor after each.
+#[inline]
+pub(crate) fn spin<T>(times: usize, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+    (0..times).find_map(|_| {
+        attempt().or_else(|| {
+            std::hint::spin_loop();
+            None
+        })
+    })
 }

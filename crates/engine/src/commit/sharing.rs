@@ -15,6 +15,11 @@ use crate::{Config, Key, Result, TreeId};
 const BLIND_WEIGHT: usize = 3;
 /// With several shares for each worker, one that is done early takes another, and they all end together.
 const SHARES_PER_WORKER: usize = 3;
+/// The threads of a round with so many rows are busy most of the time, and spin before they sleep.
+const LEAST_ROWS_TO_SPIN: usize = 4096;
+/// A spin takes some 20 ns, and a row 200 of the round's time.
+const SPINS_PER_ROW: usize = 2;
+const MAX_SPINS: usize = 32 << 10;
 
 /// How finely rounds are divided.
 #[derive(Clone, Copy)]
@@ -72,6 +77,13 @@ impl Grain {
         if self.is_forced {
             tokio::task::yield_now().await;
         }
+    }
+
+    /// How many times the threads of a round spin before they sleep. One that sleeps may wake on a core that is
+    /// taken, and the whole round then waits for it.
+    pub fn spins(self, rows: usize) -> usize {
+        let is_busy = rows >= LEAST_ROWS_TO_SPIN || self.is_forced;
+        if is_busy { MAX_SPINS.min(SPINS_PER_ROW * rows) } else { 0 }
     }
 
     /// Takes samples of `rows`, which are in order, and keeps that order.

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, mpsc};
 use super::fit::Fit;
 use super::worker::{Planned, Round};
 use crate::cache::Cache;
+use crate::spin::spin;
 use crate::{Result, wait_until};
 
 const CORES_PER_THREAD: usize = 4;
@@ -49,6 +50,8 @@ struct Board {
     /// batches, and the threads must then apply nothing.
     lsn: OnceLock<Option<Lsn>>,
     lsn_decided: Notify,
+    /// How long a thread spins before it sleeps, wherever it waits for the others.
+    spins: usize,
 }
 
 #[derive(Default)]
@@ -110,7 +113,7 @@ impl Threads {
             shares.own.push(share);
             board.let_others_take_a_share().await;
         }
-        board.unplanned.end().await;
+        board.unplanned.end(board.spins).await;
         for share in &board.shares {
             shares.plans.push(share.planned.get().expect("none is unplanned").clone()?);
         }
@@ -135,7 +138,7 @@ impl PlannedShares {
     /// Applies the shares that no thread has begun to, and waits for the others.
     pub async fn finish_applying(&self, lsn: Lsn) {
         self.board.apply_all(&self.own, lsn);
-        self.board.unapplied.end().await;
+        self.board.unapplied.end(self.board.spins).await;
     }
 }
 
@@ -159,6 +162,7 @@ impl Board {
             order,
             lsn: OnceLock::new(),
             lsn_decided: Notify::new(),
+            spins: round.grain.spins(round.rows),
         }
     }
 
@@ -218,8 +222,10 @@ impl Countdown {
         }
     }
 
-    async fn end(&self) {
-        wait_until(&self.ended, || (self.left.load(Acquire) == 0).then_some(())).await;
+    async fn end(&self, spins: usize) {
+        let has_ended = || (self.left.load(Acquire) == 0).then_some(());
+        spin(spins, has_ended);
+        wait_until(&self.ended, has_ended).await;
     }
 }
 
@@ -235,7 +241,9 @@ impl WorkerThread {
                 last_plans.clear();
                 let job = offered.lock().take();
                 if let Some(job) = job {
+                    let spins = job.1.spins;
                     last_plans = work_on(job).await;
+                    spin(spins, || (!woken.is_empty()).then_some(()));
                 }
             }
         };
@@ -258,6 +266,7 @@ async fn work_on((round, board): Job) -> Vec<Arc<Planned>> {
         board.let_others_take_a_share().await;
     }
     drop(round);
+    spin(board.spins, || board.lsn.get());
     if let Some(lsn) = wait_until(&board.lsn_decided, || board.lsn.get().copied()).await {
         if board.unplanned.left.load(Relaxed) > 0 && !own.is_empty() {
             tracing::debug!("applying a share while others are planned");

@@ -23,7 +23,11 @@ use super::{
     Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Shares, Space, TreeId,
 };
 use crate::cache::{Cache, Frame};
+use crate::spin::{MAX_SPINS, spin};
 use crate::{Error, Key, Result};
+
+/// The rows beyond so many have not been prefetched yet (`look_ahead.rs`).
+const FOLLOWERS_PER_LATCH: usize = 16;
 
 /// The final value of one key in a batch.
 #[derive(Clone, Copy)]
@@ -312,7 +316,12 @@ impl<'a> Merger<'a> {
     }
 
     pub(super) async fn allocate(&self, pages: u32) -> Result<PageId> {
-        self.space.lock().await.allocate(pages).await
+        // A waiter that sleeps is handed the lock all the same, and keeps the others out until it wakes.
+        let mut space = match spin(MAX_SPINS, || self.space.try_lock().ok()) {
+            Some(space) => space,
+            None => self.space.lock().await,
+        };
+        space.allocate(pages).await
     }
 
     /// Turns the sorted rows into edits, and plans each leaf once all of its edits are known.
@@ -327,6 +336,7 @@ impl<'a> Merger<'a> {
         let mut edits = Vec::new();
         let mut open = None;
         let mut last_spot = None;
+        let mut ahead = VecDeque::new();
         let mut prefetched = false;
         let mut look_ahead = LookAhead::new(Target::Leaves);
         for (index, row) in rows.iter().enumerate() {
@@ -346,7 +356,14 @@ impl<'a> Merger<'a> {
                     Cell { key: row.key, value: reference, external: true }
                 }
             });
-            let Some((place, spot)) = self.locate(row, last_spot).await? else { continue };
+            let (place, spot) = match ahead.pop_front() {
+                Some(located) => located,
+                None => {
+                    let Some(located) = self.locate(row, last_spot).await? else { continue };
+                    self.locate_followers(located, &rows[index + 1..], &mut ahead)?;
+                    located
+                }
+            };
             last_spot = Some((place.id, spot));
             // A row in another leaf means that the previous leaf's edits are complete.
             if let Some(previous) = open.take_if(|open: &mut Open<'_>| open.place != place) {
@@ -394,8 +411,7 @@ impl<'a> Merger<'a> {
         let place = match self.last_leaf.as_ref().filter(|it| it.leads_to(tree, key)) {
             Some(path) => path.place,
             None => {
-                if let Some(id) = hint.searched_leaf()
-                    && hint.lsn() >= self.notes.relinks.last(tree)
+                if let Some(id) = self.hinted_leaf(row)
                     && let Some(spot) =
                         read_frame(self.cache, id, |frame| follow_hint(id, frame)).await?
                 {
@@ -413,6 +429,42 @@ impl<'a> Merger<'a> {
             spot_in(place.id, page, row, last)
         };
         Ok(Some((place, read_pinned(self.cache, place.id, search).await??)))
+    }
+
+    /// Locates the next few rows under one latch, for as long as they are known to go to the leaf of the row
+    /// before them. A leaf that takes many rows is read by many cores, so its latch is dear.
+    #[inline]
+    fn locate_followers(
+        &self,
+        (place, mut last): (TreePage, Spot),
+        rows: &[impl AsRow],
+        located: &mut VecDeque<(TreePage, Spot)>,
+    ) -> Result<()> {
+        let TreePage { tree, id } = place;
+        let path = self.last_leaf.as_ref().filter(|path| path.place == place);
+        let is_on_path = |row: Row<'_>| path.is_some_and(|it| it.leads_to(row.tree, row.key));
+        let is_hinted = |row: Row<'_>| row.tree == tree && self.hinted_leaf(row) == Some(id);
+        let rows = rows.iter().take(FOLLOWERS_PER_LATCH).map(AsRow::as_row);
+        if !rows.clone().next().is_some_and(|row| is_hinted(row) || is_on_path(row)) {
+            return Ok(());
+        }
+        let locate = |frame: &Frame| {
+            let follows = |&row: &Row<'_>| {
+                is_on_path(row) || is_hinted(row) && frame.reshaped <= row.hint.lsn()
+            };
+            for row in rows.take_while(follows) {
+                last = spot_in(id, &frame.page, row, Some((id, last)))?;
+                located.push_back((place, last));
+            }
+            Ok(())
+        };
+        self.cache.peek_and_pin(id, locate).unwrap_or(Ok(()))
+    }
+
+    /// The leaf that the row's transaction searched, unless the tree's leaves have been replaced since.
+    #[inline]
+    fn hinted_leaf(&self, Row { tree, hint, .. }: Row<'_>) -> Option<PageId> {
+        hint.searched_leaf().filter(|_| hint.lsn() >= self.notes.relinks.last(tree))
     }
 
     /// Plans what `edits` do to one page: a record that changes it in place if possible, and
