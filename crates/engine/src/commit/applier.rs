@@ -163,6 +163,7 @@ impl Applier {
     /// Turns all the commits that have been ordered into one batch of the log, and into new pages
     /// for readers.
     async fn round(&mut self) -> Result<()> {
+        super::race::begin();
         let mut closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
         self.last_commits = closed.pending.transactions;
         self.writer.counters.commits.inc_by(self.last_commits as u64);
@@ -177,6 +178,7 @@ impl Applier {
         self.ship(&shares, &chores, |lsn| Shipped { lsn, last_commit, weight, transactions })
             .await?;
         self.cache.turn_round();
+        super::race::mark("7done");
         self.note_changes(&shares, &chores);
 
         self.base = self.base.advance(self.point.clone());
@@ -189,6 +191,8 @@ impl Applier {
         if !self.writer.has_full_batch() {
             self.history.recycle(&self.writer.spares);
         }
+        drop((shares, chores));
+        super::race::end(self.last_commits);
         Ok(())
     }
 
@@ -253,8 +257,10 @@ impl Applier {
             ranges,
             grain: self.grain,
         });
+        super::race::mark("1div");
         let recycle = || self.history.recycle(&self.writer.spares);
         let shares = self.threads.plan(round, (self.next_lsn, room), recycle).await?;
+        super::race::mark("3plan");
         let plans = || shares.plans.iter();
         self.costs.learn(&Vec::from_iter(plans().map(|it| (it.samples.len(), it.took))));
         self.samples.clear();
@@ -374,6 +380,7 @@ impl Applier {
         shipped: impl Fn(Lsn) -> Shipped,
     ) -> Result<()> {
         let all = || shares.plans.iter().map(|planned| &planned.plan).chain([chores]);
+        super::race::mark("4upper");
         let has_early_batches = self.marks_ahead.is_some();
         match self.marks_ahead.take() {
             Some(marks) => self.ship_early_batches(&marks, Cache::apply).await?,
@@ -455,7 +462,9 @@ impl Applier {
         // The workers wrote these on other cores, and the log reads them in the order of their groups.
         records.iter().for_each(|record| prefetch::start_of(record.change, 1));
         check_batch(&records)?;
+        super::race::mark("5list");
         self.point = self.log.append(lsn, &records);
+        super::race::mark("6app");
         let counters = &self.writer.counters;
         counters.batches.inc();
         counters.log_bytes.inc_by(bytes as u64);

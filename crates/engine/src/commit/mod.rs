@@ -16,6 +16,7 @@ mod loads;
 mod number;
 mod overlay;
 mod progress;
+pub(crate) mod race;
 mod reclaim;
 mod room;
 mod sharing;

@@ -83,7 +83,7 @@ impl Grain {
     /// taken, and the whole round then waits for it.
     pub fn spins(self, rows: usize) -> usize {
         let is_busy = rows >= LEAST_ROWS_TO_SPIN || self.is_forced;
-        if is_busy { MAX_SPINS.min(SPINS_PER_ROW * rows) } else { 0 }
+        if is_busy && super::race::on(1) { MAX_SPINS.min(SPINS_PER_ROW * rows) } else { 0 }
     }
 
     /// Takes samples of `rows`, which are in order, and keeps that order.
@@ -109,7 +109,7 @@ impl Grain {
         // The passes over unsorted rows cost no more in all than one pass over the round for each worker.
         let each = rows.checked_div(rows - sorted_rows).unwrap_or(usize::MAX);
         let each = if self.is_forced { usize::MAX } else { each };
-        let each = if threads == 0 { 1 } else { each.min(SHARES_PER_WORKER) };
+        let each = if threads == 0 { 1 } else { each.min(if super::race::on(16) { 5 } else { SHARES_PER_WORKER }) };
         let shares = wanted.min((threads + 1) * each).min(most_shares);
         let (mut starts, mut costs_of_shares) = (Vec::new(), Vec::new());
         let before = costs.before_each(samples.len());

@@ -84,13 +84,13 @@ impl Threads {
         let count = match host.runtime.cores() {
             ..4 => 0,
             4..6 => 2,
-            cores => (cores / CORES_PER_THREAD).clamp(3, MAX_THREADS),
+            cores => (2 * cores / CORES_PER_THREAD).clamp(3, 11),
         };
         Self((0..count).map(|_| WorkerThread::start(host)).collect())
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.0.len().min(if super::race::on(8) { 11 } else { MAX_THREADS })
     }
 
     /// Plans all of a round's shares. The threads begin to apply them once they are sure to add less than
@@ -109,6 +109,7 @@ impl Threads {
             tracing::debug!("sharing a round among the workers");
         }
         meanwhile();
+        super::race::mark("2recy");
         while let Some(share) = board.plan_next(&round).await {
             shares.own.push(share);
             board.let_others_take_a_share().await;
@@ -200,7 +201,9 @@ impl Board {
         if let Some(Ok(planned)) = planned.get()
             && !is_taken_to_apply.swap(true, Relaxed)
         {
+            let start = super::race::at();
             planned.plan.apply(&self.cache, lsn);
+            super::race::applied(start, planned.plan.len());
             self.unapplied.count_one();
         }
     }

@@ -74,6 +74,7 @@ impl Spoiled<'_> {
 impl Round {
     /// Plans one share. `bound` is told the most that it can add to the batch, whenever more is known.
     pub async fn plan(&self, share: usize, bound: impl Fn(usize)) -> Result<Planned> {
+        let t0 = super::race::at();
         let began = self.runtime.now();
         let (chunks, range) = (self.chunks.iter(), self.ranges.of(share));
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
@@ -106,7 +107,9 @@ impl Round {
             let worst = self.worst_case(&work);
             bound(worst.before_planning());
             self.grain.let_others_gather().await;
+            let (t1, n, tree) = (super::race::at(), work.rows.len(), work.rows.first().map_or(0, |it| it.tree.0));
             let (plan, lifts) = merger.merge(work).await?;
+            super::race::share(tree, n, [t0, t1, super::race::at()], plan.len());
             bound(worst.after_planning(&plan, &lifts));
             return Ok(Planned { plan, lifts, samples, took: self.runtime.now().since(began) });
         }

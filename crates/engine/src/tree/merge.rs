@@ -317,7 +317,7 @@ impl<'a> Merger<'a> {
 
     pub(super) async fn allocate(&self, pages: u32) -> Result<PageId> {
         // A waiter that sleeps is handed the lock all the same, and keeps the others out until it wakes.
-        let mut space = match spin(MAX_SPINS, || self.space.try_lock().ok()) {
+        let mut space = match spin(if crate::commit::race::on(4) { MAX_SPINS } else { 0 }, || self.space.try_lock().ok()) {
             Some(space) => space,
             None => self.space.lock().await,
         };
@@ -360,7 +360,7 @@ impl<'a> Merger<'a> {
                 Some(located) => located,
                 None => {
                     let Some(located) = self.locate(row, last_spot).await? else { continue };
-                    self.locate_followers(located, &rows[index + 1..], &mut ahead)?;
+                    if crate::commit::race::on(2) { self.locate_followers(located, &rows[index + 1..], &mut ahead)?; }
                     located
                 }
             };
