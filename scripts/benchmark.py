@@ -73,6 +73,7 @@ SCENARIOS = {
     "flat": "",
     "pipelined": "--pipeline 8 --clients 256",
     "pipelined-deep": "--pipeline 32 --clients 256",
+    "pipelined-deeper": "--pipeline 64 --clients 256",
     "open-pipelined": "--rate {rate} --pipeline 64 --clients 256",
     "hot-one": "--hot one",
     "hot-none": "--hot none",
