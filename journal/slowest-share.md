@@ -27,5 +27,7 @@ The clients had 8,192 calls in flight, so the last row is bound by their waits.
 **Wrong guess: that planning's 60% of the time left room for 650,000.** Appending and applying take another 40%, where the engine's bench had shown a fifth.
 
 ## What to try
+[Later timings](slowest-to-apply.md) show that neither of these would gain much.
+
 1. Divide the rows that go past a tree's last key among several shares, each of which fills new leaves, and join them in the parent.
 2. Time appending apart from applying. The applier's thread encodes the whole batch, and could hand that to the leader's while it begins the next round.
