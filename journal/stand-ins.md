@@ -24,5 +24,7 @@ which on borrowed machines lasts up to 0.2 s. Only a layout that counts the stan
 
 A silent node still counts as an expected witness for a second. So the move also demands a group with four voters that have just answered, or it could record a change that nobody can witness.
 
+The silence must also last twice as long as the writer waits for a relay, which is 0.8 s at most. That matters only once commits take over 37 ms, and [without it seats kept moving](bugs/W9570-a-silent-relay-cost-sound-nodes-their-seats.md).
+
 ## Tests
 `crates/sim/tests/scenarios/stand_ins.rs` has the stall, a pause that costs no copy, and generated fleets in which a pause is followed by any node's loss or the writer's.

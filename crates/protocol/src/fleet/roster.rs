@@ -386,10 +386,15 @@ impl Roster {
     /// Whether the node is away, or has been silent for long enough to begin a copy in its place. That
     /// changes no seat, so a wrong suspicion costs only the copy.
     pub fn is_suspect(&self, now: Instant, node: NodeId) -> bool {
+        self.is_absent_for(now, node, JUST_NOW)
+    }
+
+    /// Whether the node is gone, or has been silent or unable to write for longer than `limit`.
+    pub fn is_absent_for(&self, now: Instant, node: NodeId, limit: Duration) -> bool {
         let heard = self.get(node).and_then(|it| it.heard.max(it.spared)).unwrap_or_default();
         match self.condition(now, node) {
-            Condition::Up => now.since(heard.max(self.attentive_since)) > JUST_NOW,
-            Condition::Away(time) => time > JUST_NOW,
+            Condition::Up => now.since(heard.max(self.attentive_since)) > limit,
+            Condition::Away(time) => time > limit,
             Condition::Gone => true,
         }
     }

@@ -5,6 +5,7 @@
 //! So if no node would be left in every group, commits need not wait.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::GroupId;
@@ -22,6 +23,8 @@ pub struct StandIns<'a> {
     pub repair: &'a Repair,
     /// A standby is ready if it has reached this.
     pub recent: &'a Tails,
+    /// How long an answer may take before its relay is replaced. It grows with commits' waits.
+    pub patience: Duration,
 }
 
 impl StandIns<'_> {
@@ -68,7 +71,12 @@ impl StandIns<'_> {
                     && self.facts.quorum.complete(standby.id) >= self.recent.of(group)
             })
         };
-        (0..COPIES).filter(|&seat| self.is_silent(members[seat].voter.node)).find_map(|seat| {
+        // A dead relay hides sound nodes for one patience, and their answers by the next may take another.
+        let is_lost = |node| {
+            self.is_silent(node)
+                && self.facts.roster.is_absent_for(self.now, node, 2 * self.patience)
+        };
+        (0..COPIES).filter(|&seat| is_lost(members[seat].voter.node)).find_map(|seat| {
             let standby = [seat].into_iter().chain(layout.sibling(members, seat)).find(is_ready)?;
             Some(Move { group, seat, standby })
         })

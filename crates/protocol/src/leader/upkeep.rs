@@ -256,8 +256,11 @@ impl Leader {
                     self.due.promotion = now + PROMOTION_INTERVAL;
                 }
             }
-            if self.is_open() && self.waited(now) > REVIEW {
-                let stand_ins = StandIns { now, facts: self.facts(), repair: &self.repair, recent };
+            if let Phase::Open(shipping) = &self.phase
+                && shipping.waited(now) > REVIEW
+            {
+                let (facts, patience) = (self.facts(), shipping.patience());
+                let stand_ins = StandIns { now, facts, repair: &self.repair, recent, patience };
                 for node in stand_ins.plan(&mut next, &self.changes) {
                     // Repair then leaves these learners alone, and the node's segments become standbys.
                     self.roster.avoid_until(node, now + AVOIDED_WHILE_SLOW);
