@@ -1054,3 +1054,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9121: a long request that was half sent had an unknown outcome](W9121-a-half-sent-request-had-an-unknown-outcome.md) | Mended |
 | [W9023: a value could be given back to a sequence that had been set since](W9023-a-value-was-given-back-after-setval.md) | Mended |
 | [W9122: the gateway's generated test missed a connection's last error](W9122-the-test-missed-a-connections-last-error.md) | Mended |
+
+## Stand-ins and silent replicas
+| Bug | Status |
+|---|---|
+| [W9570: a silent relay cost sound nodes their seats](W9570-a-silent-relay-cost-sound-nodes-their-seats.md) | Fixed |
+| [W9571: the first node to be heard again ended the replicas' links](W9571-the-first-node-heard-again-ended-the-replicas-links.md) | Fixed |

@@ -22,7 +22,7 @@ const TICK: Duration = Duration::from_millis(50);
 const DOUBTED_TICKS: u32 = 6;
 /// A link is given up after this much silence, or as soon as its node is doubted and has a successor.
 const LOST_TICKS: u32 = 200;
-/// A replica's is given up after this much, if its readers have another node to go to.
+/// A replica's is given up after this much in which its readers had another node to go to.
 const SPARE_REPLICA_TICKS: u32 = 40;
 /// Sessions that wait for a node are woken this often, to see whether they have waited too long.
 const TICKS_BETWEEN_REMINDERS: u32 = 10;
@@ -58,6 +58,9 @@ struct Entry {
     /// The epoch of which the node was the writer, until it says that it is a replica.
     led: Option<u64>,
     silent_ticks: u32,
+    /// Those of them in which some node took reads. When all fall silent together, as when the gateway's own
+    /// network fails, the first to be heard again must not cost the others their sessions.
+    spare_ticks: u32,
 }
 
 impl Route {
@@ -79,7 +82,8 @@ impl Route {
 
 impl Routes {
     pub fn add(&self, route: Arc<Route>) {
-        let entry = Entry { route, standing: Standing::Unavailable, led: None, silent_ticks: 0 };
+        let standing = Standing::Unavailable;
+        let entry = Entry { route, standing, led: None, silent_ticks: 0, spare_ticks: 0 };
         self.0.lock().entries.push(entry);
     }
 
@@ -93,7 +97,7 @@ impl Routes {
     pub fn hear(&self, route: &Arc<Route>, standing: Standing) {
         let mut table = self.0.lock();
         for entry in table.entries.iter_mut().filter(|entry| Arc::ptr_eq(&entry.route, route)) {
-            (entry.standing, entry.silent_ticks) = (standing, 0);
+            (entry.standing, entry.silent_ticks, entry.spare_ticks) = (standing, 0, 0);
             match standing {
                 Standing::Writer { epoch } => entry.led = Some(epoch),
                 Standing::Replica => entry.led = None,
@@ -130,8 +134,7 @@ impl Routes {
         for tick in (0..TICKS_BETWEEN_REMINDERS).cycle() {
             tokio::time::sleep(TICK).await;
             let mut table = self.0.lock();
-            table.entries.iter_mut().for_each(|entry| entry.silent_ticks += 1);
-            table.review();
+            table.tick();
             if tick == 0 {
                 table.waiting.drain(..).for_each(Waker::wake);
             }
@@ -140,6 +143,15 @@ impl Routes {
 }
 
 impl Table {
+    fn tick(&mut self) {
+        let serves_reads = self.entries.iter().any(|entry| entry.route.suits(Purpose::Reads));
+        for entry in &mut self.entries {
+            entry.silent_ticks += 1;
+            entry.spare_ticks += u32::from(serves_reads);
+        }
+        self.review();
+    }
+
     fn review(&mut self) {
         let newest = self.entries.iter().filter_map(|entry| entry.led).max();
         let is_heard = |entry: &Entry| entry.silent_ticks < DOUBTED_TICKS;
@@ -149,7 +161,6 @@ impl Table {
             is_heard(entry)
                 && matches!(entry.standing, Standing::Writer { epoch } if Some(epoch) == newest)
         };
-        let serves_reads = has_replica || self.entries.iter().any(is_writer);
         let mut has_changed = false;
         for entry in &self.entries {
             let is_writer = is_writer(entry);
@@ -159,14 +170,46 @@ impl Table {
             }
             let is_replaced = !is_heard(entry) && entry.led.is_some() && entry.led < newest;
             let is_unused = entry.route.identity.as_ref().is_some_and(|it| it.strong_count() == 0);
-            let is_spare = serves_reads && entry.led.is_none();
-            let patience = if is_spare { SPARE_REPLICA_TICKS } else { LOST_TICKS };
-            if is_replaced || is_unused || entry.silent_ticks >= patience {
+            let is_spare = entry.led.is_none() && entry.spare_ticks >= SPARE_REPLICA_TICKS;
+            if is_replaced || is_unused || is_spare || entry.silent_ticks >= LOST_TICKS {
                 entry.route.given_up.notify_one();
             }
         }
         if has_changed {
             self.waiting.drain(..).for_each(Waker::wake);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use super::*;
+
+    const WRITER: Standing = Standing::Writer { epoch: 1 };
+
+    fn is_given_up(route: &Route) -> bool {
+        pin!(route.given_up.notified()).enable()
+    }
+
+    #[test]
+    fn a_replica_is_left_early_only_for_silence_in_which_another_node_answered() {
+        let (routes, [writer, replica]) = (Routes::default(), [None; 2].map(Route::new));
+        for (route, standing) in [(&writer, WRITER), (&replica, Standing::Replica)] {
+            routes.add(route.clone());
+            routes.hear(route, standing);
+        }
+        (0..LOST_TICKS / 2).for_each(|_| routes.0.lock().tick());
+        routes.hear(&writer, WRITER);
+        assert!(!is_given_up(&replica));
+
+        routes.hear(&replica, Standing::Replica);
+        for _ in 0..SPARE_REPLICA_TICKS {
+            assert!(!is_given_up(&replica));
+            routes.hear(&writer, WRITER);
+            routes.0.lock().tick();
+        }
+        assert!(is_given_up(&replica) && !is_given_up(&writer));
     }
 }
