@@ -21,6 +21,8 @@ pub const HUGE_EVERY: u64 = 5000;
 pub const FIRST_ARCHIVE_SEED: u64 = 1_000_000_000;
 /// These seeds also have a consumer of the change log.
 pub const CHANGE_LOG_SEEDS: std::ops::Range<u64> = 900_000_000..FIRST_ARCHIVE_SEED;
+/// In these seeds a zone is out for most of the chaos, and voters of the others fall silent beside their standbys.
+pub const STAND_IN_SEEDS: std::ops::Range<u64> = 360_000_000..370_000_000;
 /// These seeds also read and update single columns.
 pub const COLUMN_SEEDS: std::ops::Range<u64> = 370_000_000..380_000_000;
 /// In these seeds some transactions run in groups. `LEDGERLINE_GROUP_CALLS=always` does that to every seed.
@@ -230,6 +232,12 @@ impl Plan {
         }
         if edition >= 6 && rng.chance(NARROW_STRIPES_CHANCE) {
             plan.narrow_stripes(rng);
+        }
+        if STAND_IN_SEEDS.contains(&seed) {
+            plan.nodes_by_zone = plan.nodes_by_zone.map(|nodes| nodes.max(3 + rng.below(3)));
+            plan.groups = plan.groups.max(4);
+            plan.repair.away_grace = seconds(rng, &[1, 1, 3]);
+            plan.chaos = plan.chaos.max(Duration::from_secs(12));
         }
         plan
     }

@@ -11,6 +11,7 @@ mod operator;
 mod past;
 mod process;
 mod slow_voters;
+mod stand_ins;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ pub use self::harm::Harm;
 use self::harm::Loss;
 use crate::cluster::{Kind, Node, World};
 use crate::events::Moment;
+use crate::plan::STAND_IN_SEEDS;
 
 const MOMENTS: [Moment; 12] = [
     Moment::Claims,
@@ -108,6 +110,9 @@ const PAST_CHANCE: f64 = 0.25;
 const SLOW_VOTERS: &[(&str, Fault)] = &faults![slow_voters::slow_a_voter_in_each_zone];
 const SLOW_VOTERS_CHANCE: f64 = 0.25;
 
+/// It lasts for the whole of the chaos, so it has both a lane and seeds of its own.
+const STAND_INS: &[(&str, Fault)] = &faults![stand_ins::silence_voters_without_a_zone];
+
 /// The faults that came after the first edition, each with the edition that brought it.
 const LATER_FAULTS: &[(&str, u32)] = &[
     ("restart_store_and_claimant", 2),
@@ -183,6 +188,10 @@ impl Chaos {
         let mut lanes = Vec::from_iter((0..lanes).map(|_| self.lane(&faults, rng.fork(), end)));
         if self.world.plan.edition >= 7 && rng.chance(SLOW_VOTERS_CHANCE) {
             lanes.push(self.lane(SLOW_VOTERS, rng.fork(), end));
+        }
+        if STAND_IN_SEEDS.contains(&self.world.plan.seed) {
+            lanes.truncate(rng.below(3));
+            lanes.push(self.lane(STAND_INS, rng.fork(), end));
         }
         join_all(lanes).await;
         self.over.set(true);

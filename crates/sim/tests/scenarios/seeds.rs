@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::Builder;
 
 use ledgerline_sim::plan::{
-    CHANGE_LOG_SEEDS, COLUMN_SEEDS, EDITION, FIRST_ARCHIVE_SEED, GROUP_SEEDS, Plan,
+    CHANGE_LOG_SEEDS, COLUMN_SEEDS, EDITION, FIRST_ARCHIVE_SEED, GROUP_SEEDS, Plan, STAND_IN_SEEDS,
 };
 use ledgerline_sim::rebuilding::run_and_rebuild;
 use ledgerline_sim::{run_plan, run_seed};
@@ -62,6 +62,11 @@ fn the_first_twenty_seeds_with_columns_pass() {
 #[test]
 fn the_first_thirty_seeds_with_groups_pass() {
     run_side_by_side(GROUP_SEEDS.take(30).map(Plan::draw));
+}
+
+#[test]
+fn the_first_twenty_seeds_with_stand_ins_pass() {
+    run_side_by_side(STAND_IN_SEEDS.take(20).map(Plan::draw));
 }
 
 /// `REBUILD_SEEDS` asks for more.
