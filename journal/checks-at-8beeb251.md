@@ -3,7 +3,7 @@
 A model that had written none of the product ran these on a release build. The machine's load average was 80 to 240 throughout.
 
 **Result.** No commit was lost. There was one wrong answer, [W9850](bugs/W9850-a-grouped-call-keeps-a-revoked-right.md). Five checks were themselves at fault, and are changed.
-The model that changed them wrote this, so **those changes still need a second reading.**
+The model that changed them wrote this, and [another has read them since](reviewed-tests.md#the-checks-that-were-changed-at-8beeb251).
 
 | Check | Result |
 |---|---|
@@ -19,7 +19,7 @@ The model that changed them wrote this, so **those changes still need a second r
 The earlier releases were built from their commits without full optimisation. The move of the checks' addresses to 10.66 is sound: each use is in a network namespace that has no way out.
 
 **Planted bug 86** needs a boundary between shares that lies inside a tree. Boundaries are those of leaves' parents, so the tree must have three levels, and we guess that few seeds grow one.
-If so, the simulator seldom divides a tree among workers. No journal entry says that 86 was ever caught, and we did not try the engine's own tests on it.
+If so, the simulator seldom divides a tree among workers. The engine's `rounds_that_are_cut_between_changing_parents_lose_no_row` [does catch it](testing/stand-ins-slots-and-silent-replicas.md).
 
 ## The crowd's failovers
 The test now prints the nodes' logs. All three failovers were the same: the writer had waited for a core for 71 to 87% of the time, its replica had not, and it handed over, as it should.

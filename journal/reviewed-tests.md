@@ -138,3 +138,17 @@ A model that had written none of these read them, and did not run them. None can
 | The function's case of cold keys has up to 12 rounds | Stricter than one read, and **weaker** than six at the first try: foresight that works once in twelve passes. No foresight fails, since reads are not added up over rounds. Every answer is compared. |
 | `trim_scale` wraps only `min` and `max` | Sound. Their values are still compared. Under a full order the scale of `max` is too, but not that of `min`. |
 | Catalogs' keys are asked for one a statement (W9321) | As strict for names. **Weaker** for oids, which may still come from an outer row: the test no longer tries that, and the other tests of short cuts do for three of the seven keys. Its old queries were run by hand on the merged build. All 15 gave a scan's rows, and the seven of oids used their keys. |
+
+## The checks that were changed at 8beeb251
+A model that had written none of [these changes](checks-at-8beeb251.md#checks-that-were-changed) read them, and did not run them. None can hide a lost commit. Two excuse a little more than their reasons call for.
+
+| Change | Verdict |
+|---|---|
+| A generated loop adds 1,000 for a null amount | As strict. The old sum depended on an order that SQL leaves open. Rows before a null now count too. |
+| `from_release.py` lets old nodes refuse to start | As strict about clients: one that gets in fails it, for as long a wait. **Slightly weaker otherwise.** Any unknown field is excused, whether or not the run had a reboot. One node's refusal also excuses the others from saying why, so such a run need not reach the catalog's own guard. |
+| A storm gives `declare-lost` for a disk that it has emptied | The deadline and the audit are the same, and the manual does name that wait. **Slightly weaker:** the manual's wait needs three machines to reboot, while the check takes any power cut, and the product's word for the reason. So a needless wait after one machine's power cut would pass, if a disk had been emptied before it. |
+| `roll.py` waits until all nodes send this build's messages | Sound. It took any one version, and now demands the right one. Nothing promises that nodes know it as they start. |
+| `planted/run` fails on a hunt with no verdict | Stricter. |
+| The crowd excuses only a starved writer's handover | Stricter: any other failover fails it, also beside a planned one, and the bound on excused ones is the same. In a history that has both kinds, errors of a failover are now excused from its start, and not from the planned one. That history counts against the bound. |
+| A function's keys are foreseen in three of twelve rounds | Stricter than one of twelve, and still weaker than at the first try. |
+| Oids from an outer row are keys again | Stricter. It demands both the plan and the rows. |
