@@ -41,3 +41,33 @@ Two changes followed. A replica spaces its questions by a quarter of their answe
 ## The second cluster, at 8fb14924
 **Questions.** With fewer packets, and [a cache that no longer spins](probes-in-groups.md), what do random keys and look-ups wait at the full rate?
 And with [one level of relays](wide-batches.md), how do 300 storage machines of one core, with all 400 groups written, compare with 18 in the same hour? The simulator cannot say what a relay's messages cost there.
+
+**Neither was answered well, since the hosts were far busier.** Two clusters took 18 and 82 core-hours. Every acknowledged payment was found. These are the worst machine's waits.
+
+| Storage machines | Load, a second | p50; p99, ms | The floor at 60,000 |
+|---|---|---|---|
+| 24, aged, random keys | 60,000 beside 100,000 look-ups, for a minute | Fell behind, at 37,200 and 81,600 | 26; 50 |
+| 18, a new ledger | 60,000 | Fell behind, at 53,800 | 37; 148, and 46; 161 |
+| | 20,000 | 38; 83 | |
+| 300, a new ledger in all 400 groups | 20,000 | **48; 97** | |
+| | 60,000 | Made 60,800, but from 0.9 s behind | |
+
+In the aged run the writer's packets fell from 91,000 a second to 38,000, at a higher rate. But storage and clients lost 19% and 26% of their time to their hosts, and some machines half, so a round trip still took 14 ms.
+With 4,000 clients of one call each, three such trips in turn allow about 37,000 a second. **That fewer packets shorten a payment is therefore not shown.**
+
+The 300 machines were within 1.2 times the 18, at a third of the rate, and under noise that would hide a difference of 10 ms. They were 79% idle. The writer's own meter was too large to be copied, and is lost.
+
+### A zone, the writer and a node, on 300 machines
+All fell silent together at 20,000 a second, with one member of etcd and five replicas. **Commits stopped for 7 s, and on one client's machine for 10, where the aim is 3.** The rate was back after 12 s.
+
+| Seconds | What the replicas' logs show |
+|---|---|
+| 0 to 3.3 | etcd did not answer. Its lost member had probably been its leader. |
+| 3.3 | A replica of two cores claimed the volume. Its half second of `last_resort` was not enough, since a large node reached etcd only at 3.7. |
+| 3.3 to 7 | No commit. That fits the grace of 2 s and a copy; the new writer's own log is lost. |
+| 7 to 11.7 | The small writer made a quarter of the rate, and then handed over. |
+
+### What stands in the way
+- **A payment with random keys makes three round trips in turn, and a look-up makes three too:** its client's, its replica's question and the writer's echoes. At the 3 to 14 ms that a trip takes here, that cannot fit in 20 and 12.
+  A commit that is shipped before its probes are answered would save one. Replicas that each send echoes to a group of their own would save the other. Neither is built.
+- **The floor has neither of those trips,** so it is too low for these loads.
