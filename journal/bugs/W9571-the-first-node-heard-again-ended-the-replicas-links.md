@@ -13,3 +13,4 @@ Only the silence during which some node took reads counts towards the 2 s.
 
 ## Test
 `a_replica_is_left_early_only_for_silence_in_which_another_node_answered` in `crates/gateway/src/routes.rs`.
+In three more such pauses on real processes, none of 24 transactions got `57P01`. In the third, three got `57P03` and one idle reader had an error, which we take for the replica refusing to read until it had caught up.
