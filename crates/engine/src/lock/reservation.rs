@@ -14,8 +14,8 @@
 //! for those locks.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicUsize, fence};
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -96,6 +96,9 @@ impl Locks {
             if !is_new {
                 return Ok(());
             }
+            // A group that has already found the row free must commit before the retry takes its snapshot.
+            fence(SeqCst);
+            self.instants.outwait();
             // No answer rests on a reservation, so it stands if another's files cannot be read.
             if self.reveal_listed(owner.id, term, row) != Ok(true) {
                 owner.state.lock().reservations.push(request);
