@@ -1045,6 +1045,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9020: a grouped `SECURITY DEFINER` routine used another session's `search_path`](W9020-a-grouped-definer-used-another-sessions-path.md) | Mended |
 | [W9850: a grouped call sees a revocation's rows, and keeps the revoked right](W9850-a-grouped-call-keeps-a-revoked-right.md) | Mended |
 | [W9520: a retry's reservation did not outwait a group's instant](W9520-a-reservation-did-not-outwait-the-instant.md) | Mended |
+| [W9521: a group on a deposed writer could read half a transfer](W9521-a-read-only-group-moved-its-snapshot.md) | Mended |
 | [W9021: a sequence gave out a value that it had shown as its last](W9021-a-sequence-gave-a-value-that-it-had-shown.md) | Mended |
 | [W9022: a session whose call was in a group showed as idle](W9022-a-call-in-a-group-showed-as-idle.md) | Mended |
 

@@ -17,6 +17,7 @@ mod mixed;
 mod model;
 mod pacing;
 mod probes;
+mod replica_groups;
 mod room;
 mod rounds;
 mod run_modes;

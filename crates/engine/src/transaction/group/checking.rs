@@ -190,6 +190,7 @@ impl Group {
     /// Moves the snapshot on to the newest commit, and gives each row that has been written since its
     /// new value. Says what that means for the calls.
     pub(super) fn catch_up(&mut self, txn: &mut Transaction) -> Result<Checked> {
+        assert!(!self.is_read_only, "a replica has no overlay to tell which rows have changed");
         let newest = txn.latest()?;
         let later = Later::than(self.snapshot.as_ref().expect("the group has begun"))?;
         let mut checked = Checked::Current;

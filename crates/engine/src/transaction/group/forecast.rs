@@ -62,13 +62,16 @@ impl Intent {
 impl Group {
     /// Joins the queue with what the calls have done, and with how many values they will draw from each counter.
     /// It calls `in_turn` at a moment when none of the groups ahead has begun to commit. From now on the caller
-    /// must wait for nothing but [`Group::check`], which waits for those groups.
+    /// must wait for nothing but [`Group::check`], which waits for those groups. A read-only group stays out of it.
     pub async fn join_queue(
         &mut self,
         txn: &mut Transaction,
         draws: Vec<(u64, u32)>,
         in_turn: impl FnOnce(&Transaction),
     ) -> Result<()> {
+        if self.is_read_only {
+            return Ok(());
+        }
         self.unlock();
         let intent = Arc::new(self.intent(draws));
         let mut checked = self.checked.unwrap_or(Checked::Current);
