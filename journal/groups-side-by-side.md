@@ -75,7 +75,7 @@ Five were put behind a variable in one build. The simulator's groups now join th
 | A row that is not in the table is not checked again | 3 | | |
 | A repaired value does not reach the list of writes | 4 | | |
 
-None was planted in the guessing of ids, which the races in `sql/src/group/tests` cover.
+[A later try](testing/groups-on-real-threads.md) planted more, on real processes and in the guessing of ids too.
 
 ## What still stands in the way
 - **Flat out, the time of a round trip is the bound.** 256 connections of 32 calls are 8,192 in flight, and each takes 13 to 15 ms, with nine cores idle. Of that the quorum takes 4.7 ms,
