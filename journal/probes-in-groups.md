@@ -121,7 +121,7 @@ With none planted, 400 of those seeds passed. The writer was also killed once un
 - A cold group runs its calls three times: to name the rows, to find which are cold, and for real. It waits for the slowest of its probes and reads.
 - Pages are still installed, and room is made for them, on the threads that deliver the answers to probes.
 - A pipelined connection on a replica reads no further requests while it waits for the word, so a request may wait for two.
-- Under overload the writer took 1.3 to 1.6 GB beside a cache of 15 MB or less, before these changes. We did not look for the cause.
+- Under overload the writer took 1.3 to 1.6 GB beside a cache of 15 MB or less, before these changes. [Most of that is the allocator's](testing/saved-filters-and-cold-reads.md#the-overloaded-writers-memory).
 - Only a prepared statement's pages are fetched before the word.
 
     scripts/benchmark.py --riders 100000 --rides 600 --loaders 3 --cache-mb 75 --keys random --lookups 50000 --warmup 30 --seconds 600 steady

@@ -718,6 +718,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z10: a low estimate turns `EXISTS` into a set that cannot spill, and the query fails with `53200`](Z10-exists-becomes-a-set-that-cannot-spill.md) | Mended |
 | [Z11: a sort that spills for want of memory then fails with `53200` in its merge](Z11-spilled-sort-runs-out-of-memory-in-its-merge.md) | Mended |
 | [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | Mended |
+| [W9620: old snapshots kept pages outside every budget](W9620-old-snapshots-kept-pages-outside-every-budget.md) | Mended |
 
 ## Outcomes of commits
 | Bug | Status |

@@ -84,6 +84,8 @@ pub struct Stats {
     pub inner_page_misses: u64,
     pub cache_unpacks: u64,
     pub cached_bytes: u64,
+    /// The old versions of pages that snapshots keep, beside the cache.
+    pub old_version_bytes: u64,
     pub lock_waits: u64,
     pub deadlocks: u64,
     pub refused_commits: u64,
@@ -289,6 +291,7 @@ impl Engine {
             inner_page_misses: counters.inner_page_misses.get(),
             cache_unpacks: counters.cache_unpacks.get(),
             cached_bytes: view.base.cache.cached_bytes() as u64,
+            old_version_bytes: view.base.cache.kept_bytes() as u64,
             lock_waits: counters.lock_waits.get(),
             deadlocks: counters.deadlocks.get(),
             refused_commits: counters.refused_commits.get(),

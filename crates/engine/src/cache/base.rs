@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use ledgerline_log::{Lsn, Page, PageId, ReadPoint};
+use ledgerline_log::{Lsn, PAGE_SIZE, Page, PageId, ReadPoint};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -15,6 +15,10 @@ use crate::{Error, Result, TreeId};
 
 /// Bounds the memory of a long snapshot.
 const MAX_KEPT_PAGES: usize = 256;
+/// Bounds that of all snapshots together, at 128 MB, since no budget is charged for it.
+const MAX_KEPT_PAGES_IN_ALL: usize = 16 << 10;
+/// A base may keep this many whatever the others keep. They fit in its connection's first megabyte.
+const LEAST_KEPT_PAGES: usize = 16;
 const TOP_SLOTS: usize = 64;
 /// After this many batches the slots start empty, so that trees no longer in use give theirs up.
 const TOP_LIFETIME: u64 = 256;
@@ -47,6 +51,11 @@ impl Cache {
         Lsn(self.oldest_base.load(Relaxed))
     }
 
+    /// What the old versions take that bases keep beside the cache.
+    pub fn kept_bytes(&self) -> usize {
+        self.tally.kept_pages.load(Relaxed) * PAGE_SIZE
+    }
+
     fn count_base(&self, lsn: Lsn, is_new: bool) {
         let mut bases = self.bases.lock();
         match bases.binary_search(&lsn) {
@@ -61,6 +70,7 @@ impl Cache {
 impl Drop for Base {
     fn drop(&mut self) {
         self.cache.count_base(self.lsn(), false);
+        self.cache.tally.kept_pages.fetch_sub(self.kept.get_mut().len(), Relaxed);
     }
 }
 
@@ -194,9 +204,11 @@ impl Base {
     }
 
     fn keep(&self, id: PageId, page: Page) {
-        let mut kept = self.kept.lock();
-        if kept.len() >= MAX_KEPT_PAGES {
-            let mut room = MAX_KEPT_PAGES * 3 / 4;
+        let (mut kept, kept_in_all) = (self.kept.lock(), &self.cache.tally.kept_pages);
+        let before = kept.len();
+        let may_grow = kept_in_all.load(Relaxed) < MAX_KEPT_PAGES_IN_ALL;
+        if before >= if may_grow { MAX_KEPT_PAGES } else { LEAST_KEPT_PAGES } {
+            let mut room = before * 3 / 4;
             kept.retain(|_, page| {
                 let stays = room > 0 && page.level() > 0;
                 room -= usize::from(stays);
@@ -204,5 +216,6 @@ impl Base {
             });
         }
         kept.insert(id, Arc::new(page));
+        kept_in_all.fetch_add(kept.len().wrapping_sub(before), Relaxed);
     }
 }

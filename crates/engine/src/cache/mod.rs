@@ -177,6 +177,8 @@ struct Tally {
     waiting_bytes: AtomicUsize,
     filter_bytes: AtomicUsize,
     packed_inner_pages: AtomicUsize,
+    /// The old versions that all bases keep.
+    kept_pages: AtomicUsize,
     /// The requests for pages that storage has yet to answer.
     requests: AtomicUsize,
     /// The value of `round` until which inner pages count as not fitting.

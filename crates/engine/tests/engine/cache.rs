@@ -418,3 +418,36 @@ fn the_parents_that_a_round_has_lost_are_read_side_by_side() {
     });
     sim.shut_down();
 }
+
+#[tokio::test]
+async fn many_old_snapshots_keep_a_bounded_number_of_old_pages_between_them() {
+    const SNAPSHOTS: u64 = 160;
+    const LEAVES: u64 = 240;
+    let row = |version: u64| [&version.to_be_bytes()[..], &[0; 1500]].concat();
+    let rows = |version| vec![row(version); (LEAVES * ROWS_PER_WIDE_LEAF) as usize];
+    let volume = MemoryVolume::new();
+    let (engine, tree) = loaded_writer(&volume, &rows(0)).await;
+    let mut readers = Vec::new();
+    for version in 0..SNAPSHOTS {
+        let mut writer = begin(&engine);
+        writer.put(tree, &0_u64.to_be_bytes(), &row(version)).await.unwrap();
+        commit(writer).await;
+        let mut reader = engine.connect(0).begin(Isolation::RepeatableRead);
+        assert_eq!(read(&mut reader, tree, 0).await, row(version));
+        readers.push(reader);
+    }
+    fill(&engine, tree, &rows(SNAPSHOTS)).await;
+
+    let mut most_bytes = 0;
+    for (version, reader) in (0..).zip(&mut readers) {
+        for leaf in 1..LEAVES {
+            assert_eq!(read(reader, tree, leaf * ROWS_PER_WIDE_LEAF).await, row(0));
+        }
+        assert_eq!(read(reader, tree, 0).await, row(version));
+        most_bytes = most_bytes.max(engine.stats().old_version_bytes);
+    }
+    let bound = (128 << 20) + SNAPSHOTS * (128 << 10);
+    assert!((100 << 20..=bound).contains(&most_bytes), "they kept {most_bytes} bytes");
+    drop(readers);
+    assert!(engine.stats().old_version_bytes < 4 << 20);
+}
