@@ -719,6 +719,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z11: a sort that spills for want of memory then fails with `53200` in its merge](Z11-spilled-sort-runs-out-of-memory-in-its-merge.md) | Mended |
 | [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | Mended |
 | [W9620: old snapshots kept pages outside every budget](W9620-old-snapshots-kept-pages-outside-every-budget.md) | Mended |
+| [W9621: an overloaded writer holds several times the memory that it uses](W9621-an-overloaded-writer-holds-several-times-what-it-uses.md) | Open |
 
 ## Outcomes of commits
 | Bug | Status |
