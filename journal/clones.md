@@ -69,4 +69,3 @@ Planted bugs 110 to 114 and 117 are of clones. The first seed catches each but 1
 - Nothing copies a clone's pages in the background, so it needs its parent's archive until it is restored. Cold reads cost the store's latency for as long.
 - Nothing tells a parent that its clone is gone, or a clone that its snapshot has been dropped.
 - A damaged object that a commit needs stops the writer, as a damaged page of its own would.
-- An earlier release would restore a clone's archive without the inherited pages. Storage nodes write the archive's marker, and do not know that the volume is a clone.

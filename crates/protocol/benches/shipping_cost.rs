@@ -39,7 +39,10 @@ fn main() {
     );
     for stripe_groups in [4, GROUPS] {
         for nodes in [12, 24, 48, 99, 474, 999] {
-            let mut writer = Writer::new(Geometry { stripe_groups, group_pages: 1 << 20 }, nodes);
+            let mut writer = Writer::new(
+                Geometry { stripe_groups, group_pages: 1 << 20, is_clone: false },
+                nodes,
+            );
             (0..WARM_UP).for_each(|_| _ = writer.two_batches());
             let costs: Vec<Cost> = (0..BATCHES).map(|_| writer.two_batches()).collect();
             let percentile = |percent: usize, of: &dyn Fn(&Cost) -> usize| {

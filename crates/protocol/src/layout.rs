@@ -46,6 +46,10 @@ impl fmt::Debug for NodeId {
 pub struct Geometry {
     pub stripe_groups: u32,
     pub group_pages: u64,
+    /// A page that no group has is the parent's (R29). An earlier release would take it for empty. It does not
+    /// know this field, so it refuses the clone's metadata, its disks and its archive, each of which has a geometry.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_clone: bool,
 }
 
 decode_only_if_sound!(Geometry);

@@ -105,7 +105,9 @@ impl Origin {
         registrations: &BTreeMap<String, Registration>,
         nonce: u64,
     ) -> Option<VolumeState> {
-        let layout = placement::first_layout(self.geometry, self.groups, registrations)?;
+        // A volume that is restored from a clone's archive is whole.
+        let geometry = Geometry { is_clone: self.clone.is_some(), ..self.geometry };
+        let layout = placement::first_layout(geometry, self.groups, registrations)?;
         // The pages bear LSNs up to the origin's, and all new ones must be later.
         let epoch = self.lsn.epoch().next();
         let mut history = History::default();

@@ -15,7 +15,7 @@ use ledgerline_protocol::archiving::{Manifest, ManifestId, Stretch};
 use ledgerline_protocol::{Geometry, History};
 use ledgerline_simhost::{Bucket, Sim};
 
-pub const GEOMETRY: Geometry = Geometry { stripe_groups: 2, group_pages: 1 << 20 };
+pub const GEOMETRY: Geometry = Geometry { stripe_groups: 2, group_pages: 1 << 20, is_clone: false };
 pub const GROUPS: [GroupId; 2] = [GroupId(0), GroupId(1)];
 pub const BATCHES_PER_ROUND: u64 = 5;
 const CLUSTER: u64 = 0xc1;

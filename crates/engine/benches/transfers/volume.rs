@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 const LATENCY: Duration = Duration::from_millis(2);
-const GEOMETRY: Geometry = Geometry { stripe_groups: 400, group_pages: 1 << 17 };
+const GEOMETRY: Geometry = Geometry { stripe_groups: 400, group_pages: 1 << 17, is_clone: false };
 const PACE: Duration = Duration::from_millis(1);
 
 /// Each page's records, as their LSNs and changes.

@@ -1,6 +1,7 @@
 //! Clones and named snapshots, on real processes.
 
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
 use ledgerline_testbed::{Cluster, Site, complaint, ledgerline, query, succeed, until, workload};
 use serde_json::Value;
@@ -27,6 +28,12 @@ async fn snapshots(flags: &str) -> Vec<String> {
     let listed: Value = serde_json::from_str(&text).unwrap();
     let name = |snapshot: &Value| snapshot["name"].as_str().unwrap().to_owned();
     listed["snapshots"].as_array().unwrap().iter().map(name).collect()
+}
+
+/// Looks at an archive's only marker, which is never encrypted, and is too short to be compressed.
+fn is_marked_as_clone(archive: &Path) -> bool {
+    let marker = std::fs::read_dir(archive.join("volumes")).unwrap().next().unwrap().unwrap();
+    std::fs::read(marker.path()).unwrap().windows(8).any(|bytes| bytes == b"is_clone")
 }
 
 async fn payments(cluster: &Cluster) -> u64 {
@@ -145,6 +152,8 @@ async fn snapshots_of_an_encrypted_archive_are_cloned_restored_listed_and_droppe
     ask(&clone, "DELETE FROM keys WHERE n < 100").await;
     let changed = ask(&clone, DIGEST).await;
     clone.run("down").await;
+    // An earlier release refuses a marker with this field, and must still read the parent's.
+    assert!(is_marked_as_clone(&clone.site.path("archive")) && !is_marked_as_clone(&folder));
 
     for kind in ["--read-only", SHAPE] {
         let restored = parent.annex(2).restore_from(&format!("--from {own} {kind}")).await;

@@ -54,7 +54,7 @@ impl Creation {
         let stripe_groups = self.stripe_groups.unwrap_or(usual_width).min(self.groups).max(1);
         let usual_bytes = if stripe_groups < self.groups { fitted } else { USUAL_GROUP_BYTES };
         let group_pages = (self.group_bytes.unwrap_or(usual_bytes) / PAGE_SIZE as u64).max(1);
-        Geometry { stripe_groups, group_pages }
+        Geometry { stripe_groups, group_pages, is_clone: false }
     }
 
     /// The largest size at which every disk has room for ample groups, or for twice its share of them and a merge.

@@ -42,7 +42,7 @@ fn layout(world: &World, swapped: bool) -> Layout {
         _ => Member::new(segment(index, group)),
     };
     Layout {
-        geometry: Geometry { stripe_groups: world.groups as u32, group_pages: 1 },
+        geometry: Geometry { stripe_groups: world.groups as u32, group_pages: 1, is_clone: false },
         version: 0,
         nodes: BTreeMap::new(),
         groups: (0..world.groups)

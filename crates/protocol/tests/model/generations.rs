@@ -139,7 +139,7 @@ fn layout(groups: &[[u8; COPIES]]) -> Layout {
         standby: None,
     };
     Layout {
-        geometry: Geometry { stripe_groups: 1, group_pages: 1 },
+        geometry: Geometry { stripe_groups: 1, group_pages: 1, is_clone: false },
         version: 0,
         nodes: BTreeMap::new(),
         groups: groups.iter().map(|group| group.map(member)).collect(),

@@ -62,7 +62,7 @@ enum Rule {
 fn cut(fates: [Fate; COPIES]) -> Option<bool> {
     let voter = |node: usize| Segment { id: SegmentId(node as u32), node: NodeId(node as u64) };
     let layout = Layout {
-        geometry: Geometry { stripe_groups: 1, group_pages: 1 },
+        geometry: Geometry { stripe_groups: 1, group_pages: 1, is_clone: false },
         version: 0,
         nodes: BTreeMap::new(),
         groups: vec![std::array::from_fn(|node| Member::new(voter(node)))],

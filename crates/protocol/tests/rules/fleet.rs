@@ -33,7 +33,7 @@ pub fn registrations(nodes: u64) -> BTreeMap<String, Registration> {
 
 pub fn layout(nodes: u64, groups: u32) -> Layout {
     placement::first_layout(
-        Geometry { stripe_groups: groups, group_pages: 1000 },
+        Geometry { stripe_groups: groups, group_pages: 1000, is_clone: false },
         groups,
         &registrations(nodes),
     )

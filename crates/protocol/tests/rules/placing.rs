@@ -112,7 +112,7 @@ fn after_a_zone_and_a_node_only_the_groups_that_cannot_commit_are_repaired_at_on
 
 #[test]
 fn a_fleet_that_grows_spreads_the_groups_in_use_evenly_and_then_moves_nothing() {
-    let geometry = Geometry { stripe_groups: 4, group_pages: 1000 };
+    let geometry = Geometry { stripe_groups: 4, group_pages: 1000, is_clone: false };
     for (before, after, in_use) in [(6, 12, 4), (12, 15, 20), (24, 48, 40), (300, 303, 400)] {
         let mut layout = placement::first_layout(geometry, 400, &registrations(before)).unwrap();
         let tails = Tails { lsn: Lsn(1), groups: vec![Lsn(1); in_use] };

@@ -95,7 +95,8 @@ impl Writer {
         };
         let mut history = History::default();
         history.push(Cut { epoch: EPOCH, at: Lsn::ZERO, ..Cut::default() });
-        let geometry = Geometry { stripe_groups: GROUPS as u32, group_pages: 1 << 30 };
+        let geometry =
+            Geometry { stripe_groups: GROUPS as u32, group_pages: 1 << 30, is_clone: false };
         let (nodes, groups, next_segment) = (BTreeMap::new(), Vec::new(), SegmentId(0));
         let volume = VolumeState {
             durable: Default::default(),

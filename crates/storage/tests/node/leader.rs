@@ -21,7 +21,8 @@ use parking_lot::Mutex;
 
 use crate::model::{GROUPS, Model, PAGES, group_of, groups};
 
-const GEOMETRY: Geometry = Geometry { stripe_groups: GROUPS, group_pages: 1 << 20 };
+const GEOMETRY: Geometry =
+    Geometry { stripe_groups: GROUPS, group_pages: 1 << 20, is_clone: false };
 /// Only so that a test which will never pass ends.
 const PATIENCE: Duration = Duration::from_secs(60);
 pub const TICK: Duration = Duration::from_millis(1);
