@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::Kept;
 use crate::layer::{Kind, LayerId};
+use crate::objects::BLANK;
 use crate::volume::{read_value, seal_value};
 use crate::{Archive, Batch, Error, GroupLayers, Snapshot, Target, names};
 
@@ -48,8 +49,20 @@ pub fn check_snapshot_name(name: &str) -> Result<(), String> {
 impl Archive {
     /// Lists the snapshots, by name.
     pub async fn named_snapshots(&self) -> Result<Vec<NamedSnapshot>, Error> {
+        Ok(self.snapshots_and_confirmed().await?.0)
+    }
+
+    /// Returns all the snapshots, and those of them whose makers have found that they came in time.
+    async fn snapshots_and_confirmed(
+        &self,
+    ) -> Result<(Vec<NamedSnapshot>, Vec<NamedSnapshot>), Error> {
         let listed = self.0.objects.list(&self.id().holds()).await?;
-        Ok(listed.iter().filter_map(|it| names::parse_named_snapshot(&it.name)).collect())
+        let all =
+            Vec::from_iter(listed.iter().filter_map(|it| names::parse_named_snapshot(&it.name)));
+        let is_listed = |name: String| listed.binary_search_by(|it| it.name.cmp(&name)).is_ok();
+        let confirmed = all.iter().filter(|it| is_listed(self.id().confirmation(it)));
+        let confirmed = confirmed.cloned().collect();
+        Ok((all, confirmed))
     }
 
     pub async fn snapshot_record(&self, named: &NamedSnapshot) -> Result<SnapshotRecord, Error> {
@@ -58,6 +71,7 @@ impl Archive {
 
     /// Deletes a snapshot's record. The next collection deletes what only it needed.
     pub async fn drop_snapshot(&self, named: &NamedSnapshot) -> Result<(), Error> {
+        self.0.objects.delete_all(vec![self.id().confirmation(named)]).await?;
         self.0.objects.delete_all(vec![self.id().named_snapshot(named)]).await
     }
 
@@ -98,7 +112,7 @@ impl Archive {
     /// Fails unless a snapshot may be made under this name, or has been.
     async fn check_keepable(&self, new: &NamedSnapshot, is_put: bool) -> Result<(), Error> {
         let refuse = |why: String| Err(Error::NotRestorable(why));
-        let mut others = self.named_snapshots().await?;
+        let (mut others, confirmed) = self.snapshots_and_confirmed().await?;
         others.retain(|it| !(is_put && it == new));
         if others.iter().any(|it| it.name == new.name && it.lsn != new.lsn) {
             return refuse(format!("volume {} has a snapshot named {}", self.id(), new.name));
@@ -106,7 +120,8 @@ impl Archive {
         if others.len() >= MOST_SNAPSHOTS {
             return refuse(format!("a volume may have {MOST_SNAPSHOTS} snapshots; drop some"));
         }
-        let is_kept = others.iter().any(|it| it.lsn == new.lsn);
+        // A record that is not confirmed may have come too late for the collector, and keeps nothing then.
+        let is_kept = confirmed.iter().any(|it| it.lsn == new.lsn);
         if !is_kept && self.recorded_extent().await?.horizon() > Some(new.lsn) {
             return refuse(format!("{} has passed the retention, and is being deleted", new.lsn));
         }
@@ -123,19 +138,23 @@ impl Snapshot {
         check_snapshot_name(name).map_err(Error::NotRestorable)?;
         let (archive, Batch { lsn, time }) = (self.archive(), self.batch());
         let named = NamedSnapshot { name: name.to_owned(), lsn };
-        if archive.named_snapshots().await?.contains(&named) {
+        let (all, confirmed) = archive.snapshots_and_confirmed().await?;
+        if confirmed.contains(&named) {
             return archive.snapshot_at(lsn).await.map(drop);
         }
-        archive.check_keepable(&named, false).await?;
-        let record = SnapshotRecord { time, note: note.to_owned(), groups: self.group_ends() };
-        let object = archive.id().named_snapshot(&named);
-        let sealed = seal_value(archive.host(), archive.0.key.as_ref(), &object, &record);
-        archive.0.objects.put(&object, sealed).await?;
-        let outcome = archive.check_keepable(&named, true).await;
-        if outcome.is_err() {
-            archive.drop_snapshot(&named).await?;
+        // An earlier call may have been killed before it could check its record.
+        if !all.contains(&named) {
+            archive.check_keepable(&named, false).await?;
+            let record = SnapshotRecord { time, note: note.to_owned(), groups: self.group_ends() };
+            let object = archive.id().named_snapshot(&named);
+            let sealed = seal_value(archive.host(), archive.0.key.as_ref(), &object, &record);
+            archive.0.objects.put(&object, sealed).await?;
         }
-        outcome
+        if let Err(error) = archive.check_keepable(&named, true).await {
+            archive.drop_snapshot(&named).await?;
+            return Err(error);
+        }
+        archive.0.objects.put(&archive.id().confirmation(&named), BLANK).await
     }
 }
 

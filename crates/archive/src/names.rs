@@ -14,6 +14,7 @@
 //! VOLUME/pauses/FROM-UNTIL
 //! VOLUME/holds/LSN-TIME
 //! VOLUME/holds/SNAPSHOT/LSN-FOR_EVER
+//! VOLUME/holds/SNAPSHOT/LSN-confirmed
 //! VOLUME/feed/FIRST-LAST-NONCE
 //! VOLUME/packs/LSN-NONCE-NUMBER
 //! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
@@ -146,6 +147,11 @@ impl VolumeId {
 
     pub(crate) fn named_snapshot(self, NamedSnapshot { name, lsn }: &NamedSnapshot) -> String {
         format!("{}/{name}/{:016x}-{FOR_EVER:016x}", self.holds(), lsn.0)
+    }
+
+    /// Returns the name of a blank object, which says that the snapshot was made before its batch could expire.
+    pub(crate) fn confirmation(self, NamedSnapshot { name, lsn }: &NamedSnapshot) -> String {
+        format!("{}/{name}/{:016x}-confirmed", self.holds(), lsn.0)
     }
 
     pub(crate) fn feed(self) -> String {

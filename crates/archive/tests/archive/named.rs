@@ -112,6 +112,42 @@ fn a_snapshot_that_races_expiry_is_whole_or_is_refused() {
 }
 
 #[test]
+fn snapshots_that_came_too_late_do_not_vouch_for_each_other() {
+    let (mut kept, mut refused) = (0, 0);
+    for seed in 0..150 {
+        run(seed, None, async |model| {
+            for _ in 0..4 {
+                model.age().await;
+            }
+            let catalog = model.archive().await.catalog().await.unwrap();
+            catalog.collect(Duration::from_secs(1 << 32)).await.unwrap();
+            let snapshot = model.open_batch(3).await;
+            model.bucket.set_conditions(BucketConditions {
+                longest_delay: Duration::from_millis(50),
+                fail_chance: 0.0,
+                loss_chance: 0.0,
+                down: false,
+            });
+            // Two makers of one batch are paused at any point, for a whole collection.
+            let mut keeping = Box::pin(join(snapshot.keep_as("a", ""), snapshot.keep_as("b", "")));
+            let early = model.host.timeout(Duration::from_millis(2 * seed), &mut keeping).await;
+            model.run_for(2).await;
+            let (one, other) = match early {
+                Some(outcomes) => outcomes,
+                None => keeping.await,
+            };
+            if one.is_ok() || other.is_ok() {
+                check(&model.open_batch(3).await, 3).await;
+                kept += 1;
+            } else {
+                refused += 1;
+            }
+        });
+    }
+    assert!(kept > 0 && refused > 0, "{kept} were kept, and {refused} refused");
+}
+
+#[test]
 fn a_name_means_one_batch_and_stays_in_its_folder() {
     run(0, None, async |model| {
         model.rounds(2).await;
@@ -122,7 +158,8 @@ fn a_name_means_one_batch_and_stays_in_its_folder() {
         for name in ["", "..", "a/b", "../terms", "é", &"n".repeat(64)] {
             assert!(first.keep_as(name, "").await.is_err(), "{name}");
         }
-        assert_eq!(model.count("/holds/"), 1);
+        // There is one record, and its confirmation.
+        assert_eq!((model.count("/holds/one/"), model.count("/holds/")), (2, 2));
     });
 }
 
