@@ -11,6 +11,7 @@ mod chain;
 mod collect;
 mod error;
 mod feed;
+mod fetches;
 mod gathering;
 mod hold;
 mod identity;

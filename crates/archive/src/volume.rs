@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Cache;
+use crate::fetches::Fetches;
 use crate::names::MARKERS;
 use crate::objects::Objects;
 use crate::seal::Seal;
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub key: Option<Key>,
     geometry: Geometry,
     pub cache: Mutex<Cache>,
+    fetches: Fetches,
     /// Held while packs are read ahead, so that merges side by side do not fetch the same ranges.
     pub reading_ahead: futures::lock::Mutex<()>,
     /// The manifests that were listed last time, which need not be fetched again.
@@ -105,6 +107,7 @@ impl Archive {
             key: location.key.clone(),
             geometry,
             cache: Mutex::default(),
+            fetches: Fetches::default(),
             reading_ahead: futures::lock::Mutex::new(()),
             manifests: Mutex::default(),
             standbys: Mutex::default(),
@@ -180,11 +183,16 @@ impl Archive {
         if let Some(bytes) = self.0.cache.lock().get(name, &range) {
             return Ok(bytes);
         }
-        let bytes = self.0.objects.get_range(name, range.clone()).await?;
-        if keep {
-            self.0.cache.lock().insert(name, range.start, bytes.clone());
+        if !keep {
+            return self.0.objects.get_range(name, range).await;
         }
-        Ok(bytes)
+        let (shared, object, extent) = (self.0.clone(), name.clone(), range.clone());
+        let fetch = async move {
+            let bytes = shared.objects.get_range(&object, extent.clone()).await?;
+            shared.cache.lock().insert(&object, extent.start, bytes.clone());
+            Ok(bytes)
+        };
+        self.0.fetches.join((name, &range), fetch).await
     }
 
     /// Frees the memory of all that was read or written lately.

@@ -42,11 +42,7 @@ async fn search(
 ) -> Result<bool, Error> {
     let blocks = &piece.directory.blocks;
     for block in (0..blocks.partition_point(|block| block.first <= last)).rev() {
-        let sealed = match piece.fetched_block(block) {
-            Some(sealed) => sealed,
-            None => archive.read(&piece.object, piece.extent_of(block), true).await?,
-        };
-        let entries = piece.entries(archive, (block, sealed), |key| first <= key && key <= last)?;
+        let entries = entries_between(archive, (piece, block), (first, last)).await?;
         for entry in entries.into_iter().rev() {
             let is_base = entry.is_base();
             found.push(entry);
@@ -59,4 +55,29 @@ async fn search(
         }
     }
     Ok(false)
+}
+
+/// Returns a block's entries between two keys of one page.
+async fn entries_between(
+    archive: &Archive,
+    (piece, block): (&Piece, usize),
+    (first, last): (Key, Key),
+) -> Result<Vec<Entry>, Error> {
+    let extent = piece.extent_of(block);
+    if archive.0.cache.lock().lacks(&piece.object, extent.start, last.page) {
+        return Ok(Vec::new());
+    }
+    let sealed = match piece.fetched_block(block) {
+        Some(sealed) => sealed,
+        None => archive.read(&piece.object, extent.clone(), true).await?,
+    };
+    let mut pages = Vec::new();
+    let entries = piece.entries(archive, (block, sealed), |key| {
+        if pages.last() != Some(&key.page) {
+            pages.push(key.page);
+        }
+        first <= key && key <= last
+    })?;
+    archive.0.cache.lock().note_pages(&piece.object, extent.start, pages);
+    Ok(entries)
 }

@@ -173,11 +173,11 @@ impl Piece {
         &self,
         archive: &Archive,
         (block, sealed): (usize, Bytes),
-        wanted: impl Fn(Key) -> bool,
+        mut wanted: impl FnMut(Key) -> bool,
     ) -> Result<Vec<Entry>, Error> {
         let plain = self.seal.open(block as u64, &sealed);
         let plain = plain.map_err(|why| archive.damaged(&self.object, why))?;
-        let decode = || {
+        let mut decode = || {
             let (mut items, mut entries) = (Items::new(&plain), Vec::new());
             while let Some((key, item)) = items.take()? {
                 let [kind @ (RECORD | IMAGE), bytes @ ..] = item else {

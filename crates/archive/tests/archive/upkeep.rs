@@ -212,6 +212,25 @@ fn parts_of_any_size_are_merged_without_waiting_for_long_jobs() {
 }
 
 #[test]
+fn readers_of_one_page_share_their_requests() {
+    run(0, None, async |model| {
+        model.rounds(10).await;
+        let (id, page) = pages_at(model.batch, GROUPS[0]).pop_first().unwrap();
+        let cost_of = async |readers: usize| {
+            let snapshot = model.archive().await.snapshot_at(lsn(model.batch)).await.unwrap();
+            snapshot.archive().clear_cache();
+            let before = model.bucket.requests();
+            let pages = futures::future::join_all((0..readers).map(|_| snapshot.page(id))).await;
+            assert!(pages.into_iter().all(|it| it.unwrap() == page));
+            model.bucket.requests() - before
+        };
+        let alone = cost_of(1).await;
+        assert!(alone > 0);
+        assert_eq!(cost_of(50).await, alone);
+    });
+}
+
+#[test]
 fn opening_and_reading_cost_no_more_requests_as_the_log_grows() {
     run(0, None, async |model| {
         let requests = |host: &ledgerline_host::Host| -> u64 {
