@@ -50,7 +50,7 @@ The S3 rows are from `scripts/measure_region.py --clones`, with versitygw beside
 So the time and the disk do not follow the size, and 7 MB is under 1% of any parent over 700 MB. No larger parent was measured. At a load average of 220 the same command took up to 5 s from a snapshot, nearly all of it in starting nodes.
 
 A new clone is slow while it is cold. Offered 5,000 payments a second for 5 s, that of the smaller ledger took them all, with a p99 of 3 s. That of the larger took 54 a second.
-The cause was not profiled. Each read asks every part that has yet to be merged, and the applier's reads queue behind the clients' for the same 128 turns. A turn of its own for the applier is the first thing to try.
+[W9772](bugs/W9772-a-cold-clone-is-slow.md) has where that time goes.
 
 ## What the tests found
 `crates/sim/tests/regions/clones.rs` has nine stories of three sites, with faults on the nodes and the stores. Their table is larger than the cache, has scattered keys, and inserts an old key again in every commit.

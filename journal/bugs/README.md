@@ -881,6 +881,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9272: a gateway reads from a region that has stopped](W9272-a-gateway-reads-from-a-stopped-region.md) | Mended |
 | [W9273: `promote` waits 15 s for a leader that hangs](W9273-promote-waits-for-a-leader-that-hangs.md) | Mended |
 | [W9274: a standby's replica briefly checks the source's password](W9274-a-standbys-replica-briefly-checks-the-sources-password.md) | Mended |
+| [W9770: an earlier release restores a clone without its inherited pages](W9770-an-earlier-release-restores-half-a-clone.md) | Mended |
+| [W9771: two snapshots that came too late vouch for each other](W9771-late-snapshots-vouch-for-each-other.md) | Mended |
+| [W9772: a cold clone takes few commits](W9772-a-cold-clone-is-slow.md) | Partly open |
 
 ## Partitions
 | Bug | Status |

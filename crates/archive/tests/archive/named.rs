@@ -113,38 +113,26 @@ fn a_snapshot_that_races_expiry_is_whole_or_is_refused() {
 
 #[test]
 fn snapshots_that_came_too_late_do_not_vouch_for_each_other() {
-    let (mut kept, mut refused) = (0, 0);
-    for seed in 0..150 {
-        run(seed, None, async |model| {
-            for _ in 0..4 {
-                model.age().await;
-            }
-            let catalog = model.archive().await.catalog().await.unwrap();
-            catalog.collect(Duration::from_secs(1 << 32)).await.unwrap();
-            let snapshot = model.open_batch(3).await;
-            model.bucket.set_conditions(BucketConditions {
-                longest_delay: Duration::from_millis(50),
-                fail_chance: 0.0,
-                loss_chance: 0.0,
-                down: false,
-            });
-            // Two makers of one batch are paused at any point, for a whole collection.
-            let mut keeping = Box::pin(join(snapshot.keep_as("a", ""), snapshot.keep_as("b", "")));
-            let early = model.host.timeout(Duration::from_millis(2 * seed), &mut keeping).await;
-            model.run_for(2).await;
-            let (one, other) = match early {
-                Some(outcomes) => outcomes,
-                None => keeping.await,
-            };
-            if one.is_ok() || other.is_ok() {
-                check(&model.open_batch(3).await, 3).await;
-                kept += 1;
-            } else {
-                refused += 1;
-            }
-        });
-    }
-    assert!(kept > 0 && refused > 0, "{kept} were kept, and {refused} refused");
+    run(0, None, async |model| {
+        model.run_for(1).await;
+        let snapshot = model.open_batch(3).await;
+        // One maker's record lands only after the batch has expired, and that maker has yet to check it.
+        snapshot.keep_as("first", "").await.unwrap();
+        let mut late = model.bucket.with_objects(|all| all.clone());
+        late.retain(|name, _| name.contains("/holds/first/") && !name.ends_with("-confirmed"));
+        model.drop_snapshot("first", 3).await;
+        model.run_for(6).await;
+        model.bucket.with_objects(|all| all.extend(late));
+        let archive = model.archive().await;
+        assert_eq!(archive.named_snapshots().await.unwrap().len(), 1);
+        assert!(archive.snapshot_at(lsn(3)).await.is_err());
+
+        for name in ["second", "first"] {
+            let outcome = snapshot.keep_as(name, "").await;
+            assert!(matches!(outcome, Err(Error::NotRestorable(_))), "{name}: {outcome:?}");
+        }
+        assert_eq!(model.count("/holds/"), 0);
+    });
 }
 
 #[test]
