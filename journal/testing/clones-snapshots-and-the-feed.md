@@ -15,4 +15,6 @@ These ran on real processes on one crowded machine, with a release build of 8fb1
 | A standby with the feed in versitygw, through 12 kills and pauses of writers, leaders and storage nodes, and then a promotion after the source was killed | All 354 snapshots, and the promoted volume, were prefixes. It lacked the last 5 of 31,561 commits. |
 | The bucket paused for 12 s | The slowest commit took 29 ms, against 30 ms before |
 
-Not tried: real S3, separate machines, power cuts, `rebuild-metadata` on a clone, and a standby of a clone. Slots and subscriptions were left to the existing test.
+After the fixes, the first trial was repeated with two generations and a restore, and found nothing. A standby of a clone, and a clone after `rebuild-metadata`, had the clone's digests.
+
+Not tried: real S3, separate machines and power cuts. Slots and subscriptions were left to the existing test.
