@@ -112,6 +112,30 @@ fn a_snapshot_that_races_expiry_is_whole_or_is_refused() {
 }
 
 #[test]
+fn snapshots_that_came_too_late_do_not_vouch_for_each_other() {
+    run(0, None, async |model| {
+        model.run_for(1).await;
+        let snapshot = model.open_batch(3).await;
+        // One maker's record lands only after the batch has expired, and that maker has yet to check it.
+        snapshot.keep_as("first", "").await.unwrap();
+        let mut late = model.bucket.with_objects(|all| all.clone());
+        late.retain(|name, _| name.contains("/holds/first/") && !name.ends_with("-confirmed"));
+        model.drop_snapshot("first", 3).await;
+        model.run_for(6).await;
+        model.bucket.with_objects(|all| all.extend(late));
+        let archive = model.archive().await;
+        assert_eq!(archive.named_snapshots().await.unwrap().len(), 1);
+        assert!(archive.snapshot_at(lsn(3)).await.is_err());
+
+        for name in ["second", "first"] {
+            let outcome = snapshot.keep_as(name, "").await;
+            assert!(matches!(outcome, Err(Error::NotRestorable(_))), "{name}: {outcome:?}");
+        }
+        assert_eq!(model.count("/holds/"), 0);
+    });
+}
+
+#[test]
 fn a_name_means_one_batch_and_stays_in_its_folder() {
     run(0, None, async |model| {
         model.rounds(2).await;
@@ -122,7 +146,8 @@ fn a_name_means_one_batch_and_stays_in_its_folder() {
         for name in ["", "..", "a/b", "../terms", "é", &"n".repeat(64)] {
             assert!(first.keep_as(name, "").await.is_err(), "{name}");
         }
-        assert_eq!(model.count("/holds/"), 1);
+        // There is one record, and its confirmation.
+        assert_eq!((model.count("/holds/one/"), model.count("/holds/")), (2, 2));
     });
 }
 
