@@ -3,7 +3,7 @@
 use rand::prelude::*;
 
 use crate::node::Node;
-use crate::raw::{query, run, sync};
+use crate::raw::{bind, execute, message, parse, query, run, sync};
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 10), (2, 20);
     CREATE SEQUENCE s; CREATE VIEW v AS TABLE t; CREATE ROLE reader; GRANT ALL ON t, v, s TO reader;
@@ -82,5 +82,68 @@ async fn no_read_rests_on_a_confirmation_from_before_it_was_sent() {
         client.replies().await;
         client.replies().await;
         client.query("ROLLBACK").await;
+    }
+}
+
+const PREPARED: &str = "CREATE FUNCTION constant() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+    PREPARE scan AS TABLE t; PREPARE fickle AS SELECT fickle(); PREPARE constant AS SELECT constant();
+    PREPARE look_up AS SELECT to_regclass('later')";
+/// These read too, and not all of them through a query of their own.
+const OTHER_READS: [&str; 10] = [
+    "EXECUTE scan",
+    "EXECUTE fickle",
+    "EXECUTE constant",
+    "EXECUTE look_up",
+    "EXPLAIN TABLE t",
+    "COPY t TO STDOUT",
+    "DO 'BEGIN PERFORM FROM t; END'",
+    "DECLARE c CURSOR FOR TABLE t",
+    "SELECT last_value FROM s",
+    "SELECT pg_try_advisory_xact_lock(1)",
+];
+
+/// The commit of a transaction that has only read may rest on its last query's confirmation, and so
+/// do the replies that leave with it.
+#[tokio::test]
+async fn no_read_that_leaves_with_a_commit_rests_on_an_earlier_confirmation() {
+    let node = Node::writer();
+    let mut probe = node.raw().await;
+    assert!(!probe.query(SCHEMA).await.contains("ERROR"));
+    let mut client = node.raw().await;
+    assert!(!client.query(PREPARED).await.contains("ERROR"));
+    for last in READS.iter().chain(&OTHER_READS) {
+        // The last is the second piece of a pipeline, whose first has been answered.
+        for (is_in_block, is_prepared) in
+            [(true, false), (true, true), (false, false), (false, true)]
+        {
+            let is_parsed =
+                !client.exchange(&[parse("last", last), sync()]).await.contains("ERROR");
+            let mut sent = match is_prepared && is_parsed {
+                true => [bind("", "last", &[]), execute("", 0)].concat(),
+                false => run(last),
+            };
+            if is_in_block {
+                assert_eq!(client.query("BEGIN").await, "BEGIN, ready T");
+                sent.extend(run("COMMIT"));
+            }
+            client.send(&[run(READS[0]), message(b'H', &[])].concat()).await;
+            while client.reply().await != "SELECT 1" {}
+
+            node.volume.stop_confirming();
+            node.volume.set_stalled(true);
+            let before = node.server.stats().statements;
+            client.send(&[sent, sync(), query("")].concat()).await;
+            node.until_statements(before + 1).await;
+            for _ in 0..10 {
+                assert_eq!(probe.query("").await, "I, ready I");
+            }
+            assert!(client.is_silent(), "{last}, {is_in_block}, {is_prepared}");
+            node.volume.set_stalled(false);
+            node.volume.withhold_confirmation(false);
+            client.replies().await;
+            client.replies().await;
+            client.query("ROLLBACK").await;
+            client.query("DEALLOCATE last").await;
+        }
     }
 }

@@ -76,3 +76,17 @@ async fn a_large_delete_removes_and_locks_exactly_its_rows() {
         deleter.batch_execute("DROP TABLE notes, t; DROP FUNCTION note").await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_large_delete_serves_a_key_that_its_own_statement_has_added() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 3000);
+        CREATE TABLE child (id int PRIMARY KEY); INSERT INTO child TABLE t;
+        CREATE FUNCTION add_key() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+            ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES t ON DELETE CASCADE NOT VALID; RETURN NULL; END';
+        CREATE TRIGGER add_key BEFORE DELETE ON t EXECUTE FUNCTION add_key()";
+    client.batch_execute(schema).await.unwrap();
+    assert_eq!(client.execute("DELETE FROM t", &[]).await.unwrap(), 3000);
+    assert_eq!(ask(&client, "SELECT count(*) FROM child").await, "0");
+}
