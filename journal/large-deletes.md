@@ -12,7 +12,7 @@ On a quiet 32-core machine, release builds deleted a million neighbouring rows o
 | | ms |
 |---|---|
 | Before | 1,247; 1,321; 1,251 |
-| With runs and the loop, which were not timed apart | 944; 974; 931 |
+| With runs, in a build whose loop [served no table with a primary key](bugs/W9720-a-delete-by-primary-key-was-never-swept.md) | 944; 974; 931 |
 | PostgreSQL 18.6 at four of six copies | 1,379; 1,711; 1,334 |
 
 That is a quarter less. It does not reproduce the tenfold gap, whose table and peer we did not have.

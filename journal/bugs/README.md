@@ -1043,6 +1043,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W8650: the empty groups that should end a tie left it](W8650-empty-groups-left-a-tie.md) | Fixed |
 | [W8651: the start of a load made a node late](W8651-the-start-of-a-load-made-a-node-late.md) | Fixed |
 | [W9020: a grouped `SECURITY DEFINER` routine used another session's `search_path`](W9020-a-grouped-definer-used-another-sessions-path.md) | Mended |
+| [W9720: a large delete from a table with a primary key was never swept](W9720-a-delete-by-primary-key-was-never-swept.md) | Mended |
 | [W9850: a grouped call sees a revocation's rows, and keeps the revoked right](W9850-a-grouped-call-keeps-a-revoked-right.md) | Mended |
 | [W9021: a sequence gave out a value that it had shown as its last](W9021-a-sequence-gave-a-value-that-it-had-shown.md) | Mended |
 | [W9022: a session whose call was in a group showed as idle](W9022-a-call-in-a-group-showed-as-idle.md) | Mended |

@@ -39,7 +39,7 @@ pub(in crate::exec) fn can_sweep(plan: &WritePlan, change: &Change) -> bool {
     !plan.effects.waits
         && !plan.reads_written_rows()
         && change.increments.is_none()
-        && !target.moves_rows
+        && !(target.moves_rows && change.assignments.is_some())
         && target.before_row.is_empty()
         && target.writes_one_tree()
         && !assigned.chain(&change.recheck).any(|expr: &Expr| expr.waits)
@@ -55,6 +55,10 @@ impl Writer<'_> {
         tested: &[ColumnId],
         source: &mut Reader<'_>,
     ) -> Result<usize> {
+        // The statement may have added a foreign key to the table, which only `delete_row` looks for.
+        if change.assignments.is_none() && run.cx.catalog.is_changed() {
+            return Ok(0);
+        }
         let target = &self.plan.target;
         let first = source.at;
         let mode = change.assignments.as_ref().map_or(RowLock::Update, |_| RowLock::NoKeyUpdate);
