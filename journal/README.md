@@ -61,7 +61,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | [Long keys](long-keys.md) | It adds a format of rows without a version |
 | Reusing a key that the snapshot still has, which has no entry | It reverses tests of isolation |
 | [Copying by pages](copying-by-pages.md), and [trial copies](trial-copies.md) | They reserve no room, and missed their target in four runs of four |
-| [A thread for each large call](cancelling-large-calls.md), and [the first busy polling](round-trips.md) | The other line had its own scheme for statements that compute |
+| [A thread for each large call](cancelling-large-calls.md), and [busy polling](round-trips.md) | The other line had its own scheme for statements that compute |
 
 ## Records
 | Subject | Entries |

@@ -1,8 +1,7 @@
 # Transactions of several statements, and a lone read
 
-**Decision.** A query asks for its confirmation (R11) as soon as it has its snapshot, and runs meanwhile. A loop that expects a
-transaction's next statement or a confirmation polls for up to 0.25 ms before it sleeps. The holder of a busy row, and the task that wakes
-confirmed reads, go first in their loop's queue.
+**Decision.** A query asks for its confirmation (R11) as soon as it has its snapshot, and runs meanwhile. The holder of a busy row, and the task that wakes
+confirmed reads, go first in their loop's queue. Loops that poll for up to 0.25 ms before they sleep were built, and [taken out again](#why-polling-was-taken-out).
 
 **The targets of 1.7 times for an ORM's transactions and for TPC-C are missed.** The first is bound by the machine's CPU and by `pgbench`,
 and the second by hot rows that are held across confirmations.
@@ -43,7 +42,7 @@ tables is one run of 3 s. The ORM's rate fell from 36,000 to 31,000 over its tur
 | As it was | 0.48 |
 | It asks ahead | 0.38 |
 | And its loop polls for the confirmation | 0.33 |
-| And for the next request (chosen, unless short of cores) | 0.26 |
+| And for the next request (built, for machines that are not short of cores) | 0.26 |
 | And the thread that reads echoes stays awake 0.3 ms longer | 0.24 |
 | No confirmation and no polling | 0.14 |
 
@@ -69,6 +68,13 @@ Putting holders first was not timed alone. `scripts/benchmark_plans.py` was not 
 |---|---|---|
 | `tpcb-like` | 1.25; 0.98 | 3.43; 2.38 |
 | `select-only` | 0.54; 0.45 | 0.85; 0.62 |
+
+## Why polling was taken out
+It gained nothing as built, and it can take a core for each loop. The code is in c1103513.
+
+Its guard asked that the loops wait for a core for under 4% of the time that they run, and that for up to 30 reviews. The kernel counts the time from a wake-up to running as such a wait.
+A lone reader's loop ran 78 µs for each wake-up, so a wake-up would have to take under 3 µs. That is arithmetic, from a busy machine, where the loop waited as long as it ran.
+We had no quiet one on which to try another guard. A better one would count the machine's idle cores. With polling forced on, a lone read took 0.26 ms in place of 0.38.
 
 ## Why asking ahead is safe
 The rule was already there for a read-only transaction with one snapshot: its rows are the state as of that snapshot, so any later confirmation shows that they

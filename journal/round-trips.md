@@ -1,6 +1,6 @@
 # What a round trip costs, and who should not wait for one
 
-**The busy polling is not in the product,** since [statements that compute take turns](bugs/X15-busy-statements-depose-the-writer.md) on the same loops by another scheme. The code is in commit 75bfca7. A simpler kind [came later](ordinary-transactions.md).
+**The busy polling is not in the product,** since [statements that compute take turns](bugs/X15-busy-statements-depose-the-writer.md) on the same loops by another scheme. The code is in commit 75bfca7. A simpler kind [was tried later](ordinary-transactions.md).
 
 **Decision.** A transaction that was granted a lock ahead of other waiters is treated as urgent until it ends. If
 one of its replies waits for storage, the batch that it needs closes early, provided that no more than one batch is in

@@ -30,8 +30,6 @@ const SATURATED: f64 = 0.95;
 const COMFORTABLE: f64 = 0.5;
 /// ...over this many reviews. Every change moves every active connection.
 const CALM_REVIEWS: u32 = 25;
-/// On a smaller machine a loop that polls would take a core from those that it waits for.
-const MIN_CORES_TO_POLL: usize = 8;
 
 pub struct Balancer {
     pub loops: Vec<Loop>,
@@ -83,22 +81,16 @@ impl Balancer {
     pub async fn govern(self: Arc<Self>) {
         let mut governor = Governor::new(self.loops.len());
         let mut nap = Duration::ZERO;
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let may_poll = cores >= MIN_CORES_TO_POLL;
         loop {
             let in_use = &self.loops[..self.width()];
             let started = Instant::now();
             let before = cpu_time_of(in_use);
             tokio::time::sleep(REVIEW_EVERY).await;
             let interval = started.elapsed();
-            let mut used = cpu_time_of(in_use) - before;
-            nap = naps::adjust(nap, used);
-            for it in &self.loops {
-                used.ran = used.ran.saturating_sub(it.events.polling.take_time());
-                it.events.polling.allow(may_poll && nap.is_zero());
-            }
+            let used = cpu_time_of(in_use) - before;
 
             let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
+            nap = naps::adjust(nap, used);
             let is_saturated = ran + waited > CROWDED * self.loops.len() as f64;
             let mut load = Load { is_saturated, ..Load::default() };
             self.loops.iter().for_each(|it| it.events.naps.review(nap, interval, &mut load));

@@ -157,14 +157,6 @@ impl<'a> Client<'a> {
         self.socket.lock().outbox.push(&mut self.replies, clearance);
     }
 
-    /// The same for the replies that end a request.
-    #[inline]
-    pub fn queue_last_replies(&mut self, clearance: Clearance, leaves_block_open: bool) {
-        let outbox = &mut self.socket.lock().outbox;
-        outbox.leaves_block_open = leaves_block_open;
-        outbox.push(&mut self.replies, clearance);
-    }
-
     /// The same for the replies that a group has written, which are for so many `commits`.
     #[inline]
     pub fn queue_group_replies(

@@ -173,9 +173,7 @@ async fn converse(
             is_asleep = wait == Some(WaitEvent::Sleep);
             watch_grace(&backend, &mut grace, task);
             let mut socket = socket.lock();
-            if socket.send(task) && socket.outbox.leaves_block_open {
-                assignment.events.polling.expect_event();
-            }
+            socket.send(task);
             backend.show_wait(wait.or_else(|| socket.outbox.wait_event()));
             // Whatever delays this client now delays all who wait for its lock.
             if backend.client.blocks_others() {
@@ -509,8 +507,7 @@ impl Connection<'_> {
         let replies = &mut self.client.replies;
         self.session.become_idle(|name, value| replies.setting(name, value));
         replies.ready(self.session.block());
-        let is_in_block = self.session.block() == Block::Open;
-        self.client.queue_last_replies(self.session.take_clearance(), is_in_block);
+        self.queue_replies();
         self.session.backend().end_request();
         self.client.requests_this_turn += 1;
         self.assignment.note_request(self.session.in_transaction());

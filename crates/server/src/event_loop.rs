@@ -27,7 +27,6 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::cpu_time::CpuMeter;
 use crate::naps::Naps;
-use crate::polling::Polling;
 use crate::watchdog::Alarm;
 
 /// A loop that always has tasks to run still looks at its sockets and timers after this many.
@@ -71,7 +70,6 @@ pub struct EventLoop {
     alarm: Arc<Alarm>,
     pub cpu: CpuMeter,
     pub naps: Naps,
-    pub polling: Polling,
 }
 
 #[derive(Default)]
@@ -130,7 +128,6 @@ impl EventLoop {
             alarm,
             cpu: CpuMeter::default(),
             naps: Naps::default(),
-            polling: Polling::default(),
         });
         event_loop.add_spare(&mut event_loop.spares.lock())?;
         Ok(event_loop)
@@ -327,25 +324,17 @@ impl EventLoop {
     /// Lets sockets and timers wake their tasks, and sleeps while there is none to run. False once
     /// the loop is closed.
     fn wait_for_events(&self) -> bool {
-        let (mut has_looked, mut polls_since) = (false, None);
+        let mut has_looked = false;
         self.reactor().block_on(poll_fn(|task| {
             let mut queue = self.queue.lock();
             let Queue { ready, urgent, yielded, is_closed, .. } = &mut *queue;
             if std::mem::replace(&mut has_looked, true) {
                 ready.extend(yielded.drain(..));
                 if !ready.is_empty() || !urgent.is_empty() || *is_closed {
-                    if let Some(began) = polls_since {
-                        self.cpu.note_awake(self.polling.end(began, true));
-                    }
                     return Poll::Ready(!*is_closed);
                 }
-            } else if queue.is_idle() {
-                polls_since = self.polling.begin();
             }
-            if let Some(began) = polls_since.take_if(|began| Polling::is_over(*began)) {
-                self.cpu.note_awake(self.polling.end(began, false));
-            }
-            if queue.is_idle() && polls_since.is_none() {
+            if queue.is_idle() {
                 queue.sleeper = Some(task.waker().clone());
             } else {
                 // The reactor then looks for events without waiting for any.

@@ -25,7 +25,6 @@ mod loops;
 mod naps;
 mod outbox;
 mod overload;
-mod polling;
 mod prefetch;
 mod read_waiters;
 mod replies;

@@ -47,8 +47,6 @@ pub struct Outbox {
     /// A group has calls of this connection that it may commit, or has committed, and their replies
     /// are not here yet.
     pub has_calls_out: bool,
-    /// The last request left a transaction open, so another should follow its reply at once.
-    pub leaves_block_open: bool,
     backend: Arc<Backend>,
     assignment: Arc<LoopAssignment>,
     stages: Arc<StageTimes>,
@@ -69,7 +67,6 @@ struct Hold {
     give_up: Option<Instant>,
     /// This says whether the reply answers a commit that is in the sample whose stages are timed.
     is_timed: bool,
-    awaits_only_confirmation: bool,
 }
 
 impl Hold {
@@ -106,7 +103,6 @@ impl Outbox {
             timer: None,
             is_sealed: false,
             has_calls_out: false,
-            leaves_block_open: false,
             backend,
             assignment,
             stages,
@@ -146,7 +142,6 @@ impl Outbox {
             let since = Instant::now();
             let began = self.timed_request.take_if(|_| clearance.has_commit);
             let (give_up, is_canceled) = (give_up_time(&clearance, since), clearance.is_canceled);
-            let awaits_only_confirmation = !clearance.has_commit && clearance.ticket.is_durable();
             self.holds.push_back(Hold {
                 length,
                 clearance,
@@ -154,7 +149,6 @@ impl Outbox {
                 since,
                 give_up,
                 is_timed: began.is_some(),
-                awaits_only_confirmation,
             });
             if is_canceled {
                 for hold in &mut self.holds {
@@ -238,9 +232,6 @@ impl Outbox {
                 _ => engine_error(error),
             });
         }
-        if first.awaits_only_confirmation {
-            self.assignment.events.polling.expect_event();
-        }
         if self.backend.check_interrupt().is_err() {
             first.give_up_soon();
         }
@@ -266,10 +257,6 @@ impl Outbox {
     fn clear_first(&mut self) {
         let Some(hold) = self.holds.pop_front() else { return };
         self.cleared += hold.length;
-        // A client that reads usually asks again at once.
-        if hold.awaits_only_confirmation {
-            self.assignment.events.polling.expect_event();
-        }
         if hold.clearance.has_commit {
             self.assignment.counters.record_commits(hold.commits, hold.since.elapsed());
         }
