@@ -36,10 +36,11 @@ pub(in crate::exec) fn can_sweep_inserts(plan: &WritePlan, insert: &Insert) -> b
 pub(in crate::exec) fn can_sweep(plan: &WritePlan, change: &Change) -> bool {
     let target = &plan.target;
     let assigned = change.assignments.iter().flatten().map(|(_, expr)| expr);
+    let changes_keys = target.moves_rows && change.assignments.is_some();
     !plan.effects.waits
         && !plan.reads_written_rows()
         && change.increments.is_none()
-        && !(target.moves_rows && change.assignments.is_some())
+        && !changes_keys
         && target.before_row.is_empty()
         && target.writes_one_tree()
         && !assigned.chain(&change.recheck).any(|expr: &Expr| expr.waits)
