@@ -138,3 +138,5 @@ A model that had written none of these read them, and did not run them. None can
 | The function's case of cold keys has up to 12 rounds | Stricter than one read, and **weaker** than six at the first try: foresight that works once in twelve passes. No foresight fails, since reads are not added up over rounds. Every answer is compared. |
 | `trim_scale` wraps only `min` and `max` | Sound. Their values are still compared. Under a full order the scale of `max` is too, but not that of `min`. |
 | Catalogs' keys are asked for one a statement (W9321) | As strict for names. **Weaker** for oids, which may still come from an outer row: the test no longer tries that, and the other tests of short cuts do for three of the seven keys. Its old queries were run by hand on the merged build. All 15 gave a scan's rows, and the seven of oids used their keys. |
+| The test of charges locks falling keys for 8 MiB, and rising keys for 1.5 MB | As strict for the lock table. The new case's limit fell from 3 MB after a failure, and rightly: 100,000 keys at 32 bytes, less the session's free megabyte, are 2.15 MB. Without the list for key updates they would be 0.55. |
+| The test of fresh reads begins anew after its history has failed the block | Sound. A failed block reads nothing, so its prompt error is no stale answer. Such seeds lose their history, and the assertion is the same. |
