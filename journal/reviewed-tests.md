@@ -152,3 +152,5 @@ A model that had written none of [these changes](checks-at-8beeb251.md#checks-th
 | The crowd excuses only a starved writer's handover | Stricter: any other failover fails it, also beside a planned one, and the bound on excused ones is the same. In a history that has both kinds, errors of a failover are now excused from its start, and not from the planned one. That history counts against the bound. |
 | A function's keys are foreseen in three of twelve rounds | Stricter than one of twelve, and still weaker than at the first try. |
 | Oids from an outer row are keys again | Stricter. It demands both the plan and the rows. |
+| The test of charges locks falling keys for 8 MiB, and rising keys for 1.5 MB | As strict for the lock table. The new case's limit fell from 3 MB after a failure, and rightly: 100,000 keys at 32 bytes, less the session's free megabyte, are 2.15 MB. Without the list for key updates they would be 0.55. |
+| The test of fresh reads begins anew after its history has failed the block | Sound. A failed block reads nothing, so its prompt error is no stale answer. Such seeds lose their history, and the assertion is the same. |
