@@ -20,6 +20,9 @@ pub const NAME: &str = "ledgerline_closed";
 /// The schema of the triggers that [`remove_sequence_triggers`] drops.
 pub const SEQUENCE_TRIGGERS: &str = "ledgerline_way_back";
 
+/// A function in that schema. While it exists, the source is closed for as long as it is read-only, whoever may connect.
+const READ_ONLY_MARK: &str = "is_closed_while_read_only";
+
 /// No lock is awaited for longer, since the table's other users queue behind it, also once the command has ended.
 const LOCK_WAIT_MS: u32 = 1000;
 
@@ -32,7 +35,9 @@ pub fn admits_nobody() -> String {
 pub fn is_closed() -> String {
     format!(
         "EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
-         WHERE datname = current_database() AND {} AND 'default_transaction_read_only=on' = ANY (setconfig))",
+         WHERE datname = current_database() AND 'default_transaction_read_only=on' = ANY (setconfig)
+             AND ({} OR EXISTS (SELECT FROM pg_proc
+                 WHERE proname = '{READ_ONLY_MARK}' AND pronamespace = to_regnamespace('{NAME}'))))",
         admits_nobody()
     )
 }
@@ -44,11 +49,12 @@ pub fn may_end() -> String {
 }
 
 /// Returns once every write that it would have refused has ended. It keeps `note` for as long as the triggers.
-pub async fn install(source: &mut Side, note: &str) -> anyhow::Result<()> {
+/// With `outlasts_grants`, a `GRANT CONNECT`, such as for a reader of the old rows, does not open the source.
+pub async fn install(source: &mut Side, note: &str, outlasts_grants: bool) -> anyhow::Result<()> {
     let is_closed = is_closed();
     run_patiently(source, &one_by_one(NAME, &drops(NAME), &is_closed)).await?;
     let note = quote_literal(note);
-    let function = format!(
+    let mut function = format!(
         "DROP SCHEMA IF EXISTS {NAME} CASCADE; CREATE SCHEMA {NAME};
          CREATE FUNCTION {NAME}.refuse() RETURNS trigger
          LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -62,6 +68,11 @@ pub async fn install(source: &mut Side, note: &str) -> anyhow::Result<()> {
          END $$;
          COMMENT ON FUNCTION {NAME}.refuse() IS {note}"
     );
+    if outlasts_grants {
+        function += &format!(
+            "; CREATE FUNCTION {NAME}.{READ_ONLY_MARK}() RETURNS bool LANGUAGE sql AS 'SELECT true'"
+        );
+    }
     source.execute_unless_interrupted(&function).await?;
     let creations = format!(
         "SELECT format('CREATE TRIGGER {NAME} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s

@@ -147,8 +147,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     import.require_own_slot().await?;
     if pause::settle(&mut import).await? {
         let closed = format!(
-            "pg_database d WHERE datname = current_database() AND {}",
-            guard::admits_nobody()
+            "pg_database d WHERE datname = current_database() AND ({} OR {})",
+            guard::admits_nobody(),
+            guard::is_closed()
         );
         if import.source.exists(&closed).await? {
             say!("An earlier --finish has moved the database. Send the clients to Ledgerline.");

@@ -93,8 +93,10 @@ impl Pause {
         };
         Record::change(import, close).await?;
         drain(import).await?;
+        // A source that was read-only before stays so when it is opened, so only its grants can tell.
+        let outlasts_grants = self.admission.is_some() && !self.was_read_only;
         // Superusers' clients may have connected again, and written, before the guard had its locks.
-        guard::install(&mut import.source, &serde_json::to_string(self)?).await?;
+        guard::install(&mut import.source, &serde_json::to_string(self)?, outlasts_grants).await?;
         drain(import).await
     }
 

@@ -109,6 +109,8 @@ async fn a_managed_source_is_closed_and_opened_again_and_what_is_not_carried_is_
     assert!(parts.iter().all(|part| printed.contains(part)), "{printed}");
     let ours = cluster.writer().await;
     assert_eq!(query(&ours, "SHOW timezone").await.unwrap(), "Asia/Tokyo");
+    let makes_roles = "SELECT rolcreaterole FROM pg_roles WHERE rolname = 'master'";
+    assert_eq!(query(&ours, makes_roles).await.unwrap() == "t", version < 16);
 
     // The provider's session cannot be ended, and must neither hold the pause up nor write.
     let provider = connect(&as_role(&dsn, "rdsadmin")).await.unwrap();
@@ -137,4 +139,26 @@ async fn a_managed_source_is_closed_and_opened_again_and_what_is_not_carried_is_
     cluster.run(&format!("{call} --return --accept-loss")).await;
     assert_eq!(query(&provider, rights).await.unwrap(), before);
     query(&connect(&as_role(&dsn, "app")).await.unwrap(), write).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn letting_a_reader_into_a_moved_source_does_not_open_it() {
+    let (cluster, _postgres, dsn, _) = managed_source().await;
+    let from = as_role(&dsn, "master");
+    let schema = "CREATE ROLE auditor LOGIN; CREATE TABLE t (id int PRIMARY KEY); GRANT SELECT ON t TO auditor";
+    query(&connect(&from).await.unwrap(), schema).await.unwrap();
+    let call = format!("import --from {from}");
+    cluster.run(&call).await;
+    cluster.run(&format!("{call} --finish")).await;
+
+    let owner = connect(&from).await.unwrap();
+    query(&owner, "SET default_transaction_read_only = off").await.unwrap();
+    query(&owner, "GRANT CONNECT ON DATABASE shop TO auditor").await.unwrap();
+    let auditor = connect(&as_role(&dsn, "auditor")).await.unwrap();
+    assert_eq!(query(&auditor, "SELECT count(*) FROM t").await.unwrap(), "0");
+    let write = "INSERT INTO t VALUES (1)";
+    assert!(format!("{:?}", query(&owner, write).await.unwrap_err()).contains("is closed"));
+
+    cluster.run(&format!("{call} --return --accept-loss")).await;
+    query(&connect(&from).await.unwrap(), write).await.unwrap();
 }
