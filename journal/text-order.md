@@ -51,4 +51,4 @@ Since no library is any one glibc, and Amazon's services pin an old one, `import
 - A record with text in both orders is refused in an ordering, since a key has one flag. The flag would have to be a tree.
 - Collations by name, such as `"de-x-icu"`, and languages with rules of their own. `Order` would need an id in place of the flag.
 - Nothing was timed. In the locale C, encoding a text's key has one more test of a flag.
-- The sort key of one very long text cannot be interrupted.
+- The sort key of one very long text cannot be interrupted. Its time is linear since [W9821](bugs/W9821-a-run-of-combining-marks-holds-a-thread.md).
