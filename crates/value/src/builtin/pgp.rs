@@ -54,6 +54,10 @@ pub(super) fn register(r: &mut Registry) {
     });
 }
 
+fn illegal() -> SqlError {
+    error!(EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, "Illegal argument to function")
+}
+
 fn corrupt() -> SqlError {
     error!(EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, "Wrong key or corrupt data")
 }
@@ -73,8 +77,6 @@ impl Options {
     fn parse(text: &str, encrypts: bool) -> Result<Options> {
         let mut options =
             Options { cipher: AES128, compression: 0, level: 6, count: None, text_format: b't' };
-        let illegal =
-            || error!(EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, "Illegal argument to function");
         for option in text.to_ascii_lowercase().split_terminator(',') {
             let (name, value) = option.split_once('=').ok_or_else(illegal)?;
             match (name.trim(), value.trim(), value.trim().parse::<usize>().ok()) {
@@ -123,6 +125,10 @@ fn take_number(input: &mut &[u8], length: usize) -> Result<usize> {
 
 /// Takes the description of how a password becomes a key off the front, and returns that key.
 fn derive_key(description: &mut &[u8], cipher: u8, password: &[u8]) -> Result<Vec<u8>> {
+    // An empty password is most likely a setting that was never made.
+    if password.is_empty() {
+        return Err(illegal());
+    }
     let length = match cipher {
         AES128 => 16,
         AES192 => 24,
@@ -146,7 +152,7 @@ fn derive_key(description: &mut &[u8], cipher: u8, password: &[u8]) -> Result<Ve
         _ => return Err(corrupt()),
     };
     let salted = [salt, password].concat();
-    let repeated = salted.repeat(PIECE_BYTES.min(bytes) / salted.len().max(1) + 1);
+    let repeated = salted.repeat(PIECE_BYTES.min(bytes) / salted.len() + 1);
     let (mut key, mut part) = (Vec::new(), vec![0; hasher.output_size()]);
     while key.len() < length {
         // Each further part of the key starts from one more zero.

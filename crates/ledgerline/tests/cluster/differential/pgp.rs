@@ -25,6 +25,8 @@ async fn random_messages_pass_between_the_servers() {
     let (ours, theirs) = (connect(&servers.ours()).await, connect(&servers.theirs()).await);
     for client in [&ours, &theirs] {
         client.batch_execute("CREATE EXTENSION pgcrypto").await.unwrap();
+        let error = client.batch_execute("SELECT pgp_sym_encrypt('4111', '')").await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "39000", "{error:?}");
     }
     let rng = &mut SmallRng::seed_from_u64(1);
     for _ in 0..150 {
