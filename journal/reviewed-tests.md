@@ -138,3 +138,15 @@ A model that had written none of these read them, and did not run them. None can
 | The function's case of cold keys has up to 12 rounds | Stricter than one read, and **weaker** than six at the first try: foresight that works once in twelve passes. No foresight fails, since reads are not added up over rounds. Every answer is compared. |
 | `trim_scale` wraps only `min` and `max` | Sound. Their values are still compared. Under a full order the scale of `max` is too, but not that of `min`. |
 | Catalogs' keys are asked for one a statement (W9321) | As strict for names. **Weaker** for oids, which may still come from an outer row: the test no longer tries that, and the other tests of short cuts do for three of the seven keys. Its old queries were run by hand on the merged build. All 15 gave a scan's rows, and the seven of oids used their keys. |
+
+## The changes that came with languages and managed sources
+A model that had written none of these read them. None can hide a lost row.
+
+| Change | Verdict |
+|---|---|
+| `databases.rs` expects `sv_SE` to be refused, in place of `en_US` | As strict. `en_US` is now honoured, which `text_order` checks against PostgreSQL. |
+| `gin.rs` expects `gin_hstore_ops` to be refused, in place of `gin_trgm_ops`, and drops `@@` | As strict. Both are now built, and compared with PostgreSQL. |
+| `import.rs` expects "the login needs its rights" for a plain login | As strict: that login is still refused. `import_managed.rs` adds that nothing changes first. |
+| `import_rights.rs` expects `CREATEROLE` to be named, and no longer refused | **Weaker**: it reads only what `--check` prints, so a role that kept the attribute would have passed. `import_managed.rs` now asks Ledgerline, which tests this only with PostgreSQL 16 or later. |
+| `import/locale.rs` accepts the letters of `en_US` into `C.UTF-8` | Sound. Both have glibc's one table of letters, and a language's order must still be accepted by name. |
+| `import_generated.rs` no longer skips a source whose check fails on `MAINTAIN` | Stricter. Its clients and its way back are as before. With the new login, the way back runs only from PostgreSQL 16 on. |

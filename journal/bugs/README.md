@@ -617,6 +617,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W5200: a bound body gives a starred subquery no name](W5200-a-bound-body-gives-a-starred-subquery-no-name.md) | Mended |
 | [W9320: a catalog's key failed behind its guard](W9320-a-catalogs-key-failed-behind-its-guard.md) | Mended |
 | [W9321: a catalog was computed anew for each outer name](W9321-a-catalog-was-computed-for-each-outer-name.md) | Mended |
+| [W9822: `pgp_sym_encrypt` takes an empty password](W9822-pgp-takes-an-empty-password.md) | Mended |
+| [W9823: a record forgets that a `name` has the default collation](W9823-a-record-forgets-a-names-collation.md) | Open |
 
 ## Routines and cursors
 | Bug | Status |
@@ -718,6 +720,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z10: a low estimate turns `EXISTS` into a set that cannot spill, and the query fails with `53200`](Z10-exists-becomes-a-set-that-cannot-spill.md) | Mended |
 | [Z11: a sort that spills for want of memory then fails with `53200` in its merge](Z11-spilled-sort-runs-out-of-memory-in-its-merge.md) | Mended |
 | [Z12: groups whose `max` grows after their first row never spill](Z12-groups-whose-max-grows-never-spill.md) | Mended |
+| [W9821: a long run of combining marks holds a thread for minutes](W9821-a-run-of-combining-marks-holds-a-thread.md) | Mended |
 
 ## Outcomes of commits
 | Bug | Status |
@@ -820,6 +823,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W7301: a refused client's `nextval` passes for a setting](W7301-a-refused-clients-nextval-passes-for-a-setting.md) | Mended |
 | [W7302: a column's grant annuls an operator's `setval`](W7302-a-columns-grant-annuls-an-operators-setval.md) | Mended |
 | [W7303: an aborted import leaves its triggers](W7303-an-aborted-import-leaves-its-triggers.md) | Mended |
+| [W9820: a grant of `CONNECT` opens a source that has moved](W9820-a-grant-of-connect-opens-a-moved-source.md) | Mended |
 
 ## Backups
 | Bug | Status |
