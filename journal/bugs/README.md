@@ -618,7 +618,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9320: a catalog's key failed behind its guard](W9320-a-catalogs-key-failed-behind-its-guard.md) | Mended |
 | [W9321: a catalog was computed anew for each outer name](W9321-a-catalog-was-computed-for-each-outer-name.md) | Mended |
 | [W9822: `pgp_sym_encrypt` takes an empty password](W9822-pgp-takes-an-empty-password.md) | Mended |
-| [W9823: a record forgets that a `name` has the default collation](W9823-a-record-forgets-a-names-collation.md) | Open |
+| [W9823: a record forgets that a `name` has the default collation](W9823-a-record-forgets-a-names-collation.md) | Mended |
 
 ## Routines and cursors
 | Bug | Status |

@@ -141,6 +141,7 @@ impl Function {
             typmod: NO_TYPMOD,
             column: None,
             is_collated_c: false,
+            is_collated_by_default: false,
         });
         Type::record_of(fields.collect::<Vec<_>>())
     }

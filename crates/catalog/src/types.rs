@@ -66,6 +66,7 @@ impl Relation {
             typmod: column.typmod,
             column: Some(id),
             is_collated_c: column.collation.is_some_and(crate::Collation::is_c),
+            is_collated_by_default: column.collation == Some(crate::Collation::Default),
         };
         let fields: Arc<[Field]> = self.live_columns().map(field).collect();
         if self.oid < FIRST_USER_OID {

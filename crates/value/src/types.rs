@@ -348,6 +348,9 @@ pub struct Field {
     /// Whether its text has the collation C or POSIX. This too is neither compared nor stored.
     #[serde(skip)]
     pub is_collated_c: bool,
+    /// Whether it is known to have the default collation, whatever its type's is, as a `name` that was cast from `text`.
+    #[serde(skip)]
+    pub is_collated_by_default: bool,
 }
 
 impl Field {
@@ -358,6 +361,7 @@ impl Field {
             typmod: crate::NO_TYPMOD,
             column: None,
             is_collated_c: false,
+            is_collated_by_default: false,
         }
     }
 }

@@ -67,6 +67,10 @@ impl Expr {
     pub(super) fn is_collated_c(&self) -> bool {
         self.collation.is_some_and(|derived| derived.collation() != Collation::Default)
     }
+
+    pub(super) fn is_collated_by_default(&self) -> bool {
+        self.collation.is_some_and(|derived| derived.collation() == Collation::Default)
+    }
 }
 
 pub fn is_collatable(ty: &Type) -> bool {
@@ -208,6 +212,9 @@ impl Binder<'_> {
         let Type::Composite(row) = row.base() else { return None };
         let field = row.fields.get(at)?;
         let Some(Object::Relation(relation)) = self.env.catalog.type_definition(row.oid) else {
+            if field.is_collated_by_default {
+                return Some(Derived::Default);
+            }
             return (field.is_collated_c && field.ty != Type::Name).then_some(Derived::DeclaredC);
         };
         relation.columns[relation.column_id(&field.name)?].collation.map(Derived::declared)

@@ -27,6 +27,7 @@ pub(super) fn row_of(values: Vec<Expr>) -> Expr {
         typmod: value.typmod,
         column: None,
         is_collated_c: value.is_collated_c(),
+        is_collated_by_default: value.is_collated_by_default(),
     });
     let fields: std::sync::Arc<[Field]> = fields.collect();
     Expr::new(Kind::Row(fields.clone()), values, Type::record_of(fields))

@@ -127,6 +127,7 @@ impl Item {
             typmod: expr.typmod,
             column: None,
             is_collated_c: expr.is_collated_c(),
+            is_collated_by_default: expr.is_collated_by_default(),
         };
         let anonymous = || Type::record_of(self.columns.iter().map(field).collect::<Vec<_>>());
         let ty = self.row_type.clone().unwrap_or_else(anonymous);

@@ -95,6 +95,7 @@ pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Val
         typmod: column.typmod,
         column: None,
         is_collated_c: column.collation.is_some_and(ledgerline_catalog::Collation::is_c),
+        is_collated_by_default: column.collation == Some(ledgerline_catalog::Collation::Default),
     };
     Value::record(columns.iter().map(field).collect(), values).bounded()
 }

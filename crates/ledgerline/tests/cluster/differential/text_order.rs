@@ -177,3 +177,18 @@ async fn random_text_has_postgresqls_order_in_every_path() {
     let queries: String = (0..200).map(|_| query(rng) + ";\n").collect();
     servers.agree_after_a_dump("en_us", &both, &queries).await;
 }
+
+#[tokio::test]
+async fn a_records_field_keeps_the_default_collation_against_its_type() {
+    let servers = Servers::start_in("en_US").await;
+    let script = r#"CREATE DOMAIN code AS text COLLATE "C";
+        CREATE TABLE t (plain text, named name, declared name COLLATE "default", coded code);
+        INSERT INTO t SELECT it, it, it, it FROM unnest('{a,B,b,A,Z}'::text[]) AS it;
+        SELECT ROW(plain::name, 1) FROM t ORDER BY 1;
+        SELECT ROW(declared, 1) FROM t ORDER BY 1;
+        SELECT ROW(named, 1) FROM t ORDER BY 1;
+        SELECT ROW(coded COLLATE "default", 1) FROM t ORDER BY 1;
+        SELECT s FROM (SELECT named COLLATE "default" FROM t) s ORDER BY 1;
+        SELECT count(*) FROM t WHERE ROW(declared)::record < ROW('B'::text::name)::record;"#;
+    servers.agree_on(&[servers.theirs(), servers.ours()], script).await;
+}
