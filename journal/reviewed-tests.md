@@ -154,3 +154,15 @@ A model that had written none of [these changes](checks-at-8beeb251.md#checks-th
 | Oids from an outer row are keys again | Stricter. It demands both the plan and the rows. |
 | The test of charges locks falling keys for 8 MiB, and rising keys for 1.5 MB | As strict for the lock table. The new case's limit fell from 3 MB after a failure, and rightly: 100,000 keys at 32 bytes, less the session's free megabyte, are 2.15 MB. Without the list for key updates they would be 0.55. |
 | The test of fresh reads begins anew after its history has failed the block | Sound. A failed block reads nothing, so its prompt error is no stale answer. Such seeds lose their history, and the assertion is the same. |
+
+## The changes that came with languages and managed sources
+A model that had written none of these read them. None can hide a lost row.
+
+| Change | Verdict |
+|---|---|
+| `databases.rs` expects `sv_SE` to be refused, in place of `en_US` | As strict. `en_US` is now honoured, which `text_order` checks against PostgreSQL. |
+| `gin.rs` expects `gin_hstore_ops` to be refused, in place of `gin_trgm_ops`, and drops `@@` | As strict. Both are now built, and compared with PostgreSQL. |
+| `import.rs` expects "the login needs its rights" for a plain login | As strict: that login is still refused. `import_managed.rs` adds that nothing changes first. |
+| `import_rights.rs` expects `CREATEROLE` to be named, and no longer refused | **Weaker**: it reads only what `--check` prints, so a role that kept the attribute would have passed. `import_managed.rs` now asks Ledgerline, which tests this only with PostgreSQL 16 or later. |
+| `import/locale.rs` accepts the letters of `en_US` into `C.UTF-8` | Sound. Both have glibc's one table of letters, and a language's order must still be accepted by name. |
+| `import_generated.rs` no longer skips a source whose check fails on `MAINTAIN` | Stricter. Its clients and its way back are as before. With the new login, the way back runs only from PostgreSQL 16 on. |
