@@ -57,7 +57,9 @@ impl Transaction {
             }
             None => (threshold, bytes, 0),
         };
-        let notes = size_of_val(&self.departed[..]) + self.update_locks.run_bytes();
+        // The lists of `Update` locks are bounded and cannot spill, so they are charged only until their locks do.
+        let update_locks = if self.spilling.is_some() { 0 } else { self.update_locks.run_bytes() };
+        let notes = size_of_val(&self.departed[..]) + update_locks;
         let charged = (bytes + index_bytes + notes + self.increments.bytes)
             .saturating_sub(super::UNCHARGED_BYTES);
         self.is_spill_due = new_bytes > threshold
