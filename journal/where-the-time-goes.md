@@ -104,3 +104,15 @@ so the likelier cause is that the tunnel and the log's threads were waiting for 
   A connection had one batch of 64 calls out at a time, and now has up to 256 after a parked one. That was not timed here, and cannot help plain clients, of whom 4,000 allow a wait of 67 ms.
 - **Look-ups on a cold ledger** fall behind while replicas are 57% idle, so they wait too. This run cannot say whether for pages or for the writer's word.
 - **At 120,000,** 4,000 clients with one call each allow a wait of 33 ms at most, and the writer's host took a core. It was 30% idle, and sent 152 MB/s.
+
+The later runs are in [the first bad days](first-bad-days.md). This is their main job at half the rate, with random keys on 24 storage machines, before any fault.
+
+| | Measured at 99f14013 | The limit |
+|---|---|---|
+| A payment: p50; p99, ms | 52; 87 to 160 | Three round trips and an fsync: 6.7 |
+| Batching; planning; shipping; the quorum; counting and waking, mean ms | 1.9; 1.0; 0.9; 14.4; 1.6 | The quorum: 2.7 |
+| The writer's cores, %: in the node; in the tunnel and the rest; stolen; idle | 35; 19; 7; 33 | |
+| A storage machine, the same; its disk was busy | 14; 16; 4; 65; 11 | |
+| The writer's packets a second | 91,000 | About 120,000 |
+
+At the full rate, on busier hosts, the first; half; 90%; and the last of the storage machines had answered the median batch after 7.9; 12.4; 22.7; and 44 ms. The last tenth had lost 48% of their time to their hosts, the faster half 5%, and all had the same work.
