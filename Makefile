@@ -30,9 +30,9 @@ demo: build ## A cluster under load, with the console, to break and watch heal
 stop: ## Stop the cluster, and keep its data
 	$(LEDGERLINE) down --dir $(DIR)
 
-build: ## Build target/release/ledgerline
+build: ## Build target/release/ledgerline, and beside it the testbed that `ledgerline audit run` starts
 	@scripts/setup.sh run
-	cargo build --release --locked -p ledgerline
+	cargo build --release --locked -p ledgerline -p ledgerline-testbed
 
 build-pgo: ## Build target/pgo/ledgerline, which is profile-guided and needs less CPU. Twice as slow to build
 	@scripts/setup.sh pgo
@@ -128,6 +128,8 @@ lint: ## Formatting, clippy, rustdoc, ruff, mypy, and the documents' links. Inst
 static-checks: doc
 	scripts/check_documents.py
 	cargo fmt --all --check
+	@crates=$$(cargo tree --locked -p ledgerline --edges normal) && case "$$crates" in *ledgerline-testbed*) \
+		echo "ledgerline must not link the testbed, which damages clusters"; exit 1;; esac
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 doc: ## Each crate's README and items, in target/doc

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use ledgerline_testbed::{block_on, scripted, use_binary};
+use ledgerline_testbed::{audit, block_on, scripted, use_binary};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Makes Ledgerline clusters on this machine, and breaks them.
@@ -20,6 +20,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Make a cluster on this machine, break it under load, and check the record
+    Audit(Box<audit::Args>),
     /// Run a cluster until standard input ends, and do to it what each line of the input says
     Cluster(scripted::Args),
 }
@@ -44,6 +46,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let work = async {
         match command {
+            Command::Audit(args) => audit::run(&args).await,
             Command::Cluster(args) => scripted::run(args).await,
         }
     };

@@ -1,5 +1,7 @@
 //! `ledgerline audit`: the command line of the black-box audit in `crates/audit`.
 
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +11,6 @@ use ledgerline_audit::client::Target;
 use ledgerline_audit::history;
 use ledgerline_audit::history::HistoryWriter;
 use ledgerline_audit::record::Recorder;
-use ledgerline_testbed::audit;
 
 use super::clients::own_target;
 use crate::config::Locate;
@@ -19,8 +20,13 @@ const REPORT_EVERY_SECONDS: u64 = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a cluster on this machine, break it under load, and check the record
-    Run(Box<audit::Args>),
+    /// Make a cluster on this machine, break it under load, and check the record. Needs
+    /// `ledgerline-testbed` beside this program, as `make build` leaves it
+    Run {
+        /// The options that `ledgerline-testbed audit --help` lists
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        options: Vec<OsString>,
+    },
     /// Record what clients send and get back, while you break the cluster. Ctrl-C ends it early
     Record(Box<RecordArgs>),
     /// Check a record against the promises
@@ -46,20 +52,26 @@ pub struct RecordArgs {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Run(args) => trial(&args).await,
+        Command::Run { options } => run_testbed(&options),
         Command::Record(args) => record(*args).await,
         Command::Check { record } => check(&record),
     }
 }
 
-/// A signal drops the work, and with it the cluster, so that no node outlives this program.
-async fn trial(args: &audit::Args) -> anyhow::Result<()> {
-    ledgerline_testbed::use_binary(std::env::current_exe()?);
-    let mut signals = Signals::watch()?;
-    tokio::select! {
-        outcome = audit::run(args) => outcome,
-        _ = signals.next() => anyhow::bail!("interrupted"),
-    }
+/// Replaces this process with the testbed, which then tests this very program. The testbed cuts
+/// power and damages files, so it is not linked into the program that runs in production.
+fn run_testbed(options: &[OsString]) -> anyhow::Result<()> {
+    let binary = std::env::current_exe()?;
+    let testbed = binary.with_file_name("ledgerline-testbed");
+    let mut command = std::process::Command::new(&testbed);
+    let error = command.arg("--binary").arg(&binary).arg("audit").args(options).exec();
+    anyhow::bail!(
+        "cannot run {}: {error}. It is not part of an installation. Run `make build` in a \
+         checkout, and then `target/release/ledgerline-testbed audit --binary {}` with the same \
+         options",
+        testbed.display(),
+        binary.display()
+    )
 }
 
 async fn record(args: RecordArgs) -> anyhow::Result<()> {

@@ -2,12 +2,13 @@
 //! `KEEP_CLUSTER=1`.
 
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 
 use clap::Parser;
 use ledgerline_testbed::audit::{Args, run};
-use ledgerline_testbed::{Site, block_on};
+use ledgerline_testbed::{Site, block_on, complaint, succeed};
+use tokio::process::Command;
 
 async fn audit(flags: &str) {
     let site = Site::reserve().await;
@@ -16,6 +17,20 @@ async fn audit(flags: &str) {
     let args = Args::parse_from(line.split_whitespace().chain(dir.to_str()));
     // It bounds each of its own waits, and may rightly take longer than other tests may.
     tokio::task::spawn_blocking(move || block_on(run(&args))).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn audit_run_hands_its_options_to_the_testbed_or_says_where_to_get_one() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let binary = directory.path().canonicalize().unwrap().join("ledgerline");
+    succeed(Command::new("cp").arg(env!("CARGO_BIN_EXE_ledgerline")).arg(&binary)).await;
+    let mut command = Command::new(&binary);
+    command.args(["audit", "run", "--dir", "D", "-R", "200"]);
+    assert!(complaint(&mut command).await.contains("Run `make build` in a checkout"));
+
+    symlink("/bin/echo", binary.with_file_name("ledgerline-testbed")).unwrap();
+    let expected = format!("--binary {} audit --dir D -R 200", binary.display());
+    assert_eq!(succeed(&mut command).await.trim(), expected);
 }
 
 #[tokio::test]

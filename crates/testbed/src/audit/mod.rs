@@ -1,5 +1,5 @@
-//! `ledgerline audit run`: makes a cluster on this machine, and records it under Farepath's load
-//! while it suffers faults. A seed fixes the draws, but not the timing of real processes.
+//! `ledgerline-testbed audit`: makes a cluster on this machine, and records it under Farepath's
+//! load while it suffers faults. A seed fixes the draws, but not the timing of real processes.
 
 mod faults;
 mod neighbours;
