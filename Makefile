@@ -115,7 +115,7 @@ fuzz: ## Ten minutes of bad bytes for every parser and port
 	@scripts/setup.sh test
 	fuzz/run
 
-pin-formats: ## Add the missing samples of messages and stored data (docs/formats.md)
+pin-formats: ## Add the missing samples of messages and stored data (docs/internals/formats.md)
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline --test cluster formats::
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline-archive --test archive formats::
 

@@ -1,4 +1,4 @@
-# Prometheus rules. Each has a section of the same name in docs/runbook.md.
+# Prometheus rules. Each has a section of the same name in docs/operate/runbook.md.
 groups:
   - name: ledgerline
     rules:

@@ -33,4 +33,4 @@ A proof of absence that is used after later batches was missed too, since no two
 on a leaf that was not cached. Half of a straggler's attempts now have a twin, which rests inside its call before it inserts.
 The bug then doubled commits in each of three runs.
 
-[The promises](../docs/promises.md) have what each planted bug was found by.
+[The promises](../docs/guarantees.md) have what each planted bug was found by.

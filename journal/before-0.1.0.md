@@ -10,7 +10,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - **After a power cut, recovery needs five copies of every group, where it needed four.** A cluster that comes back without a zone, or
   without two nodes of a group, waits for one of them or for `ledgerline vouch`, and `status` says which. With one node missing it opens 3 s later.
   Before, two disks that had been put back to old copies could lose acknowledged commits. Restarted processes still need only four copies, as
-  each storage node keeps a [local mark](../docs/operations.md#disks-and-machines) in `/dev/shm`. Containers need a mount for that.
+  each storage node keeps a [local mark](../docs/operate/disks-and-machines.md#disks-and-machines) in `/dev/shm`. Containers need a mount for that.
 - A storage node whose files were copied to another folder no longer starts at a new address until the file `origin` is removed from it.
   Such a copy could take the place of an original that was switched off. A cluster whose embedded metadata store has a new address too is exempt.
 - **A group with two or more data folders that were put back from copies needs all six nodes, or `vouch`, for its first recovery,** if a third
@@ -40,7 +40,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - As in PostgreSQL, a grouped query may read a whole row only if that or its primary key is grouped (`42803`); stored views are still read, except one that reads `(o).a` of an outer-joined `o` and groups only by `o`.
   One form that PostgreSQL accepts is now refused too (W742). `(o).a` of an outer join's missing row no longer makes a group of its own.
 - As in PostgreSQL, `BETWEEN` refuses a set-returning call with `42804`, except in a view that is already stored.
-- These rare forms could give another answer than PostgreSQL's, and are now [refused](../docs/sql.md#what-is-refused) with `0A000`: a volatile key that differs from an output or another key only in casts,
+- These rare forms could give another answer than PostgreSQL's, and are now [refused](../docs/develop/sql-support.md#what-is-refused) with `0A000`: a volatile key that differs from an output or another key only in casts,
   `COLLATE` or spelling; some volatile calls whose values `OVERRIDING USER VALUE` discards; one `ALTER TABLE` that fills two new columns from one sequence; and
   grouping sets in which a `COALESCE` that begins with a literal makes an expression read another key.
 - A function that writes is now called for other rows in several kinds of query, as a rule those for which PostgreSQL calls it. Above all, a condition such as `NOT EXISTS` is tested before the call.
@@ -62,9 +62,9 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - Parsing, planning and built-in functions are charged to `client_memory_mb`, so many large statements at once fail with
   `53200` and do not exhaust a node's memory.
 - Any role could exhaust a node's memory with one short request, or run a statement that no cancel or timeout stopped.
-  There are a few [new limits](../docs/sql-limits.md).
+  There are a few [new limits](../docs/reference/limits.md).
 - A role that owned a table or a materialized view could become superuser, and a role with only `UPDATE`
-  on a table could read it. These and several smaller faults are mended: see [security](../docs/security.md).
+  on a table could read it. These and several smaller faults are mended: see [security](../docs/operate/security.md).
 - `CREATE EXTENSION` needs `CREATE` on the database, a new index needs it on the schema, and `LOCK` on a
   view needs the right to lock its tables, as in PostgreSQL.
 - A thousand statements that computed at once could hold up commits for a minute and depose the writer. They now take turns.
@@ -95,9 +95,9 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - `snapshot_log_mb`: a snapshot that holds back more log is ended. `status` and the alert `OldSnapshot` show it first.
 - A plain `pg_restore` loads tables of over 1 GB.
 - `SET ledgerline.early_results = on` returns the rows that a transaction has locked for writing without waiting
-  for storage. Read [what a client must then not do](../docs/sql.md#early-results).
+  for storage. Read [what a client must then not do](../docs/develop/transactions.md#early-results).
 - Inside a transaction, a read no longer waits for a busy row that an earlier statement updated.
-- [Commutative columns](../docs/sql.md#commutative-columns): increments of a hot row run side by side, within their
+- [Commutative columns](../docs/develop/transactions.md#commutative-columns): increments of a hot row run side by side, within their
   checks. `bench` has `--commutative` and `--delay-us`.
 - Rows are logged without reading their leaves where that can be proved safe, so inserts into a table far
   larger than the cache seldom wait for storage. This raises the catalog, disk and wire versions.
@@ -120,7 +120,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 
 ## Fixed
 - A storage machine that is put back to a snapshot with its memory now counts as rebooted, if its node can read the hypervisor's
-  [counter of snapshots](../docs/operations.md#disks-and-machines). One or two such machines could lose commits (V3, W150), and without a counter still can. It has not been tried on a hypervisor.
+  [counter of snapshots](../docs/operate/disks-and-machines.md#disks-and-machines). One or two such machines could lose commits (V3, W150), and without a counter still can. It has not been tried on a hypervisor.
 - A named cursor that a deferred trigger left open could still be read after the commit.
 - A trigger that ran `SET CONSTRAINTS` made the other triggers that were due run inside it and out of order, or not until the commit. Check what such triggers stored, as running balances.
 - As in PostgreSQL, a `BEFORE INSERT` trigger sees what an earlier one assigned to a generated column.
@@ -206,14 +206,14 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - A condition on the result of `EXCEPT` that tells `1.0` from `1.00`, or `1 day` from `24 hours`, could bring back a row that was cancelled.
 - `GROUP BY id, ROLLUP (n::bigint)` showed a null for the plain `n`, which depends on the primary key `id`.
 - Grouping sets took `n` and `n::bigint`, or a `varchar` and its cast to `text`, for one key, or read one for the other. They also took a `USING` column for the side that it is converted from. An earlier build's view that relied on either may now fail with `42803`, as in PostgreSQL: replace it, before any dump. A query or view with both a `USING` column and the cast that it stands for among such keys had wrong rows, and now gets `0A000`.
-- A full join's or converted `USING` column may now be grouped by its sources, where it got `42803`. [Three rare forms](../docs/sql.md) get `0A000`. Two of them, with grouping sets, could give wrong rows, and now fail in an earlier build's view too.
+- A full join's or converted `USING` column may now be grouped by its sources, where it got `42803`. [Three rare forms](../docs/develop/sql-support.md) get `0A000`. Two of them, with grouping sets, could give wrong rows, and now fail in an earlier build's view too.
 - `string_agg(DISTINCT c, ',' ORDER BY c)` of a `char(n)` failed with `42P10`.
 - An aggregate that sorts by its own volatile argument, as in `percentile_cont(0.99) WITHIN GROUP (ORDER BY random())` or `array_agg(DISTINCT f() ORDER BY f())`, computed it twice, and so gave a wrong value, order or duplicates.
 - With grouping sets, `nullif(k, 'x')` could give `'x'` where a set left out the key `k = 'x'`.
 - An uncorrelated volatile subquery that was both an aggregate's argument and its sort key ran twice, and got `42P10` with `DISTINCT`.
 - With a constant among the keys of grouping sets, as in `SELECT 1, count(*) + 1 … GROUP BY ROLLUP (1)`, every other use of that constant was null where the key was left out, and `HAVING` could drop such rows.
 - An aggregate's volatile sort key was computed once where PostgreSQL computes it twice, or the reverse, if it had a `COLLATE` or repeated an earlier key. One that differs from an argument only in inner casts, `COLLATE`s or aliases now gets `0A000`, also in an earlier build's view.
-- Grouping sets in which a cast of a cast or a constant condition makes PostgreSQL read another key now get [`0A000`](../docs/sql.md), also in an earlier build's view.
+- Grouping sets in which a cast of a cast or a constant condition makes PostgreSQL read another key now get [`0A000`](../docs/develop/sql-support.md), also in an earlier build's view.
 - With grouping sets, `d IS NOT NULL`, `NOT n = 2` or a correlated subquery was null where the key `d IS NULL`, `n = 2` or that subquery was left out, though its columns were there. If they are not, an output that is such a negation now gets `0A000`, as does `DISTINCT ON` a constant that is left out, also in an earlier build's view.
 - Once a statement had been repeated a few times, a subquery with a literal could keep its value where a grouping set left it out, and a volatile sort key with a literal could be computed twice.
 - A volatile key of a window, as in `WINDOW w AS (ORDER BY random())`, was computed anew for each function and output. It is now computed once, also if it has a string or a subquery.
@@ -224,7 +224,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - `ARRAY[x]` of a subquery's array column that had to be cast, as from `varchar[]` to `text[]`, could be malformed and compare wrongly.
 - `accept-tear` also applied to a later, worse tear at the same position. After a rebuild, `status` now says to try a second one first.
 - A condemned disk with the last copy of a commit was erased if it was damaged, or had not yet learnt that the commit was durable. A
-  damaged disk now reports lost commits as a whole one does. Files that the volume may lack are [set aside](../docs/runbook.md#a-former-disk-is-set-aside),
+  damaged disk now reports lost commits as a whole one does. Files that the volume may lack are [set aside](../docs/operate/runbook.md#a-former-disk-is-set-aside),
   which `status` and `ledgerline_storage_set_aside_disks` show. Those that cannot be judged stay even if repair needs their room, and `status` then says what to do.
   They also stay while the metadata is an old copy that lacks the disk's seats, or a later failover, and if the disk has lost the `orders` that gave it a segment.
 - A disk that had lost its manifest and the end of its journal did not report that the volume had opened without its commits. Each flush now copies the durable
@@ -297,7 +297,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - **Old disks could leave half a transaction, with no alarm.** Recovery now checks that it has every slice of the durable point that it
   starts from, and otherwise waits for more disks. Copies of a running cluster's disks that were taken at different moments may
   therefore not open, where they used to open with transactions torn. `status` says so, and `ledgerline accept-tear` opens them
-  [on purpose](../docs/runbook.md#a-torn-volume), for a dump.
+  [on purpose](../docs/operate/disaster-recovery.md#a-torn-volume), for a dump.
 - One storage machine that was put back with its memory could cost the last commits although their other copies answered. Recovery
   now hears four copies of every group before it records a cut.
 - A disk could vote without commits that a copy of it had acknowledged, if a node ran on that copy and the first folder was then put back.
@@ -377,7 +377,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - On nearly full disks, a load, or one or several large inserts of scattered keys, could use up the room that a `DROP` needs. It now gets `53100`.
 - On nearly full disks, many small commits of scattered rows at one moment could fill the disks, which stopped all commits. They now take turns.
 - On nearly full disks, merges could take the last room and give none back, so that inserts stayed refused after a `DROP`, or every `DELETE` was refused. A storage node now keeps a larger
-  reserve, so inserts are refused a little sooner ([sizes](../docs/operations.md)). See W133 in the known issues for what remains.
+  reserve, so inserts are refused a little sooner ([sizes](../docs/operate/deploy.md)). See W133 in the known issues for what remains.
 - On nearly full disks, a large insert could stay refused after scattered rows had been deleted, until smaller ones had used up the spare room. An idle storage node with little room
   now rewrites its segments to give back the room of those rows. See W580 in the known issues for one that is never idle.
 - Commits made while storage did not answer were not held to its room, and could fill nearly full disks when it returned.
@@ -466,7 +466,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
   its last step. The volume's value gains the cluster's id, so older builds cannot read it once this one has been the writer.
 - A copy of a cluster, or a second cluster with the same names and etcd prefix, could erase the original's disks, take its
   commits or fence it for good. A node now refuses to start while its name runs elsewhere, and `rebuild-metadata` takes
-  addresses from the configuration. See [Copying a cluster](../docs/operations.md#disks-and-machines).
+  addresses from the configuration. See [Copying a cluster](../docs/operate/disks-and-machines.md#disks-and-machines).
 - On a commutative column, `SET balance = balance` took no lock, and a volatile function in a correlated subquery
   could be called twice.
 - An `UPDATE`, a `DELETE` or a cascade passed in silence over a row that a trigger or a function had written first,

@@ -31,7 +31,7 @@ It also counts a second failover in a history that has a planned one.
 |---|---|---|
 | A generated loop adds 1,000 for a null amount | A null reset the sum, so the result depended on the order of rows, which is open. Two of the four histories failed again alone, and passed with the change. The other two did not recur | The same rows are read, and a null still shows |
 | `from_release.py` lets old nodes refuse to start on an upgraded volume | After a reboot the metadata has `is_unproven`, which old nodes cannot read. That is a safe refusal, though they call the value malformed | That one message, and no client gets in for the whole wait |
-| A storm gives `declare-lost` for a disk that it has emptied | `restores-power` drew a power cut of three machines just after it, and [that waits](../docs/promises.md#where-it-waits) for the word. With the same seed it met the same wait, and then lost nothing | The same deadline. A power cut must have followed, and `status` must name that disk and that reason |
+| A storm gives `declare-lost` for a disk that it has emptied | `restores-power` drew a power cut of three machines just after it, and [that waits](../docs/guarantees.md#where-it-waits) for the word. With the same seed it met the same wait, and then lost nothing | The same deadline. A power cut must have followed, and `status` must name that disk and that reason |
 | `roll.py` waits until all nodes send this build's messages | New nodes learn the cluster's version a moment after they start | The version must now be the one that `--version` gives |
 | `planted/run` fails on a hunt with no verdict | It took a killed simulator for a catch | More |
 

@@ -38,7 +38,7 @@ was always so, and is R2's first exception.
 `SELECT … FOR UPDATE` of a hot row does show an undurable commit, so no bookkeeping can spare it the wait.
 Returning it is safe for the database. The transaction is bound to its writer's term and is ordered after
 what it saw, so it is lost whenever that is. But the client may send an email about a balance that a failover
-then takes back, and no server can know. So it is off by default, and [sql.md](../docs/sql.md#early-results)
+then takes back, and no server can know. So it is off by default, and [sql.md](../docs/develop/transactions.md#early-results)
 says what the client must not do.
 
 It covers only rows that the transaction has locked for writing, since those are the ones whose wait holds

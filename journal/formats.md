@@ -3,7 +3,7 @@
 **Decision.** The catalog, the metadata, a storage node's small files and control messages are
 MessagePack with the name of every field and variant. The catalog and the metadata are also under LZ4.
 The messages sent for every commit or page read stay positional. Generated samples and one small volume
-are kept in the repository, and every build must read them. [`docs/formats.md`](../docs/formats.md) has
+are kept in the repository, and every build must read them. [`docs/formats.md`](../docs/internals/formats.md) has
 the rules.
 
 ## The problem

@@ -1,20 +1,20 @@
 # The known issues of 0.1.0
 
 These 56 were in the README at commit f064343c, under the ids that tests and [the bugs' entries](bugs/README.md) still use.
-[The present ones](../docs/known-issues.md) are fewer: the list had grown from 30 as cases were patched one by one, so the cases were replaced by rules.
+[The present ones](../docs/reference/known-issues.md) are fewer: the list had grown from 30 as cases were patched one by one, so the cases were replaced by rules.
 
 **Lost commits**
 
 | | |
 |---|---|
 | V9 | If three disks of a group are put back to copies that are about a second old, or together with the metadata, on machines that have rebooted, and the node that knows better is away, the volume opens without acknowledged commits. It may raise no alarm. Recovery waits instead if two of them were put back as new folders or new files, as by `cp -a` into an empty folder, `tar` or `rsync`, on a file system that shows a time of birth or an inode's generation. It cannot notice a snapshot of the device, files that are overwritten in place (`cp` onto the old files, `rsync --inplace`), a copy made before this build first ran in the folder, or four old disks. The tests are in `crates/sim/tests/scenarios/doubt.rs` and `crates/protocol/tests/rules/doubting.rs`. |
-| W150 | Two old disks are enough for that if a machine's memory is as old as its disk: it was put back to a snapshot too, or the disk ran on another machine meanwhile and is put back with the metadata. A [counter of snapshots](../docs/operations.md#disks-and-machines) guards against the first, where there is one. The tests are in `crates/protocol/tests/rules/doubting.rs` and `crates/sim/tests/scenarios/hypervisors.rs`. |
+| W150 | Two old disks are enough for that if a machine's memory is as old as its disk: it was put back to a snapshot too, or the disk ran on another machine meanwhile and is put back with the metadata. A [counter of snapshots](../docs/operate/disks-and-machines.md#disks-and-machines) guards against the first, where there is one. The tests are in `crates/protocol/tests/rules/doubting.rs` and `crates/sim/tests/scenarios/hypervisors.rs`. |
 | V2 | If metadata from before storage nodes were replaced is put back, and three replaced nodes of a group return while every node that saw the change is away, the volume can open without the later commits, perhaps with no alarm. That takes one more thing: old disks put back with it; a restore that cannot be seen, as of the store's machine with its memory, or in rare cases of etcd with its old cluster token; or a restore within ten seconds of the replacement, if a cut-off node has just been given to `remove` or still runs beside a namesake, or the store has just been emptied. The tests are in `crates/sim/tests/scenarios/rollback.rs` and `new_seats.rs`. |
 | W192 | Any restore is enough for V2 if a database node and the three replaced nodes were all suspended, with their clocks stopped, from before the replacement until the restore, and no wall clock among them has been set right since. Restart the database nodes before such a restore. The test is in `crates/sim/tests/scenarios/rollback.rs`. |
 | W723 | If the writer is lost in the ten seconds after three storage nodes are replaced, its successor shows commits that were not yet acknowledged. If the metadata is put back in those seconds too, as in V2, they can be lost after a read or a retry has seen them. The test is in `crates/sim/tests/scenarios/new_seats.rs`. |
 | W579 | A database node that is pointed at a clone of the metadata store, while the original runs on, trusts the clone for as long as it hears the writer. If it is then cut off with three nodes of a group and the clone knows of a spare, it opens a second volume. Never let a node reach a running copy of the store. The test is in `crates/sim/tests/scenarios/watches.rs`. |
-| V3 | If a storage machine is put back to a snapshot with its memory that is about a second old, the writer is lost too, and all three other copies of the last commits are away for long enough to be replaced, those commits can be lost. Recovery waits instead if the node can read its hypervisor's [counter of snapshots](../docs/operations.md#disks-and-machines), which few offer, and which has not been tried on a real one. The test is in `crates/protocol/tests/rules/resuming.rs`. |
-| W220 | If the volume opens on old copies, and a right disk is put back that has lost its manifest, the end of its journal and also the small file `manifest-durable`, the loss is not reported as one. Nor may it be if the disk has lost its newest `orders` and also the small file `manifest-outline`, or had not flushed since those orders. Its files are kept, and `status` and the alert `DiskSetAside` say only that they may hold commits, so [look at them](../docs/runbook.md#disksetaside) after such a restore. The tests are in `crates/sim/tests/scenarios/disks.rs`. |
+| V3 | If a storage machine is put back to a snapshot with its memory that is about a second old, the writer is lost too, and all three other copies of the last commits are away for long enough to be replaced, those commits can be lost. Recovery waits instead if the node can read its hypervisor's [counter of snapshots](../docs/operate/disks-and-machines.md#disks-and-machines), which few offer, and which has not been tried on a real one. The test is in `crates/protocol/tests/rules/resuming.rs`. |
+| W220 | If the volume opens on old copies, and a right disk is put back that has lost its manifest, the end of its journal and also the small file `manifest-durable`, the loss is not reported as one. Nor may it be if the disk has lost its newest `orders` and also the small file `manifest-outline`, or had not flushed since those orders. Its files are kept, and `status` and the alert `DiskSetAside` say only that they may hold commits, so [look at them](../docs/operate/runbook.md#disksetaside) after such a restore. The tests are in `crates/sim/tests/scenarios/disks.rs`. |
 | O1 | A clone of a storage node's whole device or machine that is started with the original's keys and etcd prefix, while the original is down or cannot be reached, is taken for a move. So is a mere copy of its files if it reaches the original's embedded store by another address, or if the two file systems do not both show a time of birth or both an inode's generation, as ext4, XFS and Btrfs do, and its file `identity` happens to get the same inode number. Later commits go to the copy's disk, so keep that until the original has been brought back. The test is in `crates/sim/tests/scenarios/namesakes.rs`. |
 
 **Wrong answers**
@@ -59,7 +59,7 @@ To be safe from W592, W656, W658, W705 and W706, do not call a function that wri
 | W180 | A request that arrives in the middle of a crowd of statements that compute without a pause waits some milliseconds for each of them, which is seconds among 600 on two busy cores. One that arrives behind the crowd does not wait. |
 | K2 | A metadata store that fails in the moment after a successor has claimed stops commits until it returns, and one that is emptied then needs `rebuild-metadata`. The test is in `crates/sim/tests/scenarios/handover.rs`. |
 | W725 | If a database node and three storage nodes are silent, commits can wait ten seconds after a change of seats, or after a node that has just started becomes the writer. If the metadata store fails in those seconds, they wait until it returns. `remove` nodes that are gone for good. The test is in `crates/sim/tests/scenarios/new_seats.rs`. |
-| W220 | A disk keeps its layers if it has lost its manifest, or the only `orders` that name some segment, and the writer has changed since it last ran, or if it has lost its record of the last epoch, as with both `orders` files. If it was over half full, its node's repair waits until you [move or delete them](../docs/runbook.md#a-former-disk-is-set-aside), and `status` says so. The tests are in `crates/sim/tests/scenarios/disks.rs`. |
+| W220 | A disk keeps its layers if it has lost its manifest, or the only `orders` that name some segment, and the writer has changed since it last ran, or if it has lost its record of the last epoch, as with both `orders` files. If it was over half full, its node's repair waits until you [move or delete them](../docs/operate/runbook.md#a-former-disk-is-set-aside), and `status` says so. The tests are in `crates/sim/tests/scenarios/disks.rs`. |
 | W133 | A disk that is too full to write what a `DROP` leaves of its segments is not emptied by that `DROP`. Something else may have filled it, or the volume itself: room is kept on only four copies of a group, so up to two that are smaller than the rest, or behind with their merges, can run out. Their groups then commit on the other copies. If something else has filled three, or a third is lost, writes stay refused or wait. Grow the disks or replace their nodes. The tests are in `crates/sim/tests/scenarios/room.rs`. |
 | W245 | Repair waits if fewer than three of a group's disks can store a note of it, as when four are full to the last block on Btrfs or ZFS, or one is after the loss of a zone and a node. Make a little room on them; new nodes alone do not help. The test is in `crates/sim/tests/scenarios/disks.rs`. |
 
@@ -67,7 +67,7 @@ To be safe from W592, W656, W658, W705 and W706, do not call a function that wri
 
 | | |
 |---|---|
-| W131 | On nearly full disks one `DELETE` of very many scattered rows gets `53100`, so [delete in batches](../docs/runbook.md#diskfull). Any `DELETE` gets it while storage's reserve is used up, as by other files. `DROP` and `TRUNCATE` go on. The tests are in `crates/engine/tests/engine/room.rs`. |
+| W131 | On nearly full disks one `DELETE` of very many scattered rows gets `53100`, so [delete in batches](../docs/operate/runbook.md#diskfull). Any `DELETE` gets it while storage's reserve is used up, as by other files. `DROP` and `TRUNCATE` go on. The tests are in `crates/engine/tests/engine/room.rs`. |
 | W580 | The room of scattered deleted rows comes back once storage has less spare than a quarter of what it holds and writes pause for a minute or so, or once it has none spare. Until then, an insert that is larger than what is spare stays refused (`53100`). Pause the writes, or send it in smaller parts. The test is in `crates/sim/tests/scenarios/room.rs`. |
 | U12 | An update that waits to change a key can deadlock (`40P01`) with a holder of `FOR KEY SHARE`, where PostgreSQL does not, if the new key comes from a sequence, a user's volatile function or a subquery that locks rows, or is generated by a user's function. |
 | Q13 | A computed column of a view or a `WITH` query can fail, as by a division by zero, for a row that a `CASE` keeps it from, if that `CASE` is in a `WITH` query inside a subquery. |
@@ -82,4 +82,4 @@ To be safe from W592, W656, W658, W705 and W706, do not call a function that wri
 | U63 | The forecast in `status` of the wait after the loss of a zone and a node ignores slow links. |
 
 The fixes do not repair what an earlier build stored wrongly; the [changelog](before-0.1.0.md) says what to look for. On a volume that an
-earlier build made, a stranger can also still [tell which roles exist](../docs/security.md).
+earlier build made, a stranger can also still [tell which roles exist](../docs/operate/security.md).

@@ -126,4 +126,4 @@ All of this is arithmetic. Farepath's 4 TB is 40 times this ledger, with 20 time
 - **Splits** would come at their steady rate, which took about 1,300 reads a second here, in the background. **Crowding** of the cache would come later, as the same rate of new keys takes 40 times as long to fill it.
 - **Disk** for six copies is 8 to 10 TB.
 - **After a zone and a node,** the wait is the lost node's data over what its zone takes in. Here that was 13 GB at about 145 MB/s for each receiving node. At that rate one full segment of 10 GB of pages, which is 3.5 to 4 GB on disk,
-  takes 24 to 28 s on any fleet, and 24 nodes would need 6 or 7 minutes. The target of 10 s needs faster machines than these, [smaller groups and a large fleet](../docs/operations.md#sizing-the-storage-fleet).
+  takes 24 to 28 s on any fleet, and 24 nodes would need 6 or 7 minutes. The target of 10 s needs faster machines than these, [smaller groups and a large fleet](../docs/operate/sizing.md#sizing-the-storage-fleet).

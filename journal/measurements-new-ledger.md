@@ -146,7 +146,7 @@ clients, while the writer's host is quiet. **The 30-minute run, look-ups, and th
 The machines were virtual: an 8-core writer, an 8-core client with one etcd member, and one core for each
 of 15 replicas and 12 storage nodes. Their hosts have other tenants, and their processors differ by up to
 a factor of two. Traffic goes through a tunnel, with one thread on each machine and a round trip of
-about 2 ms. Set up as in [the guide](../docs/operations.md), with TLS, the load is
+about 2 ms. Set up as in [the guide](../docs/operate/deploy.md), with TLS, the load is
 
     ledgerline bench --config cluster.toml --riders 4000000 --rate 60000 --clients 250 --pipeline 8
 

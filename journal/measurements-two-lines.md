@@ -215,7 +215,7 @@ one by one, the worse ones too.
 ## At 4 TB
 Failover copies nothing, so it should not grow with the volume. Two things do. After a zone and a
 node, commits wait for a whole 10 GB segment to be copied. One of 10.7 GB
-[stopped them](copying-by-pages.md) for 10.6 to 22.3 s, against a target of 10 s, and a small fleet has many to copy to each node. [P2 leaves no cheap cure](repair.md) but [a fleet sized for it](../docs/operations.md#sizing-the-storage-fleet).
+[stopped them](copying-by-pages.md) for 10.6 to 22.3 s, against a target of 10 s, and a small fleet has many to copy to each node. [P2 leaves no cheap cure](repair.md) but [a fleet sized for it](../docs/operate/sizing.md#sizing-the-storage-fleet).
 And the pages in use will not fit the writer's cache. Inserts with rising keys need only the parents of their leaves
 there, which by arithmetic are about a hundredth of the data. Any other access to a cold row is a read from storage, and one machine
 served about 77,000 of those a second. [The runs on 100 GB](measurements-100-gb.md#what-it-implies-at-4-tb) are the largest so far.

@@ -3,7 +3,7 @@
 **Decision.** `NOTIFY` writes nothing to the log. A commit's notifications are queued in the writer's memory when the commit
 is ordered, with its ticket, and a listener is sent them once that ticket is ready (R2). One lock puts them in commit
 order. The queue has one bound for the node, and when that is reached the listeners furthest behind are ended.
-The code is in `crates/sql/src/notify/`, and [`docs/sql.md`](../docs/sql.md#notifications) has what users see.
+The code is in `crates/sql/src/notify/`, and [`docs/sql.md`](../docs/develop/transactions.md#notifications) has what users see.
 
 ## The problem
 

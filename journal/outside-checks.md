@@ -1,7 +1,7 @@
 # The checks of the promises, run by run
 
 What the outside checker, the audit and the planted bugs showed up to release 0.1.0 (f064343c), on the line that added backups (75bfca7), and once the two were merged.
-[The promises](../docs/promises.md) says what each check is.
+[The promises](../docs/guarantees.md) says what each check is.
 
 ## The simulator and the model check
 The simulator's long run, at `0874d2b`, was 100,000 fresh seeds (500,000 to 599,999) with 216,657 failovers
@@ -115,7 +115,7 @@ who had not read the code, and are not in this repository. They found no breach 
 | Replicas show the writer's rows, within 1 s | Each read against the final history, the stalest by 0.9 s. At the end, tables and indexes row for row on all 16 nodes, with caches from 2 MB to 4 GB; Farepath's payments and entries by sums. |
 | Constraints, `SERIALIZABLE`, DDL, large values and `min_lsn` hold through faults | Racing writers, and invariants read on every node |
 
-On the busy machine that checker failed, as its comparison of `accounts` passed the [bound on `string_agg`](../docs/sql-limits.md)
+On the busy machine that checker failed, as its comparison of `accounts` passed the [bound on `string_agg`](../docs/reference/limits.md)
 on every node. The later runs compared that table in pieces. An earlier run showed a `last_resort` replica
 taking over when etcd had been away, which `ebc13a5` mends.
 
@@ -243,7 +243,7 @@ Where old copies lose commits (promise 1), what rests on those commits goes with
 | 21 | `min_lsn` carries a position | Kept | `hand-off`, `features-*` |
 | 22 | An old snapshot gets its own pages, or `72000` | Kept | `long-absence`, `ddl-failover`, `features-*` |
 | 23 | Snapshots hold back a bounded log | Kept | `old-snapshots` |
-| 24 | PostgreSQL's answer, or `0A000` | **Broken**: Q13, U12, W104, W328, W412, W414, W419, W465, W592, W593, W616, W617, W619, W640, W656, W658, W673, W674, W705, W706, W741, W742 | None: [sql.md](../docs/sql.md) and the [generated schedules](../crates/schedules/README.md) compare the two |
+| 24 | PostgreSQL's answer, or `0A000` | **Broken**: Q13, U12, W104, W328, W412, W414, W419, W465, W592, W593, W616, W617, W619, W640, W656, W658, W673, W674, W705, W706, W741, W742 | None: [sql.md](../docs/develop/sql-support.md) and the [generated schedules](../crates/schedules/README.md) compare the two |
 | 25 | `READ COMMITTED` and `REPEATABLE READ` | **Broken**: W328, W412, W419 | `features-*`, `routines-migrating`; the generated schedules |
 | 26 | `SERIALIZABLE` | Kept | `features-*`; the generated schedules |
 | 27 | Unique keys hold, and indexes equal their tables | Kept | `features-*`, `large-values`, `ddl-switchovers` |
@@ -284,7 +284,7 @@ Where old copies lose commits (promise 1), what rests on those commits goes with
 | 63 | Only a password gets in | Kept. On a volume of an earlier build, strangers can tell which roles exist | `doors` |
 | 64, 68 | Only the certificate and the token get in; open secrets are refused | Kept | `strangers` |
 | 65 | Strangers shut nobody out | Kept | `floods` |
-| 66 | No role acts with rights that it was not given | Kept | None: [security.md](../docs/security.md) names the tests |
+| 66 | No role acts with rights that it was not given | Kept | None: [security.md](../docs/operate/security.md) names the tests |
 | 67 | Roles and grants bind on replicas | Kept | `doors`, `stale-ways` |
 
 ## The outside check on 29 machines

@@ -3,7 +3,7 @@
 **Decision.** Whenever one role's statement has to run another role's stored code in order to maintain a
 table, that code runs as the table's owner, in PostgreSQL's security-restricted operation. One function,
 `Context::as_owner`, does the switch. SQL that was bound when it was stored is never bound on a session's
-search path again. [`docs/security.md`](../docs/security.md) has the rules as they stand.
+search path again. [`docs/security.md`](../docs/operate/security.md) has the rules as they stand.
 
 ## The problem
 

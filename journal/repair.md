@@ -54,7 +54,7 @@ healthy windows have seconds with a p99 of 30 to 75 ms; neither is explained.
 
 The first two times are from before the [wait for a silent database node](bugs/V2-old-metadata-opens-the-volume.md#the-ten-seconds), which adds about 11 s.
 
-Killing processes keeps the kernel's cache. Real power cuts are in [the audit](../docs/promises.md).
+Killing processes keeps the kernel's cache. Real power cuts are in [the audit](../docs/guarantees.md).
 
 ## What was wrong
 - **A disk that was slow once stayed slow.** A node timed only the fsyncs that commits caused. After

@@ -1,7 +1,7 @@
 # R9, R13 and R16 as they stood in 0.1.0
 
 The text of commit f064343c. Each bug had added a sentence, until R9 had 661 words and R13 730, where no other rule passed 170.
-[The design](../docs/design.md#what-recovery-believes) has the rules that replaced them. The watch over the store is gone, and most of the mechanics of marks, boots and copied folders still hold. A *holder* is now a leader, a *newcomer* a learner, and a *seat* a member.
+[The design](../docs/internals/design.md#what-recovery-believes) has the rules that replaced them. The watch over the store is gone, and most of the mechanics of marks, boots and copied folders still hold. A *holder* is now a leader, a *newcomer* a learner, and a *seat* a member.
 
 - **R9** A disk that is empty, older than its mark, or damaged below its mark does not vote,
   acknowledge or serve reads. A node is named by its disk, so an empty one is a stranger with no
@@ -71,7 +71,7 @@ cut off until one is replaced. Without such a counter, no rule can tell that fro
   gives up unless it soon has a cut. No etcd endpoint is used that is not one cluster with the others.
   A storage node that was told a durable point which the history annuls keeps its disk as it is, serves
   nothing, and reports the loss until an operator acknowledges it. A restore that no reachable node
-  contradicts cannot be refused ([limits](../docs/promises.md#where-commits-can-be-lost), `journal/lost-commits.md`).
+  contradicts cannot be refused ([limits](../docs/guarantees.md#where-commits-can-be-lost), `journal/lost-commits.md`).
 
 - **R16** A name belongs to one process. A node that starts at another address than its name last had asks
   there first, and stops if its name answers, unless its own disk is empty and the other no longer hears the writer.

@@ -11,7 +11,7 @@ A review called five open bugs impossible to fix, and three standard. Each verdi
 | [W220](bugs/W220-condemned-disk-that-cannot-speak-for-its-commits.md) | A journal is ruined after a power cut that lost nothing | Raise `CommitsLost` after an unproven cut. The node knows only that commits may be lost, which is what `DiskSetAside` pages with |
 
 "Impossible" means here that no rule keeps the commit and also opens unaided in the ordinary history. For W150, N101 and O1 waiting is a possible design, with that price.
-The five are one limit, which [the failure model](../docs/promises.md#the-failure-model) states. Their expected failures in the crates stay, as tests of where it lies.
+The five are one limit, which [the failure model](../docs/guarantees.md#the-failure-model) states. Their expected failures in the crates stay, as tests of where it lies.
 
 [N132](bugs/N132-a-slot-is-lost-while-disks-have-room.md) and [N133](bugs/N133-an-outage-of-the-archive-leaves-a-gap.md) follow from finite disks and the promise that no commit waits for a consumer or the archive.
 [N111](bugs/N111-an-archive-is-readable-by-default.md) follows from a key's having to be kept outside the cluster. They are stated on the pages for replication and backups. The scripts of N101, N111 and N132 are deleted.

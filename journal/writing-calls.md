@@ -167,7 +167,7 @@ of one table was taken for that table. It is mended. A condition still reads thr
 
 ## The other differences
 Eleven more known issues were listed as wrong answers. In each, PostgreSQL's manual allows Ledgerline's answer, or the difference is only an error that can be retried.
-So the promise is now "an answer that PostgreSQL's manual allows, or `0A000`", they are [listed as differences](../docs/sql-differences.md), and their tests assert what Ledgerline does.
+So the promise is now "an answer that PostgreSQL's manual allows, or `0A000`", they are [listed as differences](../docs/reference/sql-edge-cases.md), and their tests assert what Ledgerline does.
 
 That made two files needless. `bind/folded_keys.rs` predicted how PostgreSQL 15 folds casts in grouping sets, and `bind/volatile_keys.rs` compared volatile keys as they were spelled,
 both mostly in order to refuse. The binder's `guard_calls`, which moved guards case by case, went too. All three are in 0.1.0.

@@ -5,6 +5,9 @@ In every Markdown file, each relative link must lead to a file, and to a heading
 Outside the journal and the changelog, which keep the names of their day, a path in backquotes must
 exist too. In the tour, so must each function that is named beside a file. The page of known issues must
 name each bug that has a script in checks/known-bugs.
+
+Code and configuration cite the manual too, as in `see "A torn volume" in docs/operate/disaster-recovery.md` or
+`see DiskFull in the runbook`. Each such page and section must exist, and each alert must be a section of the runbook.
 """
 
 import functools
@@ -24,6 +27,11 @@ LINK = re.compile(r"\]\(([^)\s]+)\)")
 SOURCE_FILE = re.compile(r"[\w@.-]+(/[\w@.-]+)*\.(rs|md|py|sh|c|slt|patch|pgbench|service|yml)")
 PATH = re.compile(r"[\w@.-]+(/[\w@.-]+)*/[\w@.-]*")
 FILE_AND_FUNCTIONS = re.compile(r"\]\(([^)\s]+\.rs)\)((?:, `[\w:]+`)+) \|")
+PAGE = re.compile(r"(?<![\w.-])docs/[\w/.-]+\.md")
+CITATION = re.compile(r"""(?:\\?"([^"\\\n]+)\\?"|(--[a-z-]+)|\b([A-Z]\w+))\s+in\s+(the runbook|the \w+ guide|docs/[\w/.-]+\.md)""")
+CONTINUED_STRING = re.compile(r"\\\n\s*")
+CITING_FILES = (".rs", ".py", ".sh", ".sql", ".yml", ".yaml", ".toml", ".cfg", ".ini", "Makefile", "debian/control")
+RUNBOOK = "docs/operate/runbook.md"
 
 # Folders that a running cluster makes, which the operators' documents name.
 MADE_AT_RUN_TIME = {"secrets/"}
@@ -51,10 +59,13 @@ def prose(path: Path) -> str:
     return FENCED_BLOCK.sub(lambda block: "\n" * block[0].count("\n"), path.read_text())
 
 
+def headings(path: Path) -> list[str]:
+    return re.findall(r"^#+ (.*)", prose(path), re.MULTILINE)
+
+
 @functools.cache
 def anchors(path: Path) -> set[str]:
-    headings = re.findall(r"^#+ (.*)", prose(path), re.MULTILINE)
-    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings(path)}
 
 
 def broken_links(document: Path, line: str) -> Iterator[str]:
@@ -87,8 +98,28 @@ def missing_functions(document: Path, line: str) -> Iterator[str]:
                 yield f"{source.name} has no function {name}"
 
 
+def broken_citations(source: Path) -> Iterator[str]:
+    text = CONTINUED_STRING.sub("", source.read_text(errors="replace"))
+    for page in PAGE.findall(text):
+        if not (ROOT / page).exists():
+            yield f"there is no {page}"
+    for title, flag, word, place in CITATION.findall(text):
+        page = ROOT / (RUNBOOK if place == "the runbook" else place)
+        if not page.exists():
+            yield f"{place} is no page of the manual"
+        elif flag and flag not in page.read_text():
+            yield f"{place} does not mention {flag}"
+        elif not flag and (title or word) not in headings(page):
+            yield f"{place} has no section {title or word}"
+
+
+def unexplained_alerts() -> list[str]:
+    alerts = re.findall(r"- alert: (\w+)", (ROOT / "deploy/alerts.yml").read_text())
+    return [alert for alert in alerts if alert not in headings(ROOT / RUNBOOK)]
+
+
 def unlisted_bugs() -> list[str]:
-    listed = re.findall(r"\w+", (ROOT / "docs/known-issues.md").read_text())
+    listed = re.findall(r"\w+", (ROOT / "docs/reference/known-issues.md").read_text())
     return sorted(script.name for script in (ROOT / "checks/known-bugs").glob("[A-Z]*.py") if script.name.split("-")[0] not in listed)
 
 
@@ -107,8 +138,16 @@ def main() -> int:
             for problem in found:
                 print(f"{name}:{number}: {problem}")
             problems += len(found)
+    for name in files:
+        if name.endswith(CITING_FILES) and not name.startswith(HISTORY):
+            for problem in broken_citations(ROOT / name):
+                print(f"{name}: {problem}")
+                problems += 1
+    for alert in unexplained_alerts():
+        print(f"{RUNBOOK} has no section {alert}")
+        problems += 1
     for script in unlisted_bugs():
-        print(f"docs/known-issues.md lacks {script}")
+        print(f"docs/reference/known-issues.md lacks {script}")
         problems += 1
     print(f"{len(documents)} documents checked; problems: {problems}")
     return 1 if problems else 0

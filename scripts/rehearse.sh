@@ -1,5 +1,5 @@
 #!/bin/bash
-# Follows docs/operations.md on sixteen Debian containers, each with its own systemd, disk and
+# Follows docs/operate/deploy.md on sixteen Debian containers, each with its own systemd, disk and
 # address, on a network that reaches nothing else. The commands are taken from the guide itself.
 # Then it plays out the runbook, and expects each alert to fire and to clear. Takes about five minutes.
 #
@@ -57,8 +57,8 @@ within() {
     done
 }
 
-# The guide's first block of commands after the words given.
-guide() { sed -n "/$1/,\${/\`\`\`sh/,/\`\`\`\$/{/\`\`\`sh/d;/\`\`\`\$/q;p}}" "$repo/docs/operations.md"; }
+# The guide's first block of commands after the words given, on the page that is named second or else on deploy.md.
+guide() { sed -n "/$1/,\${/\`\`\`sh/,/\`\`\`\$/{/\`\`\`sh/d;/\`\`\`\$/q;p}}" "$repo/docs/operate/${2:-deploy}.md"; }
 
 boot() {
     local name=$1 root=$run/$1/root
@@ -128,7 +128,7 @@ done
 on desk "$(guide 'Describe the cluster' | sed /systemctl/d)"
 within 120 "the volume is created" shows HEALTHY
 on desk "$(guide 'Look')" <<<"SELECT 'connected';" | grep -A99 '^HEALTHY'
-on desk "$(guide '## Watching')" >/dev/null
+on desk "$(guide '## Watching' monitoring)" >/dev/null
 expect HEALTHY
 
 pay() {

@@ -1,4 +1,4 @@
-"""docs/promises.md: "put disks back to old copies, and restore or clone etcd: no acknowledged commit is lost while one disk that acknowledged it still has it."
+"""docs/guarantees.md: "put disks back to old copies, and restore or clone etcd: no acknowledged commit is lost while one disk that acknowledged it still has it."
 
 Under 0.1.0, etcd and three disks are copied. Three other nodes then stop and are replaced by spares, and more is committed, before and after
 the upgrade. The copies are put back with the cluster's file of that time, and the three former nodes start before the spares do. The volume opens without

@@ -1,4 +1,4 @@
-"""docs/replication.md: a restored volume's slots are lost, "since their consumers may have commits that it lacks". A site that is put back keeps them.
+"""docs/operate/change-streams.md: a restored volume's slots are lost, "since their consumers may have commits that it lacks". A site that is put back keeps them.
 
 A consumer polls `pg_logical_slot_get_changes`, and is sent a row. The site is put back to a copy from before it. The consumer goes on
 with no error, and keeps a row that the volume lacks. The control puts nothing back.

@@ -1,4 +1,4 @@
-"""docs/operations.md: a database node's memory is its cache and its clients' budget.
+"""docs/operate/sizing.md: a database node's memory is its cache and its clients' budget.
 
 A large DELETE grows the writer by much more than the two together. The control deletes few rows.
 """

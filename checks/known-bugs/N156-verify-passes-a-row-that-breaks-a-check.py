@@ -1,4 +1,4 @@
-"""docs/cli.md: `verify` checks that every constraint is true.
+"""docs/operate/verify.md: `verify` checks that every constraint is true.
 
 It leaves out checks that are not immutable, so it passes a table whose dump would not restore. In the control the function is immutable.
 """

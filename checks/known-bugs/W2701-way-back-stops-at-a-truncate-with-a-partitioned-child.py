@@ -1,4 +1,4 @@
-"""Promised: "--way-back keeps every later change in a slot, and PostgreSQL can then follow" (docs/replication.md).
+"""Promised: "--way-back keeps every later change in a slot, and PostgreSQL can then follow" (docs/operate/migrate.md).
 
 Happens: Ledgerline empties a table together with a partitioned one that references it, and PostgreSQL's subscriber refuses that.
 

@@ -1,4 +1,4 @@
-"""docs/backups.md: a node that archives "needs 0.6 GB more memory" than the others.
+"""docs/operate/backup.md: a node that archives "needs 0.6 GB more memory" than the others.
 
 Under steady updates of a table of 10 MB, it grows by much more than that. The control has no archive. It takes up to 600 s.
 """

@@ -1,4 +1,4 @@
-"""Promised (docs/backups.md): "Once the new archive is in use, `status --wait` passes only when it can be restored."
+"""Promised (docs/operate/backup.md): "Once the new archive is in use, `status --wait` passes only when it can be restored."
 
 Happens: a rolling restart changes `archive` to a folder that cannot be written. The wait passes after the restart that brings it into use,
 as it judges what the writer said of the old one. The control asks 3 s later. It depends on timing, so it has several tries.

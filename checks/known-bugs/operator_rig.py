@@ -1,4 +1,4 @@
-"""A cluster as docs/operations.md sets one up: one file, an etcd of its own, and each node started by itself. All on loopback.
+"""A cluster as docs/operate/deploy.md sets one up: one file, an etcd of its own, and each node started by itself. All on loopback.
 
 Each node has a machine id and a memory folder of its own, as if it had a machine. `etcd` is taken from the PATH.
 """

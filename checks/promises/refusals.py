@@ -45,7 +45,7 @@ def log_in_flight(run, cluster):
 
 
 def gets_in(cluster, name, secrets, versions_ahead=0):
-    """Whether a node's port keeps a connection open after the handshake. docs/formats.md has the greeting."""
+    """Whether a node's port keeps a connection open after the handshake. docs/internals/formats.md has the greeting."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     if secrets:

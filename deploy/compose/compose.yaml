@@ -1,5 +1,5 @@
 # Three zones on one machine, to try Ledgerline out: in each, an etcd member, a database node and
-# three storage nodes, with mutual TLS. docs/operations.md says how to use it.
+# three storage nodes, with mutual TLS. docs/operate/deploy.md says how to use it.
 
 # A container has no lasting id of its own, so each storage node is given one to bind its name to.
 x-node: &node

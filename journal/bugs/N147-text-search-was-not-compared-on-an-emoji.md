@@ -6,7 +6,7 @@ Found by a model reading the project's records.
 The generated expressions failed on `to_tsvector` of an emoji, and were changed to send a letter in its place.
 
 ## Cause
-The reference ran in the locale C, which takes an emoji for a letter. [Our text search](../../docs/search.md) follows `C.UTF-8`.
+The reference ran in the locale C, which takes an emoji for a letter. [Our text search](../../docs/develop/search.md) follows `C.UTF-8`.
 
 ## Fix
 Those statements are sent unchanged, and compared with a PostgreSQL database whose `LC_CTYPE` is `C.UTF-8`. The whole reference cannot have that locale, since

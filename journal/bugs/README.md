@@ -5,9 +5,9 @@ Each entry says how its bug showed, the cause, the fix and its test, in the word
 | Status | Means |
 |---|---|
 | Mended | A test fails without the fix. A later rule may have replaced that fix, as the generation did for those of old metadata |
-| Open, partly open | What is left is in [the known issues](../../docs/known-issues.md) |
-| A stated limit | No design closes what is left, and [the failure model](../../docs/promises.md#the-failure-model) or the feature's page states it. [The verdicts](../stated-limits.md) |
-| Allowed | What is left is [a difference](../../docs/sql-differences.md) that PostgreSQL's manual allows, a retryable error, or a bug of PostgreSQL 15 |
+| Open, partly open | What is left is in [the known issues](../../docs/reference/known-issues.md) |
+| A stated limit | No design closes what is left, and [the failure model](../../docs/guarantees.md#the-failure-model) or the feature's page states it. [The verdicts](../stated-limits.md) |
+| Allowed | What is left is [a difference](../../docs/reference/sql-edge-cases.md) that PostgreSQL's manual allows, a retryable error, or a bug of PostgreSQL 15 |
 
 Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W140, W192 with W190, and W262 with W260.
 [Bugs found](../bugs-found.md) lists those from before the ids.
@@ -951,7 +951,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Y25: rights on one table reached its partition tree](Y25-rights-reached-a-partition-tree.md) | Mended |
 | [Z2: an upsert took a row that its view hides](Z2-an-upsert-took-a-hidden-row.md) | Mended |
 | [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | A stated limit |
-| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | Allowed: [a limit](../../docs/sql-limits.md#notifications) |
+| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | Allowed: [a limit](../../docs/reference/limits.md#notifications) |
 | [N113: Row security and column privileges shipped after a partial review](N113-a-barrier-views-own-cast-quotes-a-hidden-row.md) | Mended |
 | [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | Mended |
 | [W2510: the console shows what a subscriber's routine raises](W2510-console-shows-what-a-subscribers-routine-raises.md) | Mended |

@@ -24,7 +24,7 @@ After the loss of a zone and a node, empty groups get their fourth copy only onc
 `a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks` and the tests after it, in `crates/sim/tests/scenarios/disks.rs`.
 
 ## What remains
-After a slow restart the real disks still need that operator, so V15 stays among the [known issues](../../docs/known-issues.md).
+After a slow restart the real disks still need that operator, so V15 stays among the [known issues](../../docs/reference/known-issues.md).
 `a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks` shows it, and is expected to fail.
 
 Holding back the seats of *every* group while another is short would not end the need for an operator. The first two nodes restart while every group still has four

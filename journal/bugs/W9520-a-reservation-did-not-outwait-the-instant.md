@@ -3,7 +3,7 @@
 Found by reading. No release had it, and it gave no wrong answer.
 
 ## How it showed
-A retried transaction reserves the rows that it lost on, and then takes its snapshot, so that [a busy row costs one retry](../../docs/sql.md). A group that had just found the row free
+A retried transaction reserves the rows that it lost on, and then takes its snapshot, so that [a busy row costs one retry](../../docs/develop/sql-support.md). A group that had just found the row free
 could commit after that snapshot, and the retry then failed again with `40001`. Only a test that holds the instant open showed it: none of 2,021 retries on a real cluster failed twice.
 
 ## Cause

@@ -2,7 +2,7 @@
 //!
 //! The order of fields means nothing, and a new one needs only a default. Every stored struct denies
 //! unknown fields, since a build that skipped one could ignore a constraint or a privilege, and would
-//! erase it with the object's next change. `docs/formats.md` has the rules.
+//! erase it with the object's next change. `docs/internals/formats.md` has the rules.
 
 use std::fmt::Display;
 use std::io;

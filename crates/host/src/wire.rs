@@ -1,4 +1,4 @@
-//! The versions of the messages between nodes (`docs/formats.md`).
+//! The versions of the messages between nodes (`docs/internals/formats.md`).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};

@@ -1,4 +1,4 @@
-//! How messages and metadata values become bytes. `docs/formats.md` has the rules for changing them.
+//! How messages and metadata values become bytes. `docs/internals/formats.md` has the rules for changing them.
 //!
 //! Most are *tagged*: MessagePack with the name of every field and variant, so their order means
 //! nothing and a field can be added. The few messages that are sent for every commit or page read

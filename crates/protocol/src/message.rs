@@ -1,7 +1,7 @@
 //! What is said to a storage node, and what it answers, on the link that the request came on.
 //!
 //! New variants go last, because the positional messages name theirs by its place. A new field of a
-//! tagged message needs a default; any other change raises `WIRE_VERSION` (`docs/formats.md`).
+//! tagged message needs a default; any other change raises `WIRE_VERSION` (`docs/internals/formats.md`).
 
 use std::ops::Range;
 use std::time::Duration;

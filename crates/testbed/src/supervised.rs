@@ -1,4 +1,4 @@
-//! A cluster whose nodes are children of this process, set up as docs/operations.md describes.
+//! A cluster whose nodes are children of this process, set up as docs/operate/deploy.md describes.
 //!
 //! Unlike a [`crate::Cluster`], it notices a node that ends by itself, starts a node without waiting
 //! for it, and has its proxies and write caches from the first start. The audit needs all three.

@@ -25,7 +25,7 @@ pub async fn refuse(node: &Arc<VolumeNode>) {
     if let Some(address) = namesake {
         node.host.runtime.halt_for_good(&format!(
             "{} is already running at {address}, so this is a copy of it; see \"Copying a \
-             cluster\" in the operations guide",
+             cluster\" in docs/operate/disks-and-machines.md",
             node.config.name
         ));
         return std::future::pending().await;

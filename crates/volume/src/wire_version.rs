@@ -1,4 +1,4 @@
-//! The record of the wire version that every node reads (`docs/formats.md`).
+//! The record of the wire version that every node reads (`docs/internals/formats.md`).
 //!
 //! A cluster that is being upgraded gets it once its last node has restarted. A new volume has no older
 //! nodes to wait for, so it gets the record first.

@@ -1,4 +1,4 @@
-//! Archives that an earlier build wrote, which every build must read (`docs/formats.md`).
+//! Archives that an earlier build wrote, which every build must read (`docs/internals/formats.md`).
 
 use std::collections::BTreeMap;
 use std::fmt::Write;

@@ -1,4 +1,4 @@
-//! The change log's bytes. `docs/formats.md` has the layout.
+//! The change log's bytes. `docs/internals/formats.md` has the layout.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! The subcommands. `docs/cli.md` lists those that scripts rely on.
+//! The subcommands. `docs/reference/scripting.md` lists those that scripts rely on.
 
 mod admin;
 mod audit;

@@ -38,7 +38,7 @@ pub(super) fn problems(
     records: Result<&Records, &String>,
 ) -> Vec<Problem> {
     if let Some(other) = &status.other_home {
-        let remedy = "If this folder is a copy, see \"Copying a cluster\" in the operations guide.";
+        let remedy = "If this folder is a copy, see \"Copying a cluster\" in docs/operate/disks-and-machines.md.";
         return vec![problem(format!("The cluster in {other} runs at these addresses."), remedy)];
     }
     let is_anything_running = status.nodes.iter().any(|node| node.pid.is_some());
@@ -300,7 +300,7 @@ fn accepted_tear(records: &Records) -> Option<Problem> {
         format!(
             "TRANSACTIONS MAY BE HALF APPLIED: an operator gave up part of the log up to {at}."
         ),
-        "Dump what can be read, check it, and restore it into a new cluster. See \"A torn volume\" in the runbook.",
+        "Dump what can be read, check it, and restore it into a new cluster. See \"A torn volume\" in docs/operate/disaster-recovery.md.",
     ))
 }
 
@@ -310,11 +310,11 @@ fn mend_tear(at: Lsn, volume: Option<&VolumeState>) -> String {
         return format!(
             "If a disk that the metadata was rebuilt from has since been lost, the others may be \
              whole: rebuild it again, with that node in `--lost`. Only if none was, follow \"A torn \
-             volume\" in the runbook, which leads to `ledgerline accept-tear {at}`."
+             volume\" in docs/operate/disaster-recovery.md, which leads to `ledgerline accept-tear {at}`."
         );
     }
     format!(
-        "Put the newer folders back. If there are none, follow \"A torn volume\" in the runbook, \
+        "Put the newer folders back. If there are none, follow \"A torn volume\" in docs/operate/disaster-recovery.md, \
          which leads to `ledgerline accept-tear {at}`."
     )
 }

@@ -32,7 +32,7 @@ RESET ROLE;
 CREATE VIEW others AS SELECT mood FROM kept;
 
 -- Prints a view's rows about users' objects, less what differs between any two servers: oids, and what
--- docs/sql.md lists of the text of views, and of the extensions' functions.
+-- docs/reference/sql-edge-cases.md lists of the text of views, and of the extensions' functions.
 CREATE FUNCTION audit.shown(view name) RETURNS SETOF text LANGUAGE plpgsql AS $$
 BEGIN
     RETURN QUERY EXECUTE format($query$

@@ -114,19 +114,19 @@ pub enum Unsafe {
     Missing(String),
     #[error(
         "group {} has lost more than three disks, and perhaps commits with them; see \
-         --disks-suffice in the runbook", .0.0
+         --disks-suffice in docs/operate/disaster-recovery.md", .0.0
     )]
     TooManyLost(GroupId),
     #[error("fewer than three of the disks can vote in group {}", .0.0)]
     TooFewLeft(GroupId),
     #[error(
         "two disks or more are missing in every zone, and may have held all copies of a group; see \
-         --disks-suffice in the runbook"
+         --disks-suffice in docs/operate/disaster-recovery.md"
     )]
     GroupMayBeLost,
     #[error(
         "the lost nodes are more than a zone and a node, and could have made commits that no other \
-         disk knows of; see --stopped-together in the runbook"
+         disk knows of; see --stopped-together in docs/operate/disaster-recovery.md"
     )]
     MayHaveGoneOn,
     #[error("the nodes of group {} are not two in each of three zones", .0.0)]

@@ -1,4 +1,4 @@
-//! PostgreSQL gives the same answers, up to the first difference that `docs/sql-differences.md` allows.
+//! PostgreSQL gives the same answers, up to the first difference that `docs/reference/sql-edge-cases.md` allows.
 
 use anyhow::Result;
 
@@ -198,7 +198,7 @@ fn allowance(
     allowances.into_iter().find_map(|(reason, applies)| applies.then_some(reason))
 }
 
-/// Whether one of the cases of `40001` in `docs/sql-differences.md` can apply. Each needs a
+/// Whether one of the cases of `40001` in `docs/reference/sql-edge-cases.md` can apply. Each needs a
 /// commit after the snapshot.
 fn may_not_serialize(requests: &[Request], history: &History, at: usize) -> bool {
     use Effect::*;

@@ -95,7 +95,7 @@ pub async fn put_back_machine(mut strike: Strike<'_>) {
     let forgery = life.begin(world);
     strike.commit_some().await;
     let informed = strike.silence(&plot.informed);
-    // Nothing shows such a machine to be old but a mark from the end of its lost life (`docs/promises.md`).
+    // Nothing shows such a machine to be old but a mark from the end of its lost life (`docs/guarantees.md`).
     let end = life.position();
     if !world.within(MARKS_PERIOD, || life.is_marked(world, end)).await {
         node.power_off();

@@ -2,7 +2,7 @@
 //!
 //! A table's indexes, checks, triggers and query may call its owner's functions. If they ran with
 //! the rights of a superuser who only came to maintain the table, the owner would have those rights.
-//! `docs/security.md` lists each place that switches, and the attacks that this prevents.
+//! `docs/reference/privileges.md` lists each place that switches, and the attacks that this prevents.
 
 use ledgerline_catalog::{Oid, PUBLIC, Relation};
 use ledgerline_planner::write_rules::Target;

@@ -8,7 +8,7 @@ use ledgerline_value::{Type, Value, wire};
 use crate::Context;
 use crate::system_object::row;
 
-/// `docs/verify.md` lists these under the names that [`Kind::name`] gives them.
+/// `docs/operate/verify.md` lists these under the names that [`Kind::name`] gives them.
 #[derive(Clone, Copy)]
 pub(super) enum Kind {
     BadPage,

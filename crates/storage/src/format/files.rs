@@ -15,7 +15,7 @@ use super::parity::StripeShape;
 use crate::Limits;
 
 /// Raise this when files that are already stored would no longer be read, or would mean something
-/// else. It covers the log records and pages inside them (`docs/formats.md`).
+/// else. It covers the log records and pages inside them (`docs/internals/formats.md`).
 pub const DISK_VERSION: u8 = 5;
 pub const IDENTITY: &str = "identity";
 /// The fingerprint of the folder that the node last started in. Removing it is an operator's word

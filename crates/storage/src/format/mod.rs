@@ -1,4 +1,4 @@
-//! The files in a node's folder, and the values in the small ones (`docs/formats.md`).
+//! The files in a node's folder, and the values in the small ones (`docs/internals/formats.md`).
 //!
 //! The journal's frames and a layer's blocks are defined beside the code that reads them, in
 //! `journal` and `layer`.

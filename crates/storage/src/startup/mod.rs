@@ -62,13 +62,13 @@ pub enum StartError {
     OtherCluster,
     #[error(
         "{name} is already running at {address}, so this is a copy of it; see \"Copying a \
-         cluster\" in the operations guide"
+         cluster\" in docs/operate/disks-and-machines.md"
     )]
     Namesake { name: String, address: String },
     #[error(
         "the data folder is a copy, and {name} last ran at {address}; if it has moved here for \
          good, remove the file `{ORIGIN}` from the folder, and otherwise see \"Copying a cluster\" \
-         in the operations guide"
+         in docs/operate/disks-and-machines.md"
     )]
     Copied { name: String, address: String },
     #[error("the name {0} has just moved to another machine")]

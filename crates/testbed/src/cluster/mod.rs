@@ -1,4 +1,4 @@
-//! A cluster that `ledgerline up` makes, handled through the commands of docs/cli.md.
+//! A cluster that `ledgerline up` makes, handled through the commands of docs/reference/scripting.md.
 //!
 //! A failure panics, and prints the end of each node's log. Set `KEEP_CLUSTER=1` to keep the
 //! cluster's folder too.

@@ -94,7 +94,7 @@ async fn prepare(
         if !is_running(dir, node).await? {
             check_ports(node).context(
                 "choose other ports with --port; for a copy of a cluster, first see \"Copying a \
-                 cluster\" in the operations guide",
+                 cluster\" in docs/operate/disks-and-machines.md",
             )?;
         }
     }

@@ -105,7 +105,7 @@ const SCHEDULES: &[(&str, &str)] = &[
         b SELECT pg_advisory_xact_lock(1); a COMMIT; b COMMIT"),
 ];
 
-/// Where the two differ only in which step fails with 40001, as docs/sql.md allows: the step that
+/// Where the two differ only in which step fails with 40001, as docs/reference/sql-edge-cases.md allows: the step that
 /// does in Ledgerline, and a statement for what the tables must hold afterwards.
 const OTHERWISE: &[(&str, &str, Option<&str>, &str)] = &[
     (

@@ -1,4 +1,4 @@
-//! Bytes that an earlier build wrote, which every build must read (`docs/formats.md`).
+//! Bytes that an earlier build wrote, which every build must read (`docs/internals/formats.md`).
 //!
 //! `make pin-formats` runs these tests with `PIN_FORMATS` set. They then add the samples that are
 //! missing, and replace those of a format whose version was raised. They still fail, and write
