@@ -5,8 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 import servers
 from clients import Client
-from cluster import Failure, until
-from network import Networked
+from cluster import Failure, Networked, until
 from partitions import NET, expect, settle
 
 if TYPE_CHECKING:

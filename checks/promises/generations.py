@@ -4,8 +4,7 @@ from time import monotonic as now
 from time import sleep
 from typing import TYPE_CHECKING
 
-from cluster import Cluster, Failure, until
-from network import Networked
+from cluster import Cluster, Failure, Networked, until
 from partitions import NET, others, settle
 
 if TYPE_CHECKING:

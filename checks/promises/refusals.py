@@ -10,8 +10,7 @@ from time import monotonic as now
 
 from checks import RETRYABLE
 from clients import UNKNOWN, Session
-from cluster import until
-from network import shell
+from cluster import shell, until
 from partitions import NET, expect, flowing, settle
 from traps import ask
 

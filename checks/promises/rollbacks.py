@@ -3,7 +3,7 @@ import shutil
 from time import monotonic as now, sleep
 from typing import TYPE_CHECKING
 
-from network import Networked
+from cluster import Networked
 from partitions import NET, others, settle
 
 if TYPE_CHECKING:

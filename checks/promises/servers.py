@@ -10,8 +10,7 @@ from typing import TYPE_CHECKING, Any
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from clients import ERRORS, Session
-from cluster import Failure, until
-from network import Networked
+from cluster import Failure, Networked, until
 
 if TYPE_CHECKING:
     from scenarios import Run

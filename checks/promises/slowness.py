@@ -2,8 +2,7 @@
 from pathlib import Path
 from time import monotonic as now, sleep
 
-from cluster import Failure, until
-from network import shell
+from cluster import Failure, shell, until
 from partitions import COLD, NET, flowing, others, settle, storm
 
 SLOW_SYNC = 0.1  # what bad_disk.c adds to each fsync

@@ -5,8 +5,7 @@ from time import monotonic as now
 from time import sleep
 from typing import TYPE_CHECKING
 
-from cluster import Cluster, Failure, until
-from network import Networked, shell
+from cluster import Cluster, Failure, Networked, shell, until
 from partitions import NET
 
 if TYPE_CHECKING:

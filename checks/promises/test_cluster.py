@@ -2,14 +2,15 @@
 import unittest
 from unittest.mock import patch
 
-import cluster
+import cluster  # noqa: F401 (it puts the package on the path)
+from cluster_rig import processes
 
 
 def seems_alive(threads: int) -> bool:
     """Of a process whose first thread has ended, and is the only one that a listing shows."""
     fields = ["Z", *["0"] * 16, str(threads), "0", "777"]
-    with patch("cluster.stat", return_value=fields), patch("os.listdir", return_value=["5"]):
-        return bool(cluster.states((5, "777")))
+    with patch("cluster_rig.processes.stat", return_value=fields), patch("os.listdir", return_value=["5"]):
+        return bool(processes.states((5, "777")))
 
 
 class Ending(unittest.TestCase):

@@ -19,8 +19,7 @@ import psycopg
 import addresses
 import servers
 from clients import ERRORS, Load, Session, create_tables
-from cluster import Failure, until
-from network import Networked, enter_own_namespaces
+from cluster import Failure, Networked, enter_own_namespaces, until
 from partitions import settle
 from scenarios import Run
 
@@ -91,7 +90,7 @@ def measure(run: Run, cluster: Networked, options: argparse.Namespace) -> dict[t
         sleep(run.random.uniform(2, 3))
         old, epoch, logins_before, noted = cluster.writer(), cluster.status()["epoch"], logins.value, len(run.events)
         (fault := threading.Thread(target=addresses.fail_over, args=(run, cluster, how))).start()
-        until(lambda old=old: run.load.writer() != old, 60)
+        until(lambda: run.load.writer() != old, 60)  # noqa: B023 (called at once)
         began = run.events[noted]["at"]
         figures[how, "direct"].append(now() - began)
         for name, probe in probes.items():

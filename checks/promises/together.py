@@ -17,8 +17,7 @@ from chain_checks import Op
 from chains import FILL, PLANS, SCHEMA, SUMS, WAYS, Chain
 from checks import SUBSCRIBER
 from clients import Client, Session
-from cluster import Failure, until
-from network import Networked, shell
+from cluster import Failure, Networked, shell, until
 from partitions import COLD, NET, expect, settle, storm
 from restores import archive_of
 from servers import answer, start_postgres

@@ -1,4 +1,4 @@
-"""The networked cluster of ../promises, for faults that are drawn at random.
+"""The networked cluster of scripts/cluster_rig, for faults that are drawn at random.
 
 A node that is already dead, or a status that does not come, ends a scenario there. Here it is recorded, and the run goes on."""
 
@@ -14,8 +14,9 @@ from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
 import cluster
+from cluster import Failure, Networked, shell
+from cluster_rig import node_table
 from events import Log
-from network import Networked, shell
 from standby import Standby
 
 NO_DIAL = """add set ip links no_dial { type ipv4_addr . ipv4_addr; }
@@ -35,8 +36,15 @@ def until(test: Callable[[], object], seconds: float) -> bool:
 
 
 class Fleet(Networked):
+    command_seconds = status_seconds = 60
+    tolerates_timeouts = True
+
     def __init__(self, binary: str, root: Path, settings: dict[str, Any], etcd: bool, log: Log) -> None:
-        super().__init__(binary, root, {f"--{key}": value for key, value in settings.items()}, lambda what, *names: log.put("fault", what=what, names=names))
+        def note(what: str, *names: str) -> float:
+            log.put("fault", what=what, names=names)
+            return time.monotonic()
+
+        super().__init__(binary, root, {f"--{key}": value for key, value in settings.items()}, note)
         self.log, self.etcd = log, etcd
         if not etcd:
             members = [self.nodes.pop(name) for name in self.names("meta")]
@@ -61,8 +69,7 @@ class Fleet(Networked):
         if not self.etcd:
             path = self.dir / "cluster.toml"
             lines = [line for line in path.read_text().splitlines() if not line.startswith("etcd =")]
-            lines += ["[[node]]", 'name = "meta"', 'role = "meta"', f'listen = "{self.nodes["meta"]["ip"]}:7400"', 'data = "data/meta"']
-            path.write_text("\n".join(lines) + "\n")
+            path.write_text("\n".join([*lines, node_table(name="meta", role="meta", listen=f"{self.nodes['meta']['ip']}:7400", data="data/meta")]))
         if self.disk_mb:
             self.data_dir("archive").mkdir()
             shell("mkfs.ext4", "-q", "-m0", self.root / "archive.img", f"{self.disk_mb}M")
@@ -94,13 +101,7 @@ class Fleet(Networked):
         if name == "gateway":
             nodes, listen = ",".join(f"{self.nodes[db]['ip']}:5432" for db in self.dbs), f"{self.nodes[name]['ip']}:6432"
             return [self.binary, "gateway", "--secrets", self.dir / "secrets/gateways/gateway", "--nodes", nodes, "--listen", listen, "--threads", "2"]
-        return [self.binary, "node", name, *self.where] if name == "meta" else super().command(name)
-
-    def tool(self, *words: str) -> subprocess.CompletedProcess[str]:
-        try:
-            return subprocess.run([self.binary, *words, *self.where], capture_output=True, text=True, timeout=60)
-        except subprocess.TimeoutExpired:
-            return subprocess.CompletedProcess(words, 124, "", "timed out")
+        return self.command_line("node", name) if name == "meta" else super().command(name)
 
     def record_tool(self, done: subprocess.CompletedProcess[str]) -> None:
         """For a command that must succeed."""
@@ -108,8 +109,8 @@ class Fleet(Networked):
 
     def status(self) -> dict[str, Any]:
         try:
-            return json.loads(self.tool("status", "--json").stdout)
-        except ValueError:
+            return super().status()
+        except Failure:
             return {"writable": False, "health": "no answer", "nodes": [], "problems": []}
 
     def record_grouped_calls(self) -> None:
@@ -120,8 +121,8 @@ class Fleet(Networked):
                     if line.startswith("ledgerline_grouped_calls_total "):
                         self.log.put("grouped", node=name, process=self.children[name].pid, calls=int(line.split()[1]))
 
-    def writer(self) -> str | None:
-        return next((n["name"] for n in self.status()["nodes"] if n["role"] == "writer" and n["up"]), None)
+    def writer(self) -> str | None:  # type: ignore[override]
+        return next(iter(self.live_writers()), None)
 
     def healthy(self) -> bool:
         """Also deletes former disks that were set aside, as the runbook says, but only where a fault gave cause."""
@@ -144,22 +145,13 @@ class Fleet(Networked):
             if name not in self.children:
                 super().start(name)
 
-    def kill(self, *names: str, how: int = signal.SIGKILL) -> None:
+    def kill(self, *names: str, how: int = signal.SIGKILL) -> None:  # type: ignore[override]
         self.note("kill" if how == signal.SIGKILL else "term", *names)
-        children = [self.children.pop(name) for name in names if name in self.children]
-        for child in children:
-            child.send_signal(how)
-            child.send_signal(signal.SIGCONT)
-        for child in children:
-            try:
-                child.wait(20)
-            except subprocess.TimeoutExpired:
-                self.note("term-ignored", *names)
-                child.kill()
-                child.wait()
+        for _ in self.children.stop(names, how, patience=20):
+            self.note("term-ignored", *names)
         self.stopped -= set(names)
 
-    def pause(self, *names: str) -> None:
+    def pause(self, *names: str) -> None:  # type: ignore[override]
         self.note("pause", *names)
         for name in self.children.keys() & names:
             self.children[name].send_signal(signal.SIGSTOP)
@@ -176,14 +168,15 @@ class Fleet(Networked):
         self.shaped.add(name)
         self.note("slow", name, rate)
 
-    def fail_disks(self, *names: str) -> None:
-        super().fail_disks(*names)
+    def fail_disks(self, *names: str) -> float:
+        failed = super().fail_disks(*names)
         self.failed.update(names)
+        return failed
 
-    def power_cut(self, *names: str) -> None:
+    def power_cut(self, *names: str) -> float:
         self.pause(*names)
         self.reboot(*names)
-        self.fail_disks(*names)
+        return self.fail_disks(*names)
 
     def fill_disks(self, *names: str) -> None:
         for name in names:

@@ -16,9 +16,9 @@ sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
 import audits
 import standby
 import strikes
+from cluster import enter_own_namespaces
 from events import Log
 from fleet import Fleet, until
-from network import enter_own_namespaces
 from workload import bursts, canceller, crowd, databases, ddl, definitions, family, keeper, listener, marker, owner, reader, stream, transfers, turns
 from workload.client import Client, Run
 from workload.schema import fetch
