@@ -39,8 +39,7 @@ import bad_day_here
 import bad_day_report
 import machines
 from bad_day_plan import DISK_TURNS_SLOW, FAULT_INTERVALS, NODE_DIES, ZONE_IS_LOST, ZONE_RETURNS, Day
-from benchmark_rig import ROOT, output
-from fault_rig import sleep_until
+from cluster_rig import ROOT, output, sleep_until
 
 WRITER_ADDRESS, REPLICAS_ADDRESS = "127.0.0.1:6432", "127.0.0.1:6433"
 CLUSTER = ["--config", "cluster.toml"]

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from bad_day_plan import Day
-from benchmark_rig import ROOT, output
+from cluster_rig import ROOT, output
 from machines import absolute
 
 # Nodes would otherwise each size themselves for the whole machine.

@@ -19,7 +19,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
-from benchmark_rig import Ledgerline, LocalCluster, check_options, metrics, output, process_counters
+from benchmark_rig import Ledgerline, check_options, process_counters
+from cluster_rig import LocalCluster, metrics, output
 
 LAG_EVERY = 0.1
 
@@ -125,7 +126,7 @@ def run_restore(args: Namespace, target: Ledgerline) -> str:
     target.evicting.clear()
     target.stop()
     target.cache_mb = None
-    copy = LocalCluster(args, target.folder.with_name("restored"))
+    copy = LocalCluster(args.binary, target.folder.with_name("restored"))
 
     def timed(*command: object) -> float:
         os.sync()
@@ -136,11 +137,11 @@ def run_restore(args: Namespace, target: Ledgerline) -> str:
 
     def restored(options: list[object], measure: Callable[[dict[str, Any]], Measured]) -> tuple[float, Measured]:
         try:
-            seconds = timed(args.binary, "restore", "--from", url, "--dir", copy.folder, "--port", args.port, *options)
+            seconds = timed(args.binary, "restore", "--from", url, "--dir", copy.dir, "--port", args.port, *options)
             return seconds, measure(copy.status())
         finally:
-            copy.stop()
-            shutil.rmtree(copy.folder, ignore_errors=True)
+            copy.down()
+            shutil.rmtree(copy.dir, ignore_errors=True)
 
     def look_up(status: dict[str, Any]) -> tuple[float, str]:
         began = time.time()
@@ -149,7 +150,7 @@ def run_restore(args: Namespace, target: Ledgerline) -> str:
 
     def weigh(status: dict[str, Any]) -> tuple[Counter[str], int]:
         used = process_counters(node["pid"] for node in status["nodes"] if node["role"] == "storage")
-        layers = sum(path.stat().st_size for kind in ("layers", "parity") for path in copy.folder.glob(f"data/*/*-{kind}-*"))
+        layers = sum(path.stat().st_size for kind in ("layers", "parity") for path in copy.dir.glob(f"data/*/*-{kind}-*"))
         check = output("psql", status["dsn"], "-XAt", *check_options(args)).strip()
         if not check.endswith("|0|0|0") or look_up(status)[1] != newest:
             sys.exit(f"the restored ledger is wrong: {check}")

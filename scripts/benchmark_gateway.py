@@ -23,16 +23,18 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
-from benchmark_rig import ROOT, metrics, output, process_counters
+from benchmark_rig import process_counters
+from cluster_rig import ROOT, LocalCluster, metrics, output
 
 CLUSTER, APPLICATION = "198.18.0.1", "198.18.0.2"
 FIRST_PORT = 6432
 WARMUP = 3
 
 
-class Rig:
+class Rig(LocalCluster):
     def __init__(self, args: argparse.Namespace, directory: Path, stack: ExitStack) -> None:
-        self.args, self.directory, self.cluster = args, directory, directory / "cluster"
+        super().__init__(args.binary, directory / "cluster")
+        self.args, self.directory = args, directory
         holder = stack.enter_context(subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         assert holder.stdout and holder.stdout.read(1)
         self.beside = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
@@ -42,19 +44,16 @@ class Rig:
             for step in "link set lo up", f"address add {address}/24 dev cable", "link set cable gso_max_segs 1 up":
                 output(*place, "ip", *step.split())
 
-        stack.callback(self.run, "down")
-        self.run("up", "--detach", *args.up.split())
+        stack.callback(self.down)
+        self.up(*args.up.split())
         self.run("bench", "--riders", args.riders, "--seconds", 0, "--quiet")
         self.run("down")
-        file = self.cluster / "cluster.toml"
+        file = self.dir / "cluster.toml"
         file.write_text(file.read_text().replace('sql = "127.0.0.1', f'sql = "{CLUSTER}'))
-        self.run("up", "--detach")
-        output(args.binary, "certs", "--out", self.cluster / "secrets", "--gateway", "app")
-        self.password = (self.cluster / "secrets/password").read_text().strip()
+        self.up()
+        output(args.binary, "certs", "--out", self.dir / "secrets", "--gateway", "app")
+        self.password = (self.dir / "secrets/password").read_text().strip()
         self.log, self.runs = directory / "applications.log", 0
-
-    def run(self, *words: object) -> str:
-        return output(self.args.binary, *words, "--dir", self.cluster)
 
     def databases(self) -> list[dict[str, Any]]:
         """The writer comes first."""
@@ -64,7 +63,7 @@ class Rig:
     def proxy_command(self, way: str, port: int, nodes: list[str]) -> list[object]:
         file, (host, sql_port) = self.directory / f"{way}-{port}", nodes[0].split(":")
         if way == "gateway":
-            flags = ["--listen", f"127.0.0.1:{port}", "--secrets", self.cluster / "secrets/gateways/app", *self.args.gateway.split()]
+            flags = ["--listen", f"127.0.0.1:{port}", "--secrets", self.dir / "secrets/gateways/app", *self.args.gateway.split()]
             return [self.args.binary, "gateway", "--nodes", ",".join(nodes), *flags]
         if way == "haproxy":
             file.write_text(f"global\n maxconn 9000\n nbthread 4\nlisten writer\n mode tcp\n timeout connect 9s\n timeout client 1h\n"
@@ -118,7 +117,7 @@ class Rig:
             if args.fault == "switchover":
                 row["switchover"] = self.run("switchover").strip()
             elif args.fault == "kill":
-                os.kill(nodes[0]["pid"], signal.SIGKILL)
+                self.signal(signal.SIGKILL, nodes[:1])
             after = sample(WARMUP + args.seconds)
             printed = [load.communicate()[0] for load in loads]
         if not all(printed):
@@ -127,7 +126,7 @@ class Rig:
         if any(result["started_unix"] > begins + 0.1 for result in results):
             sys.exit("the clients had not logged in when the run was to begin; raise --login-seconds")
         if args.fault == "kill":
-            self.run("start", nodes[0]["name"])
+            self.start(nodes[0]["name"])
 
         parts = [result["overall"]["payments"] for result in results]
         done = sum(part["done"] for part in parts)

@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from testbed import Testbed
+from cluster_rig import Testbed
 
 SCAN = "SELECT count(*), sum(fare) FROM payments WHERE fare > 2500"
 GROUP = "SELECT driver % 1000, count(*), sum(fare) FROM payments GROUP BY 1 ORDER BY 1"
@@ -35,8 +35,7 @@ def p99_beside(bed: Testbed, rate: int, duration: int, job: Callable[[], object]
     """Repeats the job for as long as some payments take."""
     with tempfile.NamedTemporaryFile() as result:
         options = ["-R", rate, "-T", duration, "--warmup", 1, "-c", 64, "-j", 2, "--check", "payments", "-q", "--json", result.name]
-        command = [bed.binary, "bench", "--dir", bed.folder, *options]
-        with subprocess.Popen([str(word) for word in command], stdout=subprocess.DEVNULL) as payments:
+        with subprocess.Popen(bed.command_line("bench", *options), stdout=subprocess.DEVNULL) as payments:
             times = []
             while payments.poll() is None:
                 times.append(seconds(job))

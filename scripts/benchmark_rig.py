@@ -1,7 +1,6 @@
 """What scripts/benchmark.py measures, and with what: a Ledgerline cluster or the PostgreSQL peer,
 the counters of their processes, and the eviction of their files from the kernel's cache."""
 
-import json
 import mmap
 import os
 import random
@@ -10,12 +9,12 @@ import subprocess
 import sys
 import threading
 import time
-import urllib.request
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+from cluster_rig import ROOT, LocalCluster, metrics, output
+
 STAGES = "execution batching planning page_wait shipping quorum storage_queue storage_fsync counting waking reply".split()
 TICKS = os.sysconf("SC_CLK_TCK")
 
@@ -32,10 +31,6 @@ def check_options(args):
         return ["-f", folder / "check-recent.sql"]
     modulus, span = SCATTERED_KEYS[args.keys]
     return ["-v", f"modulus={modulus}", "-v", f"span={span}", "-f", folder / "check-scattered.sql"]
-
-
-def output(*command, **options):
-    return subprocess.run([str(word) for word in command], check=True, text=True, stdout=subprocess.PIPE, **options).stdout
 
 
 class Target:
@@ -77,42 +72,20 @@ class Target:
                 pass  # A merge has just removed it.
 
 
-class LocalCluster:
-    """A cluster that `ledgerline up` makes in a folder, or restarts there."""
-
-    def __init__(self, args, folder):
-        self.binary, self.folder = args.binary, folder
-        self.up = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes,
-                   "--cache-mb", args.cache_mb, *args.up.split()]
-
-    def command(self, *words):
-        return output(self.binary, *words, "--dir", self.folder)
-
-    def start(self):
-        self.command("up", "--detach", *self.up)
-        return self.status()["dsn"]
-
-    def stop(self):
-        subprocess.run([self.binary, "down", "--dir", self.folder], stdout=subprocess.DEVNULL)
-
-    def status(self):
-        return json.loads(self.command("status", "--json"))
-
-
 class Ledgerline(LocalCluster, Target):
+    command, stop = LocalCluster.run, LocalCluster.down
+
     def __init__(self, args, folder):
-        LocalCluster.__init__(self, args, folder)
+        LocalCluster.__init__(self, args.binary, folder)
         Target.__init__(self, args, folder)
+        self.shape = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes, *args.up.split()]
 
     def start_with(self, cache_mb):
-        if (self.folder / "cluster.toml").exists():
-            self.up = ["--cache-mb", cache_mb]
-        else:
-            self.up[self.up.index("--cache-mb") + 1] = cache_mb
-        return self.start()
+        self.up("--cache-mb", cache_mb, *([] if (self.folder / "cluster.toml").exists() else self.shape))
+        return self.status()["dsn"]
 
     def writer(self):
-        return next(node for node in self.status()["nodes"] if node["role"] == "writer")
+        return self.members("writer")[0]
 
     def writer_metric(self, name):
         return metrics(self.writer())[name]
@@ -187,15 +160,6 @@ class Peer(Target):
     def settle(self, limit):
         """Sets the hint bits and gathers statistics now, so that autovacuum does not do it during a run."""
         output("psql", self.dsn, "-Xq", "-c", "VACUUM ANALYZE", "-c", "CHECKPOINT")
-
-
-def metrics(node):
-    """A node's metrics, each with its labels and also summed over them. One that it lacks reads as 0."""
-    found = Counter()
-    text = urllib.request.urlopen(node["http"] + "metrics", timeout=10).read().decode()
-    for name, labels, value in re.findall(r"^ledgerline_(\w+)(\{.*\})? (\S+)", text, re.M):
-        found.update(dict.fromkeys([name, name + labels], float(value)))
-    return found
 
 
 def describe_stages(counts):

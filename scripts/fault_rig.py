@@ -3,16 +3,14 @@
 import json
 import math
 import signal
-import ssl
 import subprocess
 import sys
 import time
-import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from benchmark_rig import output
-from testbed import Testbed
+import cluster_rig
+from cluster_rig import Testbed, output, series, sleep_until
 
 WARMUP = 5
 PATIENCE = 600
@@ -21,28 +19,12 @@ BALLAST_ROW = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in 
 
 
 def until(what, condition):
-    deadline = time.time() + PATIENCE
-    while not (found := condition()):
-        if time.time() > deadline:
-            sys.exit(f"gave up waiting until {what}")
-        time.sleep(0.25)
-    return found
-
-
-def sleep_until(moment):
-    time.sleep(max(0, moment - time.time()))
-
-
-def metric_at(url, name):
-    # Beyond loopback a node speaks HTTPS, under its cluster's own authority.
-    direct, trusting = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=ssl._create_unverified_context())
-    page = urllib.request.build_opener(direct, trusting).open(url + "metrics").read().decode()
-    return float(page.split(f"\n{name} ")[1].split()[0])
+    return cluster_rig.until(condition, PATIENCE, pause=0.25) or sys.exit(f"gave up waiting until {what}")
 
 
 def metric(nodes, name):
     """Summed over the nodes."""
-    return sum(metric_at(node["http"], f"ledgerline_{name}") for node in nodes)
+    return sum(series(node["http"])[name] for node in nodes)
 
 
 class Cluster(Testbed):
@@ -54,14 +36,11 @@ class Cluster(Testbed):
     def sql(self, text, dsn=None):
         return output("psql", dsn or self.dsn, "-XAtqc", "SET client_min_messages = warning", "-c", text).strip()
 
-    def nodes(self, role, zone=None):
-        return [node for node in self.status()["nodes"] if node["role"] == role and zone in (None, node["zone"])]
-
     def until_healthy(self):
         until("the cluster is healthy", lambda: (it := self.status())["health"] == "healthy" and not it["repair"])
 
     def volume_mb(self):
-        return metric(self.nodes("storage"), "storage_layer_file_bytes") / 6 / 1e6
+        return metric(self.members("storage"), "storage_layer_file_bytes") / 6 / 1e6
 
     def fill(self, riders, volume_mb):
         """Farepath's riders, and then rows that do not compress, until a copy of the volume is that large."""
@@ -76,7 +55,7 @@ class Cluster(Testbed):
         self.until_healthy()
         with ThreadPoolExecutor() as pool:
             scan = "SELECT sum(balance) FROM accounts; SELECT count(*) FROM entries"
-            list(pool.map(lambda node: self.sql(scan, node["dsn"]), self.nodes("writer") + self.nodes("replica")))
+            list(pool.map(lambda node: self.sql(scan, node["dsn"]), self.members("writer") + self.members("replica")))
 
 
 class Payments:
@@ -88,7 +67,7 @@ class Payments:
         options = f"--start-at {self.start} --warmup {WARMUP} --seconds 3600 --clients {args.clients} --pipeline {args.pipeline}"
         options += f" --rate {args.rate}" if args.rate else ""
         options += f" --lag --lookup-rate {args.lookups} --lookup-clients 30" if watch_replicas else ""
-        command = [cluster.binary, "bench", "--dir", cluster.folder, *f"--quiet --json - --histograms --check payments {options}".split()]
+        command = cluster.command_line("bench", *f"--quiet --json - --histograms --check payments {options}".split())
         self.process = subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         sleep_until(self.begins)
 

@@ -27,8 +27,9 @@ import time
 from pathlib import Path
 
 from benchmark import FAREPATH, output
-from fault_rig import WARMUP, Cluster, Payments, metric, sleep_until, until
-from testbed import program
+from cluster_rig import sleep_until
+from cluster_rig.testbed import program
+from fault_rig import WARMUP, Cluster, Payments, metric, until
 
 MOST_RATE = 60_000
 # A second counts as back to normal once the backlog is gone too.
@@ -55,7 +56,7 @@ def failover(cluster, args, strike, mend):
     age = time.time() + WARMUP + 3 - latest(cluster, "is the writer of")
     with Payments(cluster, args, watch_replicas=False) as load:
         for trial in range(args.trials):
-            writer = cluster.nodes("writer")
+            writer = cluster.members("writer")
             struck = load.mark_next_second(f"trial {trial + 1}")
             strike(writer)
             sleep_until(load.start + struck + args.trial_seconds)
@@ -150,17 +151,17 @@ def healthy(cluster, args):
 
 def slow_disks(cluster, args):
     """In two zones, so that some groups have both and need all four of their other copies."""
-    slow = [cluster.nodes("storage", zone)[0] for zone in "ab"]
+    slow = [cluster.members("storage", zone)[0] for zone in "ab"]
     return alternate(cluster, args, lambda: cluster.do("disk-fault", "slow", nodes=slow), lambda: cluster.do("mend-disks"))
 
 
 def zone_dies(cluster, args):
-    zone = cluster.nodes("storage", "c")
+    zone = cluster.members("storage", "c")
     return alternate(cluster, args, lambda: cluster.kill(zone), lambda: cluster.start(zone))
 
 
 def zone_silent(cluster, args):
-    zone = cluster.nodes("storage", "c")
+    zone = cluster.members("storage", "c")
     return alternate(cluster, args, lambda: cluster.pause(zone), lambda: cluster.resume(zone))
 
 
@@ -169,7 +170,7 @@ def relay_silent(cluster, args):
     relay = []
 
     def strike():
-        nodes = cluster.nodes("storage", "a")
+        nodes = cluster.members("storage", "a")
         before = [metric([node], RELAYED) for node in nodes]
         passed = [metric([node], RELAYED) - was for node, was in zip(nodes, before)]
         if not any(passed):
@@ -183,8 +184,8 @@ def relay_silent(cluster, args):
 def zone_and_node(cluster, args, writer=()):
     """The disks are gone. The single node is replaced between the two runs, and the zone in the second."""
     # In a large fleet most nodes hold no page of a small volume, and no commit would miss them.
-    busiest = max(cluster.nodes("storage", "a"), key=lambda it: metric([it], "storage_live_bytes") + metric([it], "storage_record_bytes_total"))
-    zone, node = cluster.nodes("storage", "c"), [busiest]
+    busiest = max(cluster.members("storage", "a"), key=lambda it: metric([it], "storage_live_bytes") + metric([it], "storage_record_bytes_total"))
+    zone, node = cluster.members("storage", "c"), [busiest]
     with Payments(cluster, args) as load:
         calm = load.during("healthy", args.seconds)
         struck = load.mark_next_second("fault")
@@ -198,13 +199,13 @@ def zone_and_node(cluster, args, writer=()):
     cluster.wipe(zone + node)
     cluster.start([*node, *writer])
     time.sleep(2)
-    until("the single node has its share", lambda: not any("arriving" in it["summary"] for it in cluster.nodes("storage", "a")))
+    until("the single node has its share", lambda: not any("arriving" in it["summary"] for it in cluster.members("storage", "a")))
     with Payments(cluster, args) as load:
         returned = load.mark_next_second("zone returns empty")
         cluster.start(zone)
         until("every group has six copies", lambda: list(cluster.status()["groups"]["by_copies"]) == ["6"])
         took = load.mark("six copies") - returned
-        rebuilt = cluster.nodes("storage", "c")
+        rebuilt = cluster.members("storage", "c")
         copied = metric(rebuilt, COPIED) / 1e6
         cluster.until_healthy()
         after = load.during("healthy", args.seconds)
@@ -214,7 +215,7 @@ def zone_and_node(cluster, args, writer=()):
 
 def urgent_copy(cluster, args):
     """How fast the copies that commits wait for are made. With `--up="--groups 1"`, there is just one."""
-    zone, hurt = cluster.nodes("storage", "c"), sorted(cluster.nodes("storage", "a"), key=lambda it: it["segments"])
+    zone, hurt = cluster.members("storage", "c"), sorted(cluster.members("storage", "a"), key=lambda it: it["segments"])
     lost, heirs = [*zone, hurt[-1]], hurt[:-1]
     before = metric(heirs, COPIED)
     with Payments(cluster, args, watch_replicas=False) as load:
@@ -230,12 +231,12 @@ def urgent_copy(cluster, args):
 
 
 def zone_node_and_writer(cluster, args):
-    return zone_and_node(cluster, args, cluster.nodes("writer"))
+    return zone_and_node(cluster, args, cluster.members("writer"))
 
 
 def too_few_copies(cluster, args):
     """Recovery reaches one empty disk, and a zone that missed the last commits."""
-    behind, others, writer = cluster.nodes("storage", "a"), cluster.nodes("storage", "b") + cluster.nodes("storage", "c"), cluster.nodes("writer")
+    behind, others, writer = cluster.members("storage", "a"), cluster.members("storage", "b") + cluster.members("storage", "c"), cluster.members("writer")
     with Payments(cluster, args) as load:
         cluster.kill(behind)
         time.sleep(2)

@@ -20,6 +20,8 @@ import sys
 import tomllib
 from pathlib import Path
 
+import cluster_rig
+
 ZONES = "abc"
 S3_PORT = 7070
 S3_CREDENTIALS = {"AWS_ACCESS_KEY_ID": "benchmark", "AWS_SECRET_ACCESS_KEY": "not-a-secret", "AWS_REGION": "us-east-1"}
@@ -38,24 +40,16 @@ def plan(args: argparse.Namespace) -> None:
         lines.append(f'archive = "s3://backups/ledger?endpoint=http://{args.s3}:{S3_PORT}"')
     for role, hosts in (("db", args.db), ("storage", args.storage)):
         for number, host in enumerate(hosts):
-            lines += ["", "[[node]]", f'name = "{host}"', f'role = "{role}"', f'zone = "{ZONES[number % 3]}"']
-            lines += ['listen = "0.0.0.0:7400"', f'advertise = "{host}:7400"']
-            if role == "storage":
-                lines.append('data = "store"')
-            elif number >= LARGE_DATABASE_NODES:
-                lines.append("last_resort = true")
+            own: cluster_rig.Json = {"data": "store"} if role == "storage" else {"last_resort": number >= LARGE_DATABASE_NODES or None}
+            lines.append(cluster_rig.node_table(name=host, role=role, zone=ZONES[number % 3], listen="0.0.0.0:7400", advertise=f"{host}:7400", **own))
     (args.out / "cluster.toml").write_text("\n".join(lines) + "\n")
     (args.out / "hosts.json").write_text(json.dumps({"etcd": args.etcd, "s3": args.s3, "gateways": args.gateways, "gateway_flags": args.gateway_flags}))
 
 
 def etcd_command(host: str, members: list[str]) -> list[str]:
-    command = ["etcd", f"--name={host}", "--data-dir=etcd", "--snapshot-count=1000", "--auto-compaction-mode=revision", "--auto-compaction-retention=100"]
-    command += ["--initial-cluster=" + ",".join(f"{member}=https://{member}:2380" for member in members)]
-    command += ["--listen-client-urls=https://0.0.0.0:2379", f"--advertise-client-urls=https://{host}:2379"]
-    command += ["--listen-peer-urls=https://0.0.0.0:2380", f"--initial-advertise-peer-urls=https://{host}:2380", "--client-cert-auth"]
-    for side in ("", "peer-"):
-        command += [f"--{side}trusted-ca-file=secrets/ca.pem", f"--{side}cert-file=secrets/node.pem", f"--{side}key-file=secrets/node.key"]
-    return command
+    peers = {member: f"https://{member}:2380" for member in members}
+    command = cluster_rig.etcd_command(host, "etcd", f"https://{host}:2379", peers, "secrets", listen="0.0.0.0")
+    return [*command, "--snapshot-count=1000", "--auto-compaction-mode=revision", "--auto-compaction-retention=100"]
 
 
 def spawn(command: list[str], directory: Path, log: Path, variables: dict[str, str]) -> subprocess.Popen[bytes]:

@@ -12,17 +12,16 @@ Both archives are in a local S3 server that stands for the standby's region. The
 import argparse
 import asyncio
 import contextlib
-import json
 import os
-import re
 import shutil
 import subprocess
 import threading
 import time
-import urllib.request
 from pathlib import Path
 
-S3_SERVER = Path(__file__).resolve().parent.parent / "target/s3/versitygw"
+from cluster_rig import ROOT, LocalCluster, series
+
+S3_SERVER = ROOT / "target/s3/versitygw"
 CREDENTIALS = {
     "AWS_ACCESS_KEY_ID": "measure",
     "AWS_SECRET_ACCESS_KEY": "not-a-secret",
@@ -48,27 +47,21 @@ async def delay(port: int, target: int, round_trip: float) -> None:
     await (await asyncio.start_server(serve, "127.0.0.1", port, limit=1 << 20)).serve_forever()
 
 
-class Cluster:
+class Cluster(LocalCluster):
     def __init__(self, binary: str, folder: Path, port: int, store_ports: tuple[int, int]) -> None:
         """The cluster reaches the store at the first of its ports, and the other region at the second."""
-        self.binary, self.folder, self.port = binary, folder, port
+        super().__init__(binary, folder)
+        self.port = port
         own, self.archive = (f"s3://backups/{folder.name}?endpoint=http://127.0.0.1:{it}" for it in store_ports)
         self.shape = f"--port {port} --archive {own} --storage-nodes 6 --replicas 1"
 
-    def command(self, words: str) -> list[str]:
-        return [self.binary, *words.split(), "--dir", str(self.folder)]
-
-    def run(self, words: str) -> str:
-        return subprocess.run(self.command(words), check=True, stdout=subprocess.PIPE, text=True).stdout
-
     def timed(self, words: str) -> None:
         began = time.monotonic()
-        said = self.run(words).splitlines()[0]
+        said = self.run(*words.split()).splitlines()[0]
         print(f"{words.split(' --from')[0]}: {time.monotonic() - began:.2f} s. {said}", flush=True)
 
-    def metrics_url(self) -> str:
-        nodes = json.loads(self.run("status --json"))["nodes"]
-        return next(f"{it['http']}metrics" for it in nodes if it["role"] == "writer")
+    def writer_url(self) -> str:
+        return self.members("writer")[0]["http"]
 
 
 def stored_bytes(folder: Path) -> int:
@@ -84,51 +77,47 @@ def make_clone(parent: Cluster, clone: Cluster, moment: str = "") -> None:
 
 
 def discard(clone: Cluster) -> None:
-    clone.run("down")
-    shutil.rmtree(clone.folder)
+    clone.down()
+    shutil.rmtree(clone.dir)
 
 
 def measure_clones(west: Cluster, clone: Cluster, args: argparse.Namespace) -> None:
     """Clones the parent while it is idle, while it takes payments, and as of a moment that is archived."""
     for riders in args.clones:
-        west.run(f"up --detach {west.shape}")
-        west.run(f"bench --quiet --seconds 0 --riders {riders}")
-        west.run("status --wait 60")
-        while not json.loads(west.run("status --json"))["archive"]["lag_ms"] < 5000:
+        west.up(*west.shape.split())
+        west.run("bench", "--quiet", "--seconds", 0, "--riders", riders)
+        west.run("status", "--wait", 60)
+        while not west.status()["archive"]["lag_ms"] < 5000:
             time.sleep(1)
-        west.run("snapshot create loaded")
+        west.run("snapshot", "create", "loaded")
         print(f"{riders} riders:", flush=True)
         for case, moment in [("As of a snapshot", "--snapshot loaded"), ("Idle", ""), ("Busy", "")]:
             load = pay(west, args, 10) if case == "Busy" else None
             time.sleep(2)
             print(f"  {case}, ", end="")
             make_clone(west, clone, moment)
-            own, parents = (stored_bytes(it.folder / "data") for it in (clone, west))
+            own, parents = (stored_bytes(it.dir / "data") for it in (clone, west))
             print(f"    It stores {own / 1e6:.2f} MB, and its parent {parents / 1e6:.0f} MB: {own / parents:.3%}.")
             if load:
                 load.communicate()
                 print("    Payments on the clone:", pay(clone, args, 5).communicate()[0], flush=True)
             discard(clone)
         discard(west)
-        shutil.rmtree(args.folder / "s3/backups" / west.folder.name)
+        shutil.rmtree(args.folder / "s3/backups" / west.dir.name)
 
 
 def metric(url: str, name: str) -> float:
-    with urllib.request.urlopen(url) as reply:
-        found = re.search(rf"^ledgerline_{name} (\S+)", reply.read().decode(), re.MULTILINE)
-    if found is None:
-        raise SystemExit(f"{url} has no {name}")
-    return float(found[1])
+    return series(url)[name]
 
 
 def pay(source: Cluster, args: argparse.Namespace, seconds: int) -> subprocess.Popen[str]:
     words = f"bench --quiet --rate {args.rate} --seconds {seconds} --clients 64 --pipeline 32"
-    return subprocess.Popen(source.command(words), stdout=subprocess.PIPE, text=True)
+    return subprocess.Popen(source.command_line(*words.split()), stdout=subprocess.PIPE, text=True)
 
 
 def measure(west: Cluster, east: Cluster, clone: Cluster, args: argparse.Namespace) -> None:
-    west.run(f"up --detach {west.shape}")
-    west.run(f"bench --quiet --seconds 0 --riders {args.riders}")
+    west.up(*west.shape.split())
+    west.run("bench", "--quiet", "--seconds", 0, "--riders", args.riders)
     print("Without a standby:", pay(west, args, args.seconds).communicate()[0], flush=True)
 
     # The clone pays a little, so that it reads from the archive without taking the source's cores.
@@ -139,7 +128,7 @@ def measure(west: Cluster, east: Cluster, clone: Cluster, args: argparse.Namespa
     discard(clone)
 
     east.timed(f"restore --from {west.archive} --follow {east.shape}")
-    url, source_url, lags, archive_lags = east.metrics_url(), west.metrics_url(), [], []
+    url, source_url, lags, archive_lags = east.writer_url(), west.writer_url(), [], []
     load = pay(west, args, args.seconds)
     time.sleep(2)
     cpu, end = metric(url, "process_cpu_microseconds_total"), time.monotonic() + args.seconds - 2
@@ -155,19 +144,19 @@ def measure(west: Cluster, east: Cluster, clone: Cluster, args: argparse.Namespa
     print(f"The archive's own lag: p50 {sorted(archive_lags)[len(lags) // 2]:.2f} s, max {max(archive_lags):.2f} s.")
 
     if args.away:
-        east.run("down")
+        east.down()
         pay(west, args, args.away).communicate()
         began = time.monotonic()
-        east.run("up --detach")
-        url = east.metrics_url()
+        east.up()
+        url = east.writer_url()
         while not 0 < metric(url, "region_lag_seconds") < 5:
             time.sleep(0.1)
         print(f"It caught up with {args.away} s of payments in {time.monotonic() - began:.1f} s.")
 
     east.timed("promote --planned")
     west.timed(f"rejoin --from {east.archive}")
-    west.run("status --wait 60")
-    east.run("down")
+    west.run("status", "--wait", 60)
+    east.down()
     west.timed("promote")
 
 
@@ -203,8 +192,7 @@ def main() -> None:
             measure(west, east, clone, args)
     finally:
         for cluster in (clone, east, west):
-            if cluster.folder.exists():
-                subprocess.run(cluster.command("down"), check=False)
+            cluster.down()
         store.terminate()
 
 

@@ -17,12 +17,10 @@ import signal
 import subprocess
 import tempfile
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark_rig import output
-from testbed import Testbed
+from cluster_rig import Testbed, output, series
 
 ROW_BYTES = 896
 ROWS_PER_INSERT = 25_000
@@ -53,14 +51,14 @@ class Cluster(Testbed):
         return answer.stdout
 
     def storage(self, zones):
-        return [it for it in self.status()["nodes"] if it["role"] == "storage" and it["zone"] in zones and it["up"]]
+        return [it for it in self.members("storage") if it["zone"] in zones and it["up"]]
 
     def fullest_first(self, zone):
         """Ranks by bytes and not by segments, as the volume also keeps empty groups, which no commit waits for."""
         return sorted(self.storage(zone), key=lambda node: -total([node], "storage_live_bytes"))
 
     def layer_files(self):
-        return list(self.folder.glob("data/*/*-layers-*"))
+        return list(self.dir.glob("data/*/*-layers-*"))
 
     def wait_until_quiet(self):
         written = None
@@ -70,9 +68,7 @@ class Cluster(Testbed):
 
 def total(nodes, pattern):
     """Summed over the nodes, and over the series that the pattern matches."""
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    pages = [direct.open(node["http"] + "metrics").read().decode() for node in nodes]
-    return sum(float(value) for page in pages for value in re.findall(rf"^ledgerline_{pattern} (\S+)", page, re.M))
+    return sum(value for node in nodes for name, value in series(node["http"]).items() if re.fullmatch(pattern, name))
 
 
 def fill(cluster, megabytes):
@@ -100,7 +96,7 @@ def set_cached(files, cached):
 
 def disk_rate(cluster, cached):
     """In MB/s: the better of two ways in which `dd` can make a durable copy of the largest file."""
-    source, target, rates = cluster.folder / "dd-source", cluster.folder / "dd-target", []
+    source, target, rates = cluster.dir / "dd-source", cluster.dir / "dd-target", []
     os.link(max(cluster.layer_files(), key=lambda path: path.stat().st_size), source)
     for way in ["oflag=direct"], []:
         set_cached([source], cached)

@@ -17,8 +17,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+from cluster_rig import Json
 from rebuild import LOADERS, Cluster, donated, fill, total
-from testbed import Node
 
 PATIENCE_SECONDS = 180
 KEPT_TABLES = LOADERS // 2
@@ -37,7 +37,7 @@ def until(what: str, check: Callable[[], Found | None]) -> Found:
     return found
 
 
-def restart(cluster: Cluster, node: Node) -> Node:
+def restart(cluster: Cluster, node: Json) -> Json:
     """Kills the node, and gives its entry once it is back."""
     cluster.kill([node])
     until("the node ends", lambda: not any(it["name"] == node["name"] and it["pid"] for it in cluster.status()["nodes"]))
@@ -66,7 +66,7 @@ def merge_beside_a_long_merge(cluster: Cluster) -> None:
           f"and had at most {depth:.0f} layers a segment", flush=True)
 
 
-def copy_through(cluster: Cluster, name: str, fault: Callable[[Node], tuple[str, str]]) -> None:
+def copy_through(cluster: Cluster, name: str, fault: Callable[[Json], tuple[str, str]]) -> None:
     """Loses a node, calls `fault` once a third of its bytes have been copied, and waits for a commit."""
     victim, *heirs = sorted(cluster.storage("a"), key=lambda node: -node["segments"])
     others = [node for node in cluster.storage("ab") if node["name"] != victim["name"]]
@@ -89,7 +89,7 @@ def copy_through(cluster: Cluster, name: str, fault: Callable[[Node], tuple[str,
 
 
 def lose_a_source(cluster: Cluster) -> None:
-    def fault(heir: Node) -> tuple[str, str]:
+    def fault(heir: Json) -> tuple[str, str]:
         source = max(cluster.storage("b"), key=lambda node: node["segments"])
         sent = donated([source])[0]
         restart(cluster, source)
@@ -99,7 +99,7 @@ def lose_a_source(cluster: Cluster) -> None:
 
 
 def lose_the_learner(cluster: Cluster) -> None:
-    def fault(heir: Node) -> tuple[str, str]:
+    def fault(heir: Json) -> tuple[str, str]:
         heir = restart(cluster, heir)
         resumed = until("a copy resumes", lambda: total([heir], "storage_copies_resumed_total"))
         return heir["name"], f"{heir['name']} was killed and took up {resumed:.0f} of its copies"
@@ -107,7 +107,7 @@ def lose_the_learner(cluster: Cluster) -> None:
     copy_through(cluster, "the learner dies", fault)
 
 
-def mend_a_bad_block(cluster: Cluster) -> Node:
+def mend_a_bad_block(cluster: Cluster) -> Json:
     """Overwrites 64 KiB of a node's oldest large file, which its scrubber reaches first."""
     node = max(cluster.storage("b"), key=lambda node: node["segments"])
     files = sorted(Path(node["data_dir"]).glob("*-layers-*"))
@@ -127,7 +127,7 @@ def mend_a_bad_block(cluster: Cluster) -> Node:
     return node
 
 
-def keep_the_scrubbers_place(cluster: Cluster, node: Node) -> None:
+def keep_the_scrubbers_place(cluster: Cluster, node: Json) -> None:
     """The pass began at the restart in the last drill. It saves its place once a minute."""
     place = until("the place is saved", lambda: next(Path(node["data_dir"]).glob("*-scrub"), None))
     done, first = total([node], "storage_scrubbed_bytes_total") / 1e6, sorted(place.parent.glob("*-layers-*"))[0]
