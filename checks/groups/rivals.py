@@ -6,16 +6,12 @@
 It exits with 1 if it finds something wrong. The clients' roles are the methods of `contenders.Client`.
 """
 import argparse
-import json
-import os
 import re
 import shutil
 import signal
-import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -23,6 +19,8 @@ from typing import Any
 
 import psycopg
 
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+from cluster_rig import LocalCluster, series
 from contenders import Client, Plan, Record
 
 EVERYONE = "pay=8,pay_in_transaction=1,bear=2,count=2,write_back=3,touch=1,hold=1,bereave=1,sweep=1,share_key=1,draw=1,fence=1,audit=1"
@@ -47,32 +45,20 @@ VIOLATIONS = {
 }
 
 
-class Cluster:
-    def __init__(self, options: argparse.Namespace) -> None:
-        self.binary, self.dir = options.binary, tempfile.mkdtemp(prefix="rivals-")
+def paths_taken(cluster: LocalCluster) -> list[str]:
+    """The writer's counts of forecasts, rechecks and probes, which show what a run has tested."""
+    counts = series(cluster.members("writer")[0]["http"])
+    return [f"{name} {count:.0f}" for name, count in counts.items() if re.fullmatch(r"engine_\w*(forecasts|rechecks|probes)_total", name)]
 
-    def call(self, *words: str, check: bool = True) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([self.binary, *words, "--dir", self.dir], capture_output=True, text=True, check=check)
 
-    def status(self) -> dict[str, Any]:
-        return json.loads(self.call("status", "--json").stdout)
-
-    def writer(self) -> dict[str, Any]:
-        return next(node for node in self.status()["nodes"] if node["role"] == "writer")
-
-    def paths_taken(self) -> list[str]:
-        """The writer's counts of forecasts, rechecks and probes, which show what a run has tested."""
-        with urllib.request.urlopen(self.writer()["http"] + "metrics") as page:
-            return re.findall(r"^ledgerline_engine_(\w*(?:forecasts|rechecks|probes)_total \d+)", page.read().decode(), re.MULTILINE)
-
-    def depose_writer(self, by: signal.Signals) -> None:
-        writer = self.writer()
-        os.kill(writer["pid"], by)
-        time.sleep(3)
-        if by == signal.SIGSTOP:
-            os.kill(writer["pid"], signal.SIGCONT)
-        else:
-            self.call("start", writer["name"])
+def depose_writer(cluster: LocalCluster, by: signal.Signals) -> None:
+    writer = cluster.members("writer")[0]
+    cluster.signal(by, [writer])
+    time.sleep(3)
+    if by == signal.SIGSTOP:
+        cluster.signal(signal.SIGCONT, [writer])
+    else:
+        cluster.start(writer["name"])
 
 
 def load(link: psycopg.Connection[Any], options: argparse.Namespace) -> None:
@@ -111,9 +97,9 @@ def judge_stream(link: psycopg.Connection[Any]) -> list[str]:
     return findings + [f"the stream leaves account {account} wrong" for account, *row in stored if accounts.get(account, (0, 0)) != tuple(row)]
 
 
-def check(cluster: Cluster, options: argparse.Namespace) -> list[str]:
-    cluster.call("up", "--detach", f"--port={options.port}", "--storage-nodes=6", "--replicas=1", "--groups=8", "--journal-mb=64", "--no-tls",
-                 f"--cache-mb={options.cache_mb}", f"--spill-bytes={options.spill_bytes}", f"--threads={options.threads}")
+def check(cluster: LocalCluster, options: argparse.Namespace) -> list[str]:
+    cluster.up(f"--port={options.port}", "--storage-nodes=6", "--replicas=1", "--groups=8", "--journal-mb=64", "--no-tls",
+               f"--cache-mb={options.cache_mb}", f"--spill-bytes={options.spill_bytes}", f"--threads={options.threads}")
     dsn = cluster.status()["dsn"]
     with psycopg.connect(dsn, autocommit=True) as link:
         load(link, options)
@@ -124,7 +110,7 @@ def check(cluster: Cluster, options: argparse.Namespace) -> list[str]:
         running = [pool.submit(Client(plan, number).run, role) for number, role in enumerate(roles)]
         for failover in range(options.failovers):
             time.sleep(max(1, options.seconds / (options.failovers + 1) - 3))
-            cluster.depose_writer([signal.SIGKILL, signal.SIGSTOP][failover % 2])
+            depose_writer(cluster, [signal.SIGKILL, signal.SIGSTOP][failover % 2])
         records = [client.result() for client in running]
     print(f"paid {sum(len(record.paid) for record in records)}, repeated {sum(len(record.repeated) for record in records)};",
           dict(sorted(sum((record.counts for record in records), Counter()).items())))
@@ -132,13 +118,12 @@ def check(cluster: Cluster, options: argparse.Namespace) -> list[str]:
     with psycopg.connect(dsn, autocommit=True) as link:
         grouped = link.execute("""SELECT left(query, 24), grouped_calls, left_calls, last_left_because FROM ledgerline_grouped_statements
             WHERE grouped_calls + left_calls > 99""")
-        print(*grouped, cluster.paths_taken(), sep="\n")
+        print(*grouped, paths_taken(cluster), sep="\n")
         findings += [f"{what}: {rows}" for what, sql in VIOLATIONS.items() if (rows := link.execute(f"{sql} LIMIT 3").fetchall())]
         findings += judge_answers(link, records) + (judge_stream(link) if options.stream else [])
-    if (verified := cluster.call("verify", check=False)).returncode:
+    if (verified := cluster.tool("verify")).returncode:
         findings.append(f"verify: {verified.stdout[-600:]} {verified.stderr[-600:]}")
-    logs = (line for log in Path(cluster.dir).glob("logs/*.log") for line in log.read_text(errors="replace").splitlines())
-    return findings + [line for line in logs if "panicked" in line]
+    return findings + cluster.logged("panicked")
 
 
 def main() -> None:
@@ -151,11 +136,11 @@ def main() -> None:
     for name, default in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
     options = parser.parse_args()
-    cluster = Cluster(options)
+    cluster = LocalCluster(options.binary, tempfile.mkdtemp(prefix="rivals-"))
     try:
         findings = check(cluster, options)
     finally:
-        cluster.call("down", check=False)
+        cluster.down()
         shutil.rmtree(cluster.dir)
     print(*(finding[:500] for finding in findings[:12]), f"BROKEN: {len(findings)} findings" if findings else "ok", sep="\n")
     sys.exit(1 if findings else 0)

@@ -9,9 +9,7 @@ must agree with what the clients were told. It ends with PASS, or lists what fai
 
 import argparse
 import collections
-import glob
 import itertools
-import json
 import os
 import random
 import re
@@ -24,10 +22,15 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import psycopg
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+import cluster_rig
+from cluster_rig import Failure, LocalCluster, Postgres
 
 Link = psycopg.Connection[tuple[Any, ...]]
 ACCOUNTS = 200
@@ -61,12 +64,7 @@ def require(holds: object, failure: str) -> None:
 
 
 def until(holds: Callable[[], object]) -> bool:
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not holds():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.1)
-    return True
+    return bool(cluster_rig.until(holds, PATIENCE_SECONDS, pause=0.1))
 
 
 def numbers(lsn: str) -> list[int]:
@@ -82,66 +80,41 @@ def column(dsn: str, sql: str) -> list[Any]:
         return [row[0] for row in link.execute(sql)]
 
 
-def run(*words: object) -> subprocess.CompletedProcess[str]:
-    return subprocess.run(list(map(str, words)), capture_output=True, text=True, timeout=3 * PATIENCE_SECONDS)
+class Site(LocalCluster):
+    command_seconds = 3 * PATIENCE_SECONDS
 
 
-def must(*words: object) -> None:
-    done = run(*words)
-    assert done.returncode == 0, f"{' '.join(map(str, words))}: {done.stdout}{done.stderr}"
+class Cluster(Site):
+    """A running cluster, each of whose nodes is of the old release or of the new one. Its commands are the new one's."""
 
-
-def postgres(folder: Path, program: str, *words: object) -> None:
-    programs = os.environ.get("PGBIN") or max(glob.glob("/usr/lib/postgresql/*/bin"))
-    user = "postgres" if os.geteuid() == 0 else None
-    subprocess.run([f"{programs}/{program}", "-D", folder, *map(str, words)], user=user, cwd="/", check=True, stdout=subprocess.DEVNULL)
-
-
-def start_postgres(folder: Path, port: int) -> str:
-    folder.mkdir()
-    if os.geteuid() == 0:
-        shutil.chown(folder, "postgres")
-    postgres(folder, "initdb", "--auth=trust", "--username=postgres", "--encoding=UTF8", "--locale=C", "--no-sync")
-    settings = f"-p {port} -h 127.0.0.1 -k '' -F -c wal_level=logical -c wal_retrieve_retry_interval=200ms"
-    postgres(folder, "pg_ctl", "start", "--wait", "-l", folder / "log", "-o", settings)
-    return f"host=127.0.0.1 port={port} user=postgres dbname=postgres"
-
-
-class Cluster:
     def __init__(self, folder: Path, old: str, new: str, draw: random.Random) -> None:
-        self.folder, self.old, self.new, self.draw = folder, old, new, draw
-        self.nodes = {node["name"]: node for node in self.status()["nodes"]}
+        super().__init__(new, folder)
+        self.old, self.new, self.draw = old, new, draw
+        self.nodes = {node["name"]: node for node in self.members()}
         self.binaries = dict.fromkeys(self.nodes, old)
         self.dsn: str = self.status()["dsn"]
         self.is_moving_writer = False
 
-    def status(self) -> dict[str, Any]:
-        return json.loads(run(self.new, "status", "--json", "--dir", self.folder).stdout)
-
     def writer(self) -> str:
-        return next((node["name"] for node in self.status()["nodes"] if node["role"] == "writer"), "db-1")
-
-    def signal(self, number: int, *names: str) -> None:
-        for name in names:
-            os.kill(int((self.folder / f"run/{name}.pid").read_text().split()[0]), number)
+        return next((node["name"] for node in self.members("writer")), "db-1")
 
     def stop(self, number: int, *names: str) -> None:
-        self.signal(number, *names)
-        assert until(lambda: not any(node["pid"] for node in self.status()["nodes"] if node["name"] in names)), f"{names} did not stop"
+        self.signal(number, names)
+        assert self.stopped_within(PATIENCE_SECONDS, names), f"{names} did not stop"
 
-    def start(self, *names: str) -> None:
+    def start_again(self, *names: str) -> None:
         for name in sorted(names, key=lambda name: name != "meta"):
-            must(self.binaries[name], "start", name, "--dir", self.folder)
+            self.start(name, self.binaries[name])
 
     def settle(self) -> None:
         """An operator's own copy of the program may be of either release."""
-        must(self.draw.choice(sorted(set(self.binaries.values()))), "status", "--wait", PATIENCE_SECONDS, "--dir", self.folder)
+        self.run("status", "--wait", PATIENCE_SECONDS, binary=self.draw.choice(sorted(set(self.binaries.values()))))
 
     def move(self, name: str, binary: str) -> None:
         say(name, "goes to the", "new" if binary == self.new else "old", "release")
         self.stop(signal.SIGTERM, name)
         self.binaries[name] = binary
-        self.start(name)
+        self.start_again(name)
         self.settle()
 
     def strike(self) -> None:
@@ -154,11 +127,11 @@ class Cluster:
         seconds = self.draw.choice([0.2, 2, 6])
         say(f"  {kind} {' '.join(victims)} for {seconds} s; the writer is {writer},", "new" if self.binaries[writer] == self.new else "old")
         if kind == "switchover":
-            must(self.binaries[writer], "switchover", "--dir", self.folder)
+            self.run("switchover", binary=self.binaries[writer])
         elif kind == "pause":
-            self.signal(signal.SIGSTOP, *victims)
+            self.signal(signal.SIGSTOP, victims)
             time.sleep(seconds)
-            self.signal(signal.SIGCONT, *victims)
+            self.signal(signal.SIGCONT, victims)
         else:
             self.stop(signal.SIGKILL, *victims)
             if kind == "empty":
@@ -167,7 +140,7 @@ class Cluster:
                 for mark in Path(os.environ["LEDGERLINE_MEMORY_DIR"]).iterdir():
                     mark.unlink()
             time.sleep(seconds)
-            self.start(*victims)
+            self.start_again(*victims)
         self.settle()
 
 
@@ -343,7 +316,7 @@ def judge_going_back(cluster: Cluster) -> None:
         raise AssertionError("the old release has opened the upgraded volume")
 
     cluster.binaries = dict.fromkeys(cluster.nodes, cluster.old)
-    starts = {name: run(cluster.old, "start", name, "--dir", cluster.folder) for name in sorted(cluster.nodes, key=lambda name: name != "meta")}
+    starts = {name: cluster.tool("start", name, binary=cluster.old) for name in sorted(cluster.nodes, key=lambda name: name != "meta")}
     refusals = [start.stderr for start in starts.values() if start.returncode]
     for refusal in refusals:
         require(LATER_METADATA in refusal, f"the old release fails to start for another reason: {refusal}")
@@ -352,17 +325,17 @@ def judge_going_back(cluster: Cluster) -> None:
 
 
 def judge_restores(load: Load, root: Path, moments: list[float], port: int) -> None:
-    new, copy, archive = load.cluster.new, root / "copy", ["--from", f"file://{root}/archive", "--key", root / "key"]
-    verified = run(new, "backups", *archive, "--verify")
+    copy, archive = Site(load.cluster.new, root / "copy"), ["--from", f"file://{root}/archive", "--key", f"{root}/key"]
+    verified = subprocess.run([copy.binary, "backups", *archive, "--verify"], capture_output=True, text=True, timeout=copy.command_seconds)
     require(verified.returncode == 0, f"backups --verify: {verified.stdout}{verified.stderr}")
     for moment in [*moments, None]:
         target = ["--read-only", "--to-time", time.strftime("%F %T+00", time.gmtime(moment))] if moment else ["--storage-nodes=6", "--journal-mb=32"]
-        restored = run(new, "restore", *archive, "--dir", copy, "--port", port, "--cache-mb=128", *target)
+        restored = copy.tool("restore", *archive, "--port", port, "--cache-mb=128", *target)
         require(restored.returncode == 0, f"restore {target}: {restored.stderr}")
         if restored.returncode == 0:
-            load.judge_ledger(f"restore {target}", json.loads(run(new, "status", "--json", "--dir", copy).stdout)["dsn"], int(moment or time.time() + 1))
-        run(new, "down", "--dir", copy)
-        shutil.rmtree(copy, ignore_errors=True)
+            load.judge_ledger(f"restore {target}", copy.status()["dsn"], int(moment or time.time() + 1))
+        copy.down()
+        shutil.rmtree(copy.dir, ignore_errors=True)
 
 
 def main() -> None:
@@ -380,10 +353,11 @@ def main() -> None:
     options += [f"--archive=file://{root}/archive", f"--archive-key={root}/key"]
     defaults = {"--groups": 12, "--cache-mb": 128, "--journal-mb": 32, "--repair-grace-s": 4}
     options += [f"{name}={value}" for name, value in defaults.items() if not any(it.split("=")[0] == name for it in options)]
-    other = start_postgres(root / "postgres", args.port + 199)
+    servers = ExitStack()
+    other = servers.enter_context(Postgres(args.port + 199, directory=root / "postgres", wal_level="logical", wal_retrieve_retry_interval="200ms")).dsn
     marks = os.environ["LEDGERLINE_MEMORY_DIR"] = tempfile.mkdtemp(prefix="upgrade-", dir="/dev/shm")
     try:
-        must(args.old, "up", "--dir", root / "live", "--port", args.port, "--detach", *options)
+        Site(args.old, root / "live").up("--port", args.port, *options)
         cluster = Cluster(root / "live", args.old, args.binary, random.Random(args.seed))
         define(cluster.dsn, other)
         load = Load(cluster, other)
@@ -391,19 +365,19 @@ def main() -> None:
         moments = upgrade(load, args.faults)
         load.end()
         load.judge()
-        must(args.binary, "verify", "--dir", cluster.folder)
-        must(args.binary, "down", "--dir", cluster.folder)
+        cluster.run("verify")
+        cluster.run("down")
         judge_restores(load, root, moments[::4], args.port + 100)
         judge_going_back(cluster)
-        for log in cluster.folder.glob("logs/*.log"):
-            require("panicked" not in log.read_text(errors="replace"), f"{log.name} has a panic")
+        for line in cluster.logged("panicked"):
+            require(False, f"a node has panicked: {line}")
         say(f"{len(load.acknowledged)} transfers, {len(load.unknown)} unknown, {load.reads} reads; errors {dict(load.errors)}")
-    except (AssertionError, OSError, subprocess.TimeoutExpired, psycopg.Error) as error:
+    except (AssertionError, Failure, OSError, subprocess.TimeoutExpired, psycopg.Error) as error:
         require(False, str(error))
     finally:
         for name in ("live", "copy"):
-            run(args.binary, "down", "--dir", root / name)
-        postgres(root / "postgres", "pg_ctl", "stop", "--mode=immediate")
+            Site(args.binary, root / name).down()
+        servers.close()
         shutil.rmtree(marks)
     if failures:
         sys.exit(f"FAIL: {len(failures)} findings above. The folder is {root}")

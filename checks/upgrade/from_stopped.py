@@ -6,8 +6,6 @@ acknowledged and a balanced ledger, take more payments through a failover, and p
 
 import argparse
 import itertools
-import json
-import os
 import signal
 import subprocess
 import tempfile
@@ -17,7 +15,7 @@ from pathlib import Path
 
 import psycopg
 
-from from_release import column, connect, must, run, until
+from from_release import PATIENCE_SECONDS, Site, column, connect
 
 RIDERS, CLIENTS = 10_000, 4
 # `bench` makes no key this low.
@@ -35,34 +33,30 @@ def pay_until_killed(dsn: str, keys: "itertools.count[int]", acknowledged: set[i
             return
 
 
-def upgrade(old: str, new: str, folder: Path, port: int) -> None:
-    def status(binary: str) -> dict[str, list[dict[str, int]]]:
-        return json.loads(run(binary, "status", "--json", "--dir", folder).stdout)
-
-    must(old, "up", "--dir", folder, "--port", port, "--detach", "--groups=12", "--cache-mb=128", "--journal-mb=32")
-    must(old, "bench", "--dir", folder, "--riders", RIDERS, "--rate", 500, "--clients", 20, "--seconds", 5)
-    before = status(old)
+def upgrade(old: Site, new: Site, port: int) -> None:
+    old.up("--port", port, "--groups=12", "--cache-mb=128", "--journal-mb=32")
+    old.run("bench", "--riders", RIDERS, "--rate", 500, "--clients", 20, "--seconds", 5)
+    before = old.status()
     keys, acknowledged = itertools.count(FIRST_KEY), set[int]()
     with ThreadPoolExecutor() as pool:
         payers = [pool.submit(pay_until_killed, str(before["dsn"]), keys, acknowledged) for _ in range(CLIENTS)]
         time.sleep(5)
-        for node in before["nodes"]:
-            os.kill(node["pid"], signal.SIGKILL)
+        old.signal(signal.SIGKILL, before["nodes"])
     for payer in payers:
         payer.result()
     assert len(acknowledged) > 100, "too few payments were made"
-    assert until(lambda: not any(node["pid"] for node in status(old)["nodes"])), "the old nodes did not stop"
+    assert old.stopped_within(PATIENCE_SECONDS, (node["name"] for node in before["nodes"])), "the old nodes did not stop"
 
-    must(new, "up", "--dir", folder, "--detach")
-    dsn = str(status(new)["dsn"])
+    new.up()
+    dsn = new.status()["dsn"]
     lost = acknowledged - set(column(dsn, "SELECT id FROM payments"))
     assert not lost, f"{len(lost)} acknowledged payments are gone"
-    must(new, "status", "--wait", 90, "--dir", folder)
-    with subprocess.Popen([new, "bench", "--dir", folder, *"--rate 500 --clients 20 --seconds 10 --quiet".split()]) as bench:
+    new.run("status", "--wait", 90)
+    with subprocess.Popen(new.command_line(*"bench --rate 500 --clients 20 --seconds 10 --quiet".split())) as bench:
         time.sleep(5)
-        must(new, "switchover", "--dir", folder)
+        new.run("switchover")
     assert bench.returncode == 0, "the ledger does not balance, or differs from what clients were told"
-    must(new, "verify", "--dir", folder)
+    new.run("verify")
     print(f"PASS: {len(acknowledged)} payments were acknowledged in the old release's last seconds, and all were found")
 
 
@@ -73,10 +67,11 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=18400, help="the first of 100 loopback ports")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="upgrade-") as scratch:
+        old, new = (Site(binary, Path(scratch) / "cluster") for binary in (args.old, args.binary))
         try:
-            upgrade(args.old, args.binary, Path(scratch) / "cluster", args.port)
+            upgrade(old, new, args.port)
         finally:
-            run(args.binary, "down", "--dir", Path(scratch) / "cluster")
+            new.down()
 
 
 if __name__ == "__main__":

@@ -5,75 +5,57 @@ The second build is this tree with next-release.patch. Halfway, two nodes go bac
 
 import argparse
 import json
-import os
 import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
-import time
-import urllib.request
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+import cluster_rig
+from cluster_rig import ROOT, LocalCluster, output, series
 
 HERE = Path(__file__).resolve().parent
-ROOT = HERE.parents[1]
 PATIENCE_SECONDS = 120
 
 
-def run(*words: object, cwd: Path = ROOT) -> str:
-    return subprocess.run([str(word) for word in words], cwd=cwd, check=True, text=True, stdout=subprocess.PIPE).stdout
-
-
 def build(tree: Path) -> Path:
-    run("cargo", "build", "--workspace", "--locked", "--profile", "quick", "--bin", "ledgerline", cwd=tree)
+    output("cargo", "build", "--workspace", "--locked", "--profile", "quick", "--bin", "ledgerline", cwd=tree)
     return tree / "target/quick/ledgerline"
 
 
 def build_next_release() -> Path:
     tree = ROOT / "target/next-release"
-    for name in run("git", "ls-files", "-z").split("\0")[:-1]:
+    for name in output("git", "ls-files", "-z", cwd=ROOT).split("\0")[:-1]:
         (tree / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy2(ROOT / name, tree / name)
-    run("patch", "-p1", "--input", HERE / "next-release.patch", cwd=tree)
+    output("patch", "-p1", "--input", HERE / "next-release.patch", cwd=tree)
     return build(tree)
 
 
 def until(what: str, holds: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not holds():
-        assert time.monotonic() < deadline, f"never: {what}"
-        time.sleep(0.1)
+    assert cluster_rig.until(holds, PATIENCE_SECONDS, pause=0.1), f"never: {what}"
 
 
-class Cluster:
-    def __init__(self, folder: Path, tool: Path) -> None:
-        self.folder, self.tool = folder, tool
-
-    def nodes(self) -> dict[str, Any]:
-        shown = subprocess.run([self.tool, "status", "--json", "--dir", self.folder], check=False, stdout=subprocess.PIPE)
-        return {node["name"]: node for node in json.loads(shown.stdout)["nodes"]}
-
+class Cluster(LocalCluster):
     def versions_sent(self) -> set[float]:
-        def of(url: str) -> float:
-            with urllib.request.urlopen(url + "metrics") as page:
-                return float(re.findall(r"^ledgerline_wire_version (\S+)", page.read().decode(), re.MULTILINE)[0])
-
-        return {of(node["http"]) for node in self.nodes().values()}
+        return {series(node["http"])["wire_version"] for node in self.members()}
 
     def restart(self, name: str, binary: Path) -> None:
-        os.kill(self.nodes()[name]["pid"], signal.SIGTERM)
-        until(f"{name} has stopped", lambda: self.nodes()[name]["pid"] is None)
-        run(binary, "start", name, "--dir", self.folder)
-        run(self.tool, "status", "--wait", PATIENCE_SECONDS, "--dir", self.folder)
+        self.signal(signal.SIGTERM, [self.member(name)])
+        assert self.stopped_within(PATIENCE_SECONDS, [name]), f"never: {name} has stopped"
+        self.start(name, binary)
+        self.run("status", "--wait", PATIENCE_SECONDS)
 
 
 def upgrade(cluster: Cluster, old: Path, new: Path) -> None:
-    before = int(re.findall(r"wire (\d+)", run(old, "--version"))[0])
+    before = int(re.findall(r"wire (\d+)", output(old, "--version"))[0])
     # A node that has just started sends the last release's messages, until it has read that the cluster needs none.
     until("every node sends this build's messages", lambda: cluster.versions_sent() == {before})
-    *first, last = sorted(cluster.nodes(), reverse=True)
+    *first, last = sorted((node["name"] for node in cluster.members()), reverse=True)
     for name in first:
         cluster.restart(name, new)
     for binary in (old, new):
@@ -84,7 +66,7 @@ def upgrade(cluster: Cluster, old: Path, new: Path) -> None:
     until("every node sends the new messages", lambda: cluster.versions_sent() == {before + 1})
     cluster.restart(first[0], new)
     until("a restarted node sends them too", lambda: cluster.versions_sent() == {before + 1})
-    assert not any(node["up"] for node in Cluster(cluster.folder, old).nodes().values()), "the old build is still answered"
+    assert not any(node["up"] for node in Cluster(old, cluster.dir).members()), "the old build is still answered"
 
 
 def main() -> None:
@@ -97,21 +79,21 @@ def main() -> None:
     old = args.binary.resolve() if args.binary else build(ROOT)
     new = args.next.resolve() if args.next else build_next_release()
     with tempfile.TemporaryDirectory(dir=ROOT / "target") as scratch:
-        folder, report = Path(scratch) / "cluster", Path(scratch) / "report.json"
+        cluster, report = Cluster(new, Path(scratch) / "cluster"), Path(scratch) / "report.json"
         try:
-            run(old, "up", "--dir", folder, "--port", args.port, "--detach")
-            run(old, "bench", "--dir", folder, "--riders", 100_000, "--seconds", 0)
+            cluster.up("--port", args.port, binary=old)
+            cluster.run("bench", "--riders", 100_000, "--seconds", 0, binary=old)
             load = ["--rate", args.rate, "--lookup-rate", args.rate, "--seconds", 3600, "--json", report, "--quiet"]
-            with subprocess.Popen([old, "bench", "--dir", folder, *map(str, load)]) as bench:
+            with subprocess.Popen(cluster.command_line("bench", *load, binary=old)) as bench:
                 try:
-                    upgrade(Cluster(folder, new), old, new)
+                    upgrade(cluster, old, new)
                 finally:
                     bench.send_signal(signal.SIGINT)
             assert bench.returncode == 0, "the ledger differs from what clients were told"
             stall_ms = json.loads(report.read_text())["overall"]["payments"]["longest_stall_ms"]
             print(f"Upgraded. The longest pause in commits was {stall_ms:.0f} ms.")
         finally:
-            run(new, "down", "--dir", folder)
+            cluster.run("down")
 
 
 if __name__ == "__main__":
