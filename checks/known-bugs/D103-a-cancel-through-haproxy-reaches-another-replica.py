@@ -9,7 +9,7 @@ import signal
 import threading
 import time
 
-from assumptions_rig import Proxied
+from haproxy_rig import Proxied
 from rig import Rows, args, verdict
 
 with Proxied(databases=3) as fleet:

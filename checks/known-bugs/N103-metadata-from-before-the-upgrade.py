@@ -1,4 +1,5 @@
-"""docs/guarantees.md: "put disks back to old copies, and restore or clone etcd: no acknowledged commit is lost while one disk that acknowledged it still has it."
+"""docs/guarantees.md: "put disks back to old copies, and restore or clone etcd: no acknowledged commit is lost while one disk that acknowledged it
+still has it."
 
 Under 0.1.0, etcd and three disks are copied. Three other nodes then stop and are replaced by spares, and more is committed, before and after
 the upgrade. The copies are put back with the cluster's file of that time, and the three former nodes start before the spares do. The volume opens without
@@ -19,7 +20,7 @@ with Fleet(databases=1, groups=1, repair_grace_s=1, binary=os.environ["OLD_LEDGE
     fleet.stop("etcd", how=signal.SIGTERM)
     fleet.save("copy", "etcd", "store-a2", "store-b2", "store-c2")
     fleet.start("etcd")
-    assert fleet.healthy(20)
+    assert fleet.healthy_within(20)
     fleet.stop(*FORMER)
     for name in "store-a3", "store-b3", "store-c3":
         fleet.describe(name)
@@ -34,7 +35,7 @@ with Fleet(databases=1, groups=1, repair_grace_s=1, binary=os.environ["OLD_LEDGE
     # The three former nodes are still in the file.
     assert until(lambda: "release 0.1.0 wrote" in str(fleet.problems()).lower(), 30), fleet.problems()
     subprocess.run([args.binary, "vouch", *(name for name in fleet.names("storage") if name not in FORMER), "--config", fleet.file], check=True)
-    assert fleet.writable(30), fleet.problems()
+    assert fleet.writable_within(30), fleet.problems()
     fleet.session().must("INSERT INTO t VALUES (3)")
     fleet.shut_down()
 
@@ -48,7 +49,7 @@ with Fleet(databases=1, groups=1, repair_grace_s=1, binary=os.environ["OLD_LEDGE
             del fleet.nodes[name]
         fleet.configure()
     fleet.start("etcd", *FORMER, "store-a2", "store-b2", "store-c2", "db-1")
-    if not fleet.writable(30):
+    if not fleet.writable_within(30):
         verdict(False, f"the volume stays closed: {fleet.problems()}")
     rows = fleet.session().must("SELECT id FROM t ORDER BY id")
     verdict(len(rows) < 3, f"opened on the old metadata with no operator's word; acknowledged rows 1, 2 and 3, found {rows}")

@@ -1,4 +1,5 @@
-"""docs/operate/change-streams.md: a restored volume's slots are lost, "since their consumers may have commits that it lacks". A site that is put back keeps them.
+"""docs/operate/change-streams.md: a restored volume's slots are lost, "since their consumers may have commits that it lacks".
+A site that is put back keeps them.
 
 A consumer polls `pg_logical_slot_get_changes`, and is sent a row. The site is put back to a copy from before it. The consumer goes on
 with no error, and keeps a row that the volume lacks. The control puts nothing back.
@@ -15,7 +16,7 @@ with Fleet(databases=1, groups=2) as fleet:
     fleet.shut_down()
     fleet.save("copy", *everything)
     fleet.start_all()
-    assert fleet.writable(60)
+    assert fleet.writable_within(60)
     sql = fleet.session()
     sql.must("INSERT INTO t VALUES (1)")
     before = sql.must(POLL)
@@ -25,7 +26,7 @@ with Fleet(databases=1, groups=2) as fleet:
         fleet.put_back("copy", *everything)
     fleet.reboot(*fleet.names())
     fleet.start_all()
-    assert fleet.writable(60), fleet.problems()
+    assert fleet.writable_within(60), fleet.problems()
     sql = fleet.session()
     sql.must("INSERT INTO t VALUES (2)")
     after, rows = sql(POLL), sql.must("TABLE t")

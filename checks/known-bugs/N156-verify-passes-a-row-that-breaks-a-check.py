@@ -8,5 +8,5 @@ LIMIT = f"CREATE OR REPLACE FUNCTION most() RETURNS int {'IMMUTABLE' if args.con
 
 with Cluster(replicas=0) as cluster:
     cluster.session().must(f"{LIMIT} 'SELECT 100'; CREATE TABLE t (n int CHECK (n < most())); INSERT INTO t VALUES (50); {LIMIT} 'SELECT 10'")
-    done = cluster.call("verify")
+    done = cluster.tool("verify")
 verdict(done.returncode == 0, done.stdout.strip())

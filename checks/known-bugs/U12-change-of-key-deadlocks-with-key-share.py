@@ -2,6 +2,7 @@
 """An update that waits for FOR KEY SHARE to change a key, by a volatile function, deadlocks with the holder if that
 updates the row. PostgreSQL lets both finish."""
 import threading
+import time
 
 from rig import *
 

@@ -1,6 +1,7 @@
 """A cancel waits for some passes over one very large value. PostgreSQL waits too for many of them. The wait is compared
 with the time of the whole pass, so the verdict does not depend on the machine's speed."""
 import threading
+import time
 
 from rig import *
 

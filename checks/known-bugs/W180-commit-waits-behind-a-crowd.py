@@ -2,6 +2,8 @@
 statements that do not yield waits while the watchdog takes each of them off its event loop, for some milliseconds each.
 """
 import select
+import signal
+import time
 
 from rig import *
 
@@ -11,7 +13,7 @@ ENDLESS = b"select count(*) from generate_series(1, 1000000) g where repeat('a',
 # The cluster inherits this, so the crowd leaves the other cores alone.
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
 with Cluster(replicas=0) as cluster:
-    sql, [writer] = cluster.session(), cluster.nodes("writer")
+    sql, [writer] = cluster.session(), cluster.members("writer")
     sql.must("create table t (n int); insert into t values (0)")
 
     def commit(ahead=(), behind=()):
@@ -31,5 +33,5 @@ with Cluster(replicas=0) as cluster:
     crowd = [cluster.session().link.pgconn for _ in range(CROWD)]
     before = commit()
     first, second = commit(crowd[:CROWD // 2], crowd[CROWD // 2:]), commit()
-    cluster.signal(writer)
+    cluster.signal(signal.SIGKILL, [writer])
 verdict(first > 1 + 2 * max(before, second), f"a commit took {before:.2f} s before the crowd, {first:.2f} s in the middle of it, and the next {second:.2f} s")

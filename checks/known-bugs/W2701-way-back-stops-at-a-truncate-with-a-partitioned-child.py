@@ -4,8 +4,8 @@ Happens: Ledgerline empties a table together with a partitioned one that referen
 
 Control: the referencing table is not partitioned.
 """
-from rig import Cluster, args, verdict
-from streams_rig import conninfo, must_import, source, until
+from rig import Cluster, args, until, verdict
+from streams_rig import conninfo, must_import, source
 
 with Cluster(replicas=0) as cluster, source() as postgres:
     rest = "" if args.control else "PARTITION BY LIST (id); CREATE TABLE entries_1 PARTITION OF entries DEFAULT"

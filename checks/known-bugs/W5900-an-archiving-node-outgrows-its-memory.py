@@ -19,7 +19,7 @@ def resident_mb(node: Json) -> int:
 with tempfile.TemporaryDirectory() as folder:
     archive = {} if args.control else dict(archive=f"file://{folder}", archive_retention="1m")
     with Cluster(storage_nodes=9, replicas=0, groups=400, journal_mb=16, storage_cache_mb=16, threads=2, **archive) as cluster:
-        sql, nodes, start = cluster.session(), cluster.nodes("storage"), time.monotonic()
+        sql, nodes, start = cluster.session(), cluster.members("storage"), time.monotonic()
         sql.must("CREATE EXTENSION pgcrypto; CREATE TABLE t (id int PRIMARY KEY, body bytea)")
         sql.must(f"INSERT INTO t SELECT g, gen_random_bytes(1000) FROM generate_series(1, {ROWS}) g")
         for tick in range(SECONDS * 10):

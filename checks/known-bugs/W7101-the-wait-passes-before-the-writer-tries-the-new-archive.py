@@ -6,25 +6,25 @@ as it judges what the writer said of the old one. The control asks 3 s later. It
 
 import os
 import signal
+import tempfile
 import time
 
-from backups_rig import Scratch
 from operator_rig import Fleet
 from rig import args, until, verdict
 
-with Scratch() as scratch, Fleet(databases=1, groups=2, archive=scratch.url) as fleet:
+with tempfile.TemporaryDirectory(prefix="case-") as scratch, Fleet(databases=1, groups=2, archive=(good := f"file://{scratch}/archive")) as fleet:
 
     def restart(name: str) -> bool:
         fleet.stop(name, how=signal.SIGTERM)
         fleet.start(name)
         time.sleep(3 if args.control else 0)
-        return fleet.call("status", "--wait", 5).returncode == 0
+        return fleet.tool("status", "--wait", 5).returncode == 0
 
     def set_archive(url: str) -> None:
         fleet.settings["archive"] = url
         fleet.configure()
 
-    os.mkdir(bad := f"{scratch.dir}/bad")
+    os.mkdir(bad := f"{scratch}/bad")
     open(f"{bad}/volumes", "w").close()
     for _ in range(1 if args.control else 4):
         set_archive(f"file://{bad}")
@@ -37,8 +37,8 @@ with Scratch() as scratch, Fleet(databases=1, groups=2, archive=scratch.url) as 
             if "archive" in str(fleet.problems()):
                 assert until(lambda: "Not a directory" in str(fleet.problems()), 30), fleet.problems()
                 verdict(True, f"the wait passed after {restarted}; with no more restarts: {fleet.problems()[0]['what']}")
-        set_archive(scratch.url)
+        set_archive(good)
         for name in restarted:
             restart(name)
-        assert fleet.healthy(30)
+        assert fleet.healthy_within(30)
     verdict(False, "each wait failed once the new archive was in use")

@@ -3,7 +3,6 @@
 Each node has a machine id and a memory folder of its own, as if it had a machine. `etcd` is taken from the PATH.
 """
 
-import base64
 import json
 import os
 import shutil
@@ -12,16 +11,26 @@ import subprocess
 import tempfile
 import threading
 import time
-import urllib.error
 import urllib.request
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Self
 
 import psycopg
 
-from rig import Finished, Json, Option, Session, args, finish, until
+from rig import Json, Option, Session, args, ports, until
+
+# isort: split
+from cluster_rig import Children, Cluster, Failure, etcd_command, node_table
 
 _web = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def etcd_answers() -> bool:
+    try:
+        return "header" in json.load(_web.open(f"{ports.etcd_url}/v3/kv/range", b'{"key": "eA=="}', timeout=10))
+    except OSError:
+        return False
 
 
 def copy(source: str, target: str) -> None:
@@ -30,38 +39,38 @@ def copy(source: str, target: str) -> None:
     subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
 
 
-class Fleet:
+class Fleet(Cluster):
     """Keywords are keys of cluster.toml. The processes are etcd, db-1.., and store-a1, store-b1, store-c1, store-a2..."""
 
-    def __init__(self, databases: int = 2, stores: int = 6, binary: str | None = None, etcd_flags: Sequence[str] = (), **settings: Option) -> None:
-        self.binary, self.etcd_flags = binary or args.binary, list(etcd_flags)
+    command_seconds = 90
+    tolerates_timeouts = True
+
+    def __init__(self, databases: int = 2, stores: int = 6, binary: str | None = None, **settings: Option) -> None:
+        super().__init__(binary or args.binary, tempfile.mkdtemp(prefix="case-"), by_config=True)
         self.nodes: dict[str, Json] = {}
-        self.children: dict[str, subprocess.Popen[bytes]] = {}
-        self.etcd_url, self.ports = f"http://127.0.0.1:{args.port + 90}", iter(range(args.port, args.port + 90, 3))
-        self.settings = dict(etcd=[self.etcd_url], groups=8, cache_mb=128, journal_mb=16, storage_cache_mb=32, threads=2) | settings
+        self.children = Children()
+        self.settings = dict(etcd=[ports.etcd_url], groups=8, cache_mb=128, journal_mb=16, storage_cache_mb=32, threads=2) | settings
         for i in range(databases):
             self.describe(f"db-{i + 1}", "abc"[i % 3])
         for i in range(stores):
             self.describe(f"store-{'abc'[i % 3]}{i // 3 + 1}")
-        self.dir = tempfile.mkdtemp(prefix="case-")
         self.memory = tempfile.mkdtemp(prefix="case-", dir="/dev/shm")
         self.file = f"{self.dir}/cluster.toml"
 
     def describe(self, name: str, zone: str | None = None) -> None:
-        self.nodes[name] = dict(role="db" if name.startswith("db") else "storage", zone=zone or name[6], port=next(self.ports), machine=name)
+        self.nodes[name] = dict(role="db" if name.startswith("db") else "storage", zone=zone or name[6], port=next(ports.nodes), machine=name)
 
     def names(self, role: str | None = None) -> list[str]:
         return [name for name, node in self.nodes.items() if role in (None, node["role"])]
 
     def __enter__(self) -> Self:
         try:
-            if not os.path.exists(f"{self.dir}/secrets"):
-                subprocess.run([self.binary, "certs", "--out", f"{self.dir}/secrets"], check=True, capture_output=True)
+            subprocess.run([self.binary, "certs", "--out", f"{self.dir}/secrets"], check=True, capture_output=True)
             self.configure()
             self.start("etcd", "db-1", *self.names("storage"))
-            assert self.writable(60), f"the cluster did not open: {self.problems()}"
+            assert self.writable_within(60), f"the cluster did not open: {self.problems()}"
             self.start(*self.names("db"))
-            assert self.healthy(60), f"the cluster did not become healthy: {self.problems()}"
+            assert self.healthy_within(60), f"the cluster did not become healthy: {self.problems()}"
         except BaseException:
             self.__exit__()
             raise
@@ -75,70 +84,30 @@ class Fleet:
     def configure(self) -> None:
         lines = ['secrets = "secrets"'] + [f"{key} = {json.dumps(value)}" for key, value in self.settings.items() if value is not None]
         for name, node in self.nodes.items():
-            lines += ["[[node]]", f'name = "{name}"', f'role = "{node["role"]}"', f'zone = "{node["zone"]}"', f'listen = "127.0.0.1:{node["port"]}"']
-            lines += [f'sql = "127.0.0.1:{node["port"] + 2}"' if node["role"] == "db" else f'data = "data/{name}"', *node.get("lines", ())]
-        with open(self.file, "w") as file:
-            file.write("\n".join(lines).replace("$DIR", self.dir) + "\n")
+            own = {"sql": f"127.0.0.1:{node['port'] + 2}"} if node["role"] == "db" else {"data": f"data/{name}"}
+            lines.append(node_table(name=name, role=node["role"], zone=node["zone"], listen=f"127.0.0.1:{node['port']}", **own))
+        Path(self.file).write_text("\n".join(lines))
 
     def data(self, name: str) -> str:
         return f"{self.dir}/data/{name}"
 
     def running(self, name: str) -> bool:
-        return name in self.children and self.children[name].poll() is None
+        return self.children.running(name)
 
     def spawn(self, name: str, command: Sequence[str], **env: str) -> None:
-        with open(f"{self.dir}/{name}.log", "a") as log:
-            self.children[name] = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", *command], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=os.environ | env
-            )
+        self.children.spawn(name, command, self.dir / f"{name}.log", os.environ | env)
 
-    def start(self, *names: str, binary: str | None = None) -> None:
+    def start(self, *names: str) -> None:
         for name in [name for name in names if not self.running(name)]:
             if name == "etcd":
-                self.start_etcd()
+                self.spawn(name, etcd_command("e", self.data(name), ports.etcd_url, {"e": ports.etcd_peer_url}))
+                assert until(etcd_answers, 30), "etcd did not start"
             else:
                 machine = self.nodes[name]["machine"]
-                self.spawn(
-                    name,
-                    [binary or self.binary, "node", name, "--config", self.file],
-                    LEDGERLINE_MEMORY_DIR=f"{self.memory}/{machine}",
-                    LEDGERLINE_MACHINE_ID=machine,
-                )
-
-    def start_etcd(self) -> None:
-        peer = f"http://127.0.0.1:{args.port + 91}"
-        self.spawn(
-            "etcd",
-            [
-                "etcd",
-                "--name=e",
-                f"--data-dir={self.data('etcd')}",
-                f"--listen-client-urls={self.etcd_url}",
-                f"--advertise-client-urls={self.etcd_url}",
-                f"--listen-peer-urls={peer}",
-                f"--initial-advertise-peer-urls={peer}",
-                f"--initial-cluster=e={peer}",
-                *self.etcd_flags,
-            ],
-        )
-        assert until(lambda: "header" in self.etcd("kv/range", key=b"x"), 30), "etcd did not start"
-
-    def etcd(self, path: str, **body: Option) -> Json:
-        """A call to etcd's JSON gateway."""
-        body = {key: base64.b64encode(value).decode() if isinstance(value, bytes) else value for key, value in body.items()}
-        try:
-            return json.load(_web.open(f"{self.etcd_url}/v3/{path}", json.dumps(body).encode(), timeout=10))
-        except urllib.error.HTTPError as error:
-            return {"error": error.read().decode()}
-        except OSError as error:
-            return {"error": str(error)}
+                self.spawn(name, self.command_line("node", name), LEDGERLINE_MEMORY_DIR=f"{self.memory}/{machine}", LEDGERLINE_MACHINE_ID=machine)
 
     def stop(self, *names: str, how: int = signal.SIGKILL) -> None:
-        names = tuple(filter(self.running, names))
-        for name in names:
-            self.children[name].send_signal(how)
-        for name in names:
-            self.children[name].wait()
+        self.children.stop(names, how)
 
     def shut_down(self) -> None:
         """Cleanly, in the documented order."""
@@ -165,62 +134,20 @@ class Fleet:
         for name in names:
             copy(f"{self.dir}/{label}/{name}", self.data(name))
 
-    def call(self, *words: object, timeout: float = 90) -> Finished:
-        return finish([self.binary, *map(str, words), "--config", self.file], timeout)
-
-    def rebuild(self, *flags: str, names: Sequence[str] | None = None) -> Finished:
-        """Steps 2 and 3 of "Rebuilding the metadata from the disks"."""
-        files = []
-        for name in names or self.names("storage"):
-            files.append(f"{self.dir}/{name}.json")
-            with open(files[-1], "w") as file:
-                subprocess.run([self.binary, "inspect", "--json", self.data(name)], stdout=file, check=True)
-        return self.call("rebuild-metadata", *flags, *files)
-
     def status(self) -> Json:
-        return json.loads(self.call("status", "--json").stdout or "{}")
+        try:
+            return super().status()
+        except Failure:
+            return {"writable": False, "health": "no answer", "problems": []}
 
     def problems(self) -> list[Json]:
-        return self.status().get("problems", [])
-
-    def writable(self, seconds: float) -> bool:
-        return until(lambda: self.status().get("writable", False), seconds)
-
-    def healthy(self, seconds: float) -> bool:
-        return until(lambda: self.status().get("health") == "healthy", seconds)
-
-    def node(self, name: str) -> Json:
-        return next((node for node in self.status()["nodes"] if node["name"] == name), {})
+        return self.status()["problems"]
 
     def writer(self) -> str:
-        return next((node["name"] for node in self.status()["nodes"] if node["role"] == "writer"), "")
+        return next((node["name"] for node in self.members("writer")), "")
 
     def session(self, name: str | None = None, **login: Option) -> Session:
-        return Session(self.node(name)["dsn"] if name else self.status()["dsn"], **login)
-
-    def log(self, name: str) -> str:
-        with open(f"{self.dir}/{name}.log", errors="replace") as file:
-            return file.read()
-
-    def metrics(self, name: str) -> dict[str, float]:
-        try:
-            lines = _web.open(f"http://127.0.0.1:{self.nodes[name]['port'] + 1}/metrics", timeout=3).read().decode().splitlines()
-        except OSError:
-            return {}
-        return {line.rsplit(" ", 1)[0].removeprefix("ledgerline_"): float(line.rsplit(" ", 1)[1]) for line in lines if not line.startswith("#")}
-
-    def archived(self, session: Session, seconds: float = 30) -> bool:
-        """Waits until `status` says that the archive has all that the session has seen, with no gap."""
-
-        def number(lsn: str) -> list[int]:
-            return [int(part, 16) for part in lsn.replace(":", "/").split("/")]
-
-        wanted = number(session.must("SHOW ledgerline.lsn")[0][0])
-
-        def has_it(it: Json | None) -> bool:
-            return it is not None and number(it["lsn"]) >= wanted and not it["open_gap"]
-
-        return until(lambda: has_it(self.status().get("archive")), seconds)
+        return Session(self.member(name)["dsn"] if name else self.status()["dsn"], **login)
 
 
 class Payer(threading.Thread):

@@ -9,6 +9,11 @@ from types import SimpleNamespace
 from rig import Cluster
 
 
+def noise(seed: object, pieces: int) -> str:
+    """SQL for 32 bytes of bytea for each piece."""
+    return "||".join(f"sha256(int8send(({seed})::int8 * 64 + {at}))" for at in range(pieces))
+
+
 def resident_mb(pid: int) -> int:
     try:
         with open(f"/proc/{pid}/statm") as file:
@@ -19,7 +24,7 @@ def resident_mb(pid: int) -> int:
 
 def watched(cluster: Cluster, call: Callable[[], object], most_mb: int = 2000, most_seconds: float = 40) -> SimpleNamespace:
     """Gives the call's `answer`, its `seconds`, the writer's `growth` in MB, and whether the watch `killed` it."""
-    pid = cluster.nodes("writer")[0]["pid"]
+    pid = cluster.members("writer")[0]["pid"]
     before, began, done = resident_mb(pid), time.monotonic(), threading.Event()
     seen = SimpleNamespace(answer=None, seconds=0, growth=0, killed=False)
 

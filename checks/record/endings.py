@@ -57,18 +57,17 @@ def client(c: Cluster, name: str, end: float) -> None:
 def make_trouble(c: Cluster, other: Session) -> None:
     time.sleep({"cancel": 0.001, "terminate": 0.03}.get(TROUBLE, 0.25))
     if TROUBLE == "switchover":
-        c.call("switchover")
+        c.tool("switchover")
     elif TROUBLE == "term":
-        c.signal(writer := c.nodes("writer")[0], signal.SIGTERM)
-        while c.call("start", writer["name"]).returncode or not c.writable_within(20):
+        writer = c.members("writer")[0]
+        c.signal(signal.SIGTERM, [writer])
+        while c.tool("start", writer["name"]).returncode or not c.writable_within(20):
             time.sleep(0.1)
     elif TROUBLE == "stall":
-        stores = c.nodes("storage")[:3]
-        for node in stores:
-            c.signal(node, signal.SIGSTOP)
+        stores = c.members("storage")[:3]
+        c.signal(signal.SIGSTOP, stores)
         time.sleep(2.5)
-        for node in stores:
-            c.signal(node, signal.SIGCONT)
+        c.signal(signal.SIGCONT, stores)
     else:
         other(f"SELECT pg_{TROUBLE}_backend(pid) FROM pg_stat_activity WHERE application_name = 'victim' AND state = 'active'")
 

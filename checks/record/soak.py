@@ -12,7 +12,6 @@ import subprocess
 import sys
 import threading
 import time
-import urllib.request
 from contextlib import closing, suppress
 from pathlib import Path
 from select import select
@@ -22,6 +21,9 @@ import psycopg
 
 import psycopg2
 import psycopg2.extras
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+from cluster_rig import Children, LocalCluster, Ports, etcd_command, series, until
 
 TOTALS = "SELECT count(*), sum(id), sum(fare) FROM payments"
 FAULT_SECONDS = 150
@@ -61,11 +63,10 @@ class Consumer(threading.Thread):
 
 
 def sample(node: dict[str, Any]) -> dict[str, float]:
-    with urllib.request.urlopen(node["http"] + "metrics", timeout=5) as page:
-        pairs = [line.rsplit(" ", 1) for line in page.read().decode().splitlines() if line.startswith("ledgerline_") and "_bucket" not in line]
+    figures = {name: value for name, value in series(node["http"], timeout=5).items() if "_bucket" not in name}
     process = Path(f"/proc/{node['pid']}")
     counts = {"files": len(os.listdir(process / "fd")), "threads": len(os.listdir(process / "task"))}
-    return {name.removeprefix("ledgerline_"): float(value) for name, value in pairs} | counts
+    return figures | counts
 
 
 def totals_of(dsn: str) -> tuple[int, ...]:
@@ -73,56 +74,46 @@ def totals_of(dsn: str) -> tuple[int, ...]:
         return tuple(map(int, link.execute(TOTALS).fetchall()[0]))
 
 
-def soak(args: argparse.Namespace) -> bool:
-    def tool(*words: object, folder: str = "cluster", check: bool = True) -> str:
-        done = subprocess.run([args.binary, *map(str, words), "--dir", folder], capture_output=True, text=True)
-        assert not (check and done.returncode), done
-        return done.stdout
-
-    def status(folder: str = "cluster") -> dict[str, Any]:
-        return json.loads(tool("status", "--json", folder=folder, check=False))
-
+def soak(args: argparse.Namespace, cluster: LocalCluster, copy: LocalCluster) -> bool:
     archive = f"file://{Path.cwd()}/archive"
     sizes = [f"--{name}-mb={args.cache_mb}" for name in ("journal", "storage-cache", "cache")]
-    shape = f"--detach --no-tls --threads=3 --port={args.port} --etcd=http://127.0.0.1:{args.port + 90} --archive-retention=10m".split()
-    tool("up", *shape, *sizes, "--archive", archive)
-    tool("bench", "--riders=50000", "--seconds=0")
-    dsn, nodes = status()["dsn"], [node for node in status()["nodes"] if node["role"] in ("writer", "replica", "storage")]
+    shape = f"--no-tls --threads=3 --port={args.port} --etcd={Ports(args.port).etcd_url} --archive-retention=10m".split()
+    cluster.up(*shape, *sizes, "--archive", archive)
+    cluster.run("bench", "--riders=50000", "--seconds=0")
+    dsn, nodes = cluster.status()["dsn"], [node for node in cluster.members() if node["role"] in ("writer", "replica", "storage")]
     with psycopg.connect(dsn, autocommit=True) as link:
         link.execute("CREATE PUBLICATION paid FOR TABLE payments")
         link.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
     consumer = Consumer(dsn)
     consumer.start()
     load = f"-q -j2 -c32 --lookup-clients=12 -R{args.rate} --lookup-rate={args.rate} -T{args.minutes * 60 + FAULT_SECONDS} --json=bench.json"
-    bench = subprocess.Popen([args.binary, "bench", "--dir=cluster", *load.split()])
+    bench = subprocess.Popen(cluster.command_line("bench", *load.split()))
     try:
         start = time.monotonic()
         with open("samples.jsonl", "w", buffering=1) as samples:
             for tick in range(args.minutes * 4 + 1):
                 time.sleep(max(0, start + 15 * tick - time.monotonic()))
-                now = status()
+                now = cluster.status()
                 row = dict(minute=tick / 4, load=os.getloadavg()[0], streamed=consumer.totals[0], problems=now["problems"], archive=now["archive"])
                 print(json.dumps(row | {"epoch": now["epoch"], "nodes": {node["name"]: sample(node) for node in nodes}}), file=samples)
         for zone, other in ("a", "store-b1"), ("c", "store-a2"):
-            lost = [node for node in status()["nodes"] if node.get("zone") == zone or node["name"] == other or node["role"] == "writer"]
-            for node in lost:
-                os.kill(node["pid"], signal.SIGKILL)
+            lost = [node for node in cluster.members() if node.get("zone") == zone or node["name"] == other or node["role"] == "writer"]
+            cluster.signal(signal.SIGKILL, lost)
             time.sleep(45)
-            print(f"45 s without zone {zone} and {other}: writable is {status()['writable']}", flush=True)
+            print(f"45 s without zone {zone} and {other}: writable is {cluster.status()['writable']}", flush=True)
             for node in lost:
-                tool("start", node["name"])
+                cluster.start(node["name"])
             time.sleep(20)
         is_sound = bench.wait(300) == 0
     finally:
         bench.kill()
-    tool("status", "--wait=120")
-    tool("verify")
-    print(tool("backups", "--verify"))
-    ledger, deadline = totals_of(dsn), time.monotonic() + 60
-    while consumer.totals != ledger and time.monotonic() < deadline:
-        time.sleep(1)
-    tool("restore", "--from", archive, "--read-only", f"--port={args.port + 50}", "--cache-mb=64", folder="restored")
-    restored = totals_of(status("restored")["dsn"])
+    cluster.run("status", "--wait=120")
+    cluster.run("verify")
+    print(cluster.run("backups", "--verify"))
+    ledger = totals_of(dsn)
+    until(lambda: consumer.totals == ledger, 60, pause=1)
+    copy.run("restore", "--from", archive, "--read-only", f"--port={args.port + 50}", "--cache-mb=64")
+    restored = totals_of(copy.status()["dsn"])
     print(f"payments, and the sums of their ids and fares: ledger {ledger}, stream {consumer.totals}, restore {restored}")
     return is_sound and ledger == consumer.totals == restored
 
@@ -138,17 +129,16 @@ def main() -> None:
     args = parser.parse_args()
     args.out.mkdir(parents=True)
     os.chdir(args.out)
-    clients, peers = (f"http://127.0.0.1:{args.port + n}" for n in (90, 91))
-    flags = f"--listen-client-urls={clients} --advertise-client-urls={clients} --listen-peer-urls={peers} --initial-advertise-peer-urls={peers}"
-    with open("etcd.log", "w") as log:
-        etcd = subprocess.Popen(["etcd", "--data-dir=etcd", f"--initial-cluster=default={peers}", *flags.split()], stderr=log)
+    ports, children = Ports(args.port), Children()
+    cluster, copy = LocalCluster(args.binary, "cluster"), LocalCluster(args.binary, "restored")
+    children.spawn("etcd", etcd_command("default", "etcd", ports.etcd_url, {"default": ports.etcd_peer_url}), Path("etcd.log"))
     try:
         time.sleep(2)
-        is_sound = soak(args)
+        is_sound = soak(args, cluster, copy)
     finally:
-        for folder in "restored", "cluster":
-            subprocess.run([args.binary, "down", "--dir", folder], capture_output=True)
-        etcd.kill()
+        copy.down()
+        cluster.down()
+        children.stop(["etcd"])
     print("ok" if is_sound else "BROKEN")
     sys.exit(not is_sound)
 

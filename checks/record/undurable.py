@@ -80,9 +80,7 @@ with Cluster(storage_nodes=12, groups=16, replicas=0, threads=2, spill_bytes=600
             )
             cases.append(Case(name, c.session(), on(t, write), [first_answer(c.session(), on(t, read)) for read in READS]))
     s.must("CREATE TABLE wide (id int PRIMARY KEY, n int, pad text); INSERT INTO wide SELECT g, 0, repeat('x', 1500) FROM generate_series(1, 8000) g")
-    for node in c.nodes():
-        if node["name"] in ("meta", "store-a1", "store-a2", "store-b1", "store-c1"):
-            c.signal(node, signal.SIGSTOP)
+    c.signal(signal.SIGSTOP, ["meta", "store-a1", "store-a2", "store-b1", "store-c1"])
     answers: dict[str, Answer] = {}
 
     def ask(key: str, session: Session, sql: str) -> None:
