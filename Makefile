@@ -66,7 +66,7 @@ check-promises: build ## Some 40 minutes of faults under load, judged from outsi
 		--binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs/without-local-marks
 	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
 
-check-record: build ## A few minutes of random faults under load, judged against exact models. Needs root
+check-record: build ## Some 15 minutes of random faults under load, judged against exact models. Needs root
 	@scripts/setup.sh test
 	rm -rf target/record
 	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record
@@ -79,6 +79,10 @@ check-record: build ## A few minutes of random faults under load, judged against
 	rm -rf target/record
 	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record --gateway --standby --group-calls always \
 		--first writers-zone,standby-and-writer,zone-and-node,switchover --faults plain,gateway,standby,standby --seconds 120
+	$(PYTHON) checks/record/check.py target/record
+	$(PYTHON) checks/record/doctor.py target/record
+	rm -rf target/record
+	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record --clone --first kill-writer,zone,thin-commit
 	$(PYTHON) checks/record/check.py target/record
 	$(PYTHON) checks/record/doctor.py target/record
 

@@ -5,13 +5,16 @@ import random
 import shutil
 import subprocess
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import psycopg
 
-from events import Event, load
+from events import Event, Log, load
 from fleet import Fleet, until
+from workload import sweeps
 from workload.client import failure
 from workload.schema import CROWD, OWNERS, SHARED, VECTOR, fetch, table_sums
 
@@ -36,15 +39,21 @@ def contents(dsn: str) -> Event:
         )
 
 
-def nodes(f: Fleet) -> None:
-    for node in ["writer", *f.dbs]:
+def swept(dsn: str) -> Event:
+    with psycopg.connect(dsn, dbname="sweeps", autocommit=True) as link:
+        return sweeps.state(partial(fetch, link))
+
+
+def nodes(log: Log, dsns: dict[str, str], names: Sequence[str]) -> None:
+    for node in ["writer", *names]:
         for _ in range(5):
             try:
                 start = time.monotonic()
-                f.log.put("audit", **contents(f.dsns[node]), start=start, node=node)
+                log.put("audit", **contents(dsns[node]), start=start, node=node)
+                log.put("swept", **swept(dsns[node]), start=start, node=node)
                 break
             except psycopg.Error as error:
-                f.log.put("error", **failure(error))
+                log.put("error", **failure(error))
                 time.sleep(1)
 
 
@@ -79,6 +88,7 @@ def standby(f: Fleet) -> None:
     start = time.monotonic()
     try:
         f.log.put("audit", **contents(dsn), start=start, node="promoted")
+        f.log.put("swept", **swept(dsn), start=start, node="promoted")
         with psycopg.connect(dsn, autocommit=True) as link:
             f.log.put("moved", ids=[number for (number,) in fetch(link, "SELECT id FROM moving")])
     except psycopg.Error as error:
@@ -86,24 +96,25 @@ def standby(f: Fleet) -> None:
     f.standby.record(f.standby.tool("verify"))
 
 
-def restores(f: Fleet, r: random.Random) -> None:
-    """To four of the marker's moments: one as a whole cluster, and the others read-only."""
-    marks = [e for e in load(f.root, "marker") if e["type"] == "mark"][-40 if "archive_retention" in f.settings else 8 :]
-    for i, mark in enumerate(r.sample(marks, min(4, len(marks)))):
-        by, folder = r.choice(["time", "lsn"]), f.root / "restored"
-        words = ["restore", "--from", f.settings["archive"], "--dir", folder, "--port=21010", f"--to-{by}", mark[by], "--cache-mb=64"]
+def restores(binary: str, root: Path, log: Log, archive: str, r: random.Random, count: int = 4, expires: bool = False) -> None:
+    """To some of the marker's moments: one as a whole cluster, and the others read-only."""
+    marks = [e for e in load(root, "marker") if e["type"] == "mark"][-40 if expires else 8 :]
+    for i, mark in enumerate(r.sample(marks, min(count, len(marks)))):
+        by, folder = r.choice(["time", "lsn"]), root / "restored"
+        words = ["restore", "--from", archive, "--dir", str(folder), "--port=21010", f"--to-{by}", mark[by], "--cache-mb=64"]
         words += ["--read-only"] if i else ["--storage-nodes=6", "--replicas=0", "--journal-mb=16"]
         try:
-            done = subprocess.run([f.binary, *words], capture_output=True, text=True, timeout=90)
+            done = subprocess.run([binary, *words], capture_output=True, text=True, timeout=90)
             if done.returncode:
-                f.log.put("restore-refused", mark=mark, by=by, error=done.stderr[-600:])
+                log.put("restore-refused", mark=mark, by=by, error=done.stderr[-600:])
             else:
-                dsn = json.loads(subprocess.run([f.binary, "status", "--json", "--dir", folder], capture_output=True).stdout)["dsn"]
-                f.log.put("restore", **contents(dsn), by=by, start=mark["start"], end=mark["end"], node=f"restore to {by} {mark[by]}")
+                dsn = json.loads(subprocess.run([binary, "status", "--json", "--dir", folder], capture_output=True).stdout)["dsn"]
+                log.put("restore", **contents(dsn), by=by, start=mark["start"], end=mark["end"], node=f"restore to {by} {mark[by]}")
+                log.put("swept", **swept(dsn), start=mark["start"], node=f"restore to {by} {mark[by]}")
         except (psycopg.Error, subprocess.TimeoutExpired) as error:
-            f.log.put("restore-refused", mark=mark, by=by, error=str(error))
+            log.put("restore-refused", mark=mark, by=by, error=str(error))
         finally:
-            subprocess.run([f.binary, "down", "--dir", folder], capture_output=True)
+            subprocess.run([binary, "down", "--dir", folder], capture_output=True)
             shutil.rmtree(folder, ignore_errors=True)
 
 

@@ -5,13 +5,13 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from events import Event, load
-from rules import bursts, gateway, incidents, notifications, reads, standby, streams, writes, xids
+from events import CLONE_RECORD, Event, load
+from rules import bursts, clone, gateway, incidents, notifications, reads, standby, streams, sweeps, writes, xids
 from rules.findings import RULES, Findings
 from rules.history import History
 
 
-def check(record: list[Event]) -> Findings:
+def check(record: list[Event], clones_record: list[Event]) -> Findings:
     found = Findings(record)
     if not found.need(found.of["settings"], "vacuous", "no record"):
         return found
@@ -22,6 +22,7 @@ def check(record: list[Event]) -> Findings:
     if not found.need(found.of["audit"], "vacuous", "no audit"):
         return found
     writes.serial_order(found)
+    sweeps.exact(found)
     history = History(found)
     if not history.is_whole:
         return found
@@ -32,13 +33,14 @@ def check(record: list[Event]) -> Findings:
     bursts.looks(found, history)
     bursts.were_grouped(found)
     standby.followed_and_took_over(found)
+    clone.went_its_own_way(found, history, clones_record)
     counts = found.counts
     found.need(counts["transfer:ok"] + counts["owner:ok"] >= 200 and counts["read"] >= 100, "vacuous", "too little was done")
     return found
 
 
 def main() -> None:
-    found = check(load(Path(sys.argv[1])))
+    found = check(load(Path(sys.argv[1])), load(Path(sys.argv[1], CLONE_RECORD)))
     for rule, n in Counter(rule for rule, _ in found.broken).items():
         print(f"BROKEN {rule} ({RULES[rule]}), {n} times:")
         for evidence in [evidence for name, evidence in found.broken if name == rule][:5]:

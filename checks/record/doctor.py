@@ -1,13 +1,15 @@
 """Shows that the checker can fail. It doctors a record that passes, in one way at a time, and demands that the named rule is then broken."""
 
-import pickle
+import gc
+import multiprocessing
 import sys
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from check import check
-from events import Event, load
+from events import CLONE_RECORD, Event, load
 from rules.findings import RULES, Findings
 from rules.gateway import troubles
 from rules.standby import is_standby
@@ -90,6 +92,21 @@ def look(record: Record) -> Event:
     return pick(record, "look", lambda e: e["outcome"] == "ok" and e["got"][0])
 
 
+def swept(record: Record) -> list[Any]:
+    """A sweeper's version, last transaction and sums, as a replica or the writer showed them."""
+    return pick(record, "swept", lambda e: e["conn"].startswith("witness"), at=0.8)["heads"][0]
+
+
+def undo_sweep(record: Record) -> None:
+    early = pick(record, "swept", lambda e: e["conn"].startswith("witness"), at=0)
+    pick(record, "swept", lambda e: e["node"] == "writer")["heads"] = early["heads"]
+
+
+def refuse_sweep(record: Record) -> None:
+    last = swept(record)[1]
+    pick(record, "sweep", lambda e: e["id"] == last).update(outcome="failed")
+
+
 def drop_reads(record: Record) -> None:
     record[:] = [e for e in record if e["type"] != "read"]
 
@@ -142,6 +159,9 @@ DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
     ("restore", "a restore is refused", lambda r: pick(r, "restore").update(type="restore-refused")),
     ("verify", "a check from the command line fails", lambda r: pick(r, "tool").update(code=1)),
     ("vacuous", "nothing was read", drop_reads),
+    ("table", "a large delete leaves a row", lambda r: add(swept(r)[2], 0)),
+    ("stale", "confirmed large deletes are undone", undo_sweep),
+    ("refused-landed", "a large delete that was read had failed", refuse_sweep),
 ]
 
 
@@ -200,19 +220,67 @@ STANDBY_DOCTORS: list[tuple[str, str, Callable[[Record], None]]] = [
 ]
 
 
+def leak(source: Record, target: Record) -> None:
+    """Puts the source's last transfer in the target's final ledger."""
+    last = max((e for e in source if e["type"] == "transfer" and e["outcome"] == "ok"), key=lambda e: e["end"])
+    pick(target, "audit", at=0)["rows"] += [row for row in pick(source, "audit", at=0)["rows"] if row[0] == last["id"]]
+
+
+def lose_inherited(parent: Record, clone: Record) -> None:
+    inherited = {row[0] for row in pick(parent, "cloned")["rows"]}
+    audit, lost = pick(clone, "audit", at=0), ok(parent, lambda e: e["id"] in inherited)["id"]
+    audit["rows"] = [row for row in audit["rows"] if row[0] != lost]
+
+
+# These need a record that was made with --clone. Each is given the parent's record and the clone's.
+CLONE_DOCTORS: list[tuple[str, str, Callable[[Record, Record], None]]] = [
+    ("stale", "a clone lacks commits from before its moment", lambda p, _: postpone(pick(p, "cloned"), 20, "start")),
+    ("future", "a clone has commits from after its moment", lambda p, _: postpone(pick(p, "cloned"), -5, "end")),
+    ("torn", "a clone begins with half a transfer", lambda p, _: add(pick(p, "cloned")["accounts"][0], 2)),
+    ("lost", "a clone loses a transfer of its own", lambda _, c: lose_transfer(c)),
+    ("lost", "a clone loses a transfer that it began with", lose_inherited),
+    ("phantom", "a later transfer of the parent's is in the clone", leak),
+    ("phantom", "a transfer of the clone's is in the parent", lambda p, c: leak(c, p)),
+    ("twice", "a clone takes a key of its parent's", lambda _, c: pick(c, "duplicate", lambda e: e["outcome"] == "refused").update(outcome="ok")),
+    ("table", "one row of a clone's table differs", lambda _, c: add(next(iter(deep(c)["tables"][0][2].values())), 1)),
+    ("parent-touched", "a clone changes an object of its parent's", lambda _, c: pick(c, "orphaned").update(changed=["an object"])),
+    ("parent-touched", "a clone runs its parent's subscription", lambda _, c: add(pick(c, "subscriber")["accounts"][0], 0)),
+    ("stuck", "a clone stops with its parent", lambda _, c: postpone(pick(c, "orphaned"), 600, "start")),
+]
+
+
+def of_parent(doctor: Callable[[Record], None]) -> Callable[[Record, Record], None]:
+    return lambda parent, _: doctor(parent)
+
+
+def broken_by(doctor: Callable[[Record, Record], None], record: Record, clones: Record) -> list[str]:
+    doctor(record, clones)
+    return sorted({name for name, _ in check(record, clones).broken})
+
+
+# Forked processes find their work here, since it cannot be pickled.
+TRIALS: list[Callable[[], list[str]]] = []
+
+
+def run_trial(number: int) -> list[str]:
+    return TRIALS[number]()
+
+
 def main() -> None:
-    original = load(Path(sys.argv[1]))
-    if check(original).broken:
+    gc.disable()  # it would walk the whole record again and again
+    original, clones = load(Path(sys.argv[1])), load(Path(sys.argv[1], CLONE_RECORD))
+    if check(original, clones).broken:
         sys.exit("the record must pass as it is")
-    assert {rule for rule, *_ in DOCTORS + GATEWAY_DOCTORS + STANDBY_DOCTORS} == set(RULES), "each rule needs a case"
-    doctors = DOCTORS + GATEWAY_DOCTORS * any(e["type"] == "keeper" for e in original)
-    doctors += STANDBY_DOCTORS * any(e["type"] == "moved" for e in original)
-    frozen, missed = pickle.dumps(original), 0
-    for rule, what, doctor in doctors:
-        doctor(record := pickle.loads(frozen))
-        broken = sorted({name for name, _ in check(record).broken})
-        missed += rule not in broken
-        print("caught" if rule in broken else "MISSED", f"{what}: {' '.join(broken)}", flush=True)
+    assert {case[0] for case in [*DOCTORS, *GATEWAY_DOCTORS, *STANDBY_DOCTORS, *CLONE_DOCTORS]} == set(RULES), "each rule needs a case"
+    cases = DOCTORS + GATEWAY_DOCTORS * any(e["type"] == "keeper" for e in original)
+    cases += STANDBY_DOCTORS * any(e["type"] == "moved" for e in original)
+    doctors = [(rule, what, of_parent(doctor)) for rule, what, doctor in cases] + CLONE_DOCTORS * bool(clones)
+    TRIALS.extend(partial(broken_by, doctor, original, clones) for *_, doctor in doctors)
+    missed = 0
+    with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:  # each case spoils its own process's copy of the record
+        for (rule, what, _), broken in zip(doctors, pool.imap(run_trial, range(len(doctors))), strict=True):
+            missed += rule not in broken
+            print("caught" if rule in broken else "MISSED", f"{what}: {' '.join(broken)}", flush=True)
     print(f"{len(doctors) - missed} of {len(doctors)} caught")
     sys.exit(bool(missed))
 

@@ -7,6 +7,8 @@ from typing import Any
 
 # Each has a "type", the "conn" that it happened on, and its "end" by the machine's monotonic clock.
 Event = dict[str, Any]
+# A clone's record is in this folder of its parent's.
+CLONE_RECORD = "clone-record"
 
 
 class Log:

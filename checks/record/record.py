@@ -1,11 +1,11 @@
 """Runs a cluster under load and faults, and leaves the record in --out. Needs root, for namespaces of its own."""
 
 import argparse
-import multiprocessing
 import os
 import random
 import sys
 import time
+from contextlib import nullcontext
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
@@ -16,14 +16,17 @@ sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
 import audits
 import standby
 import strikes
+from clone import Clone
 from events import Log
 from fleet import Fleet, until
 from network import enter_own_namespaces
-from workload import bursts, canceller, crowd, databases, ddl, definitions, family, keeper, listener, marker, owner, reader, stream, transfers, turns
-from workload.client import Client, Run
+from workload import bursts, canceller, crowd, databases, ddl, definitions, family, keeper, listener, marker, owner, reader, stream, sweeps, transfers, turns
+from workload.client import Client, Run, start_all
 from workload.schema import fetch
 
 KEEPERS = [f"keeper{i}" for i in range(12)]
+# The parent has this many faults behind it when the next one meets the making of a clone.
+FAULTS_BEFORE_CLONE = 2
 
 
 def options() -> argparse.Namespace:
@@ -53,6 +56,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--disk-mb", type=int, default=0, help="an ext4 for each folder; `disks` in --faults names their faults")
     parser.add_argument("--gateway", action="store_true", help="clients go through one; `gateway` in --faults names its faults")
     parser.add_argument("--standby", action="store_true", help="a standby region is read, and promoted at the end; `standby` in --faults names its faults")
+    parser.add_argument("--clone", action="store_true", help="a clone is made during the third fault, and then has clients and faults of its own")
     parser.add_argument("--last-resort", action="store_true", help="for db-3")
     args = parser.parse_args()
     args.without = args.without.split(",")
@@ -64,8 +68,8 @@ def options() -> argparse.Namespace:
         parser.error("a gateway's faults need --gateway")
     if not args.standby and named & set(strikes.STANDBY):
         parser.error("a standby's faults need --standby")
-    if args.standby and "archive" in args.without:
-        parser.error("a standby needs the archive")
+    if (args.standby or args.clone) and "archive" in args.without:
+        parser.error("a standby or a clone needs the archive")
     return args
 
 
@@ -91,6 +95,9 @@ def team(args: argparse.Namespace, run: Run, dbs: list[str]) -> list[Client]:
         *(family.Family(f"family{i}", run, "family") for i in range(args.families)),
         *(crowd.Crowd(f"crowd{i}", run) for i in range(args.crowd)),
         *(definitions.Definitions(f"defs{i}", run, dbs) for i in range(args.definitions)),
+        *(sweeps.Sweeper(f"sweeper{o}", run, o) for o in range(sweeps.SWEEPERS)),
+        sweeps.Rival("rival", run),
+        *(sweeps.Witness(f"witness-{node}", run, node) for node in dbs),
         marker.Marker("marker", run),
         listener.Listener("listener", run),
         ddl.Ddl("ddl", run),
@@ -111,18 +118,25 @@ def team(args: argparse.Namespace, run: Run, dbs: list[str]) -> list[Client]:
     return [client for client in clients if client.name not in args.without]
 
 
-def strike_and_heal(args: argparse.Namespace, f: Fleet, r: random.Random) -> None:
+def strike_and_heal(args: argparse.Namespace, f: Fleet, r: random.Random, run: Run, clone: Clone | None) -> None:
     def writable() -> bool:
         f.start(*f.all)
         return f.status()["writable"]
 
-    end, first = time.monotonic() + args.seconds, list(args.first)
+    end, first, struck = time.monotonic() + args.seconds, list(args.first), 0
     while first or time.monotonic() < end:
         time.sleep(r.uniform(1.5, 4))
         f.record_grouped_calls()
         if first or args.faults:
-            strikes.Strike(first.pop(0) if first else r.choice(args.faults), f, r).run(args.hold)
-            f.heal()
+            strike = strikes.Strike(first.pop(0) if first else r.choice(args.faults), f, r)
+            if clone and clone.workers and clone.r.random() < 0.6:
+                clone.strike(clone.r.choice(["writer", "writer", "zone", "all"]))
+            with clone.being_made(run) if clone and struck == FAULTS_BEFORE_CLONE else nullcontext():
+                strike.run(args.hold)
+                f.heal()
+            struck += 1
+            if clone and clone.workers:
+                clone.recover()
             if not until(writable, 45):
                 f.log.put("stuck", status=f.tool("status").stdout)
                 break
@@ -149,12 +163,14 @@ def main() -> None:
     enter_own_namespaces()
     args.out.mkdir(parents=True)
     r, log, settings = random.Random(args.seed), Log(args.out, "run"), cluster_settings(args)
-    log.put("settings", settings=settings, argv=sys.argv[1:], seed=args.seed, without=args.without, group_calls=args.group_calls, standby=args.standby)
+    asked = {key: getattr(args, key) for key in ("seed", "without", "group_calls", "standby", "clone")}
+    log.put("settings", settings=settings, argv=sys.argv[1:], **asked)
     if args.group_calls:
         os.environ["LEDGERLINE_GROUP_CALLS"] = args.group_calls
     shape = dict(replicas=2, storage_nodes=args.stores, disk_mb=args.disk_mb, last_resort=3 if args.last_resort else 0)
     f = Fleet(args.binary, args.out, settings | shape, args.etcd, log)
     workers: dict[str, BaseProcess] = {}
+    clone = Clone(f, random.Random(f"{args.seed}clone")) if args.clone else None
     try:
         f.prepare()
         f.start(*f.all)
@@ -167,18 +183,16 @@ def main() -> None:
             databases.execute(f.dsns["writer"], *keeper.SCHEMA, *map(keeper.role, KEEPERS))
         dsns = f.dsns | f.through_gateway | {"direct": f.dsns["writer"]}
         if args.standby:
-            f.standby = standby.Standby(args.binary, args.out, f.memory / "standby", log)
+            f.standby = standby.Standby("standby", args.binary, args.out, f.memory, log)
             assert until(lambda: (f.status().get("archive") or {}).get("lsn"), 60), "nothing was archived"
             dsns |= f.standby.follow(settings["archive"])
             audits.await_standby(f)
         dsns |= {"family": dsns["writer"] + " dbname=family", "mirror": f.dsns["db-1"] + " dbname=mirror"}
         run = Run(args.out, args.seed, dsns, args.keys, args.big, args.persist)
-        for number, client in enumerate(team(args, run, f.dbs)):
-            workers[client.name] = multiprocessing.get_context("fork").Process(target=client.main, args=[number], name=client.name, daemon=True)
-            workers[client.name].start()
-        strike_and_heal(args, f, r)
+        workers = start_all(team(args, run, f.dbs))
+        strike_and_heal(args, f, r, run, clone)
         stop_clients(f, run, workers)
-        audits.nodes(f)
+        audits.nodes(log, f.dsns, f.dbs)
         if "mirror" not in args.without:
             audits.mirror(f)
         f.record_tool(f.tool("verify"))
@@ -189,13 +203,17 @@ def main() -> None:
         log.put("final", epoch=f.status().get("epoch"))
         f.start(*f.all)  # records any node that has exited by itself
         f.kill(*f.all)  # the archive's disk stays mounted
+        if clone and clone.workers:
+            clone.outlive_parent()
         if "archive" not in args.without:
-            audits.restores(f, r)
+            audits.restores(f.binary, f.root, log, settings["archive"], r, expires="archive_retention" in settings)
     finally:
         for worker in workers.values():
             worker.kill()
         if f.standby:
             f.standby.down(args.keep)
+        if clone:
+            clone.down(args.keep)
         f.down()
         audits.logs(f)
         if not args.keep:

@@ -43,6 +43,7 @@ RULES = {
     "noticed": "a switchover gives a gateway's clients no error",
     "cancel": "a cancel through a gateway reaches its statement",
     "two-regions": "after a planned move, the old region takes no commit",
+    "parent-touched": "a clone changes nothing in its parent's archive, and runs none of its subscriptions",
     "vacuous": "the run did enough to be judged",
 }
 

@@ -45,5 +45,5 @@ def reports(found: Findings) -> None:
         need(False, "stuck", e)
     for e in of["restore-refused"]:
         need(False, "restore", e)
-    for e in of["verify"] + of["audit"] + of["restore"] + of["tool"]:
+    for e in of["verify"] + of["audit"] + of["restore"] + of["cloned"] + of["tool"]:
         need(not e.get("problems") and not e.get("code"), "verify", e.get("node"), e["end"], e.get("problems") or e.get("output"))

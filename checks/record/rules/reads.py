@@ -23,7 +23,7 @@ def prefixes(found: Findings, history: History) -> None:
     counters, acked, latest = history.counters, history.acked, history.latest
     vectors: set[Vector] = set()
     previous: dict[str, Vector] = {}
-    for e in of["read"] + of["audit"] + of["restore"]:
+    for e in of["read"] + of["audit"] + of["restore"] + of["cloned"]:
         seen, who = e["accounts"] + e["heads"], reader(e)
         if not need(len(seen) == len(counters), "torn", who):
             continue

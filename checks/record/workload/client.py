@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 from time import monotonic as now
 
@@ -38,6 +39,7 @@ def failure(error: Exception) -> Event:
 
 class Client:
     pause = 0.01
+    database: str | None = None  # in place of the one that its address names
     link: Link
 
     def __init__(self, name: str, run: Run, node: str = "writer") -> None:
@@ -67,7 +69,9 @@ class Client:
         self.link.close()
 
     def connect(self, prepare_threshold: int | None) -> None:
-        self.link = psycopg.connect(self.run.dsn[self.node], autocommit=True, prepare_threshold=prepare_threshold, application_name=self.name)
+        self.link = psycopg.connect(
+            self.run.dsn[self.node], dbname=self.database, autocommit=True, prepare_threshold=prepare_threshold, application_name=self.name
+        )
         self.links += 1
 
     def done(self) -> bool:
@@ -106,3 +110,12 @@ class Client:
                 self.query("ROLLBACK")
         except psycopg.Error:
             self.link.close()
+
+
+def start_all(clients: list[Client], first_number: int = 0) -> dict[str, BaseProcess]:
+    """Runs each in a process of its own, and returns those by name."""
+    workers: dict[str, BaseProcess] = {}
+    for number, client in enumerate(clients, first_number):
+        workers[client.name] = multiprocessing.get_context("fork").Process(target=client.main, args=[number], name=client.name, daemon=True)
+        workers[client.name].start()
+    return workers

@@ -4,6 +4,7 @@ import re
 
 import psycopg
 
+from workload import sweeps
 from workload.family import Family
 from workload.schema import OWNERS, SCHEMA
 
@@ -17,7 +18,8 @@ def execute(dsn: str, *statements: str) -> None:
 
 
 def create(writer: str, without: list[str]) -> None:
-    execute(writer, *STATEMENTS, "CREATE DATABASE family")
+    execute(writer, *STATEMENTS, "CREATE DATABASE family", "CREATE DATABASE sweeps")
+    execute(f"{writer} dbname=sweeps", *sweeps.SCHEMA)
     execute(f"{writer} dbname=family", Family.SCHEMA)
     if "stream" not in without:
         execute(writer, "CREATE PUBLICATION everything FOR ALL TABLES", "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
