@@ -1,6 +1,5 @@
 """Records what is there once the load has ended: on each node, in the subscriber, in restores and in the logs."""
 
-import json
 import random
 import shutil
 import subprocess
@@ -12,6 +11,7 @@ from pathlib import Path
 
 import psycopg
 
+from cluster_rig import LocalCluster, Program
 from events import Event, Log, load
 from fleet import Fleet, until
 from workload import sweeps
@@ -96,26 +96,26 @@ def standby(f: Fleet) -> None:
     f.standby.record(f.standby.tool("verify"))
 
 
-def restores(binary: str, root: Path, log: Log, archive: str, r: random.Random, count: int = 4, expires: bool = False) -> None:
+def restores(binary: Program, root: Path, log: Log, archive: str, r: random.Random, count: int = 4, expires: bool = False) -> None:
     """To some of the marker's moments: one as a whole cluster, and the others read-only."""
     marks = [e for e in load(root, "marker") if e["type"] == "mark"][-40 if expires else 8 :]
     for i, mark in enumerate(r.sample(marks, min(count, len(marks)))):
-        by, folder = r.choice(["time", "lsn"]), root / "restored"
-        words = ["restore", "--from", archive, "--dir", str(folder), "--port=21010", f"--to-{by}", mark[by], "--cache-mb=64"]
+        by, copy = r.choice(["time", "lsn"]), LocalCluster(binary, root / "restored")
+        words = ["restore", "--from", archive, "--port=21010", f"--to-{by}", mark[by], "--cache-mb=64"]
         words += ["--read-only"] if i else ["--storage-nodes=6", "--replicas=0", "--journal-mb=16"]
         try:
-            done = subprocess.run([binary, *words], capture_output=True, text=True, timeout=90)
+            done = copy.tool(*words, timeout=90)
             if done.returncode:
                 log.put("restore-refused", mark=mark, by=by, error=done.stderr[-600:])
             else:
-                dsn = json.loads(subprocess.run([binary, "status", "--json", "--dir", folder], capture_output=True).stdout)["dsn"]
+                dsn = copy.status()["dsn"]
                 log.put("restore", **contents(dsn), by=by, start=mark["start"], end=mark["end"], node=f"restore to {by} {mark[by]}")
                 log.put("swept", **swept(dsn), start=mark["start"], node=f"restore to {by} {mark[by]}")
         except (psycopg.Error, subprocess.TimeoutExpired) as error:
             log.put("restore-refused", mark=mark, by=by, error=str(error))
         finally:
-            subprocess.run([binary, "down", "--dir", folder], capture_output=True)
-            shutil.rmtree(folder, ignore_errors=True)
+            copy.down()
+            shutil.rmtree(copy.dir, ignore_errors=True)
 
 
 def logs(f: Fleet) -> None:

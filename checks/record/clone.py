@@ -39,8 +39,8 @@ class Clone(Neighbour):
         """Clones the present moment while the caller strikes the parent. The parent's record then gets the clone's first state, as that of a restore."""
         start, moment, end = now(), datetime.now(UTC).isoformat(), now()
         words = ["clone", "--from", self.parent.settings["archive"], "--to-time", moment, f"--port={PORT}", f"--archive={self.archive}", *SHAPE]
-        words += ["--spill-bytes=65536", "--threads=2", "--dir", str(self.dir)]
-        with subprocess.Popen([self.binary, *words], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=self.environment) as making:
+        words += ["--spill-bytes=65536", "--threads=2"]
+        with subprocess.Popen(self.command_line(*words), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=self.environment) as making:
             yield
             output = making.communicate(timeout=120)[0]
         if making.returncode:
@@ -53,11 +53,11 @@ class Clone(Neighbour):
         self.record_mirror()
         with psycopg.connect(writer, autocommit=True) as link:
             link.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")  # the parent's stream and mirror must go on
-        self.run = Run(self.parent.root / CLONE_RECORD, like.seed + 1, self.dsns, like.keys, like.big, like.persist)
+        self.workload = Run(self.parent.root / CLONE_RECORD, like.seed + 1, self.dsns, like.keys, like.big, like.persist)
         self.workers = start_all(self.team([row[0] for row in first["rows"]]), FIRST_NUMBER)
 
     def team(self, inherited: list[int]) -> list[Client]:
-        run = self.run
+        run = self.workload
         return [
             *(Transfers(f"transfer{i}", run) for i in range(2)),
             bursts.Bursts("burst", run),
@@ -83,7 +83,7 @@ class Clone(Neighbour):
     def strike(self, which: str) -> None:
         """Kills or pauses the `writer`, a `zone` or `all`, until `recover`."""
         zone = self.r.choice("abc")
-        nodes = [node for node in self.nodes() if node["pid"] and {"writer": node["role"] == "writer", "zone": node["zone"] == zone, "all": True}[which]]
+        nodes = [node for node in self.members() if node["pid"] and {"writer": node["role"] == "writer", "zone": node["zone"] == zone, "all": True}[which]]
         self.log.put("begin", name=which)
         self.stop(nodes, signal.SIGKILL if which == "all" else self.r.choice([signal.SIGKILL, signal.SIGSTOP]))
 
@@ -99,7 +99,7 @@ class Clone(Neighbour):
         self.recover()
         start = now()
         sleep(6)
-        self.run.stop.value = True
+        self.workload.stop.value = True
         until(lambda: not any(worker.is_alive() for worker in self.workers.values()), 40)
         if hung := [name for name, worker in self.workers.items() if worker.exitcode != 0]:
             self.log.put("hung", clients=hung)
@@ -108,14 +108,14 @@ class Clone(Neighbour):
         self.record(self.tool("verify"))
         self.record(self.tool("backups", "--verify"))
         self.tool("down")
-        audits.restores(self.binary, self.run.out, self.log, self.archive, self.r, count=2)
+        audits.restores(self.binary, self.workload.out, self.log, self.archive, self.r, count=2)
         self.log.put("orphaned", start=start, objects=len(before), changed=sorted(before ^ self.parents_objects())[:10])
 
     def parents_objects(self) -> set[tuple[str, int, int]]:
         files = [path for path in Path(self.parent.settings["archive"].removeprefix("file://")).rglob("*") if path.is_file()]
         return {(str(path), path.stat().st_size, path.stat().st_mtime_ns) for path in files}
 
-    def down(self, keep: bool) -> None:
+    def discard(self, keep: bool) -> None:
         for worker in self.workers.values():
             worker.kill()
-        super().down(keep)
+        super().discard(keep)

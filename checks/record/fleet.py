@@ -12,10 +12,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
-import cluster
-from cluster import Failure, Networked, shell
-from cluster_rig import node_table
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+import cluster_rig
+from cluster_rig import Failure, Networked, node_table, shell
 from events import Log
 from standby import Standby
 
@@ -32,7 +31,7 @@ def until(test: Callable[[], object], seconds: float) -> bool:
             time.sleep(0.23)
         return holds
 
-    return cluster.until(paced, seconds)
+    return cluster_rig.until(paced, seconds)
 
 
 class Fleet(Networked):

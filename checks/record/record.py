@@ -12,12 +12,12 @@ from typing import Any
 
 import psycopg
 
-sys.path.append(str(Path(__file__).resolve().parent.parent / "promises"))
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
 import audits
 import standby
 import strikes
 from clone import Clone
-from cluster import enter_own_namespaces
+from cluster_rig import enter_own_namespaces
 from events import Log
 from fleet import Fleet, until
 from workload import bursts, canceller, crowd, databases, ddl, definitions, family, keeper, listener, marker, owner, reader, stream, sweeps, transfers, turns
@@ -211,9 +211,9 @@ def main() -> None:
         for worker in workers.values():
             worker.kill()
         if f.standby:
-            f.standby.down(args.keep)
+            f.standby.discard(args.keep)
         if clone:
-            clone.down(args.keep)
+            clone.discard(args.keep)
         f.down()
         audits.logs(f)
         if not args.keep:

@@ -208,7 +208,7 @@ class Strike:
 
     def stop_in_standby(self, chosen: Callable[[dict[str, Any]], object]) -> None:
         assert self.f.standby
-        nodes = [node for node in self.f.standby.nodes() if node["pid"] and chosen(node)]
+        nodes = [node for node in self.f.standby.members() if node["pid"] and chosen(node)]
         self.f.standby.stop(nodes, self.r.choice([signal.SIGKILL, signal.SIGSTOP]))
 
     def standby_databases(self) -> None:
