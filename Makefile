@@ -52,6 +52,7 @@ t: ## The tests whose names contain T, of the suite S or else the unit tests: ma
 test: ## Every test, with real clusters, PostgreSQL and stock clients, which it installs first
 	@scripts/setup.sh test && scripts/setup.sh pooler
 	$(PROMTOOL) test rules deploy/tests/alerts.yml
+	$(PYTHON) -m unittest discover --quiet --start-directory checks/promises
 	cargo test --workspace --locked --profile quick --no-fail-fast
 
 known-bugs: ## The scripts of the known issues, which are expected to fail

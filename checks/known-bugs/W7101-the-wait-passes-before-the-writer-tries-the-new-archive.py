@@ -35,7 +35,7 @@ with tempfile.TemporaryDirectory(prefix="case-") as scratch, Fleet(databases=1, 
                 break
             time.sleep(2.3)
             if "archive" in str(fleet.problems()):
-                assert until(lambda: "Not a directory" in str(fleet.problems()), 30), fleet.problems()
+                assert until(lambda: bad in str(fleet.problems()), 30), fleet.problems()
                 verdict(True, f"the wait passed after {restarted}; with no more restarts: {fleet.problems()[0]['what']}")
         set_archive(good)
         for name in restarted:

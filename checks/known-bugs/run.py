@@ -2,7 +2,7 @@
 """Runs the tests of the bugs that are still open. Each is expected to fail.
 
 A test that passes is named, so that its bug can be closed. Many of these tests race, time something or need root, so one pass proves
-little and does not fail the run.
+little and does not fail the run. A test that cannot tell does fail it, since such a test has usually gone out of date.
 """
 import argparse
 import os
@@ -75,3 +75,6 @@ def run(case: Path) -> str:
 cases = sorted(filter(is_wanted, Path(__file__).parent.glob("[A-Z]*.py")))
 results = list(ThreadPoolExecutor(args.jobs).map(run, cases))
 print("Known bugs:", ", ".join(f"{results.count(result)} {result.lower()}" for result in (FAILS, PASSES, UNDECIDED, SKIPPED)))
+if not cases:
+    sys.exit("no test has such an id")
+sys.exit(1 if UNDECIDED in results else 0)
