@@ -34,6 +34,10 @@ def archive_url(args: Namespace, target: Ledgerline) -> str:
 def restart(args: Namespace, target: Ledgerline, archived: bool) -> None:
     """Restarts the cluster with or without its archive, so that both kinds of run begin alike."""
     target.stop()
+    if archived and not volume(args, target)["windows"]:
+        # A directory that only the cluster's file names is not taken for the archive, since it may be a bare mount point.
+        target.up("--archive", archive_url(args, target))
+        target.stop()
     file = target.folder / "cluster.toml"
     setting = f'archive = "{archive_url(args, target)}"\n' * archived
     file.write_text(setting + re.sub(r"^archive = .*\n", "", file.read_text(), flags=re.M))
