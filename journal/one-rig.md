@@ -31,10 +31,11 @@ cluster and for a plan of separate machines. Each user was then run briefly, on 
 
 | Run | Outcome |
 |---|---|
-| Two scenarios, a record with a gateway, a standby and a clone, the soak, the rivals, the three upgrades, the bad day | Passed. The bad day found every payment, and missed its times. |
+| Five scenarios, a record with a gateway, a standby and a clone, the soak, the rivals, the three upgrades, the bad day | Passed. The bad day found every payment, and missed its times. |
 | 15 of the 17 known bugs | Each still shows |
 | `rebuild.py`, four runs beside the old script's four | 94 to 114 MB copied, against 58 to 115. Two earlier runs of the new one saw no copy before the commit. The metrics' readers agree, and we did not find the cause. |
 | `storage_drills.py` at 150 MB | Waits in vain for a third of a copy, and so does the old script |
+| `benchmark.py restore` | Waited for ever, as the old script did, since nothing initialized its archive. That is fixed. |
 
 ## Stages of CI that cannot fail
 The known bugs' run had already left CI. It still always exited with 0, which hid that W7101's script had been undecided since the archive's
