@@ -19,7 +19,7 @@ endif
 # `check` also skips the very long statements, which take a hundred seconds by themselves.
 LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
 
-.PHONY: run demo stop build build-pgo package check t test test-grouped test-spilled known-bugs check-promises check-record bad-day check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
+.PHONY: run demo stop build build-pgo package check t test test-grouped test-spilled known-bugs check-promises check-record bad-day check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats references help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -53,6 +53,7 @@ test: ## Every test, with real clusters, PostgreSQL and stock clients, which it 
 	@scripts/setup.sh test && scripts/setup.sh pooler
 	$(PROMTOOL) test rules deploy/tests/alerts.yml
 	cargo test --workspace --locked --profile quick --no-fail-fast
+	scripts/generate_references.py target/quick/ledgerline --check
 
 known-bugs: ## The scripts of the known issues, which are expected to fail
 	@scripts/setup.sh test && scripts/setup.sh pooler
@@ -118,6 +119,10 @@ fuzz: ## Ten minutes of bad bytes for every parser and port
 pin-formats: ## Add the missing samples of messages and stored data (docs/internals/formats.md)
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline --test cluster formats::
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline-archive --test archive formats::
+
+references: ## Write the manual's tables of commands, configuration keys and metrics again
+	cargo build --workspace --locked --profile edit --bin ledgerline --test descriptors
+	scripts/generate_references.py target/edit/ledgerline
 
 lint: ## Formatting, clippy, rustdoc, ruff, mypy, and the documents' links. Installs what the tests need
 	@scripts/setup.sh test

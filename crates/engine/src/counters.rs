@@ -72,7 +72,7 @@ impl Counters {
                 "Groups of calls that ran on the values that the groups ahead were expected to leave",
             ),
             wrong_group_forecasts: metrics
-                .counter("engine_wrong_group_forecasts", "Those of them that had to run again"),
+                .counter("engine_wrong_group_forecasts", "Groups of calls that ran again, since their forecast was wrong"),
             group_rechecks: metrics.counter(
                 "engine_group_rechecks",
                 "Groups of calls that had to lock all their rows, since another transaction came between",

@@ -24,8 +24,10 @@ impl Stats {
             moves: metrics.counter("gateway_moves", "Sessions that another node has taken up"),
             lost_sessions: metrics
                 .counter("gateway_lost_sessions", "Sessions that the gateway ended with an error"),
-            unknown_outcomes: metrics
-                .counter("gateway_unknown_outcomes", "Those of them that had a request under way"),
+            unknown_outcomes: metrics.counter(
+                "gateway_unknown_outcomes",
+                "Sessions that were ended with a request under way",
+            ),
             link_writes: metrics.counter("gateway_link_writes", "Writes to links"),
         }
     }

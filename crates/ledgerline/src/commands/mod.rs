@@ -73,6 +73,7 @@ pub enum Command {
     },
     /// Show the cluster's state, what is wrong, and what is being done about it
     Status {
+        /// Print JSON, for scripts
         #[arg(long)]
         json: bool,
         /// List every storage node, however many there are
@@ -207,6 +208,7 @@ pub enum Command {
         /// Check every block too, and fail if one is bad
         #[arg(long)]
         verify: bool,
+        /// Print JSON, for scripts
         #[arg(long)]
         json: bool,
     },

@@ -31,7 +31,7 @@ const DEFAULT_SQL_PORT: u16 = 5432;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
-    /// The folder that `ledgerline certs` made.
+    /// The directory that `ledgerline certs` made. Without it there is no TLS.
     pub secrets: Option<PathBuf>,
     /// Leave the certificates unused. Only for loopback, unless `insecure` is set too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -39,8 +39,10 @@ pub struct Cluster {
     /// Allow traffic without TLS beyond loopback.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub insecure: bool,
+    /// The URLs of etcd's members.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub etcd: Vec<String>,
+    /// What goes before each key in etcd, by default `/ledgerline/`. Each cluster needs its own.
     pub etcd_prefix: Option<String>,
     /// The embedded store. In a file it is the node whose role is `meta`.
     #[serde(skip)]
@@ -75,11 +77,12 @@ pub struct Cluster {
     pub storage_cache_mb: Option<u32>,
     /// Storage nodes read their layers around the kernel's cache.
     pub direct_reads: Option<bool>,
-    /// The URL to which storage nodes back the volume up.
+    /// The URL to which storage nodes back the volume up: `s3://BUCKET/PREFIX` or
+    /// `file:///DIRECTORY`. Without it there is no backup.
     pub archive: Option<String>,
     /// How far back the archive reaches, as in `7d`.
     pub archive_retention: Option<String>,
-    /// The file with the key that encrypts the archive.
+    /// The file with the key that encrypts the archive. Without it the archive is not encrypted.
     pub archive_key: Option<PathBuf>,
     /// The cluster is one database node, which reads the batch of `origin` from its archive.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -95,17 +98,21 @@ pub struct Cluster {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
+    /// The name by which the node is started, and which `status` shows.
     pub name: String,
+    /// Either `db`, `storage`, or `meta` for the embedded store that stands in for etcd.
     pub role: Role,
+    /// The node's availability zone. Storage needs exactly three, of at least two nodes each.
     pub zone: Option<String>,
-    /// For other nodes, and for the command line.
+    /// The address for other nodes, and for the command line.
     pub listen: Address,
     /// Where others reach `listen`, if not at that same address.
     pub advertise: Option<Address>,
-    /// By default, the port after `listen`.
+    /// The address for metrics, health checks and the console. By default, the port after `listen`.
     pub http: Option<Address>,
-    /// By default, port 5432.
+    /// A database node's address for clients. By default, port 5432.
     pub sql: Option<Address>,
+    /// A storage or metadata node's data directory.
     pub data: Option<PathBuf>,
     /// A database node that becomes the writer only if no other does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -36,6 +36,24 @@ async fn every_series_and_label_on_the_dashboard_is_served() {
     }
 }
 
+/// The page is generated from the source, so this finds a way of registering that its script misses.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_metric_that_is_served_is_in_the_manual() {
+    let manual = include_str!("../../../../docs/reference/metrics.md");
+    let cluster = Cluster::up(SMALL).await;
+    for node in cluster.until_healthy().await.nodes {
+        let scraped = http(&format!("{}metrics", node.http), &[]).await.1;
+        let types: Vec<_> =
+            scraped.lines().filter_map(|line| line.strip_prefix("# TYPE ")).collect();
+        assert!(!types.is_empty(), "{} serves no metrics", node.name);
+        for (name, kind) in types.iter().filter_map(|line| line.split_once(' ')) {
+            let suffix = if kind == "counter" { "_total" } else { "" };
+            let row = format!("| `{name}{suffix}` | {kind} |");
+            assert!(manual.contains(&row), "{} serves {row}, which the manual lacks", node.name);
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn postgres_exporter_scrapes_a_writer_and_a_replica_without_an_error() {
     let cluster = Cluster::up(SMALL).await;

@@ -75,9 +75,11 @@ impl Gauges {
             snapshot_age: metrics
                 .gauge("oldest_snapshot_seconds", "The age of the oldest snapshot"),
             snapshot_log: metrics
-                .gauge("oldest_snapshot_log_bytes", "The log that has followed it, for one copy"),
-            snapshot_held: metrics
-                .gauge("oldest_snapshot_held_bytes", "The disk that it holds, for one copy"),
+                .gauge("oldest_snapshot_log_bytes", "Log since the oldest snapshot, for one copy"),
+            snapshot_held: metrics.gauge(
+                "oldest_snapshot_held_bytes",
+                "Disk that the oldest snapshot holds, for one copy",
+            ),
             snapshot_log_limit: metrics
                 .gauge("snapshot_log_limit_bytes", "A snapshot that holds more is ended"),
             archive_lag: metrics.gauge(

@@ -19,6 +19,7 @@ pub struct Args {
     /// Read and check every object that a restore could need, and fail if one is missing or damaged
     #[arg(long)]
     verify: bool,
+    /// Print JSON, for scripts
     #[arg(long)]
     json: bool,
 }

@@ -38,6 +38,7 @@ pub struct CreateArgs {
 pub struct ListArgs {
     #[command(flatten)]
     which: WhichArchive,
+    /// Print JSON, for scripts
     #[arg(long)]
     json: bool,
 }

@@ -28,10 +28,10 @@ pub struct Shape {
     /// [default: 5440]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     port: Option<u16>,
-    /// [default: 9]
+    /// How many storage nodes to run, over three zones [default: 9]
     #[arg(long, value_parser = value_parser!(u16).range(6..=1000))]
     storage_nodes: Option<u16>,
-    /// [default: 2]
+    /// How many replicas to run beside the writer [default: 2]
     #[arg(long, value_parser = value_parser!(u16).range(..=MAX_REPLICAS as i64))]
     replicas: Option<u16>,
     /// Run a gateway too, on three more ports
