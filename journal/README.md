@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each key decision: the problem and how we knew, the options with their numbers, what failed, and our wrong guesses.
-Entries use the names, paths and figures of their day. [The glossary](../docs/reference/glossary.md) has the present words (a *holder* is now a leader, a *newcomer* a learner),
+Entries use the names, paths and figures of their day. [The glossary](../docs/internals/glossary.md) has the present words (a *holder* is now a leader, a *newcomer* a learner),
 and [Performance](../docs/performance.md) the present figures.
 
 **Start with** [the brief](brief.md), and then [why the engine is our own](sql-engine.md), [what Aurora's papers leave open](recovery-protocol.md),

@@ -50,7 +50,7 @@ Rates showed none of these; `EXPLAIN` did.
 | `created > now() - …` on a column with no time zone | A range, widened near a change of the clocks. PostgreSQL's own index lost three rows of the skipped hour in our test. |
 | `status = 'new'` under an index `WHERE status IN (…)` | Comparisons with constants imply one another |
 
-Those that still do are in [sql.md](../docs/develop/query-performance.md#speed).
+Those that still do are in [sql.md](../docs/develop/query-performance.md).
 
 ## Deadlocks came in storms
 
