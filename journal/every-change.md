@@ -30,7 +30,7 @@ The changelog had grown to 7,000 words, in which the steps that matter could not
 - A partial index whose function was replaced no longer gives a deleted row's values, or a row twice.
 
 ### Faster queries
-- `FOR UPDATE` and tables under policies are [planned with statistics](../docs/develop/query-performance.md#speed), so a job queue no longer sorts its backlog for each claim. A rare value no longer gets the plan of a common one, and `plan_cache_mode` is followed.
+- `FOR UPDATE` and tables under policies are [planned with statistics](../docs/develop/query-performance.md), so a job queue no longer sorts its backlog for each claim. A rare value no longer gets the plan of a common one, and `plan_cache_mode` is followed.
 - Indexes serve `(a, b) IN (…)` at any length, two `IN` lists, a second key alone, and the first keys of a page's `ORDER BY`. A join by a range searches its rows. Rows whose order a query leaves open may come in another order.
 - Sliding windows take linear time, and finding one table, function or type in the catalogs no longer computes them whole.
 

@@ -14,7 +14,7 @@ Moving those beside the code would have met the number, and taken them out of th
 | All of `docs/`, before | 58,600 |
 | The top pages, of which a newcomer needs 4,000 | 5,600 |
 | `develop/` and `operate/` | 9,000 and 26,400 |
-| `reference/`, of which 7,400 are generated | 22,100 |
+| `reference/`, of which 7,500 are generated | 22,100 |
 | `internals/` | 14,200 |
 
 The tables of SQL's edge cases, the formats, the tour and the text of the numbered rules were given openings, and are otherwise as dense as they were.
