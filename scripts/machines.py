@@ -50,6 +50,7 @@ def plan(args: argparse.Namespace) -> None:
 
 def etcd_command(host: str, members: list[str]) -> list[str]:
     command = ["etcd", f"--name={host}", "--data-dir=etcd", "--snapshot-count=1000", "--auto-compaction-mode=revision", "--auto-compaction-retention=100"]
+    command += ["--election-timeout=500", "--heartbeat-interval=50", "--pre-vote"]
     command += ["--initial-cluster=" + ",".join(f"{member}=https://{member}:2380" for member in members)]
     command += ["--listen-client-urls=https://0.0.0.0:2379", f"--advertise-client-urls=https://{host}:2379"]
     command += ["--listen-peer-urls=https://0.0.0.0:2380", f"--initial-advertise-peer-urls=https://{host}:2380", "--client-cert-auth"]

@@ -24,6 +24,9 @@ x-etcd: &etcd
 
 x-etcd-settings: &etcd-settings
   ETCD_DATA_DIR: /var/lib/etcd
+  ETCD_ELECTION_TIMEOUT: "500"
+  ETCD_HEARTBEAT_INTERVAL: "50"
+  ETCD_PRE_VOTE: "true"
   ETCD_SNAPSHOT_COUNT: "1000"
   ETCD_AUTO_COMPACTION_MODE: revision
   ETCD_AUTO_COMPACTION_RETENTION: "100"

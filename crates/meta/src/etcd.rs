@@ -1,16 +1,18 @@
 //! The store for real clusters. A version is etcd's revision of the key's last change, followed by a
 //! checksum of the value, since an etcd that is emptied or restored counts the same revisions again.
 //!
-//! A read goes to the member that last answered, and to the others too if that one is slow. A write
-//! is sent once only, since a repeat could report a conflict with its own first copy; so a read goes
-//! ahead of it, to find a member that works. `unity` keeps out a member that has become a cluster of
-//! its own, and `parts` splits a value that is too large for one request.
+//! A read goes to the member that last answered, and to the others too if that one is slow, or at once
+//! if `silence` knows it to be gone. A write is sent once only, since a repeat could report a conflict
+//! with its own first copy; so a read goes ahead of it, to find a member that works. `unity` keeps out
+//! a member that has become a cluster of its own, and `parts` splits a value that is too large for one
+//! request.
 
 mod compaction;
 mod parts;
+mod silence;
 mod unity;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -34,6 +36,8 @@ use crate::{Delete, Patience, Put, Store, Unavailable, Version, Versioned};
 /// How long a member has to answer a read before the next is asked as well. It doubles with each
 /// hedge, and stays so until a member answers promptly: when all are slow, hedges only add to the load.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
+/// How a member ends the reads that were waiting for an election.
+const LEADER_CHANGED: &str = "etcdserver: leader changed";
 /// Finds connections that died in silence. etcd hangs up on clients that ping more often than 5 s.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -97,6 +101,7 @@ struct Member {
     trusted: Mutex<Vec<unity::Standing>>,
     /// It was last found not to, and the log says so.
     is_stray: AtomicBool,
+    silence: Arc<silence::Silence>,
 }
 
 /// It redials by itself with the certificates that it was made with, so new ones need a new one.
@@ -113,6 +118,7 @@ impl Client {
             connection: Default::default(),
             trusted: Mutex::default(),
             is_stray: AtomicBool::default(),
+            silence: Arc::default(),
         };
         let mut listed = BTreeSet::new();
         let endpoints = config.endpoints.into_iter().filter(|it| listed.insert(it.clone()));
@@ -156,13 +162,17 @@ impl Client {
         key: &str,
         options: GetOptions,
     ) -> Result<(KvClient, GetResponse), String> {
+        let silence = member.silence.clone();
+        silence.note_question(Instant::now());
         let connection = self.connect(member).await?;
         let mut reader = connection.kv_client().max_decoding_message_size(usize::MAX);
         let roll = (self.members.len() > 1).then(|| unity::roll(connection, self.full_key("any")));
         let key = key.to_owned();
         let read = async move {
             // In this order, so that the roll is from no earlier process than the answer.
-            let roll = async { OptionFuture::from(roll).await.transpose() };
+            let roll = async {
+                OptionFuture::from(roll).await.transpose().inspect(|_| silence.note_answer())
+            };
             let read = async { reader.get(key, Some(options)).await.map_err(|error| gist(&error)) };
             let answers = try_join(read, roll).await?;
             Ok::<_, String>((reader, answers))
@@ -205,15 +215,19 @@ impl Client {
         options: GetOptions,
     ) -> Result<(&Member, (KvClient, GetResponse)), Unavailable> {
         let (first, count) = (self.preferred.load(Relaxed), self.members.len());
-        let mut untried = (0..count).map(|step| (first + step) % count);
+        let mut untried = VecDeque::from_iter((0..count).map(|step| (first + step) % count));
+        let is_silent = |index: usize| self.members[index].silence.has_lasted(Instant::now());
         let mut attempts = FuturesUnordered::new();
         let mut complaint = String::from("no etcd endpoint is configured");
         loop {
-            if let Some(index) = untried.next() {
+            if let Some(index) = untried.pop_front() {
                 self.preferred.store(index, Relaxed);
                 let attempt = self.read_from(&self.members[index], key, options.clone());
                 let asked = Instant::now();
                 attempts.push(async move { (index, asked, attempt.await) });
+                if is_silent(index) && !untried.iter().copied().all(is_silent) {
+                    continue;
+                }
             }
             // The second member is always left some of the call's time.
             let hedge_after = (self.patience.limit() * 2 / 3).min(*self.hedge_after.lock());
@@ -224,6 +238,10 @@ impl Client {
                         *self.hedge_after.lock() = HEDGE_AFTER;
                     }
                     return Ok((&self.members[index], answer));
+                }
+                // That member works, and has just learnt who leads, so it is the best one to ask.
+                Ok(Some((index, _, Err(error)))) if error == LEADER_CHANGED => {
+                    untried.push_front(index);
                 }
                 Ok(Some((index, _, Err(error)))) => {
                     complaint = format!("{}: {error}", self.members[index].endpoint);
