@@ -43,6 +43,26 @@ pub enum Ground {
     Repair { answering: BTreeSet<NodeId> },
 }
 
+/// Why a claim came to nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// The store did not answer the first read. That is a small one, so trying again costs the store little.
+    Unanswered,
+    Other,
+}
+
+impl From<meta::Error> for Failure {
+    fn from(_: meta::Error) -> Self {
+        Self::Other
+    }
+}
+
+impl From<Unavailable> for Failure {
+    fn from(_: Unavailable) -> Self {
+        Self::Other
+    }
+}
+
 /// Names a claim. After a restore from old copies an epoch's number alone may not (R13).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ClaimId {
@@ -89,7 +109,7 @@ pub async fn claim(
     suspected: Option<ClaimId>,
     seen: Revision,
     ground: Ground,
-) -> Result<Option<Claim>, meta::Error> {
+) -> Result<Claim, Failure> {
     let (store, began) = (&*node.meta, node.host.now());
     let leader = Claimant {
         name: node.config.name.clone(),
@@ -97,7 +117,8 @@ pub async fn claim(
         nonce: node.host.random(),
     };
     // A new cluster has its id before any registration. A store that is being put back gets it last.
-    let cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
+    let cluster = meta::read::<u64>(store, CLUSTER_KEY).await;
+    let cluster = cluster.map_err(|_| Failure::Unanswered)?.map(|it| it.value);
     // A restore's plan comes before the id, and its volume is recorded by the command.
     let is_new =
         suspected.is_none() && cluster.is_some() && store.get(RESTORE_KEY).await?.is_none();
@@ -114,23 +135,23 @@ pub async fn claim(
         };
         if let Some(old) = old {
             node.set_old_metadata(Some(old));
-            return Ok(None);
+            return Err(Failure::Other);
         }
         let state = match current.clone() {
             Some(ours) if ours.value.leader == leader => {
-                return Ok(Some(Claim {
+                return Ok(Claim {
                     state: ours.value,
                     version: ours.version,
                     registrations,
                     handed_over: false,
                     took: node.host.now().since(began),
-                }));
+                });
             }
             Some(current) if Some(ClaimId::of(&current.value)) == suspected => {
                 if let Ground::Repair { answering } = &ground
                     && !failover::could_repair_unaided(&current.value, &registrations, answering)
                 {
-                    return Ok(None);
+                    return Err(Failure::Other);
                 }
                 VolumeState {
                     epoch: current.value.epoch.next().max(node.shared_status.lock().least_epoch),
@@ -145,7 +166,7 @@ pub async fn claim(
             }
             None if is_new => {
                 let Some(layout) = node.config.creation.first_layout(&registrations) else {
-                    return Ok(None);
+                    return Err(Failure::Other);
                 };
                 let (history, marks) = (History::default(), BTreeMap::new());
                 VolumeState {
@@ -164,7 +185,7 @@ pub async fn claim(
                     sealed: false,
                 }
             }
-            _ => return Ok(None),
+            _ => return Err(Failure::Other),
         };
         if current.is_none() && !node.host.wire.is_cluster_upgraded() {
             wire_version::record(store).await?;
@@ -173,14 +194,14 @@ pub async fn claim(
         let written = volume_key::write(store, current.as_ref(), &state).await;
         node.note_write(Write::Volume, written.clone().err().map(|Unavailable(cause)| cause));
         if let Ok(Put::Written(version)) = written {
-            return Ok(Some(Claim {
+            return Ok(Claim {
                 state,
                 version,
                 registrations,
                 handed_over: false,
                 took: node.host.now().since(began),
-            }));
+            });
         }
     }
-    Ok(None)
+    Err(Failure::Other)
 }

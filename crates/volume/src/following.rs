@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::{Instant, Link, jitter};
+use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
@@ -21,7 +22,7 @@ use tokio::sync::mpsc;
 use self::side_link::SideLink;
 use self::subscribing::Loan;
 use crate::asker::Asker;
-use crate::claim::{Claim, ClaimId, Ground};
+use crate::claim::{Claim, ClaimId, Failure, Ground};
 use crate::failed_writes::FailedWrites;
 use crate::feed_inbox::Delivery;
 use crate::leading::DRAIN_TIMEOUT;
@@ -40,6 +41,9 @@ const SLOW_LOOK: Duration = Duration::from_millis(250);
 const HURRY_FOR: Duration = Duration::from_secs(3);
 /// The pause after a claim that failed or was beaten. The next look should show who won.
 const CLAIM_RETRY: Duration = Duration::from_millis(50);
+/// The pause after a claim that the store did not answer at all. It must stay well within the start that
+/// replicas of last resort give once the store is back.
+const UNANSWERED_CLAIM_RETRY: Duration = Duration::from_millis(100);
 /// The pause after a claim doubles with each further failure, up to this many in a row.
 const MOST_FAILED_CLAIMS: u32 = 4;
 /// No connection could be made over a link on which answers take longer.
@@ -76,7 +80,7 @@ enum Input {
         stall: StallNotice,
         has_hung_up: bool,
     },
-    Claimed(Option<Box<Claim>>),
+    Claimed(Result<Box<Claim>, Failure>),
 }
 
 /// The epoch's leader, as far as we know.
@@ -101,6 +105,10 @@ struct Follower<'a> {
     /// When the read of the metadata store that is under way began. One such look, or one claim,
     /// runs at a time.
     looking_since: Option<Instant>,
+    /// The last look failed, so the store counts as in trouble until another succeeds.
+    has_look_failed: bool,
+    /// The latest epoch that storage had named when the last look began.
+    looked_for: Epoch,
     claiming: bool,
     /// The leader asked for the claim that is running or won, and stays our leader until that ends.
     is_successor: bool,
@@ -132,6 +140,8 @@ pub async fn follow(node: &Arc<VolumeNode>, replica: Box<Replica>) -> (Box<Repli
         leader: None,
         inputs,
         looking_since: None,
+        has_look_failed: false,
+        looked_for: Epoch::default(),
         claiming: false,
         is_successor: false,
         won: None,
@@ -205,7 +215,10 @@ impl Follower<'_> {
                 // A failed call is no measure of the store's load, and a failover may be waiting.
                 let rest = if outcome.is_ok() { pacing::rest_after(took) } else { LOOK_AT_LEISURE };
                 self.next_look = self.next_look.max(now + self.jitter(rest));
-                if let (Err(_), Some(leader)) = (&outcome, &mut self.leader) {
+                let had_failed = std::mem::replace(&mut self.has_look_failed, outcome.is_err());
+                if let Some(leader) = &mut self.leader
+                    && (had_failed || outcome.is_err())
+                {
                     leader.suspicion.handle_store_trouble(now);
                 }
                 match outcome {
@@ -248,19 +261,24 @@ impl Follower<'_> {
                     self.has_new_evidence = true;
                 }
             }
-            Input::Claimed(Some(claim)) => {
+            Input::Claimed(Ok(claim)) => {
                 self.halt_if_contradicted(&claim.state.history).await;
                 self.won = Some((claim, now));
                 if self.is_successor {
                     self.probe(now);
                 }
             }
-            Input::Claimed(None) => {
+            Input::Claimed(Err(failure)) => {
                 (self.claiming, self.is_successor) = (false, false);
-                self.failed_claims = MOST_FAILED_CLAIMS.min(self.failed_claims + 1);
-                // Each claim lists the registrations.
-                let pause = CLAIM_RETRY.max(pacing::list_pause(self.fleet_size()));
-                self.next_claim = now + self.jitter(pause * (1 << (self.failed_claims - 1)));
+                let pause = if failure == Failure::Unanswered {
+                    UNANSWERED_CLAIM_RETRY
+                } else {
+                    self.failed_claims = MOST_FAILED_CLAIMS.min(self.failed_claims + 1);
+                    // Each such claim lists the registrations.
+                    let pause = CLAIM_RETRY.max(pacing::list_pause(self.fleet_size()));
+                    pause * (1 << (self.failed_claims - 1))
+                };
+                self.next_claim = now + self.jitter(pause);
                 *self.node.role.lock() = RoleState::Following;
             }
         }
@@ -494,10 +512,12 @@ impl Follower<'_> {
         let uneasy = self.leader.as_ref().is_none_or(|leader| leader.suspicion.is_uneasy(now))
             || self.old_metadata().is_some();
         self.uneasy_since = uneasy.then(|| self.uneasy_since.unwrap_or(now));
+        // A look that has waited for the store's election is followed by a long rest. News of a successor ends
+        // that, once for each epoch.
+        let known = self.leader.as_ref().map(|leader| leader.claim.epoch.max(self.looked_for));
+        let is_due = now >= self.next_look || known.is_some_and(|it| self.seen_by_fleet.epoch > it);
         // Read the metadata store: often at first, and later at leisure.
-        if let Some(since) =
-            self.uneasy_since.filter(|_| self.looking_since.is_none() && now >= self.next_look)
-        {
+        if let Some(since) = self.uneasy_since.filter(|_| self.looking_since.is_none() && is_due) {
             let hurried = now.since(since) < HURRY_FOR;
             let pause = if hurried { LOOK_EVERY } else { LOOK_AT_LEISURE };
             self.next_look = now + self.jitter(pause.max(pacing::state_pause(self.fleet_size())));
@@ -552,6 +572,7 @@ impl Follower<'_> {
     /// nodes that have moved while there was no writer.
     fn look(&mut self, thoroughly: bool) {
         self.looking_since = Some(self.node.host.now());
+        self.looked_for = self.seen_by_fleet.epoch;
         let (node, inputs, seen) = (self.node.clone(), self.inputs.clone(), self.seen_by_fleet);
         self.node.host.spawn(async move {
             let look = async {
@@ -574,7 +595,8 @@ impl Follower<'_> {
     fn consider_claim(&mut self, now: Instant) {
         self.has_new_evidence = false;
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
-        if self.looking_since.is_some_and(|since| now.since(since) > SLOW_LOOK) {
+        let is_look_slow = self.looking_since.is_some_and(|since| now.since(since) > SLOW_LOOK);
+        if is_look_slow || self.has_look_failed {
             leader.suspicion.handle_store_trouble(now);
         }
         if leader.suspicion.should_claim(now, &map.layout) {
@@ -620,16 +642,18 @@ impl Follower<'_> {
                         None if is_stuck => is_for_repair = true,
                         None => {
                             node.shared_status.lock().unfit_until = node.host.now() + UNFIT_FOR;
-                            return None;
+                            return Err(Failure::Other);
                         }
                     }
                 }
-                let mut ground = Ground::Need;
-                if is_for_repair {
-                    let (answering, seen_by_fleet) = reach::call_roll(&node).await?;
-                    (ground, seen) = (Ground::Repair { answering }, seen.join(seen_by_fleet));
+                if !is_for_repair {
+                    return claim::claim(&node, suspected, seen, Ground::Need).await;
                 }
-                claim::claim(&node, suspected, seen, ground).await.ok().flatten()
+                // This asks the whole fleet, so it is never repeated soon.
+                let (answering, seen_by_fleet) =
+                    reach::call_roll(&node).await.ok_or(Failure::Other)?;
+                let (ground, seen) = (Ground::Repair { answering }, seen.join(seen_by_fleet));
+                claim::claim(&node, suspected, seen, ground).await.map_err(|_| Failure::Other)
             };
             let _ = inputs.send(Input::Claimed(claim.await.map(Box::new)));
         });
