@@ -14,6 +14,7 @@ use super::membership::Changes;
 use super::placement;
 use super::placement::Placer;
 use super::roster::{Condition, Roster};
+use super::stand_ins::least_term;
 use super::standby::StandbyPolicy;
 use super::standby::room::SpareRoom;
 use crate::layout::{COPIES_PER_ZONE, Member, WRITE_QUORUM};
@@ -58,6 +59,8 @@ impl Default for RepairPolicy {
 pub struct Repair {
     policy: RepairPolicy,
     began: Instant,
+    /// That of the layout which the claim found, since the predecessor knows no later one.
+    least_term: Duration,
     last_arrival: Instant,
     /// Since when some node has been in every group, although its zone has others enough.
     tied_since: Option<Instant>,
@@ -65,7 +68,12 @@ pub struct Repair {
 
 impl Repair {
     pub fn new(now: Instant, policy: RepairPolicy) -> Self {
-        Self { policy, began: now, last_arrival: now, tied_since: None }
+        Self { policy, began: now, least_term: URGENT_GRACE, last_arrival: now, tied_since: None }
+    }
+
+    /// For a leader whose claim has found `layout`.
+    pub fn inheriting(self, layout: &Layout) -> Self {
+        Self { least_term: least_term(layout), ..self }
     }
 
     pub fn policy(&self) -> RepairPolicy {
@@ -76,6 +84,11 @@ impl Repair {
     /// touch counts on none being replaced sooner (R9).
     pub fn has_outlasted_grace(&self, now: Instant) -> bool {
         now.since(self.began) > URGENT_GRACE
+    }
+
+    /// Whether this leader is old enough to seat stand-ins. See [`least_term`].
+    pub fn has_outlasted_least_term(&self, now: Instant) -> bool {
+        now.since(self.began) > self.least_term
     }
 
     pub fn have_arrivals_settled(&self, now: Instant) -> bool {

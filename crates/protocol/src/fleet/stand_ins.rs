@@ -2,7 +2,8 @@
 //!
 //! The grace keeps a node that only restarts from losing its seats, which costs copies and can leave its
 //! neighbours in every group (R13). A ready standby needs no copy, and the unseated segment takes its place.
-//! So if no node would be left in every group, commits need not wait.
+//! So if no node would be left in every group, commits need not wait. That holds for a leader that is still
+//! recovering too, whose standbys begin to copy 0.3 s after its claim.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,10 +13,19 @@ use ledgerline_log::GroupId;
 use ledgerline_log::port::Tails;
 
 use super::membership::Changes;
-use super::repair::Repair;
-use crate::layout::{COPIES, Members, READ_QUORUM, WRITE_QUORUM};
+use super::repair::{Repair, UNTYING_GROUPS, URGENT_GRACE};
+use super::roster::UP_WITHIN;
+use crate::layout::{COPIES, COPIES_PER_ZONE, Members, READ_QUORUM, WRITE_QUORUM};
 use crate::recovery::Facts;
 use crate::{Layout, NodeId};
+
+/// Returns how long after its claim a leader of this fleet may first replace a voter. A predecessor that is
+/// out of touch counts on that (R9), and would doubt restarts needlessly if it were shorter than it has to be.
+/// So it is short only where zones are large enough for stand-ins to leave no tie.
+pub fn least_term(layout: &Layout) -> Duration {
+    let has_spares = layout.nodes.len() > COPIES / COPIES_PER_ZONE * UNTYING_GROUPS;
+    if has_spares { UP_WITHIN } else { URGENT_GRACE }
+}
 
 pub struct StandIns<'a> {
     pub now: Instant,
@@ -25,6 +35,8 @@ pub struct StandIns<'a> {
     pub recent: &'a Tails,
     /// How long an answer may take before its relay is replaced. It grows with commits' waits.
     pub patience: Duration,
+    /// A writer of the last release counts on the whole grace, whatever the fleet.
+    pub is_cluster_upgraded: bool,
 }
 
 impl StandIns<'_> {
@@ -33,7 +45,9 @@ impl StandIns<'_> {
     pub fn plan(&self, next: &mut Layout, changes: &Changes) -> BTreeSet<NodeId> {
         // The change needs four witnesses in some group, and a silent node still counts as one elsewhere.
         let has_witnesses = next.groups.iter().any(|it| self.answering(it) >= WRITE_QUORUM);
-        if !has_witnesses || !self.repair.has_outlasted_grace(self.now) {
+        let is_old_enough = self.repair.has_outlasted_grace(self.now)
+            || self.is_cluster_upgraded && self.repair.has_outlasted_least_term(self.now);
+        if !has_witnesses || !is_old_enough {
             return BTreeSet::new();
         }
         let short = next.iter().filter(|&(group, members)| {

@@ -12,8 +12,8 @@ use super::{Action, Leader, Phase, is_due};
 use crate::commit::relay::Relays;
 use crate::fleet::relief::Relief;
 use crate::fleet::repair::UNTYING_GROUPS;
-use crate::fleet::roster::Condition;
-use crate::fleet::stand_ins::StandIns;
+use crate::fleet::roster::{Condition, UP_WITHIN};
+use crate::fleet::stand_ins::{StandIns, least_term};
 use crate::fleet::standby::room::{Evictions, SpareRoom};
 use crate::fleet::{catch_up, placement};
 use crate::history::{Cut, KEPT_FOR_ABSENT_VOTERS};
@@ -256,11 +256,11 @@ impl Leader {
                     self.due.promotion = now + PROMOTION_INTERVAL;
                 }
             }
-            if let Phase::Open(shipping) = &self.phase
-                && shipping.waited(now) > REVIEW
-            {
-                let (facts, patience) = (self.facts(), shipping.patience());
-                let stand_ins = StandIns { now, facts, repair: &self.repair, recent, patience };
+            if let Some(patience) = self.patience_of_waiting_commits(now) {
+                let (facts, repair) = (self.facts(), &self.repair);
+                let is_cluster_upgraded = self.is_cluster_upgraded;
+                let stand_ins =
+                    StandIns { now, facts, repair, recent, patience, is_cluster_upgraded };
                 for node in stand_ins.plan(&mut next, &self.changes) {
                     // Repair then leaves these learners alone, and the node's segments become standbys.
                     self.roster.avoid_until(node, now + AVOIDED_WHILE_SLOW);
@@ -296,6 +296,15 @@ impl Leader {
             next.version += 1;
         }
         next
+    }
+
+    /// Returns how long a node's answer may take, if commits are waiting. They all wait for a recovery, which
+    /// has no commits to time, and so leaves a node its seats for as long as it counts as up.
+    fn patience_of_waiting_commits(&self, now: Instant) -> Option<Duration> {
+        match &self.phase {
+            Phase::Open(shipping) => (shipping.waited(now) > REVIEW).then(|| shipping.patience()),
+            Phase::Recovering(_) => Some(UP_WITHIN / 2),
+        }
     }
 
     /// Whether the volume should grow, to keep its headroom or for commits that wait.
@@ -465,6 +474,7 @@ impl Leader {
 
     pub(super) fn adopt_layout(&mut self) {
         let layout = &self.state.layout;
+        self.lapse.set_limit(least_term(layout));
         self.roster.set_layout(layout);
         self.roster.handle_registrations(layout, &self.registrations);
         // Until a change of voters is witnessed, both sets are counted, and no new group is (R13).

@@ -10,12 +10,11 @@ use ledgerline_host::Instant;
 
 use crate::fleet::repair::URGENT_GRACE;
 
-/// A successor replaces no silent voter sooner. Until it has, it needs four of every group, and one old
-/// disk cannot make up for them.
-const OUT_OF_TOUCH: Duration = URGENT_GRACE;
-
 #[derive(Clone, Debug)]
 pub struct Lapse {
+    /// A successor replaces no silent voter sooner. Until it has, it needs four of every group, and one old
+    /// disk cannot make up for them.
+    limit: Duration,
     /// When storage or the metadata store last said that the epoch is ours.
     confirmed: Instant,
     /// Only storage ends a lapse, since the store may have gone back during it.
@@ -27,7 +26,11 @@ pub struct Lapse {
 impl Lapse {
     /// The epoch has been claimed at that time.
     pub fn new(confirmed: Instant) -> Self {
-        Self { confirmed, has_lapsed: false, round_before_sleep: 0 }
+        Self { limit: URGENT_GRACE, confirmed, has_lapsed: false, round_before_sleep: 0 }
+    }
+
+    pub fn set_limit(&mut self, limit: Duration) {
+        self.limit = limit;
     }
 
     pub fn handle_store_answer(&mut self, now: Instant) {
@@ -37,20 +40,20 @@ impl Lapse {
     /// Storage has confirmed `round`, which gives a lease `until` then.
     pub fn handle_confirmed(&mut self, round: u64, until: Instant) {
         if round > self.round_before_sleep {
-            *self = Self::new(until);
+            *self = Self { limit: self.limit, ..Self::new(until) };
         }
     }
 
     /// The wall clock has moved on by `step` since the last tick. Unlike the other, it may show that the
     /// machine was suspended.
     pub fn handle_wall_step(&mut self, step: Duration, latest_round: u64) {
-        if step > OUT_OF_TOUCH {
+        if step > self.limit {
             (self.has_lapsed, self.round_before_sleep) = (true, latest_round);
         }
     }
 
     pub fn has_lapsed(&self, now: Instant) -> bool {
-        self.has_lapsed || now.since(self.confirmed) > OUT_OF_TOUCH
+        self.has_lapsed || now.since(self.confirmed) > self.limit
     }
 }
 
@@ -63,7 +66,7 @@ mod tests {
         for (confirmed_round, has_lapsed) in [(7, true), (8, false)] {
             let now = Instant::default();
             let mut lapse = Lapse::new(now);
-            lapse.handle_wall_step(2 * OUT_OF_TOUCH, 7);
+            lapse.handle_wall_step(2 * URGENT_GRACE, 7);
             lapse.handle_confirmed(confirmed_round, now);
             assert_eq!(lapse.has_lapsed(now), has_lapsed);
         }

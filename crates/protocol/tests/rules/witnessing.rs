@@ -10,6 +10,7 @@ use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::message::{Ack, Boot, Reply, ReplyBody, Report, Request, RequestBody};
 use ledgerline_protocol::metadata::{Mark, Registration, VolumeState};
 use ledgerline_protocol::status::Reason;
+use ledgerline_protocol::trust::doubt::Continuity;
 use ledgerline_protocol::trust::generation::{Testimony, Voters, missing_witnesses, voters};
 use ledgerline_protocol::{Generation, History, NodeId, View, codec};
 
@@ -237,4 +238,34 @@ fn metadata_from_before_there_were_witnesses_needs_an_operators_word_if_it_lacks
         }
         assert_eq!((leader.state().history.cuts().len(), leader.state().store_mark), (2, None));
     }
+}
+
+/// No node echoes a round here, so a leader that doubts their restarts assigns them nothing.
+#[test]
+fn a_leader_doubts_proven_restarts_from_when_a_successor_could_have_seated_a_stand_in() {
+    let believes = |nodes, out_of_touch| {
+        let mark = Mark { boot: BootNumber(1), checked: true, ..Mark::default() };
+        let marks = (0..nodes).map(|node| (NodeId(node), mark)).collect();
+        let state = VolumeState { layout: layout(nodes, 4), marks, ..state() };
+        let mut fleet = registrations(nodes);
+        for entry in fleet.values_mut() {
+            entry.boot = BootNumber(2);
+        }
+        let mut leader = Leader::new(at(0), state, fleet, FanOut::Direct, Default::default(), true);
+        for now in (out_of_touch..out_of_touch + 500).step_by(10).map(at) {
+            for from in (0..nodes).map(NodeId) {
+                let boot = Boot { number: BootNumber(2), ..Boot::default() };
+                let continuity = Continuity { boots: 1, began_old: false };
+                let body = ReplyBody::Report(Report { boot, continuity, ..Report::default() });
+                leader.handle_reply(now, Reply { from, view: leader.view(), body });
+            }
+            leader.tick(now);
+        }
+        std::iter::from_fn(|| leader.poll_action()).any(|action| {
+            let Action::Send { frame, .. } = action else { return false };
+            matches!(codec::decode(&frame), Ok(Request { body: RequestBody::Assign(_), .. }))
+        })
+    };
+    let cases = [(9, 1900), (9, 2100), (12, 900), (12, 1100)];
+    assert_eq!(cases.map(|(nodes, millis)| believes(nodes, millis)), [true, false, true, false]);
 }

@@ -60,4 +60,5 @@ mod traffic;
 mod unaided;
 mod wide;
 mod witnesses;
+mod writers_zone;
 mod written_off;
