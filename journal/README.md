@@ -15,7 +15,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 |---|---|
 | What it must be | [The brief](brief.md); [our own engine, or PostgreSQL's](sql-engine.md); [what the papers leave open](recovery-protocol.md) |
 | The log and its shipping | [An LSN names a batch](lsn-names-a-batch.md); [how a batch reaches 2,400 segments](fan-out.md); [fewer packets for each](relay-designs.md); [filling a few groups at a time](narrow-stripes.md); [links](links.md); [backoff](backoff.md); [a slow leader](slow-leader.md); [replicas pass the feed on](sharing-the-feed.md); [batches that reach every group](wide-batches.md) |
-| Failover and repair | [Failover, measured](failover.md); [a quicker failover](quick-failover.md); [one address for the writer](one-address.md); [forgetting cuts](forgetting-cuts.md); [what runs out](running-out.md); [repair, measured](repair.md); [standbys](standbys.md); [handing over unasked](handing-over.md); [taking over warm](warm-takeover.md); [copies that resume](copies.md); [one large segment](large-segments.md); [repair on a congested link](congested-repair.md); [slow voters](slow-voters.md); [lending an absent zone's seats](lending-seats.md); [stand-ins](stand-ins.md); [sick writers](sick-writers.md) |
+| Failover and repair | [Failover, measured](failover.md); [a quicker failover](quick-failover.md); [one address for the writer](one-address.md); [forgetting cuts](forgetting-cuts.md); [what runs out](running-out.md); [repair, measured](repair.md); [standbys](standbys.md); [handing over unasked](handing-over.md); [taking over warm](warm-takeover.md); [copies that resume](copies.md); [one large segment](large-segments.md); [repair on a congested link](congested-repair.md); [slow voters](slow-voters.md); [lending an absent zone's seats](lending-seats.md); [stand-ins](stand-ins.md); [losing the writer's zone](losing-the-writers-zone.md); [sick writers](sick-writers.md); [where each sick part stands](sick-parts.md) |
 | Which disks to believe | [A node is its disk](a-node-is-its-disk.md); [how many replies](old-disks.md); [waiting for silent nodes](silent-nodes.md); [a name belongs to one machine](adopt.md); [one alarm for disks that are set aside](set-aside-disks.md); [restarts under a writer, and disks that return](restarted-disks.md); [the one limit](put-back-with-memory.md); [the rules that these replaced](rules-0.1.0.md); [the verdicts that led to it](stated-limits.md); [an empty directory answers for no disk](empty-directories.md) |
 | Which metadata to believe | [One value](one-metadata-value.md); [a generation, in place of a watch](generation.md); [reporting lost commits](lost-commits.md); [lost metadata](lost-metadata.md); [lost during a repair](rebuilding-during-repair.md) |
 | Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md); [the archive's memory](archive-memory.md); [the archive's identity](archive-identity.md); [a standby region](standby-region.md); [clones and named snapshots](clones.md) |

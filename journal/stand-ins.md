@@ -1,7 +1,7 @@
 # Standbys that stand in for a silent voter
 
 **Decision.** If commits wait for a voter that has been silent for 0.3 s, ready standbys take its seats at once, provided that no node would be left in every group and the leader is over 2 s old.
-Its segments stay as the standbys. Otherwise it keeps its seats for 2 s, as before.
+Its segments stay as the standbys. Otherwise it keeps its seats for 2 s, as before. A leader of over nine nodes [now needs only 1 s, and may still be recovering](losing-the-writers-zone.md).
 
 **Problem.** While a zone was out, one more dead node stopped commits for 2.11 s, though every group had a standby that was caught up. Two of those seconds were a grace, which [the first quick seats](standbys.md#why-the-short-wait-lost) had shown to be needed.
 Reading their three faults again, none applies to a fleet with four or more nodes in a zone:
