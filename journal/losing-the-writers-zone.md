@@ -39,7 +39,15 @@ In the simulator, the store pauses for 0.5 to 1 s as the zone is lost. The write
 | 24; 48 | 2.42 to 2.47 | 2.48 to 2.63 |
 | 300; 400 | 2.62 | 2.63 to 2.73 |
 
-REAL
+Real processes on loopback had 12 storage nodes, three large database nodes and three of last resort. The zone, a node and etcd's leader were paused together. No acknowledged row was lost.
+The machine's load was 80 to 230 on 32 cores. **Both rows ran the code from before this entry,** so they show the problem and what etcd's settings gain by themselves.
+
+| etcd's settings | Runs | A new leader of etcd, s | The claim, s | Commits stop, s | Won by a replica of last resort |
+|---|---|---|---|---|---|
+| The defaults | 8 | 0.93 to 1.63 | 1.24 to 1.82 | 3.43 to 4.09 | 1 |
+| Those in `deploy/` | 5 | 0.62 to 0.92 | 1.30 to 1.40 | 3.64 to 3.82, at twice the load | 0 |
+
+A sixth run with the new settings ended before its fault, as the writer lost its role on that crowded machine.
 
 ## What stands in the way
 - **The copy.** It begins 0.3 s after the claim, so 0.7 s of it are free. Anything longer adds to the stop, unless `standbys = always`.
