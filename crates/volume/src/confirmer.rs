@@ -115,12 +115,10 @@ impl Confirmer {
         let durable = Lsn(self.durable.load(SeqCst));
         let question = Question { reader, sent, durable, has_echoed };
         let mut state = self.state.lock();
-        match state.confirmations.handle_question(self.host.now(), question) {
-            Some(answer) => {
-                drop(state);
-                (self.answer)(vec![answer]);
-            }
-            None => self.ask_if_due(state),
+        let answer = state.confirmations.handle_question(self.host.now(), question);
+        self.ask_if_due(state);
+        if let Some(answer) = answer {
+            (self.answer)(vec![answer]);
         }
     }
 
@@ -135,7 +133,7 @@ impl Confirmer {
     fn handle_frame(&self, frame: &[u8]) {
         let Some(reply) = self.bad_frames.check(codec::decode(frame)) else { return };
         let mut state = self.state.lock();
-        if let Some(as_of) = state.confirmations.handle_reply(&reply) {
+        if let Some(as_of) = state.confirmations.handle_reply(self.host.now(), &reply) {
             self.release(state, as_of + LEASE);
         }
     }

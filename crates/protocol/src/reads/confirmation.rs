@@ -12,6 +12,7 @@ use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use super::demand::{Demand, Turn};
+use super::distance::Distance;
 use crate::layout::{COPIES, WRITE_QUORUM};
 use crate::message::{Reply, ReplyBody, Request, RequestBody};
 use crate::{BootNumber, JournalPosition, NodeId, View};
@@ -21,7 +22,7 @@ const MAX_QUESTIONS: usize = 1024;
 /// A replica counts as busy for this long after a question that followed its last as closely.
 const BUSY_FOR: Duration = Duration::from_millis(4);
 /// So many busy replicas may send echoes of their own. More share the writer's, which takes a second round
-/// trip but far fewer messages.
+/// trip but far fewer messages, unless storage is far (see [`Distance`]).
 const MAX_ECHOING_REPLICAS: usize = 2;
 /// A round that waits to serve more reads begins no later than this after the last one did.
 const LONGEST_GATHERING: Duration = Duration::from_millis(1);
@@ -146,6 +147,7 @@ pub struct Confirmations {
     latest_read: Instant,
     /// How many questions and reads have come since the last round began.
     gathered: usize,
+    distance: Distance,
 }
 
 impl Confirmations {
@@ -171,6 +173,9 @@ impl Confirmations {
         let is_busy = self.askers.contains_key(&question.reader);
         self.askers.insert(question.reader, (now, is_busy));
         if question.has_echoed && self.replicas_may_echo() {
+            if self.distance.is_timing_due(now, self.demand.asked()) {
+                self.demand.handle_read(now);
+            }
             return Some(Answer { needs_echoes: true, ..self.answer(question) });
         }
         if self.questions.len() < MAX_QUESTIONS {
@@ -201,9 +206,14 @@ impl Confirmations {
     }
 
     /// Takes a node's reply. Returns a later time as of which the epoch is confirmed, if there is one now.
-    pub fn handle_reply(&mut self, reply: &Reply) -> Option<Instant> {
+    pub fn handle_reply(&mut self, now: Instant, reply: &Reply) -> Option<Instant> {
         self.echoed.handle_reply(reply, self.demand.asked());
-        self.echoed.confirmed_as_of(&self.panel).filter(|&as_of| self.demand.handle_answer(as_of))
+        let as_of = self.echoed.confirmed_as_of(&self.panel)?;
+        if !self.demand.handle_answer(as_of) {
+            return None;
+        }
+        self.distance.handle_round(now.since(as_of));
+        Some(as_of)
     }
 
     /// Takes a confirmation that came of a heartbeat or a batch, which was sent at `as_of`.
@@ -226,7 +236,8 @@ impl Confirmations {
     }
 
     fn replicas_may_echo(&self) -> bool {
-        self.askers.values().filter(|(_, is_busy)| *is_busy).count() <= MAX_ECHOING_REPLICAS
+        let busy = self.askers.values().filter(|(_, is_busy)| *is_busy);
+        self.distance.is_far() || busy.count() <= MAX_ECHOING_REPLICAS
     }
 
     fn answer(&self, Question { reader, sent, durable, .. }: Question) -> Answer {

@@ -19,6 +19,7 @@ pub mod asking;
 mod budget;
 pub mod confirmation;
 pub mod demand;
+mod distance;
 pub mod feed;
 pub mod freshness;
 pub mod lease;

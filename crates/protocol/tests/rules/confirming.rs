@@ -32,7 +32,7 @@ fn reply(node: u64, sent: Instant) -> Reply {
 }
 
 fn echo(confirmations: &mut Confirmations, nodes: &[u64], sent: Instant) -> Option<Instant> {
-    nodes.iter().filter_map(|&node| confirmations.handle_reply(&reply(node, sent))).max()
+    nodes.iter().filter_map(|&node| confirmations.handle_reply(sent, &reply(node, sent))).max()
 }
 
 fn answered(confirmations: &mut Confirmations) -> Vec<u64> {
