@@ -21,6 +21,7 @@ mod clocks;
 mod confirmations;
 mod congested_repair;
 mod disks;
+mod distant_reads;
 mod doubt;
 mod failover;
 mod feed;
