@@ -88,10 +88,10 @@ impl Confirmer {
         self.lease.lock().listener = Box::new(listener);
     }
 
-    pub fn set_panel(&self, panel: Panel, layout: &Layout) {
+    pub fn set_panel(&self, panel: Panel, others: impl FnOnce() -> Vec<Panel>, layout: &Layout) {
         let State { confirmations, links } = &mut *self.state.lock();
         links.keep_only(layout, panel.nodes());
-        confirmations.set_panel(panel);
+        confirmations.set_panel(panel, others);
     }
 
     pub fn set_durable(&self, lsn: Lsn) {

@@ -85,6 +85,11 @@ impl Panel {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.panelists.iter().map(|it| it.node)
     }
+
+    /// Whether every voter is asked.
+    fn is_complete(&self) -> bool {
+        self.sets.iter().flatten().all(|&voter| self.nodes().any(|node| node == voter))
+    }
 }
 
 /// The latest echo that each node has answered.
@@ -137,6 +142,8 @@ pub struct Question {
 #[derive(Clone, Debug, Default)]
 pub struct Confirmations {
     panel: Panel,
+    /// Further panels for replicas, so that six nodes do not answer them all. They are as new as `panel`.
+    others: Vec<Panel>,
     demand: Demand,
     echoed: Echoed,
     /// With when each came, oldest first.
@@ -156,8 +163,10 @@ impl Confirmations {
     }
 
     /// A panel that counts a change of voters must be set before that change is sent to the metadata store.
-    pub fn set_panel(&mut self, panel: Panel) {
+    /// That goes for the `others` too, which are made only while storage is far.
+    pub fn set_panel(&mut self, panel: Panel, others: impl FnOnce() -> Vec<Panel>) {
         self.panel = panel;
+        self.others = if self.distance.is_far() { others() } else { Vec::new() };
     }
 
     /// A reply on the writer waits for a confirmation that is asked for after `read_at`.
@@ -240,8 +249,14 @@ impl Confirmations {
         self.distance.is_far() || busy.count() <= MAX_ECHOING_REPLICAS
     }
 
+    /// A replica keeps its panel while all of that are well, since another needs new connections.
+    fn panel_for(&self, reader: u64) -> &Panel {
+        let choice = reader % (self.others.len() as u64 + 1);
+        self.others.get(choice as usize).filter(|panel| panel.is_complete()).unwrap_or(&self.panel)
+    }
+
     fn answer(&self, Question { reader, sent, durable, .. }: Question) -> Answer {
-        let panel = self.replicas_may_echo().then(|| self.panel.clone());
+        let panel = self.replicas_may_echo().then(|| self.panel_for(reader).clone());
         Answer { reader, sent, durable, needs_echoes: false, panel }
     }
 }

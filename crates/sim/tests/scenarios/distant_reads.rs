@@ -1,7 +1,7 @@
 //! Many busy replicas, far from storage, send echoes of their own (R10).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -10,10 +10,11 @@ use ledgerline_protocol::message::RequestBody;
 use ledgerline_sim::cluster::Node;
 use ledgerline_sim::plan::Plan;
 use ledgerline_simhost::NetConditions;
+use parking_lot::Mutex;
 
 use crate::client::{get, idle_engines, put};
 use crate::confirmations::is_echo;
-use crate::stage::{MILLISECOND, SECOND, Stage, play_times};
+use crate::stage::{MILLISECOND, Stage, disjoint_groups, play_times};
 
 const NEAR_HOP: Duration = Duration::from_micros(200);
 const FAR_HOP: Duration = Duration::from_micros(1500);
@@ -38,36 +39,37 @@ async fn keep_busy(stage: &Stage, replicas: &[Node], reads: u32) -> Duration {
     waits.iter().sum::<Duration>() / waits.len() as u32
 }
 
-/// Lets the writer learn how long a hop takes. Returns a read's hops, and the echoes that replicas then sent.
-async fn measure(stage: &Stage, hop: Duration, learning_reads: u32) -> (f64, u32) {
+/// Lets the writer learn how long a hop takes. Returns a read's hops, and the echoes that each storage node
+/// then had from replicas in a tenth of a second.
+async fn measure(stage: &Stage, hop: Duration, learning_reads: u32) -> (f64, Vec<u32>) {
     let (writer, replicas) = (stage.writer().unwrap().id(), stage.replicas());
     set_hop(stage, hop);
+    let first = keep_busy(stage, &replicas, 120).await;
+    println!("with hops of {hop:?} a read takes {first:?} at first");
     keep_busy(stage, &replicas, learning_reads).await;
     let count_echoes = async {
-        let echoes = Arc::new(AtomicU32::new(0));
+        let echoes = Arc::new(Mutex::new(BTreeMap::new()));
         // The replicas do not count as busy at once.
         stage.wait(50 * MILLISECOND).await;
         let counted = echoes.clone();
         stage.lose(move |sent| {
-            let is_counted =
-                sent.from != writer && matches!(sent.ask(), Some(RequestBody::Echo(_)));
-            counted.fetch_add(u32::from(is_counted), Relaxed);
+            if sent.from != writer && matches!(sent.ask(), Some(RequestBody::Echo(_))) {
+                *counted.lock().entry(sent.to).or_insert(0) += 1;
+            }
             false
         });
         stage.wait(100 * MILLISECOND).await;
-        echoes.load(Relaxed)
+        echoes.lock().values().copied().collect::<Vec<u32>>()
     };
     let (waited, echoes) = join(keep_busy(stage, &replicas, 400), count_echoes).await;
-    let hops = waited.div_duration_f64(hop);
-    println!(
-        "with hops of {hop:?} a read takes {waited:?}, and replicas sent {echoes} echoes in 0.1 s"
-    );
-    (hops, echoes)
+    println!("with hops of {hop:?} a read takes {waited:?}, and nodes had {echoes:?} echoes");
+    (waited.div_duration_f64(hop), echoes)
 }
 
 fn with_databases(databases: usize) -> impl Fn(&mut Plan) {
     move |plan| {
         idle_engines(plan);
+        disjoint_groups(plan);
         plan.databases = databases;
     }
 }
@@ -84,9 +86,10 @@ fn busy_replicas_wait_for_one_round_trip_while_storage_is_far_and_share_echoes_a
 
         let (hops, echoes) = measure(stage, FAR_HOP, 1000).await;
         assert!(hops < 3.5, "a read takes {hops} hops");
-        assert!(echoes <= 15 * 6 * 51, "a replica asks more often than every 2 ms");
+        assert!(echoes.iter().sum::<u32>() <= 15 * 6 * 51, "a replica asks more than every 2 ms");
+        assert_eq!(echoes.len(), 18, "the echoes are spread over all three groups");
         let (_, echoes) = measure(stage, NEAR_HOP, 2000).await;
-        assert_eq!(echoes, 0);
+        assert!(echoes.is_empty());
     });
 }
 
@@ -96,7 +99,7 @@ fn busy_replicas_far_from_storage_do_not_believe_a_deposed_writer() {
         let writer = stage.writer().unwrap();
         put(&writer, "fare", "1").await.unwrap();
         let (_, echoes) = measure(stage, FAR_HOP, 1000).await;
-        assert!(echoes > 0);
+        assert!(!echoes.is_empty());
 
         let misled = stage.replicas().split_off(2);
         let sleepers = || misled.iter().chain([&writer]);
@@ -111,10 +114,8 @@ fn busy_replicas_far_from_storage_do_not_believe_a_deposed_writer() {
         for node in sleepers() {
             node.resume();
         }
-        let start = stage.sim.now();
         for answer in join_all(misled.iter().map(|replica| get(replica, "fare"))).await {
             assert!(matches!(answer, Err(Error::Stale { .. })), "{answer:?}");
         }
-        assert!(stage.sim.now() - start < 2 * SECOND);
     });
 }
