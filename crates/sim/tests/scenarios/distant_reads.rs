@@ -107,7 +107,7 @@ fn busy_replicas_far_from_storage_do_not_believe_a_deposed_writer() {
             stage.referee().stopped_clocks.insert(node.id());
             node.pause_with_clock();
         }
-        let side: Vec<_> = sleepers().map(Node::id).collect();
+        let side: Vec<_> = sleepers().map(|node| node.id()).collect();
         stage.lose(move |it| side.contains(&it.from) != side.contains(&it.to) && !is_echo(it));
         stage.until("another node writes", || stage.writer().is_some_and(|it| it != writer)).await;
         put(&stage.writer().unwrap(), "fare", "2").await.unwrap();
