@@ -24,6 +24,7 @@ use ledgerline_sql::group::GroupRunner;
 use ledgerline_sql::session::SharedState;
 use ledgerline_value::panics;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::event_loop::EventLoop;
@@ -33,8 +34,11 @@ pub use load::Load;
 
 /// A group takes no further batch once it has so many calls. Its loop then does nothing else for about 1 ms.
 const MAX_GROUP_CALLS: usize = 128;
-/// Bounds a lane's groups that wait for storage. The calls that would be parked beyond it leave.
-const MAX_PARKED_GROUPS: usize = 64;
+/// Bounds the calls in a lane's groups that wait for storage. The calls that would be parked beyond it leave.
+/// It counts calls, since a lane may start 2,000 small groups a second, and each waits for a whole round trip.
+const MAX_PARKED_CALLS: usize = 64 * MAX_GROUP_CALLS;
+/// A small group counts as so many calls, for the runner that it keeps.
+const LEAST_PARKED_CALLS: usize = 16;
 const MAX_IDLE_RUNNERS: usize = 4;
 /// Calls leave their group if a replica has not heard from the writer within this time (R10).
 const MAX_FRESHNESS_WAIT: Duration = Duration::from_millis(50);
@@ -67,8 +71,8 @@ struct Queue {
 struct Runners {
     node: Arc<SharedState>,
     idle: Mutex<Vec<Box<GroupRunner>>>,
-    /// Each group that has parked calls holds a reference.
-    parked: Arc<()>,
+    /// Each group that has parked calls holds a permit for each of its calls.
+    parking: Arc<Semaphore>,
     counters: Counters,
 }
 
@@ -118,8 +122,8 @@ impl GroupLane {
     pub async fn run(self: Arc<Self>, events: Arc<EventLoop>, node: Arc<SharedState>) {
         let (client, counters) =
             (node.engine.connect(0), Counters::new(&node.engine.host().metrics));
-        let runners =
-            Arc::new(Runners { node, idle: Mutex::default(), parked: Arc::new(()), counters });
+        let parking = Arc::new(Semaphore::new(MAX_PARKED_CALLS));
+        let runners = Arc::new(Runners { node, idle: Mutex::default(), parking, counters });
         loop {
             self.gather().await;
             let (batches, modifies, arrived) = self.take_batches();
@@ -214,11 +218,21 @@ impl Group {
         }
         let ticket = group.runner.run().await;
         runners.counters.groups.inc();
-        let may_park = Arc::strong_count(&runners.parked) <= MAX_PARKED_GROUPS;
-        if let Some(group) = group.deliver(ticket, may_park, runners, events) {
+        let permit = group.permit_to_park(runners);
+        if let Some(group) = group.deliver(ticket, permit.is_some(), runners, events) {
             runners.counters.parked.inc();
-            events.spawn(group.finish(runners.clone(), events.clone(), runners.parked.clone()));
+            events.spawn(group.finish(runners.clone(), events.clone(), permit));
         }
+    }
+
+    /// Gives `None` if no call has to be parked, or if too many are already.
+    fn permit_to_park(&self, runners: &Runners) -> Option<OwnedSemaphorePermit> {
+        if !self.runner.has_parked() {
+            return None;
+        }
+        let calls: usize = self.batches.iter().map(|batch| batch.lock().added).sum();
+        let permits = calls.clamp(LEAST_PARKED_CALLS, MAX_GROUP_CALLS) as u32;
+        runners.parking.clone().try_acquire_many_owned(permits).ok()
     }
 
     /// If decoding a parameter panics, all the calls leave, and the one that caused it then fails by itself.
@@ -231,8 +245,13 @@ impl Group {
         }
     }
 
-    /// Runs the parked calls as their rows come. `_counted` stands for the group among those that wait.
-    async fn finish(mut self, runners: Arc<Runners>, events: Arc<EventLoop>, _counted: Arc<()>) {
+    /// Runs the parked calls as their rows come. `_permit` counts them among those that wait.
+    async fn finish(
+        mut self,
+        runners: Arc<Runners>,
+        events: Arc<EventLoop>,
+        _permit: Option<OwnedSemaphorePermit>,
+    ) {
         loop {
             let ticket = self.runner.resume().await;
             match self.deliver(ticket, true, &runners, &events) {

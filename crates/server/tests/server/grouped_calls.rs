@@ -330,6 +330,31 @@ async fn a_pipelines_cold_rows_share_a_round_trip_while_other_calls_go_on() {
 }
 
 #[tokio::test]
+async fn hundreds_of_small_groups_wait_for_storage_side_by_side() {
+    let loader = ledger().await;
+    let node = loader.successor(ledgerline_server::engine_config(64 << 20));
+    let mut clients = Vec::new();
+    for _ in 0..200 {
+        clients.push(client(&node).await);
+    }
+    let groups = || metric(&node, "ledgerline_call_groups_total");
+    let parked = || metric(&node, "ledgerline_parked_groups_total");
+    let before = (groups(), parked());
+    node.volume.hold_reads(true);
+    for (sent, raw) in (1..).zip(&mut clients) {
+        raw.send(&credit(1000 + 40 * sent as i32, 1)).await;
+        while groups() < before.0 + sent {
+            tokio::task::yield_now().await;
+        }
+    }
+    node.volume.hold_reads(false);
+    for raw in &mut clients {
+        assert_eq!(raw.replies().await, answer(101));
+    }
+    assert_eq!(parked() - before.1, 200);
+}
+
+#[tokio::test]
 async fn a_deep_pipeline_of_cold_calls_takes_few_round_trips_and_keeps_its_order() {
     let loader = ledger().await;
     let node = loader.successor(ledgerline_server::engine_config(64 << 20));
