@@ -6,6 +6,7 @@
 //! its recipient.
 
 mod gathering;
+mod rounds;
 mod sender;
 
 use std::sync::{Arc, Weak};

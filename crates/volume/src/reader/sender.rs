@@ -5,11 +5,7 @@
 //! have come on the busy links and then sends the requests that have gathered, with one system call for
 //! each link and no wake-up of any other thread on the way. With few reads pending there are no rounds,
 //! and nothing waits.
-//!
-//! A round costs two packets for each node that it reaches, and a machine can handle only so many. So where
-//! answers take milliseconds anyway, wide rounds last longer.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,18 +16,9 @@ use ledgerline_protocol::message::{ReadPage, RequestBody};
 use ledgerline_protocol::reads::feed::Map;
 use ledgerline_protocol::reads::{Actions, Reads};
 
+use super::rounds::{self, LONGEST_POLLED_ROUND};
 use super::{Reader, encode_request};
 
-/// A round lasts this long for each pending read, within the range. Below that there are no rounds.
-const ROUND_PER_READ: Duration = Duration::from_micros(10);
-const READS_FOR_ROUNDS: RangeInclusive<usize> = 8..=25;
-const LONGEST_POLLED_ROUND: Duration =
-    ROUND_PER_READ.saturating_mul(*READS_FOR_ROUNDS.end() as u32);
-/// A round lasts this long for each node that it has reached, but at most this fraction of an answer's usual time.
-const ROUND_PER_NODE: Duration = Duration::from_micros(120);
-const ROUNDS_PER_ANSWER: u32 = 3;
-/// Bounds what the memory of a stall can add to the reads that follow it.
-const LONGEST_ROUND: Duration = Duration::from_millis(3);
 /// Rounds end once this long has passed without a request to send, as when storage is stalled.
 const MOST_IDLE_TIME: Duration = Duration::from_millis(1);
 /// A link is polled from when it owes this many answers until it owes none. With fewer, as in a large
@@ -95,12 +82,11 @@ impl Sender {
         if !self.actions.sends.is_empty() {
             self.last_send = now;
         }
-        let (&least, &most) = (READS_FOR_ROUNDS.start(), READS_FOR_ROUNDS.end());
-        let is_busy = reads.pending() >= least && now.since(self.last_send) < MOST_IDLE_TIME;
+        if now.since(self.last_send) >= MOST_IDLE_TIME {
+            return None;
+        }
         let nodes = self.actions.sends.chunk_by(is_for_same_node).count() as u32;
-        let for_packets = (ROUND_PER_NODE * nodes).min(reads.usual_latency() / ROUNDS_PER_ANSWER);
-        let for_calls = ROUND_PER_READ * reads.pending().min(most) as u32;
-        is_busy.then(|| for_packets.clamp(for_calls, LONGEST_ROUND))
+        rounds::length(reads.pending(), nodes, reads.usual_latency())
     }
 
     fn receive(&mut self) {
