@@ -258,6 +258,10 @@ impl GroupRunner {
         }
         let is_read_only = !is_writer || self.statements.iter().all(|it| !it.needs.modifies);
         self.group.begin(&mut cx.txn, is_read_only)?;
+        // A connection's calls keep their order, so in a pipeline one late call holds up the rest anyway.
+        if self.calls.transactions.len() < 2 * self.calls.callers.len() {
+            self.group.let_calls_overtake();
+        }
         // This catalog is no older than the group's snapshot, and those of the statements are no newer.
         refresh_catalog(cx)?;
         for (compiled, refusal) in self.statements.iter().zip(&mut refusals) {

@@ -13,6 +13,7 @@
 //! A group that commits equals its calls, run alone and in their order, at its place in the order of
 //! commits. [`Group::commit`] makes sure of that itself, whatever its caller has done.
 
+mod arrivals;
 mod calls;
 mod checking;
 mod committing;
@@ -157,7 +158,7 @@ impl Group {
         let is_too_long = key.len() > MAX_KEY_BYTES;
         let key = &key[..key.len().min(MAX_KEY_BYTES + 1)];
         let hash = RowKey::new(tree, key).hash;
-        let Self { rows, keys, by_hash, named, .. } = self;
+        let Self { rows, keys, by_hash, named, call, .. } = self;
         let is_same = |&at: &u32| {
             let row = &rows[at as usize];
             row.hash == hash && row.tree == tree && row.key(keys).key == key
@@ -180,6 +181,7 @@ impl Group {
             tree,
             key: Span::store(keys, Some(key)),
             purpose,
+            named_by: *call,
             stage: if is_refused { Stage::Refused } else { Stage::Named },
             is_needed: false,
             is_repeat: false,

@@ -1,11 +1,14 @@
 //! Probing a group's cold keys all together, as soon as their descents have ended (R14).
 //!
 //! A payment with a random id inserts four keys into four cold leaves, so a group has hundreds of probes.
-//! They leave as one request, and are under way while the calls first run.
+//! They leave together, and are under way while the calls first run. A few make storage read its disk, so
+//! each call's answers can be taken apart from the others'. Those that are late stay for the next fetch.
 //!
 //! A probe shows what its key had at the base of the snapshot that the group had when it was sent. The
 //! snapshot moves on only by [`super::Group::catch_up`], which gives each cold row that a commit has written
 //! that commit's value. So the answer holds for a row that is still cold, and is ignored for any other.
+
+use std::task::{Context, Poll};
 
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::ProbedPages;
@@ -24,6 +27,8 @@ const MAX_PROBES: usize = 2048;
 /// A cold row, and what its descent has found.
 pub(super) struct Unproven {
     pub row: u32,
+    /// The call that first named the row.
+    pub call: u32,
     pub leaf: PageId,
     pub key: KeyHash,
     /// The hint for a blind write, and the newest of the pages that led to the leaf.
@@ -37,10 +42,13 @@ pub(super) struct RowProbes {
     /// The mutex only makes the group `Sync`.
     sent: Mutex<Vec<Probes<Unproven>>>,
     count: usize,
+    /// Whether each call's probes are answered apart, so that the next fetch need not wait for the slowest.
+    pub are_by_call: bool,
     /// The rows that cannot be probed yet, each with the inner page that its descent lacks.
     pub blocked: Vec<(u32, PageId)>,
 }
 
+#[derive(Default)]
 pub(super) struct Answers(Vec<(Vec<(Unproven, Coverage)>, ProbedPages)>);
 
 impl RowProbes {
@@ -48,35 +56,57 @@ impl RowProbes {
     #[inline]
     pub fn send(&mut self, view: &View, mut rows: Vec<Unproven>) {
         rows.truncate(MAX_PROBES - self.count);
-        if !rows.is_empty()
-            && matches!(view.state, State::Writer(_))
-            && let Some(probes) = view.base.probe_all(rows, |row| (row.leaf, row.key))
-        {
-            self.count += probes.asked.len();
-            self.sent.get_mut().push(probes);
+        if !matches!(view.state, State::Writer(_)) {
+            return;
+        }
+        if self.are_by_call {
+            rows.sort_by_key(|row| row.call);
+        }
+        while let Some(last) = rows.last().map(|row| row.call) {
+            let request = match self.are_by_call {
+                true => rows.split_off(rows.partition_point(|row| row.call < last)),
+                false => std::mem::take(&mut rows),
+            };
+            if let Some(probes) = view.base.probe_all(request, |row| (row.leaf, row.key)) {
+                self.count += probes.asked.len();
+                self.sent.get_mut().push(probes);
+            }
         }
     }
 
-    /// Marks the probed rows as needing no other fetch, and waits for storage. Probes that no call has come to
-    /// need are dropped.
-    pub fn answers<'c>(
-        self,
-        cache: &'c Cache,
-        rows: &mut [Row],
-    ) -> impl Future<Output = Result<Answers>> + use<'c> {
-        let mut sent = self.sent.into_inner();
-        sent.retain(|probes| probes.asked.iter().any(|(it, _)| rows[it.row as usize].is_needed));
-        for (asked, _) in sent.iter().flat_map(|probes| &probes.asked) {
-            let row = &mut rows[asked.row as usize];
-            row.is_needed &= row.needs_leaf;
+    /// How many requests have not been answered.
+    pub fn pending(&mut self) -> usize {
+        self.sent.get_mut().len()
+    }
+
+    /// Marks the probed rows as needing no other fetch. If no call has come to need any of them, their probes
+    /// are dropped.
+    pub fn stand_in_for_fetches(&mut self, rows: &mut [Row]) {
+        let sent = self.sent.get_mut();
+        let probed = || sent.iter().flat_map(|probes| &probes.asked).map(|(it, _)| it.row as usize);
+        if !probed().any(|at| rows[at].is_needed) {
+            sent.clear();
+            self.count = 0;
+            return;
         }
-        async move {
-            let mut answers = Vec::with_capacity(sent.len());
-            for Probes { asked, answer } in sent {
-                answers.push((asked, cache.wait_for_storage(answer).await?));
-            }
-            Ok(Answers(answers))
+        for at in probed() {
+            rows[at].is_needed &= rows[at].needs_leaf;
         }
+    }
+
+    /// Moves the requests that storage has answered to `answers`.
+    pub fn poll_answers(&mut self, task: &mut Context<'_>, answers: &mut Answers) -> Result<()> {
+        let (sent, mut at) = (self.sent.get_mut(), 0);
+        while let Some(probes) = sent.get_mut(at) {
+            let Poll::Ready(pages) = probes.answer.as_mut().poll(task) else {
+                at += 1;
+                continue;
+            };
+            let asked = sent.swap_remove(at).asked;
+            self.count -= asked.len();
+            answers.0.push((asked, pages?));
+        }
+        Ok(())
     }
 }
 

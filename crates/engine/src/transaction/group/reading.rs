@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use ledgerline_log::page::{KeyHash, compare_keys};
 
+use super::arrivals::{Arrivals, Fetched};
 use super::probing::Unproven;
 use super::{Group, MAX_BYTES, Row, Source, Span, Stage};
 use crate::commit::{RowKey, Written};
@@ -121,7 +122,7 @@ impl Group {
                 && !row.tree.is_built_in()
             {
                 let key = KeyHash::of(row.key(keys).key);
-                unproven.push(Unproven { row: at, leaf, key, hint, lsn });
+                unproven.push(Unproven { row: at, call: row.named_by, leaf, key, hint, lsn });
             }
             if let Arrival::Blocked { page } = arrival {
                 probes.blocked.push((at, page));
@@ -158,13 +159,28 @@ impl Group {
         }
         let Self { snapshot, rows, keys, values, probes, .. } = self;
         let view = &**snapshot.as_ref().expect("the group has begun").view;
-        let answers = std::mem::take(probes).answers(&view.base.cache, rows);
-        let fetched = fetch_needed(view, rows, keys, values);
-        let (answers, ()) = try_join(answers, fetched).await?;
-        if !answers.settle(&view.base.cache, rows, keys, values)? {
-            fetch_needed(view, rows, keys, values).await?;
+        let (host, may_leave_some) =
+            (&txn.client.engine().host, std::mem::take(&mut probes.are_by_call));
+        probes.blocked.clear();
+        probes.stand_in_for_fetches(rows);
+        let mut arrivals = Arrivals::new(fetches(view, rows, keys), probes);
+        arrivals.wait(host, &view.base.cache, may_leave_some).await?;
+        let (fetched, answers) = arrivals.end();
+        for (at, found) in fetched {
+            rows[at].take_found(Arrival::of(&found), values);
+        }
+        if !answers.settle(&view.base.cache, rows, keys, values)? && !may_leave_some {
+            for (at, found) in try_join_all(fetches(view, rows, keys)).await? {
+                rows[at].take_found(Arrival::of(&found), values);
+            }
         }
         Ok(())
+    }
+
+    /// Lets the next [`Group::read_needed`] return once most calls have their rows. The others then find theirs
+    /// still cold. Call it before any row is read, and only if few calls have to wait for earlier ones.
+    pub fn let_calls_overtake(&mut self) {
+        self.probes.are_by_call = true;
     }
 
     /// Loads the inner pages at which the needed rows' descents have stopped, and starts those again from a new
@@ -218,20 +234,19 @@ impl Group {
     }
 }
 
-async fn fetch_needed(
-    view: &View,
-    rows: &mut [Row],
-    keys: &[u8],
-    values: &mut Vec<u8>,
-) -> Result<()> {
-    let is_needed = |row: &&mut Row| row.is_needed && row.stage != Stage::Refused;
-    let mut needed: Vec<_> = rows.iter_mut().filter(is_needed).collect();
-    let fetches = needed.iter().map(|row| fetch(view, row.key(keys), row.need(), row.purpose));
-    let fetched = try_join_all(fetches.collect::<Vec<_>>()).await?;
-    for (row, found) in needed.iter_mut().zip(fetched) {
-        row.take_found(Arrival::of(&found), values);
-    }
-    Ok(())
+/// A fetch for each row that is needed, which gives the row's place too.
+fn fetches<'a>(
+    view: &'a View,
+    rows: &[Row],
+    keys: &'a [u8],
+) -> Vec<impl Future<Output = Result<Fetched>> + use<'a>> {
+    let needed =
+        rows.iter().enumerate().filter(|(_, row)| row.is_needed && row.stage != Stage::Refused);
+    let fetch_row = |(at, row): (usize, &Row)| {
+        let (key, need, purpose) = (row.key(keys), row.need(), row.purpose);
+        async move { Ok((at, fetch(view, key, need, purpose).await?)) }
+    };
+    needed.map(fetch_row).collect()
 }
 
 /// Gives `None` for a value that is too long for its leaf.

@@ -51,6 +51,8 @@ pub(super) struct Row {
     pub tree: TreeId,
     pub key: Span,
     pub purpose: Purpose,
+    /// The call that first named it.
+    pub named_by: u32,
     pub stage: Stage,
     /// Whether a call has found it cold.
     pub is_needed: bool,
