@@ -70,6 +70,8 @@ struct Store {
     pages: Mutex<BTreeMap<PageId, Stored>>,
     /// No read is answered while this is true. Each unanswered one has a receiver.
     holds_reads: watch::Sender<bool>,
+    /// While there is one, only the reads of pages that have this key are held.
+    held_key: Mutex<Option<Vec<u8>>>,
     /// Reads before this LSN are too old.
     floor: AtomicU64,
 }
@@ -218,7 +220,14 @@ impl MemoryVolume {
 
     /// Holds back the answers to page reads and probes, or lets them go.
     pub fn hold_reads(&self, holds: bool) {
+        *self.store.held_key.lock() = None;
         self.store.holds_reads.send_replace(holds);
+    }
+
+    /// Holds back only the answers about the leaf that has this key, until `hold_reads(false)`.
+    pub fn hold_reads_of(&self, key: &[u8]) {
+        *self.store.held_key.lock() = Some(key.to_vec());
+        self.store.holds_reads.send_replace(true);
     }
 
     /// Has the page reads and probes that begin from now on fail, or succeed again.
@@ -435,8 +444,10 @@ impl Pages for Store {
         let page =
             self.pages.lock().get(&id).map_or_else(Page::zeroed, |stored| stored.at(at.lsn()));
         let mut holds = self.holds_reads.subscribe();
+        let has_key = |key: &Vec<u8>| page.level() == 0 && page.search(0, key).is_ok();
+        let may_be_held = self.held_key.lock().as_ref().is_none_or(has_key);
         Box::pin(async move {
-            _ = holds.wait_for(|holds| !holds).await;
+            _ = holds.wait_for(|holds| !(*holds && may_be_held)).await;
             // Lets batches overtake the read.
             tokio::task::yield_now().await;
             Ok(page)

@@ -326,6 +326,22 @@ impl Inserts {
         Self { transaction, group, rows }
     }
 
+    /// Makes each key a call of its own, and fetches once while the leaf of the key `late` is held back.
+    async fn overtake(index: &Index, keys: &[RandomKey], late: RandomKey) -> Self {
+        let mut inserts = Self::begin(index, &[]);
+        let Self { transaction, group, rows } = &mut inserts;
+        group.let_calls_overtake();
+        for key in keys {
+            rows.push(group.row(index.tree, key, Purpose::Insert));
+            group.end_call(false);
+        }
+        index.volume.hold_reads_of(&late);
+        group.read_cached().unwrap();
+        rows.iter().for_each(|&row| group.need(row));
+        group.read_needed(transaction).await.unwrap();
+        inserts
+    }
+
     /// Says which keys are there, after one fetch.
     async fn find(&mut self) -> Vec<bool> {
         self.rows.iter().for_each(|&row| self.group.need(row));
@@ -384,6 +400,49 @@ async fn a_key_that_is_written_while_a_groups_probe_is_under_way_has_that_value(
     // These take those commits out of the overlay.
     index.insert_new(3).await;
     assert_eq!(inserts.find().await, [true, false, false]);
+}
+
+#[tokio::test]
+async fn a_late_probe_holds_up_only_its_own_call_and_never_passes_for_an_absent_key() {
+    let mut index = Index::load(15, Config { always_probes: true, ..CONFIG }).await;
+    let old = *index.keys.iter().nth(OLD_KEYS / 3).unwrap();
+    let mut keys = vec![old];
+    keys.extend((0..8).map(|_| index.rng.random::<RandomKey>()));
+    let mut inserts = Inserts::overtake(&index, &keys, old).await;
+    let Inserts { transaction, group, rows } = &mut inserts;
+    assert_eq!(group.exists(rows[0]), Err(Unavailable::Cold));
+    for &row in &rows[1..] {
+        assert_eq!(group.exists(row), Ok(false));
+        group.put(row, &VALUE).unwrap();
+    }
+    group.end_call(true);
+    assert_eq!(group.check(transaction).await, Ok(Checked::Current));
+    group.commit(transaction).unwrap().unwrap().wait().await.unwrap();
+
+    let probes = index.writer.stats().probes;
+    index.volume.hold_reads(false);
+    assert_eq!(inserts.find().await, [true; 9]);
+    assert_eq!(index.writer.stats().probes, probes, "the late probe was sent again");
+}
+
+#[tokio::test]
+async fn a_late_probe_gives_way_to_a_commit_that_came_after_the_other_calls_went_on() {
+    let mut index = Index::load(16, Config { always_probes: true, ..CONFIG }).await;
+    let old = *index.keys.iter().nth(OLD_KEYS / 3).unwrap();
+    let beside = (u128::from_be_bytes(old) + 1).to_be_bytes();
+    // Nobody else writes the second, so the group waits for the late answers.
+    let mut keys = vec![beside, old];
+    keys.extend((0..8).map(|_| index.rng.random::<RandomKey>()));
+    let mut inserts = Inserts::overtake(&index, &keys, old).await;
+    assert_eq!(inserts.group.exists(inserts.rows[0]), Err(Unavailable::Cold));
+    inserts.group.end_call(false);
+    let mut rival = begin(&index.writer);
+    rival.write_unlocked(index.tree, &beside, Some(&VALUE)).await.unwrap();
+    commit(rival).await;
+    index.volume.hold_reads(false);
+    // These take that commit out of the overlay.
+    index.insert_new(3).await;
+    assert_eq!(inserts.find().await[..3], [true, true, false]);
 }
 
 #[tokio::test]
