@@ -205,8 +205,9 @@ def describe_report(report):
 
 
 def run_bench(args, target, dsn, name):
-    scenario, _, rate = name.partition("@")
-    options = SCENARIOS[scenario].format(rate=rate or args.rate, lookups=args.lookups).split()
+    scenario, _, bits = name.partition("@")
+    Path("/tmp/cold-switches").write_text(bits)
+    options = SCENARIOS[scenario].format(rate=args.rate, lookups=args.lookups).split()
     report, costs = drive(args, target, name, options)
     if "--commutative" in options:
         output("psql", dsn, "-Xqc", "ALTER TABLE accounts ALTER balance RESET (commutative)")
@@ -585,7 +586,17 @@ def run_scenario(args, target, name):
     else:
         run = runs.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
         line, rate, costs = run(args, target, target.dsn, name)
-    print(f"{name}: {line}{describe_costs(costs, rate)}", flush=True)
+    w, s, m = costs["writer"], costs["storage"], costs["machine"]
+    def h(c, n, label=""):
+        count = c[f"{n}_count{label}"] or 1e-9
+        buckets = [(float(re.search(r'le="([^"]+)"', k)[1]), v) for k, v in c.items() if k.startswith(n + "_bucket{") and label[1:-1] in k]
+        q = [min([b for b, v in buckets if v >= share * count] or [0]) * 1e3 for share in (0.5, 0.99)]
+        return f"{c[f'{n}_sum{label}'] / count * 1e3:.2f}/{q[0]:.2g}/{q[1]:.3g}"
+    both = w + s
+    stages = " ".join(f"{it[-6:]} {h(both, 'commit_stage_seconds', '{stage=' + chr(34) + it + chr(34) + '}')}" for it in "batching planning page_wait shipping quorum storage_fsync counting waking".split())
+    print(f"@{name}: {line.split(' refused')[0]} w{w['cpu'] * 1e6 / rate:.0f} s{s['cpu'] * 1e6 / rate:.0f} busy{m['busy']:.0f} st{m['stolen']:.1f} g{w['groups']:.0f} waves{w['x_waves_total']:.0f} "
+          f"2nd{w['x_second_total']:.0f} left{w['calls_left_group_total']:.0f} grouped{w['grouped']:.0f} miss{w['misses']:.0f}({w['inner_misses']:.0f}) hedge{w['hedges']:.0f} pr{w['probes']:.0f} unf{w['probes'] - s['filtered']:.0f} msg{w['messages']:.0f} "
+          f"| q {h(w, 'x_queue_seconds')} park {h(w, 'x_parked_seconds')} probe {h(w, 'probe_seconds')} read {h(w, 'page_read_seconds')} sread {h(s, 'storage_read_seconds')} {stages}", flush=True)
     if args.stages and costs:
         print(describe_stages(sum(costs.values(), Counter())), flush=True)
 

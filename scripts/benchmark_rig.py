@@ -146,7 +146,7 @@ class Ledgerline(LocalCluster, Target):
             groups=found["call_groups_total"], grouped=found["grouped_calls_total"], turn_seconds=found["engine_group_turn_seconds_sum"],
             forecasts=found["engine_group_forecasts_total"], wrong_forecasts=found["engine_wrong_group_forecasts_total"],
             layers=found["storage_layers"], segments=found["storage_segments"],
-            **{name: value for name, value in found.items() if name.startswith("commit_stage_seconds")})
+            **{name: value for name, value in found.items() if name.startswith(("commit_stage_seconds", "x_", "probe_seconds_", "page_read_seconds_", "calls_left", "storage_read_seconds_"))})
 
     def settle(self, limit):
         """Waits until storage has finished the flushes and merges that a load left it, or for `limit` seconds."""

@@ -77,6 +77,10 @@ struct Counters {
     answered: Counter,
     left: Counter,
     parked: Counter,
+    queue: ledgerline_host::Histogram,
+    fetch: ledgerline_host::Histogram,
+    waves: Counter,
+    second: Counter,
 }
 
 /// Batches whose calls one runner has.
@@ -209,6 +213,8 @@ impl Group {
         events: &Arc<EventLoop>,
     ) {
         let mut group = Group { runner: runners.take(), batches };
+        let now = runners.node.engine.host().now();
+        group.batches.iter().for_each(|it| runners.counters.queue.observe(now.since(it.lock().arrived)));
         if may_run {
             group.add_calls(runners).await;
         }
@@ -233,9 +239,16 @@ impl Group {
 
     /// Runs the parked calls as their rows come. `_counted` stands for the group among those that wait.
     async fn finish(mut self, runners: Arc<Runners>, events: Arc<EventLoop>, _counted: Arc<()>) {
-        loop {
+        let began = Instant::now();
+        for wave in 0.. {
             let ticket = self.runner.resume().await;
-            match self.deliver(ticket, true, &runners, &events) {
+            let before = self.batches.len();
+            let rest = self.deliver(ticket, true, &runners, &events);
+            let done = (before - rest.as_ref().map_or(0, |it| it.batches.len())) as u64;
+            runners.counters.fetch.observe_many(began.elapsed(), done);
+            runners.counters.waves.inc();
+            runners.counters.second.inc_by(if wave > 0 { done } else { 0 });
+            match rest {
                 Some(group) => self = group,
                 None => return,
             }
@@ -300,6 +313,10 @@ impl Runners {
 impl Counters {
     fn new(metrics: &Metrics) -> Self {
         Self {
+            queue: metrics.histogram("x_queue_seconds", "."),
+            fetch: metrics.histogram("x_parked_seconds", "."),
+            waves: metrics.counter("x_waves", "."),
+            second: metrics.counter("x_second", "."),
             groups: metrics.counter("call_groups", "Groups of calls that were run."),
             answered: metrics.counter("grouped_calls", "Calls that a group answered."),
             left: metrics.counter(

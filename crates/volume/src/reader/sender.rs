@@ -99,6 +99,7 @@ impl Sender {
         let is_busy = reads.pending() >= least && now.since(self.last_send) < MOST_IDLE_TIME;
         let nodes = self.actions.sends.chunk_by(is_for_same_node).count() as u32;
         let for_packets = (ROUND_PER_NODE * nodes).min(reads.usual_latency() / ROUNDS_PER_ANSWER);
+        let for_packets = if ledgerline_host::switch(4) { Duration::ZERO } else { for_packets };
         let for_calls = ROUND_PER_READ * reads.pending().min(most) as u32;
         is_busy.then(|| for_packets.clamp(for_calls, LONGEST_ROUND))
     }

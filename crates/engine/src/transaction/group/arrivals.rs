@@ -46,6 +46,9 @@ impl<'g, F: Future<Output = Result<Fetched>>> Arrivals<'g, F> {
         if most_late == 0 {
             return self.until(0, 0).await;
         }
+        if ledgerline_host::switch(2) {
+            return Ok(());
+        }
         let grace = host.now().since(began) / GRACE_SHARE;
         host.timeout(grace, self.until(0, 0)).await.unwrap_or(Ok(()))
     }

@@ -180,7 +180,7 @@ impl Group {
     /// Lets the next [`Group::read_needed`] return once most calls have their rows. The others then find theirs
     /// still cold. Call it before any row is read, and only if few calls have to wait for earlier ones.
     pub fn let_calls_overtake(&mut self) {
-        self.probes.are_by_call = true;
+        self.probes.are_by_call = ledgerline_host::switch(1);
     }
 
     /// Loads the inner pages at which the needed rows' descents have stopped, and starts those again from a new
