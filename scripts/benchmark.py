@@ -45,6 +45,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 from benchmark_backup import run_archive, run_restore
@@ -52,6 +53,7 @@ from benchmark_delay import delay_ports
 from benchmark_neighbours import NEIGHBOURS, run_neighbour
 from benchmark_rig import ROOT, Ledgerline, Meter, Peer, check_options, describe_stages, disk_reads_per_second, measure, output
 from benchmark_schemas import SCRIPTS, run_aged, run_linked
+from benchmark_timeline import LEGEND, Timeline
 
 FAREPATH = ROOT / "workloads/farepath"
 WARMUP = 3
@@ -183,7 +185,8 @@ def drive(args, target, name, options, at_start=None):
                "--start-at", start, "--warmup", args.warmup, "--seconds", args.seconds, *options]
     if at_start:
         at_start(start + args.warmup)
-    text, costs = measure(target, command, start + args.warmup, args.seconds)
+    with Timeline(target, args.timeline) if args.timeline else nullcontext():
+        text, costs = measure(target, command, start + args.warmup, args.seconds)
     report = json.loads(text[text.index("{"):])
     if (late := report["started_unix"] - start) > 0.5:
         print(f"{name}: the load began {late:.1f} s late, so its costs were sampled that much too early", file=sys.stderr)
@@ -517,6 +520,7 @@ def parse_arguments():
     parser.add_argument("--uuid-keys", action="store_true", help="payments also have a random unique key, and an index on (rider, paid_at)")
     parser.add_argument("--warm-storage", action="store_true", help="with --rides, leave the data files in the kernel's cache")
     parser.add_argument("--stages", action="store_true", help="after each scenario, show the time in each stage of a commit")
+    parser.add_argument("--timeline", type=int, default=0, metavar="SECONDS", help=f"during each scenario, print a row this often. {LEGEND}")
     parser.add_argument("--skip-check", action="store_true", help="leave out the final check; each run's payments are still compared")
     parser.add_argument("--full-check", action="store_true", help="with --rides, end with check.sql, which reads all the history")
     numbers = dict(riders=40_000_000, rides=0, seconds=20, warmup=WARMUP, clients=600, rate=60_000, lookups=100_000, replicas=2,
@@ -540,8 +544,8 @@ def parse_arguments():
             parser.error(f"there is no scenario {scenario}")
         if args.peer and scenario in ("switchover", "kill", "small-cache", "disk", "archive", "restore", *NEIGHBOURS) or args.peer and "commutative" in scenario:
             parser.error(f"{scenario} is not for the peer")
-    if args.peer and args.round_trip_ms:
-        parser.error("--round-trip-ms is not for the peer")
+    if args.peer and (args.round_trip_ms or args.timeline):
+        parser.error("--round-trip-ms and --timeline are not for the peer")
     args.bench_binary = args.bench_binary or args.binary
     args.cold = args.rides > 0 and not args.warm_storage
     return args
