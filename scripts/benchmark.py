@@ -145,7 +145,8 @@ def describe_costs(costs, rate):
                      f"of {writer['miss_seconds'] * 1e3 / writer['misses']:.1f} ms, {writer['hedges'] / (writer['misses'] + writer['probes']):.0%} hedged")
     if writer["probes"] >= 1:
         parts.append(f"{writer['probes'] / rate:.3f} probes each of {writer['probe_seconds'] * 1e3 / writer['probes']:.1f} ms, "
-                     f"{storage['filtered'] / writer['probes']:.0%} answered by a filter, {storage['filters_made']:.0f} filters/s made in bulk")
+                     f"{storage['filtered'] / writer['probes']:.0%} answered by a filter, {storage['unfiltered'] / writer['probes']:.2%} without one, "
+                     f"{storage['false_positives'] / writer['probes']:.2%} false positives, {storage['filters_made']:.0f} filters/s made in bulk")
     if writer["waits"] >= 1:
         parts.append(f"{writer['waits'] / rate:.3f} waits each of {writer['wait_seconds'] * 1e3 / writer['waits']:.1f} ms")
     causes = {"/".join(re.findall(r'"([^"]+)"', name)): count / rate for name, count in storage.items() if "_bytes_total{" in name}

@@ -135,6 +135,7 @@ class Ledgerline(LocalCluster, Target):
             misses=found["cache_misses_total"], hedges=found["page_read_hedges_total"],
             unpacks=found["cache_unpacks_total"], log_bytes=found["engine_log_bytes_total"],
             probes=found["engine_probes_total"], filtered=found['storage_probes_total{by="filter"}'],
+            unfiltered=found["storage_unfiltered_probes_total"], false_positives=found["storage_false_positives_total"],
             pages=found["storage_read_seconds_count"], blocks=found["storage_blocks_read_total"],
             page_seconds=found["storage_read_seconds_sum"], miss_seconds=found["page_read_seconds_sum"],
             page_disk_reads=found['storage_disk_reads_total{for="pages"}'],

@@ -38,6 +38,10 @@ pub struct Metrics {
     pub reads_shed: Counter,
     pub probes_by_filter: Counter,
     pub probes_by_page: Counter,
+    /// Of the probes that read their page, these found no filter, and these were misled by one. The
+    /// rest found their key.
+    pub unfiltered_probes: Counter,
+    pub false_positives: Counter,
     pub filters_made_ahead: Counter,
     pub filters_loaded: Counter,
     pub blocks_read: Counter,
@@ -126,6 +130,12 @@ impl Metrics {
             reads_shed: all.counter("storage_reads_shed", "Reads refused as too many or too late"),
             probes_by_filter: probes("filter"),
             probes_by_page: probes("page"),
+            unfiltered_probes: all
+                .counter("storage_unfiltered_probes", "Probes that read a page that had no filter"),
+            false_positives: all.counter(
+                "storage_false_positives",
+                "Probes that read a page whose filter wrongly said that it may have the key",
+            ),
             filters_made_ahead: all
                 .counter("storage_filters_made_ahead", "Key filters made before their first probe"),
             filters_loaded: all.counter("storage_filters_loaded", "Key filters read from the disk"),

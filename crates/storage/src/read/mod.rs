@@ -261,10 +261,14 @@ async fn serve_probe(
         keep_filter(store, segment, read, page)?;
         segment.contents.lock().filters.note_probed(read.page, page.tree());
         store.metrics.probes_by_page.inc();
+        let has_key = page.key_hashes().any(|held| held == key);
         if by_filter.is_none() {
+            store.metrics.unfiltered_probes.inc();
             store.note_unfiltered(UnfilteredLeaf { group: read.group, tree: page.tree() });
+        } else if !has_key {
+            store.metrics.false_positives.inc();
         }
-        Ok(page.key_hashes().any(|held| held == key).then(|| page.pack(Bytes::copy_from_slice)))
+        Ok(has_key.then(|| page.pack(Bytes::copy_from_slice)))
     };
     serve_read(store, remembered, asker, read, search).await
 }

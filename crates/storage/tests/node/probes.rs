@@ -41,13 +41,17 @@ fn a_page_is_read_for_its_first_probe_only_and_its_filter_follows_it_through_flu
     simulate(1, 1, async |fleet| {
         fleet.limits.unfiltered_probes = u64::MAX;
         start_with_keys(fleet).await;
+        let mut all_reads = 0;
         for turn in 0..5 {
             let head = fleet.durable;
             let reads = probe_all(fleet, head).await;
+            all_reads += reads;
             assert!(if turn == 0 { reads == PAGES } else { reads < PAGES * 2 / 10 }, "{reads}");
             fleet.churn(60, &[0]).await;
             fleet.until_flushed(0).await;
         }
+        assert_eq!(fleet.metric(0, "storage_unfiltered_probes"), PAGES);
+        assert_eq!(fleet.metric(0, "storage_false_positives"), all_reads - PAGES);
     });
 }
 
