@@ -26,6 +26,7 @@ The host withheld 3.1 cores in the ORM's worst run, and otherwise at most 1.7.
 
 **The peak is not shown to last.** The third and fourth rows came after about eight million payments, and cores were idle in them. The third made 581,000 to 639,000 [on a new ledger](slowest-to-apply.md), and runs of 25 s about 500,000.
 We did not find the cause. Storage's first merges on the one shared disk would fit, and so would the merges that an idle node now starts unpaced between two scenarios. The script should print storage's writes for these rows next time.
+[It was the disk](the-peak-and-the-disk.md), which slows down after some GB of new data.
 
 | On a new ledger | Three runs |
 |---|---|
