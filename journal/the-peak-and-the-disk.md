@@ -24,12 +24,12 @@ The first version of the timeline counted each grouped call twice. Its rates are
 | Load | Over the run | p99, ms | What the rows show |
 |---|---|---|---|
 | Flat out for 40 s, on the disk | 400,000 | 95 | The fall comes within two seconds, after about 11 million payments |
-| The same in memory | **559,000** | 53 | No fall. The last ten seconds made 514,000, in a wave |
+| The same in memory | **559,000** | 53 | No fall. The last ten seconds made 527,000, and the slowest two 490,000 |
 | Flat out for 18 s; for 30 s, on the disk | 531,000; 530,000 | 55; 71 | The second had no rows. It shows that the disk's allowance varies |
 | 500,000 offered for 28 s, on the disk | 456,000 | 2,884 | It kept the rate for 21 s, through two waves of merges, and then made 280,000 to 360,000 |
 | 200,000 plain, after the 18 s | 195,000 | 705 | It kept up for some 15 s. Then the fsync went from 1.0 to 2.3 ms |
 
-In three runs the fall came after 10 to 11 GB of flushes and merges, of which some had been freed again. In the plain run that was at a third of the bytes a second.
+In three runs the fall came after 9 to 11 GB of flushes and merges, of which some had been freed again. In the plain run that was at a third of the bytes a second.
 
 ## The disk alone
 A program imitated six nodes (`scripts/lab_layers.py` in fcd987ef). Each overwrote and synced 256 KB of a journal every 4 ms, and wrote files of random bytes as a flush does. It ran on another machine of the same kind.
@@ -49,10 +49,10 @@ That is the cluster's fall, without the cluster. What counts is data that is new
 | Guess | What spoke against it |
 |---|---|
 | The first merges | They cost a sixth while they run, on the disk and in memory alike, and the rate comes back. They began 13 s before the fall |
-| Merges that an idle node starts unpaced | They wrote about 1 GB between two scenarios, and had ended when the next began. The fall also comes without a pause |
+| Merges that an idle node starts unpaced | They wrote some 0.6 GB between two scenarios, and had ended when the next began. The fall also comes without a pause |
 | A full journal | The fullest held 162 MB of 256 on the disk |
 | The writer's cache, or the history of hot rows | The writer had at most one wait for storage a second, and the run in memory went twice as far |
-| A quota of requests, since the plain run fell at few bytes | The disk took 25,000 small writes a second for 46 s. We had been about to make storage's writes larger |
+| A quota of requests, since the plain run fell at few bytes | The disk took 25,000 small writes a second for 30 s. We had been about to make storage's writes larger |
 | A quota of bytes | It took 4 GB a second of overwrites for 26 s. [An earlier roofline](storage-cpu.md#the-roofline) of 620,000 payments a second rests on 1,130 MB a second, which is this disk's fast state |
 
 One result does not fit: `dd` wrote 16 GB of zeros to new files at 1 to 1.8 GB a second. The host may treat zeros apart, or the disk was in its fast state.

@@ -5,7 +5,6 @@ An average hides a stall, and what went with it. Here each row has the rate besi
 
 import threading
 from collections import Counter
-from typing import Any
 
 from benchmark_rig import Ledgerline, Meter
 
@@ -40,7 +39,7 @@ class Timeline:
     def __enter__(self) -> None:
         self.thread.start()
 
-    def __exit__(self, *_: Any) -> None:
+    def __exit__(self, *_: object) -> None:
         self.ended.set()
         self.thread.join()
 
