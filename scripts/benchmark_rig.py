@@ -108,6 +108,7 @@ class Ledgerline(LocalCluster, Target):
             misses=found["cache_misses_total"], hedges=found["page_read_hedges_total"],
             unpacks=found["cache_unpacks_total"], log_bytes=found["engine_log_bytes_total"],
             probes=found["engine_probes_total"], filtered=found['storage_probes_total{by="filter"}'],
+            unfiltered=found["storage_unfiltered_probes_total"], false_positives=found["storage_false_positives_total"],
             pages=found["storage_read_seconds_count"], blocks=found["storage_blocks_read_total"],
             page_seconds=found["storage_read_seconds_sum"], miss_seconds=found["page_read_seconds_sum"],
             page_disk_reads=found['storage_disk_reads_total{for="pages"}'],
@@ -118,6 +119,8 @@ class Ledgerline(LocalCluster, Target):
             **{name: value for name, value in found.items() if name.startswith(("storage_written_bytes_total{", "storage_merged_bytes_total{"))},
             groups=found["call_groups_total"], grouped=found["grouped_calls_total"], turn_seconds=found["engine_group_turn_seconds_sum"],
             forecasts=found["engine_group_forecasts_total"], wrong_forecasts=found["engine_wrong_group_forecasts_total"],
+            commits=found["engine_commits_total"], journal_mb=found["storage_journal_used_bytes"] / 2**20,
+            storage_fsync_seconds_sum=found["storage_fsync_seconds_sum"], storage_fsync_seconds_count=found["storage_fsync_seconds_count"],
             layers=found["storage_layers"], segments=found["storage_segments"],
             **{name: value for name, value in found.items() if name.startswith("commit_stage_seconds")})
 
@@ -205,7 +208,7 @@ def machine_counters(folder):
 class Meter:
     """Counts what the target uses, from its making until `stop`."""
 
-    GAUGES = ("resident_mb", "layers", "segments")
+    GAUGES = ("resident_mb", "layers", "segments", "journal_mb")
 
     def __init__(self, target, nodes):
         self.target, self.nodes = target, nodes

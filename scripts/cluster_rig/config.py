@@ -22,6 +22,8 @@ def etcd_command(name: str, data: Path | str, url: str, peers: Mapping[str, str]
     command = ["etcd", f"--name={name}", f"--data-dir={data}", "--initial-cluster=" + ",".join(f"{member}={peer}" for member, peer in peers.items())]
     command += [f"--listen-client-urls={bound(url)}", f"--advertise-client-urls={url}"]
     command += [f"--listen-peer-urls={bound(peers[name])}", f"--initial-advertise-peer-urls={peers[name]}"]
+    # These are the timeouts of deploy/etcd.env.
+    command += ["--election-timeout=500", "--heartbeat-interval=50", "--pre-vote"]
     if secrets:
         command.append("--client-cert-auth")
         for side in ("", "peer-"):
