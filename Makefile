@@ -19,7 +19,7 @@ endif
 # `check` also skips the very long statements, which take a hundred seconds by themselves.
 LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
 
-.PHONY: run demo stop build build-pgo package check t test test-grouped test-spilled known-bugs check-promises check-record bad-day check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
+.PHONY: run demo stop build build-pgo package check t test test-grouped test-spilled known-bugs check-promises check-record bad-day check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats references help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -30,9 +30,9 @@ demo: build ## A cluster under load, with the console, to break and watch heal
 stop: ## Stop the cluster, and keep its data
 	$(LEDGERLINE) down --dir $(DIR)
 
-build: ## Build target/release/ledgerline
+build: ## Build target/release/ledgerline, and beside it the testbed that `ledgerline audit run` starts
 	@scripts/setup.sh run
-	cargo build --release --locked -p ledgerline
+	cargo build --release --locked -p ledgerline -p ledgerline-testbed
 
 build-pgo: ## Build target/pgo/ledgerline, which is profile-guided and needs less CPU. Twice as slow to build
 	@scripts/setup.sh pgo
@@ -52,7 +52,9 @@ t: ## The tests whose names contain T, of the suite S or else the unit tests: ma
 test: ## Every test, with real clusters, PostgreSQL and stock clients, which it installs first
 	@scripts/setup.sh test && scripts/setup.sh pooler
 	$(PROMTOOL) test rules deploy/tests/alerts.yml
+	$(PYTHON) -m unittest discover --quiet --start-directory checks/promises
 	cargo test --workspace --locked --profile quick --no-fail-fast
+	scripts/generate_references.py target/quick/ledgerline --check
 
 known-bugs: ## The scripts of the known issues, which are expected to fail
 	@scripts/setup.sh test && scripts/setup.sh pooler
@@ -66,7 +68,7 @@ check-promises: build ## Some 40 minutes of faults under load, judged from outsi
 		--binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs/without-local-marks
 	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
 
-check-record: build ## A few minutes of random faults under load, judged against exact models. Needs root
+check-record: build ## Some 15 minutes of random faults under load, judged against exact models. Needs root
 	@scripts/setup.sh test
 	rm -rf target/record
 	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record
@@ -79,6 +81,10 @@ check-record: build ## A few minutes of random faults under load, judged against
 	rm -rf target/record
 	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record --gateway --standby --group-calls always \
 		--first writers-zone,standby-and-writer,zone-and-node,switchover --faults plain,gateway,standby,standby --seconds 120
+	$(PYTHON) checks/record/check.py target/record
+	$(PYTHON) checks/record/doctor.py target/record
+	rm -rf target/record
+	$(PYTHON) checks/record/record.py --binary $(LEDGERLINE) --out target/record --clone --first kill-writer,zone,thin-commit
 	$(PYTHON) checks/record/check.py target/record
 	$(PYTHON) checks/record/doctor.py target/record
 
@@ -119,6 +125,10 @@ pin-formats: ## Add the missing samples of messages and stored data (docs/intern
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline --test cluster formats::
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline-archive --test archive formats::
 
+references: ## Write the manual's tables of commands, configuration keys and metrics again
+	cargo build --workspace --locked --profile edit --bin ledgerline --test descriptors
+	scripts/generate_references.py target/edit/ledgerline
+
 lint: ## Formatting, clippy, rustdoc, ruff, mypy, and the documents' links. Installs what the tests need
 	@scripts/setup.sh test
 	$(PYTHON) -m ruff check
@@ -128,6 +138,8 @@ lint: ## Formatting, clippy, rustdoc, ruff, mypy, and the documents' links. Inst
 static-checks: doc
 	scripts/check_documents.py
 	cargo fmt --all --check
+	@crates=$$(cargo tree --locked -p ledgerline --edges normal) && case "$$crates" in *ledgerline-testbed*) \
+		echo "ledgerline must not link the testbed, which damages clusters"; exit 1;; esac
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 doc: ## Each crate's README and items, in target/doc
