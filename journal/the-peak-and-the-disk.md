@@ -69,7 +69,7 @@ One result does not fit: `dd` wrote 16 GB of zeros to new files at 1 to 1.8 GB a
 - **A node with a disk of its own writes a sixth of this:** 120 MB a second of layers at 650,000, and 90 of journal. So this limit belongs to the test machine.
 - **Without the disk, the processors are the limit.** Waves of merges take four more cores, and the writer's batching and planning then take a third longer, though some cores are idle. Shared cores or memory would explain that; we did not show it.
   In a profile flushes had 9.3% of the machine, merges 7.5% and journals 2.0%. No function of theirs had more than the 1.6% of the flushes' copying.
-- Not measured: the p99 at 500,000 in memory, 300,000 plain for 30 s, and a larger journal.
+- Not measured: the p99 at 500,000 in memory, 300,000 plain for 30 s, and a larger journal. `scripts/lab.sh` in 08467b95 has the first two, a run of 65 s, and runs that read the counters below.
 
 **To compare builds on such a machine,** give each scenario a new ledger and under ten million payments, or keep the files in memory, and say which. A scenario that follows others also measures their writes.
 
@@ -79,5 +79,6 @@ With random keys, [3 to 5% of the probes](the-targets-on-32-cores.md#random-keys
 - **False positives are a small part.** By arithmetic they are 0.3 to 0.6% of the probes, even though the leaf that a split leaves behind keeps its old keys in its filter.
   Making that filter half as large again would give 0.05 to 0.2%, for a quarter more bits. It was not built.
 - **The share falls with time after a start.** On a very busy machine, with 3 million payments, filters answered 90, 95, 101 and 101% in four runs of 10 s. Hedged probes are answered twice, and were 1 to 4%.
-- **The likely cause is a threshold.** A node stops making filters in bulk once fewer than one probe in 32 finds none, and then makes the rest one read at a time. Each of those quiet runs began 12 s after a start.
+- **Hedged probes are not the cause,** though we thought so at first. On a quiet machine, with 2.5 GB and 240,000 probes a second, 2.1 to 3.3% read a page in runs that had no hedges.
+- **The likely cause is a threshold.** A node stops making filters in bulk once fewer than one probe in 32 finds none, and then makes the rest one read at a time. That is 3.1%, and the runs with 3 to 5% began 12 s after a start.
   The threshold is there to ignore hedged probes, which a test for each segment would do better. Read the two counters before building that.
