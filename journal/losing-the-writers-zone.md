@@ -57,4 +57,4 @@ A sixth run with the new settings ended before its fault, as the writer lost its
 
 ## Tests
 `crates/sim/tests/scenarios/writers_zone.rs` has the stop, outages of the store of any length, the waits that a predecessor counts on, and generated fleets whose successor dies as the seats move.
-Planted bugs 61 to 63 are for those and for the rule on restarts. The model check has no clock in these rules and at most seven nodes, so it says only that no count has changed.
+The first two fail on the old code. Planted bug 63 keeps the old limit on being out of touch, and a test of the rules catches it. No bug was planted for the last two scenarios. The model check has no clock in these rules and at most seven nodes, so it says only that no count has changed.
