@@ -36,8 +36,11 @@ In the simulator, the store pauses for 0.5 to 1 s as the zone is lost. The write
 |---|---|---|
 | 12; 24, before | 3.37 | 3.43 |
 | 12; 24 | 2.37 to 2.42 | 2.42 to 2.43 |
-| 24; 48 | 2.42 to 2.47 | 2.48 to 2.63 |
-| 300; 400 | 2.62 | 2.63 to 2.73 |
+| 24; 48 | 2.42 to 2.47 | 2.47 to 2.48 |
+| 300; 400 | 2.62 | **3.08** |
+
+**That last figure misses the aim, and fails its scenario.** It was 2.73 s in a version that ended the rest when the replica's own claim was beaten, which failed the scenario of long outages instead. The cause is not known.
+After outages of 1.5 to 5.1 s, a large node won in all 28 runs, and commits were back 1.2 to 1.4 s after the store.
 
 Real processes on loopback had 12 storage nodes, three large database nodes and three of last resort. The zone, a node and etcd's leader were paused together. No acknowledged row was lost.
 The machine's load was 80 to 230 on 32 cores. **Both rows ran the code from before this entry,** so they show the problem and what etcd's settings gain by themselves.
