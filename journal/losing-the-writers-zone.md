@@ -39,7 +39,7 @@ In the simulator, the store pauses for 0.5 to 1 s as the zone is lost. The write
 | 24; 48 | 2.42 to 2.47 | 2.47 to 2.48 |
 | 300; 400 | 2.62 | **3.08** |
 
-**That last figure misses the aim, and fails its scenario.** It was 2.73 s in a version that ended the rest when the replica's own claim was beaten, which failed the scenario of long outages instead. The cause is not known.
+**That last figure misses the aim, and fails its scenario.** It was 2.73 s in a version that ended the rest when the replica's own claim was beaten, which failed the scenario of long outages instead. The cause is not known: by the log, every replica knew the successor 1.1 s before it opened.
 After outages of 1.5 to 5.1 s, a large node won in all 28 runs, and commits were back 1.2 to 1.4 s after the store.
 
 Real processes on loopback had 12 storage nodes, three large database nodes and three of last resort. The zone, a node and etcd's leader were paused together. No acknowledged row was lost.
