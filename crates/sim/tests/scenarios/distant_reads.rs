@@ -119,3 +119,41 @@ fn busy_replicas_far_from_storage_do_not_believe_a_deposed_writer() {
         }
     });
 }
+
+/// Commits fares for a while, and reads each on all replicas at once. Returns how many of the reads were served.
+async fn read_each_commit(stage: &Stage, fare: &mut u32) -> usize {
+    let mut served = 0;
+    for _ in 0..120 {
+        *fare += 1;
+        let writer = stage.await_writer().await;
+        if put(&writer, "fare", &fare.to_string()).await.is_ok() {
+            let mut replicas = stage.replicas();
+            replicas.retain(|replica| replica.database().is_some());
+            let answers = join_all(replicas.iter().map(|replica| get(replica, "fare"))).await;
+            for answer in answers.into_iter().flatten() {
+                assert_eq!(answer, fare.to_string());
+                served += 1;
+            }
+        }
+    }
+    served
+}
+
+#[test]
+fn distant_replicas_miss_no_commit_while_voters_and_the_writer_are_replaced() {
+    play_times(3, with_databases(7), async |stage| {
+        set_hop(stage, FAR_HOP);
+        let fare = &mut 0;
+        assert_eq!(read_each_commit(stage, fare).await, 120 * 6);
+        let of_each_group: Vec<_> = (0..3).map(|group| stage.voters(group).remove(0)).collect();
+        stage.wipe(&of_each_group);
+        stage.restart(&of_each_group);
+        for _ in 0..3 {
+            assert!(read_each_commit(stage, fare).await > 0);
+        }
+        let writer = stage.writer().unwrap();
+        writer.power_off();
+        stage.until("another node writes", || stage.writer().is_some_and(|it| it != writer)).await;
+        assert!(read_each_commit(stage, fare).await > 0);
+    });
+}
