@@ -32,7 +32,8 @@ The simulator's scenario `distant_reads` has fifteen replicas, eighteen storage 
 Replicas are assigned by their random ids, so the three groups had 3, 4 and 8 of them. An echo [costs storage about 55 µs](tracing-a-read.md), so 6,000 a second would take a third of a core.
 The writer's own rounds fall from about 500 a second to 20, which spares its network some 5,800 messages a second. It still has each question and its answer, up to 15,000 a second.
 
-RESULTS
+## On a quiet machine
+Not timed.
 
 ## Options
 | Option | Verdict |
