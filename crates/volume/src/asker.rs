@@ -108,6 +108,9 @@ impl Asker {
     /// Passes on an answer that holds, and then asks on behalf of the requests that came too late for it.
     fn advance(&self, mut state: MutexGuard<'_, State>) {
         let (confirmed, sent) = (state.asking.poll_confirmed(), self.host.now());
+        if confirmed.is_some() {
+            state.asking.hold(sent);
+        }
         let mut echoes = None;
         match state.asking.poll(sent) {
             Turn::Idle => {}

@@ -48,9 +48,13 @@ impl Asking {
         let turn = self.demand.poll(now, self.gather_until);
         if turn == Turn::Ask {
             let further = std::mem::take(&mut self.gathered).saturating_sub(1);
-            self.gather_until = now + LONGEST_GATHERING.min(GATHERING_PER_REQUEST * further);
+            self.gather_until = now + (*super::trial::GATHER).min(GATHERING_PER_REQUEST * further);
         }
         turn
+    }
+
+    pub fn hold(&mut self, now: Instant) {
+        self.gather_until = self.gather_until.max(now + *super::trial::HOLD);
     }
 
     pub fn panel(&self, now: Instant) -> Option<&Panel> {

@@ -60,7 +60,7 @@ impl Demand {
 
     /// Reads before this time will be left to wait for the answer that is due.
     pub fn under_way_until(&self) -> Instant {
-        let overlap = self.asked + self.spacing.clamp(OVERLAP_AFTER, LATEST_OVERLAP);
+        let overlap = self.asked + self.spacing.clamp(*super::trial::OVERLAP, LATEST_OVERLAP);
         if self.answered < self.asked { overlap } else { Instant::default() }
     }
 

@@ -27,7 +27,7 @@ pub struct Distance {
 impl Distance {
     /// Takes the time that a round of the writer's echoes took.
     pub fn handle_round(&mut self, took: Duration) {
-        if took >= SLOW_ROUND {
+        if took >= *super::trial::SLOW {
             self.lead = DECISIVE_LEAD.min(self.lead + 1);
             self.is_far |= self.lead == DECISIVE_LEAD;
         } else {

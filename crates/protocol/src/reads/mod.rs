@@ -20,6 +20,7 @@ mod budget;
 pub mod confirmation;
 pub mod demand;
 mod distance;
+mod trial;
 pub mod feed;
 pub mod freshness;
 pub mod lease;
