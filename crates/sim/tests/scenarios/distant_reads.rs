@@ -127,7 +127,8 @@ async fn read_each_commit(stage: &Stage, fare: &mut u32) -> usize {
         *fare += 1;
         let writer = stage.await_writer().await;
         if put(&writer, "fare", &fare.to_string()).await.is_ok() {
-            let replicas = stage.replicas();
+            let mut replicas = stage.replicas();
+            replicas.retain(|replica| replica.database().is_some());
             let answers = join_all(replicas.iter().map(|replica| get(replica, "fare"))).await;
             for answer in answers.into_iter().flatten() {
                 assert_eq!(answer, fare.to_string());
