@@ -5,14 +5,15 @@ import subprocess
 import sys
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, Self
+from typing import TYPE_CHECKING
 
-from benchmark_rig import ROOT, output
+from cluster_rig.cluster import Cluster, Json
+from cluster_rig.processes import ROOT
+
+if TYPE_CHECKING:  # Python 3.10 lacks it, and can run the benchmarks.
+    from typing import Self
 
 PROGRAM = "ledgerline-testbed"
-
-# An entry of `nodes` in `ledgerline status --json`.
-Node = dict[str, Any]
 
 
 def program(binary: str | Path) -> Path:
@@ -24,18 +25,18 @@ def program(binary: str | Path) -> Path:
     return ROOT / "target/release" / PROGRAM
 
 
-class Testbed:
+class Testbed(Cluster):
     """Runs for as long as its `with` block. `options` are the testbed's, and `up` those of `ledgerline up`."""
 
-    def __init__(self, binary: str | Path, folder: str | Path, port: int, up: Iterable[object], options: Iterable[object] = ()) -> None:
-        self.binary, self.folder = binary, Path(folder)
-        command = [program(binary), "cluster", "--binary", binary, "--dir", folder, "--port", port, *options, "--", *up]
+    def __init__(self, binary: str | Path, directory: str | Path, port: int, up: Iterable[object], options: Iterable[object] = ()) -> None:
+        super().__init__(binary, directory)
+        command = [program(binary), "cluster", "--binary", binary, "--dir", directory, "--port", port, *options, "--", *up]
         # In a session of its own, Ctrl-C does not reach it. It stops the cluster when this script ends.
         self.process = subprocess.Popen([str(word) for word in command], text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
         self.await_reply()
         self.dsn = self.status()["dsn"]
 
-    def __enter__(self) -> Self:
+    def __enter__(self) -> "Self":
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -45,29 +46,22 @@ class Testbed:
         if not (self.process.stdout and self.process.stdout.readline()):
             sys.exit("the testbed failed")
 
-    def do(self, *words: object, nodes: Iterable[Node] = ()) -> None:
+    def do(self, *words: object, nodes: Iterable[Json] = ()) -> None:
         """One of the actions in crates/testbed/src/scripted.rs. `nodes` are entries of `status`."""
         print(json.dumps([*map(str, words), *(node["name"] for node in nodes)]), file=self.process.stdin, flush=True)
         self.await_reply()
 
-    def kill(self, nodes: Iterable[Node]) -> None:
+    def kill(self, nodes: Iterable[Json]) -> None:
         self.do("signal", "kill", nodes=nodes)
 
-    def pause(self, nodes: Iterable[Node]) -> None:
+    def pause(self, nodes: Iterable[Json]) -> None:
         self.do("signal", "pause", nodes=nodes)
 
-    def resume(self, nodes: Iterable[Node]) -> None:
+    def resume(self, nodes: Iterable[Json]) -> None:
         self.do("signal", "resume", nodes=nodes)
 
-    def start(self, nodes: Iterable[Node]) -> None:
+    def start(self, nodes: Iterable[Json]) -> None:
         self.do("start", nodes=nodes)
 
-    def wipe(self, nodes: Iterable[Node]) -> None:
+    def wipe(self, nodes: Iterable[Json]) -> None:
         self.do("wipe", nodes=nodes)
-
-    def run(self, *words: object) -> str:
-        """An operator's command."""
-        return output(self.binary, *words, "--dir", self.folder)
-
-    def status(self) -> dict[str, Any]:
-        return json.loads(self.run("status", "--json"))
