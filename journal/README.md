@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each key decision: the problem and how we knew, the options with their numbers, what failed, and our wrong guesses.
-Entries use the names, paths and figures of their day. [The glossary](../docs/reference/glossary.md) has the present words (a *holder* is now a leader, a *newcomer* a learner),
+Entries use the names, paths and figures of their day. [The glossary](../docs/internals/glossary.md) has the present words (a *holder* is now a leader, a *newcomer* a learner),
 and [Performance](../docs/performance.md) the present figures.
 
 **Start with** [the brief](brief.md), and then [why the engine is our own](sql-engine.md), [what Aurora's papers leave open](recovery-protocol.md),
@@ -33,12 +33,13 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Security | [Whose rights code runs with](owners-code.md); [row security](row-security.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md); [certificates that expire](certificates.md); [revoking them](revoking-certificates.md); [failed logins](failed-logins.md) |
 | Running it | [Health as a client sees it](health.md); [blockers, counts and logs](seeing-sessions.md); [checking tables online](verify.md); [pinning the formats](formats.md); [upgrades without a stop](rolling-upgrades.md); [rehearsing the guide](rehearsal.md); [one gate for upgrades](upgrade-gate.md) |
 | The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [a shorter commit](shorter-commit.md); [overlapping a round](overlapped-rounds.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [grouped calls](grouped-calls.md); [their SQL](grouped-calls-sql.md); [groups side by side](groups-side-by-side.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md); [its slowest share](slowest-share.md); [the slowest to apply](slowest-to-apply.md); [ordinary transactions](ordinary-transactions.md) |
+| Documents | [A manual arranged by task](the-manual.md) |
 | Clients' connections | [A gateway beside the application](gateway.md) |
 | Partitions | [One plan for all partitions](partitions.md); [partitions, streams and a large deletion, measured](maintenance-beside-payments.md); [the rules of a write](rules-of-a-write.md); [DDL that waits outside the queue](partition-ddl-waits.md) |
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
 | Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md); [changed row types, hidden rows, shown sequences and revocations](rows-views-and-revocations.md) |
 | Parallel work | [One way to split work by key range](key-ranges.md) |
-| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [grouped calls, from outside](testing-grouped-calls.md); [the gateway, from outside](testing-the-gateway.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [the bad day](the-bad-day.md); [its first runs on separate machines](first-bad-days.md); [the checks of 8beeb251](checks-at-8beeb251.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md) |
+| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [grouped calls, from outside](testing-grouped-calls.md); [the gateway, from outside](testing-the-gateway.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [every change in two releases](every-change.md); [the bad day](the-bad-day.md); [its first runs on separate machines](first-bad-days.md); [the checks of 8beeb251](checks-at-8beeb251.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md); [one package for the scripts' clusters](one-rig.md) |
 
 ## Designs that are not in the product
 [Eight changes](left-out-of-0.2.0.md) were left out of 0.2.0. The code of those below is in commit 75bfca7, unless the row names another.
@@ -57,6 +58,6 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 ## Records
 | Subject | Entries |
 |---|---|
-| Speed | [A new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [where the time goes at full size](where-the-time-goes.md); [grouped calls on a quiet machine](grouped-calls-on-32-cores.md); [the targets on a quiet machine](the-targets-on-32-cores.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md); [after closing the known losses](after-the-known-losses.md) |
+| Speed | [A new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [the fleet of 480](the-fleet.md); [where the time goes at full size](where-the-time-goes.md); [grouped calls on a quiet machine](grouped-calls-on-32-cores.md); [the targets on a quiet machine](the-targets-on-32-cores.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md); [after closing the known losses](after-the-known-losses.md) |
 | Promises | [The first list and its verdicts](promises-at-88c81b7.md); [every later check](outside-checks.md); [where the documents disagreed](contradictions.md); [those of 0.2.0](promises-of-0.2.0.md), which later entries cite as P7 and up |
 | Bugs | [**Every bug, by mechanism, open or mended**](bugs/README.md); [the earliest](bugs-found.md); [the known issues of 0.1.0](known-issues-0.1.0.md); [the changes that led to it](before-0.1.0.md); [those found in 75bfca7](unlanded-work.md); [and in its SQL](unlanded-work-sql.md) |
