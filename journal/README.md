@@ -39,7 +39,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
 | Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md); [changed row types, hidden rows, shown sequences and revocations](rows-views-and-revocations.md) |
 | Parallel work | [One way to split work by key range](key-ranges.md) |
-| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [grouped calls, from outside](testing-grouped-calls.md); [the gateway, from outside](testing-the-gateway.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [every change in two releases](every-change.md); [the bad day](the-bad-day.md); [its first runs on separate machines](first-bad-days.md); [the checks of 8beeb251](checks-at-8beeb251.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md); [one package for the scripts' clusters](one-rig.md) |
+| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [grouped calls, from outside](testing-grouped-calls.md); [the gateway, from outside](testing-the-gateway.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [every change in two releases](every-change.md); [the bad day](the-bad-day.md); [its first runs on separate machines](first-bad-days.md); [the checks of 8beeb251](checks-at-8beeb251.md); [those of 1132dd57](checks-at-1132dd57.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md); [one package for the scripts' clusters](one-rig.md) |
 
 ## Designs that are not in the product
 [Eight changes](left-out-of-0.2.0.md) were left out of 0.2.0. The code of those below is in commit 75bfca7, unless the row names another.
