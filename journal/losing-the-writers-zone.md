@@ -37,9 +37,10 @@ In the simulator, the store pauses for 0.5 to 1 s as the zone is lost. The write
 | 12; 24, before | 3.37 | 3.43 |
 | 12; 24 | 2.37 to 2.42 | 2.42 to 2.43 |
 | 24; 48 | 2.42 to 2.47 | 2.47 to 2.48 |
-| 300; 400 | 2.62 | **3.08** |
+| 300; 400 | 2.62 | 2.62 to 2.68 |
 
-**That last figure misses the aim, and fails its scenario.** It was 2.73 s in a version that ended the rest when the replica's own claim was beaten, which failed the scenario of long outages instead. The cause is not known: by the log, every replica knew the successor 1.1 s before it opened.
+**That last figure was 3.08 s at first.** The replicas had missed the old writer's final batch, which the successor's feed lacks. Those that probed after its first commit were told to skip to that commit.
+It touched all 400 groups, so listing the changed pages dialled about 200 nodes, at 2 ms a handshake. Now, for the 10 s in which a new writer keeps the floor, such a replica skips only to the cut, and follows the batches from there.
 After outages of 1.5 to 5.1 s, a large node won in all 28 runs, and commits were back 1.2 to 1.4 s after the store.
 
 Real processes on loopback had 12 storage nodes, three large database nodes and three of last resort. The zone, a node and etcd's leader were paused together. No acknowledged row was lost.
@@ -54,6 +55,7 @@ A sixth run with the new settings ended before its fault, as the writer lost its
 
 ## What stands in the way
 - **The copy.** It begins 0.3 s after the claim, so 0.7 s of it are free. Anything longer adds to the stop, unless `standbys = always`.
+- **A replica with few links open** still spends those 0.4 s if the batches that it missed touch most groups.
 - **Fleets of nine nodes or fewer** still stop for about 3.4 s.
 - **An etcd that keeps its default timeout** adds up to 0.8 s.
 - Separate machines have not run this code. By the log of the 480, the writer should open after 2.8 s, and clients need 0.2 to 0.5 s more.

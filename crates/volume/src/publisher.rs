@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{Host, Instant, Link, Priority};
+use ledgerline_log::port::Tails;
 use ledgerline_log::{Epoch, Lsn, ReadPoint};
 use ledgerline_protocol::PointSet;
 use ledgerline_protocol::codec;
@@ -77,7 +78,8 @@ impl Publisher {
         let subscribers = Arc::<Mutex<Subscribers>>::default();
         let sender = Sender {
             node: node.clone(),
-            feed: Feed::new(host.now(), lsn).beside_cache(node.config.cache_bytes),
+            feed: Feed::from_cut(host.now(), Tails::clone(&cut.0))
+                .beside_cache(node.config.cache_bytes),
             durable: cut,
             links: BTreeMap::new(),
             subscribers: subscribers.clone(),

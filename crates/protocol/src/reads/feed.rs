@@ -269,6 +269,8 @@ impl Subscriber {
 #[derive(Clone, Debug)]
 pub struct Feed {
     opened: Instant,
+    /// The point on which the writer opened.
+    cut: Option<Tails>,
     /// Durable batches in order, with when each became so.
     kept: VecDeque<(Instant, Shipment)>,
     kept_bytes: usize,
@@ -281,12 +283,19 @@ impl Feed {
     pub fn new(now: Instant, cut: Lsn) -> Self {
         Self {
             opened: now,
+            cut: None,
             kept: VecDeque::new(),
             kept_bytes: 0,
             limit_bytes: MOST_KEPT_BYTES,
             head: cut,
             subscribers: BTreeMap::new(),
         }
+    }
+
+    /// A feed in which a replica that missed the last writer's final batches skips only those.
+    pub fn from_cut(now: Instant, cut: Tails) -> Self {
+        let feed = Self::new(now, cut.lsn);
+        Self { cut: Some(cut), ..feed }
     }
 
     /// Keeps no more log than the node has cache, since one large commit fills all of it.
@@ -398,13 +407,23 @@ impl Feed {
                 self.publish_to_neighbours(cursor, readers, &mut send);
             }
         }
+        // A skip asks storage about every group that it passes, so a short one is quicker. The cut will do
+        // while every batch since is kept, and the floor cannot have passed it.
+        let oldest = self.kept.front().map(|(_, batch)| batch.header.previous);
+        let cut = (self.cut.as_ref())
+            .filter(|cut| oldest == Some(cut.lsn) && now.since(self.opened) < FLOOR_LEASE);
         for (&reader, subscriber) in self.subscribers.iter_mut().filter(|it| is_due(*it.0)) {
             while subscriber.cursor.is_none_or(|cursor| cursor < self.head) {
                 let (notice, upto) = match subscriber.cursor.and_then(|it| parcel(&self.kept, it)) {
                     Some((batches, upto)) => {
                         (Notice::Batches { batches, pass_to: Vec::new() }, upto)
                     }
-                    None => (Notice::Skip(durable.clone()), self.head),
+                    None => {
+                        let is_ahead =
+                            |cut: &&Tails| subscriber.cursor.is_some_and(|it| it < cut.lsn);
+                        let to = cut.filter(is_ahead).unwrap_or(durable);
+                        (Notice::Skip(to.clone()), to.lsn)
+                    }
                 };
                 if !send(reader, &notice) {
                     break;
@@ -545,6 +564,31 @@ mod tests {
     use ledgerline_log::BatchHeader;
 
     use super::*;
+
+    #[test]
+    fn a_replica_behind_a_recent_cut_skips_only_to_the_cut() {
+        let (opened, point) =
+            (Instant::default(), |lsn| Tails { lsn: Lsn(lsn), ..Tails::default() });
+        let header = BatchHeader { lsn: Lsn(6), previous: Lsn(5), groups: 1 };
+        let batch = Shipment { header, slices: bytes::Bytes::new() };
+        let batches = Notice::Batches { batches: vec![batch.clone()], pass_to: Vec::new() };
+        for (applied, age, expected) in [
+            (Some(Lsn(4)), Duration::ZERO, vec![Notice::Skip(point(5)), batches.clone()]),
+            (Some(Lsn(5)), Duration::ZERO, vec![batches]),
+            (Some(Lsn(4)), FLOOR_LEASE, vec![Notice::Skip(point(6))]),
+            (None, Duration::ZERO, vec![Notice::Skip(point(6))]),
+        ] {
+            let (mut feed, mut sent) = (Feed::from_cut(opened, point(5)), Vec::new());
+            feed.push(opened, batch.clone());
+            feed.handle_probe(opened + age, Probe { applied, ..Probe::default() }, 0);
+            let send = |_, notice: &Notice| {
+                sent.push(notice.clone());
+                true
+            };
+            feed.publish(opened + age, &point(6), |_| true, send);
+            assert_eq!(sent, expected);
+        }
+    }
 
     #[test]
     fn a_node_with_a_small_cache_keeps_less_log() {
