@@ -88,10 +88,10 @@ impl Confirmer {
         self.lease.lock().listener = Box::new(listener);
     }
 
-    pub fn set_panel(&self, panel: Panel, others: impl FnOnce() -> Vec<Panel>, layout: &Layout) {
+    pub fn set_panel(&self, panel: Panel, layout: &Layout) {
         let State { confirmations, links } = &mut *self.state.lock();
         links.keep_only(layout, panel.nodes());
-        confirmations.set_panel(panel, others);
+        confirmations.set_panel(panel);
     }
 
     pub fn set_durable(&self, lsn: Lsn) {
@@ -115,10 +115,12 @@ impl Confirmer {
         let durable = Lsn(self.durable.load(SeqCst));
         let question = Question { reader, sent, durable, has_echoed };
         let mut state = self.state.lock();
-        let answer = state.confirmations.handle_question(self.host.now(), question);
-        self.ask_if_due(state);
-        if let Some(answer) = answer {
-            (self.answer)(vec![answer]);
+        match state.confirmations.handle_question(self.host.now(), question) {
+            Some(answer) => {
+                drop(state);
+                (self.answer)(vec![answer]);
+            }
+            None => self.ask_if_due(state),
         }
     }
 
@@ -133,7 +135,7 @@ impl Confirmer {
     fn handle_frame(&self, frame: &[u8]) {
         let Some(reply) = self.bad_frames.check(codec::decode(frame)) else { return };
         let mut state = self.state.lock();
-        if let Some(as_of) = state.confirmations.handle_reply(self.host.now(), &reply) {
+        if let Some(as_of) = state.confirmations.handle_reply(&reply) {
             self.release(state, as_of + LEASE);
         }
     }

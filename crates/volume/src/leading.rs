@@ -462,9 +462,8 @@ impl LeaderDriver<'_> {
 
     fn update_panel(&self) {
         if let Some(confirmer) = self.confirmer() {
-            let (leader, now) = (&self.leader, self.node.host.now());
-            let others = || leader.other_panels(now);
-            confirmer.set_panel(leader.panel(now), others, &leader.state().layout);
+            let panel = self.leader.panel(self.node.host.now());
+            confirmer.set_panel(panel, &self.leader.state().layout);
         }
     }
 
@@ -614,7 +613,7 @@ impl LeaderDriver<'_> {
         *self.node.role.lock() = RoleState::Following;
         // Transactions of this term may keep the confirmer alive, but nobody will bring its panel up to date.
         if let Some(confirmer) = self.confirmer() {
-            confirmer.set_panel(Panel::default(), Vec::new, &self.leader.state().layout);
+            confirmer.set_panel(Panel::default(), &self.leader.state().layout);
             confirmer.set_listener(|_| {});
         }
         if self.publisher.is_some() {

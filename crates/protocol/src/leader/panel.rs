@@ -8,26 +8,11 @@ use crate::NodeId;
 use crate::layout::COPIES;
 use crate::reads::confirmation::{Panel, Panelist};
 
-/// Replicas' echoes are spread over this many groups besides the writer's own.
-const OTHER_PANELS: usize = 3;
-
 impl Leader {
     /// The panel as of now. It may change with any reply or tick, and must be put to use before the
     /// actions that came of those are carried out.
     pub fn panel(&self, now: Instant) -> Panel {
-        self.panel_of(now, self.panel_group)
-    }
-
-    /// The panels of the next few groups, which must be put to use as [`Self::panel`] is. Neighbouring groups
-    /// are placed on different nodes, as far as there are any.
-    pub fn other_panels(&self, now: Instant) -> Vec<Panel> {
-        let groups = self.state.layout.groups.len();
-        let next = (1..groups).map(|step| (self.panel_group.index() + step) % groups);
-        next.take(OTHER_PANELS).map(|group| self.panel_of(now, GroupId(group as u32))).collect()
-    }
-
-    fn panel_of(&self, now: Instant, group: GroupId) -> Panel {
-        let sets: Vec<_> = self.quorum.voter_sets(group).collect();
+        let sets: Vec<_> = self.quorum.voter_sets(self.panel_group).collect();
         let mut panelists: Vec<_> =
             sets.iter().flatten().filter_map(|&node| self.panelist(now, node)).collect();
         panelists.sort_unstable_by_key(|it| it.node);

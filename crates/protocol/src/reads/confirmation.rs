@@ -12,7 +12,6 @@ use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use super::demand::{Demand, Turn};
-use super::distance::Distance;
 use crate::layout::{COPIES, WRITE_QUORUM};
 use crate::message::{Reply, ReplyBody, Request, RequestBody};
 use crate::{BootNumber, JournalPosition, NodeId, View};
@@ -22,7 +21,7 @@ const MAX_QUESTIONS: usize = 1024;
 /// A replica counts as busy for this long after a question that followed its last as closely.
 const BUSY_FOR: Duration = Duration::from_millis(4);
 /// So many busy replicas may send echoes of their own. More share the writer's, which takes a second round
-/// trip but far fewer messages, unless storage is far (see [`Distance`]).
+/// trip but far fewer messages.
 const MAX_ECHOING_REPLICAS: usize = 2;
 /// A round that waits to serve more reads begins no later than this after the last one did.
 const LONGEST_GATHERING: Duration = Duration::from_millis(1);
@@ -85,11 +84,6 @@ impl Panel {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.panelists.iter().map(|it| it.node)
     }
-
-    /// Whether every voter is asked.
-    fn is_complete(&self) -> bool {
-        self.sets.iter().flatten().all(|&voter| self.nodes().any(|node| node == voter))
-    }
 }
 
 /// The latest echo that each node has answered.
@@ -142,8 +136,6 @@ pub struct Question {
 #[derive(Clone, Debug, Default)]
 pub struct Confirmations {
     panel: Panel,
-    /// Further panels for replicas, so that six nodes do not answer them all. They are as new as `panel`.
-    others: Vec<Panel>,
     demand: Demand,
     echoed: Echoed,
     /// With when each came, oldest first.
@@ -154,7 +146,6 @@ pub struct Confirmations {
     latest_read: Instant,
     /// How many questions and reads have come since the last round began.
     gathered: usize,
-    distance: Distance,
 }
 
 impl Confirmations {
@@ -163,10 +154,8 @@ impl Confirmations {
     }
 
     /// A panel that counts a change of voters must be set before that change is sent to the metadata store.
-    /// That goes for the `others` too, which are made only while storage is far.
-    pub fn set_panel(&mut self, panel: Panel, others: impl FnOnce() -> Vec<Panel>) {
+    pub fn set_panel(&mut self, panel: Panel) {
         self.panel = panel;
-        self.others = if self.distance.is_far() { others() } else { Vec::new() };
     }
 
     /// A reply on the writer waits for a confirmation that is asked for after `read_at`.
@@ -182,9 +171,6 @@ impl Confirmations {
         let is_busy = self.askers.contains_key(&question.reader);
         self.askers.insert(question.reader, (now, is_busy));
         if question.has_echoed && self.replicas_may_echo() {
-            if self.distance.is_timing_due(now, self.demand.asked()) {
-                self.demand.handle_read(now);
-            }
             return Some(Answer { needs_echoes: true, ..self.answer(question) });
         }
         if self.questions.len() < MAX_QUESTIONS {
@@ -215,14 +201,9 @@ impl Confirmations {
     }
 
     /// Takes a node's reply. Returns a later time as of which the epoch is confirmed, if there is one now.
-    pub fn handle_reply(&mut self, now: Instant, reply: &Reply) -> Option<Instant> {
+    pub fn handle_reply(&mut self, reply: &Reply) -> Option<Instant> {
         self.echoed.handle_reply(reply, self.demand.asked());
-        let as_of = self.echoed.confirmed_as_of(&self.panel)?;
-        if !self.demand.handle_answer(as_of) {
-            return None;
-        }
-        self.distance.handle_round(now.since(as_of));
-        Some(as_of)
+        self.echoed.confirmed_as_of(&self.panel).filter(|&as_of| self.demand.handle_answer(as_of))
     }
 
     /// Takes a confirmation that came of a heartbeat or a batch, which was sent at `as_of`.
@@ -245,18 +226,11 @@ impl Confirmations {
     }
 
     fn replicas_may_echo(&self) -> bool {
-        let busy = self.askers.values().filter(|(_, is_busy)| *is_busy);
-        self.distance.is_far() || busy.count() <= MAX_ECHOING_REPLICAS
-    }
-
-    /// A replica keeps its panel while all of that are well, since another needs new connections.
-    fn panel_for(&self, reader: u64) -> &Panel {
-        let choice = reader % (self.others.len() as u64 + 1);
-        self.others.get(choice as usize).filter(|panel| panel.is_complete()).unwrap_or(&self.panel)
+        self.askers.values().filter(|(_, is_busy)| *is_busy).count() <= MAX_ECHOING_REPLICAS
     }
 
     fn answer(&self, Question { reader, sent, durable, .. }: Question) -> Answer {
-        let panel = self.replicas_may_echo().then(|| self.panel_for(reader).clone());
+        let panel = self.replicas_may_echo().then(|| self.panel.clone());
         Answer { reader, sent, durable, needs_echoes: false, panel }
     }
 }

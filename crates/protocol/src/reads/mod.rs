@@ -19,7 +19,6 @@ pub mod asking;
 mod budget;
 pub mod confirmation;
 pub mod demand;
-mod distance;
 pub mod feed;
 pub mod freshness;
 pub mod lease;

@@ -22,7 +22,7 @@ fn panel(sets: &[[u64; 6]], trusted: impl Iterator<Item = u64>) -> Panel {
 
 fn with_sets(sets: &[[u64; 6]], trusted: impl Iterator<Item = u64>) -> Confirmations {
     let mut confirmations = Confirmations::default();
-    confirmations.set_panel(panel(sets, trusted), Vec::new);
+    confirmations.set_panel(panel(sets, trusted));
     confirmations
 }
 
@@ -32,7 +32,7 @@ fn reply(node: u64, sent: Instant) -> Reply {
 }
 
 fn echo(confirmations: &mut Confirmations, nodes: &[u64], sent: Instant) -> Option<Instant> {
-    nodes.iter().filter_map(|&node| confirmations.handle_reply(sent, &reply(node, sent))).max()
+    nodes.iter().filter_map(|&node| confirmations.handle_reply(&reply(node, sent))).max()
 }
 
 fn answered(confirmations: &mut Confirmations) -> Vec<u64> {
@@ -146,28 +146,4 @@ fn a_round_waits_briefly_to_serve_a_third_as_many_as_are_busy() {
     assert_eq!(nine_busy.clone().poll(at(1010)), Turn::Ask);
     nine_busy.handle_read(at(23));
     assert_eq!(nine_busy.poll(at(24)), Turn::Ask);
-}
-
-#[test]
-fn distant_replicas_are_spread_over_the_complete_panels_that_were_set_last() {
-    let own = panel(&[[1, 2, 3, 4, 5, 6]], 1..=6);
-    let complete = panel(&[[7, 8, 9, 10, 11, 12]], 7..=12);
-    let short = panel(&[[1, 2, 3, 4, 5, 6], [1, 2, 3, 4, 5, 13]], 1..=6);
-    let mut confirmations = with_sets(&[[1, 2, 3, 4, 5, 6]], 1..=6);
-    for begun in (1..=50).map(|round| round * 3000) {
-        confirmations.handle_read(at(begun - 1));
-        assert_eq!(confirmations.poll(at(begun)), Turn::Ask);
-        for node in 1..=4 {
-            confirmations.handle_reply(at(begun + 2000), &reply(node, at(begun)));
-        }
-    }
-    let mut panels_with = |others: Vec<Panel>| {
-        confirmations.set_panel(own.clone(), || others);
-        [0, 1, 2].map(|reader| {
-            let question = Question { reader, sent: at(0), durable: Lsn(9), has_echoed: true };
-            confirmations.handle_question(at(160_000), question).unwrap().panel.unwrap()
-        })
-    };
-    assert_eq!(panels_with(vec![complete.clone(), short]), [complete, own.clone(), own.clone()]);
-    assert_eq!(panels_with(Vec::new()), [own.clone(), own.clone(), own.clone()]);
 }

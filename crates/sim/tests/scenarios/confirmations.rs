@@ -120,7 +120,7 @@ fn a_read_beside_commits_waits_for_no_fsync_and_no_turn_of_the_feed() {
     });
 }
 
-pub fn is_echo(sent: &Sent) -> bool {
+fn is_echo(sent: &Sent) -> bool {
     matches!(sent.ask(), Some(RequestBody::Echo(_)))
         || matches!(sent.answer(), Some(ReplyBody::Echoed { .. }))
 }

@@ -21,7 +21,6 @@ mod clocks;
 mod confirmations;
 mod congested_repair;
 mod disks;
-mod distant_reads;
 mod doubt;
 mod failover;
 mod feed;
