@@ -188,3 +188,16 @@ END $$;
 CREATE SUBSCRIPTION to_branch CONNECTION :'source' PUBLICATION of_outbox WITH (create_slot = false);
 CALL await_row(1);
 ALTER SUBSCRIPTION to_branch DISABLE;
+
+-- A real locale, trigrams, a JSON path, and a publication of some columns through a partitioned table.
+CREATE DATABASE spoken TEMPLATE template0 LOCALE 'en_US.UTF-8';
+\connect spoken
+CREATE EXTENSION pg_trgm;
+CREATE TABLE names (name text PRIMARY KEY, facts jsonb CHECK (jsonb_path_exists(facts, '$.age ? (@ > 0)')));
+CREATE UNIQUE INDEX names_in_any_case ON names (lower(name));
+CREATE INDEX names_by_trigram ON names USING gin (name gin_trgm_ops);
+INSERT INTO names SELECT unnest(ARRAY['Zoe', 'Émile', 'Dean', 'alice']), '{"age": 30}';
+CREATE TABLE initials (name text PRIMARY KEY, secret text) PARTITION BY RANGE (name);
+CREATE TABLE early PARTITION OF initials FOR VALUES FROM (MINVALUE) TO ('m');
+CREATE TABLE late PARTITION OF initials FOR VALUES FROM ('m') TO (MAXVALUE);
+CREATE PUBLICATION of_initials FOR TABLE initials (name) WITH (publish_via_partition_root);
