@@ -13,6 +13,11 @@ const TURNAROUND_SHARE: u32 = 8;
 const WORTHWHILE_CALLS: f64 = 8.0;
 /// They also open on a node that is too small or too slow for that rate, if it is saturated by so many clients.
 const CROWD: u32 = 32;
+/// Fewer clients than this, which wait for each reply, are bound by its latency and not by the writer's CPU...
+const FEW_CLIENTS: u32 = 512;
+/// ...if they send their next request within this time. A group then slows them even if it gathers for no time
+/// at all, so their lanes stay closed (journal/few-quick-clients.md).
+const QUICK_TURNAROUND: Duration = Duration::from_millis(8);
 
 /// What the event loops have counted since the last review, outside transaction blocks.
 #[derive(Clone, Copy, Default)]
@@ -30,8 +35,12 @@ impl Load {
     /// Gives the time for which to gather, or `None` if calls are better run one by one.
     pub fn gathering(self, interval: Duration, is_open: bool) -> Option<Duration> {
         let awaited = self.requests.saturating_sub(self.pipelined).max(1);
-        let bearable = interval * self.visitors / awaited / TURNAROUND_SHARE;
-        let gathering = bearable.min(LONGEST_GATHERING);
+        let turnaround = interval * self.visitors / awaited;
+        if self.visitors < FEW_CLIENTS && awaited > self.pipelined && turnaround < QUICK_TURNAROUND
+        {
+            return None;
+        }
+        let gathering = LONGEST_GATHERING.min(turnaround / TURNAROUND_SHARE);
         let calls = f64::from(self.requests) * gathering.div_duration_f64(interval);
         let share = if is_open { 2 } else { 1 };
         let can_wait = gathering >= SHORTEST_GATHERING / share;
@@ -62,6 +71,20 @@ mod tests {
     }
 
     #[test]
+    fn lanes_close_for_few_quick_clients_that_wait_for_each_reply() {
+        for (is_open, is_saturated) in [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let opens = |visitors, requests, pipelined| {
+                let load = Load { visitors, requests, pipelined, is_saturated };
+                load.gathering(Duration::from_millis(40), is_open).is_some()
+            };
+            assert!(!opens(256, 2200, 0) && !opens(128, 1300, 0));
+            // These are many, or slow, or mostly not waiting.
+            assert!(opens(1000, 8000, 0) && opens(256, 1000, 0) && opens(256, 8000, 6000));
+        }
+    }
+
+    #[test]
     fn lanes_open_only_for_many_calls_whose_clients_can_wait() {
         assert_eq!(gathering(0, 0, 0, true), None);
         assert_eq!(gathering(100, 100, 0, false), None);
@@ -70,7 +93,7 @@ mod tests {
         assert_eq!(gathering(8, 4000, 3990, false), Some(LONGEST_GATHERING));
         assert_eq!(gathering(1000, 2400, 0, false), Some(LONGEST_GATHERING));
         assert_eq!(gathering(100, 5000, 0, true), None);
-        assert_eq!(gathering(300, 5000, 0, false), Some(Duration::from_micros(300)));
+        assert_eq!(gathering(600, 10000, 0, false), Some(Duration::from_micros(300)));
         assert_eq!(gathering(400, 400, 0, false), None);
         assert_eq!(gathering(400, 400, 0, true), Some(LONGEST_GATHERING));
     }
