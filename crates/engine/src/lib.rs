@@ -77,3 +77,6 @@ async fn wait_until<T>(signal: &tokio::sync::Notify, mut ready: impl FnMut() -> 
         notified.await;
     }
 }
+
+/// Switches for a race: the gathering, the lingering and the undo rings.
+pub static KNOBS: [std::sync::atomic::AtomicU32; 3] = [const { std::sync::atomic::AtomicU32::new(0) }; 3];

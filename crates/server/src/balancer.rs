@@ -95,6 +95,16 @@ impl Balancer {
             let mut load = Load { is_saturated, ..Load::default() };
             self.loops.iter().for_each(|it| it.events.naps.review(nap, interval, &mut load));
             let gathering = load.gathering(interval, self.loops[0].lane.is_open());
+            let text = std::fs::read_to_string("/tmp/knobs").unwrap_or_default();
+            for (knob, word) in ledgerline_engine::KNOBS.iter().zip(text.split_whitespace()) {
+                knob.store(word.parse().unwrap_or(0), Relaxed);
+            }
+            let gathering = match ledgerline_engine::KNOBS[0].load(Relaxed) {
+                1 => gathering.map(|_| Duration::ZERO),
+                2 => None,
+                3 => Some(Duration::ZERO),
+                _ => gathering,
+            };
             self.loops.iter().for_each(|it| it.lane.set_gathering(gathering));
             self.review.fetch_add(1, Relaxed);
             let width = governor.review(ran, waited);

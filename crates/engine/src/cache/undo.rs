@@ -71,7 +71,20 @@ impl Undo {
         lsn: Lsn,
         change: &[u8],
     ) -> Result<bool, Malformed> {
-        let ring = &mut *self.rings[turn.0].lock();
+        let mut turn = turn;
+        let mut guard = None;
+        if crate::KNOBS[2].load(Relaxed) == 1 {
+            for step in 0..RINGS {
+                let other = (turn.0 + step * 9) % RINGS;
+                guard = self.rings[other].try_lock();
+                if guard.is_some() {
+                    turn = Turn(other);
+                    break;
+                }
+            }
+        }
+        let mut guard = guard.unwrap_or_else(|| self.rings[turn.0].lock());
+        let ring = &mut *guard;
         ring.entry.clear();
         ring.entry
             .extend_from_slice([0, page.lsn().0, link.0].map(u64::to_le_bytes).as_flattened());

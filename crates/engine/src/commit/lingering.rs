@@ -34,7 +34,7 @@ impl Lingering {
     /// The time from the last batch's closing to this one's, unless it is full sooner.
     pub fn time(self, waiting_transactions: u64) -> Duration {
         let waiting = u32::try_from(waiting_transactions).unwrap_or(u32::MAX);
-        self.longest.min(PER_TRANSACTION * waiting)
+        self.longest.min(PER_TRANSACTION * waiting / (1 + crate::KNOBS[1].load(std::sync::atomic::Ordering::Relaxed)))
     }
 }
 
