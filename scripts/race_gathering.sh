@@ -30,7 +30,7 @@ case $n in
 3) up; for k in "0 0 0" "0 0 0" "2 0 0" "0 3 0" "0 0 0" "2 0 0" "0 3 0"; do run "$k" orm 256; done
    (sleep .7; perf record -q -p $P -F 2000 -o /tmp/p sleep 1.2) & run "0 0 0" orm 256; wait; down; top sql 62 ;;
 4) K=("0 0 0" "1 0 0" "2 0 0" "1 1 0"); pay --clients 600 flat flat flat flat flat flat flat flat | turns ;;
-5) export TMPDIR=/dev/shm; K=("0 0 0" "0 0 1"); pay --clients 2500 pipelined-deep pipelined-deep pipelined-deep pipelined-deep pipelined-deep |
+5) rm -f /tmp/shares; export TMPDIR=/dev/shm; K=("0 0 0" "0 0 1"); pay --clients 2500 pipelined-deep pipelined-deep pipelined-deep pipelined-deep pipelined-deep |
    tee >(grep -m4 -c '^pipelined' >/dev/null; sleep 1.5; perf record -q -a -F 2000 -o /tmp/p sleep 1.2 & cat >/dev/null) | turns; sleep 1
-   perf report -i /tmp/p --sort comm --stdio 2>/dev/null | grep -v '^#' | head -8 | tr -s ' ' | tr -d '\n'; top apply-worker 42 ;;
+   perf report -i /tmp/p --sort comm --stdio 2>/dev/null | grep -v '^#' | head -8 | tr -s ' ' | tr -d '\n'; top apply-worker 26; python3 scripts/race_shares.py ;;
 esac

@@ -196,7 +196,12 @@ impl Board {
         if let Some(Ok(planned)) = planned.get()
             && !is_taken_to_apply.swap(true, Relaxed)
         {
+            let (began, cpu) = (std::time::Instant::now(), thread_micros());
             planned.plan.apply(&self.cache, lsn);
+            let (wall, cpu) = (began.elapsed().as_micros() as u64, thread_micros() - cpu);
+            let plan = &planned.plan;
+            let row = [wall, cpu, plan.fresh.len() as u64, plan.changes.len() as u64, plan.bytes() as u64, planned.took.as_micros() as u64];
+            note_applied(lsn, row);
             self.unapplied.count_one();
         }
     }
@@ -266,4 +271,31 @@ async fn work_on((round, board): Job) -> Vec<Arc<Planned>> {
     }
     let plans = own.iter().filter_map(|&share| board.shares[share].planned.get()?.as_ref().ok());
     plans.filter(|planned| planned.plan.is_small()).cloned().collect()
+}
+
+#[allow(unsafe_code)]
+fn thread_micros() -> u64 {
+    unsafe extern "C" {
+        fn clock_gettime(clock: i32, time: *mut [i64; 2]) -> i32;
+    }
+    let mut time = [0_i64; 2];
+    unsafe { clock_gettime(3, &mut time) };
+    (time[0] * 1_000_000 + time[1] / 1000) as u64
+}
+
+/// Writes each share's figures to /tmp/shares, many at a time.
+fn note_applied(lsn: Lsn, row: [u64; 6]) {
+    use std::io::Write;
+    static ROWS: std::sync::Mutex<Vec<(u32, u64, [u64; 6])>> = std::sync::Mutex::new(Vec::new());
+    let mut rows = ROWS.lock().unwrap();
+    rows.push((crate::KNOBS[2].load(Relaxed), lsn.0, row));
+    if rows.len() >= 2048 {
+        let all = std::mem::take(&mut *rows);
+        drop(rows);
+        std::thread::spawn(move || {
+            let text: String = all.iter().map(|it| format!("{it:?}\n")).collect();
+            let mut file = std::fs::OpenOptions::new().append(true).create(true).open("/tmp/shares").unwrap();
+            file.write_all(text.as_bytes()).unwrap();
+        });
+    }
 }
