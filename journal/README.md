@@ -23,10 +23,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | A storage node's files | [The layout](storage-node.md); [layers or an LSM store](layers-or-lsm.md); [the size of a page](page-size.md); [parity for bad blocks](bad-blocks.md); [memory and start](storage-memory.md); [CPU and bytes](storage-cpu.md) |
 | Merges and room | [Which layers to merge](merge-policy.md); [long merges](long-merges.md); [keeping out of the journal's way](background-bursts.md); [freeing files in steps](freeing-files.md); [dropped data](dropped-data.md); [one ledger for a disk's room](room-ledger.md) |
 | Reading pages | [A small cache](page-misses.md); [what the cache keeps](cache-admission.md); [its size](cache-size.md); [one disk read for a page](one-read-a-page.md); [scheduling reads](scheduling-reads.md); [keeping to fewer copies](spilling-reads.md); [leaves that are read once](reads-of-split-leaves.md); [cold keys side by side](foreseeing-keys.md) |
-| Inserts beyond memory | [Blind writes](blind-writes.md); [filters of evicted leaves](key-filters.md); [probes](probes.md); [keys in any order](cold-keys.md); [storage's filters](storage-filters.md); [saving them](saved-filters.md); [what random keys write](random-key-writes.md); [splitting ahead](splitting-ahead.md); [the fill of new indexes](index-fill.md); [keys that drift](drift.md); [the applier's waits](applier-waits.md); [a cheaper applier](cheaper-applier.md); [the applier at the peak](applier-at-the-peak.md); [probes in groups](probes-in-groups.md) |
-| Snapshots | [Fresh reads in one round trip](fresh-reads.md); [where their time goes](tracing-a-read.md); [replicas that are far from storage](distant-replicas.md); [reading a page that has changed](old-snapshots.md); [a version of each changed page](pinned-versions.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
 | Inserts beyond memory | [Blind writes](blind-writes.md); [filters of evicted leaves](key-filters.md); [probes](probes.md); [keys in any order](cold-keys.md); [storage's filters](storage-filters.md); [saving them](saved-filters.md); [what random keys write](random-key-writes.md); [splitting ahead](splitting-ahead.md); [the fill of new indexes](index-fill.md); [keys that drift](drift.md); [the applier's waits](applier-waits.md); [a cheaper applier](cheaper-applier.md); [the applier at the peak](applier-at-the-peak.md); [probes in groups](probes-in-groups.md); [the stages of a cold payment](stages-of-a-cold-payment.md) |
-| Snapshots | [Fresh reads in one round trip](fresh-reads.md); [where their time goes](tracing-a-read.md); [reading a page that has changed](old-snapshots.md); [a version of each changed page](pinned-versions.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
 | Snapshots | [Fresh reads in one round trip](fresh-reads.md); [where their time goes](tracing-a-read.md); [replicas that are far from storage](distant-replicas.md); [reading a page that has changed](old-snapshots.md); [a version of each changed page](pinned-versions.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
 | Hot rows | [Dependence by column](dependence-by-column.md); [handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
 | Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [one way to log pages ahead](logging-ahead.md); [a leaf at a time](large-updates.md); [deleting in runs](large-deletes.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
@@ -35,9 +32,8 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Keeping clients apart | [Clients that vanish](vanished-clients.md); [a crowd of logins](logins-in-order.md). [Event loops](connection-threads.md); [stuck ones](stuck-event-loops.md); [bounded statements](bounded-statements.md); [one memory budget](client-memory.md); [metering compilation](metered-compilation.md); [panics](statement-panics.md); [whether a request has committed](request-outcomes.md) |
 | Security | [Whose rights code runs with](owners-code.md); [row security](row-security.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md); [certificates that expire](certificates.md); [revoking them](revoking-certificates.md); [failed logins](failed-logins.md) |
 | Running it | [Health as a client sees it](health.md); [blockers, counts and logs](seeing-sessions.md); [checking tables online](verify.md); [pinning the formats](formats.md); [upgrades without a stop](rolling-upgrades.md); [rehearsing the guide](rehearsal.md); [one gate for upgrades](upgrade-gate.md) |
-| The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [a shorter commit](shorter-commit.md); [overlapping a round](overlapped-rounds.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [grouped calls](grouped-calls.md); [their SQL](grouped-calls-sql.md); [groups side by side](groups-side-by-side.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md); [its slowest share](slowest-share.md); [the slowest to apply](slowest-to-apply.md); [ordinary transactions](ordinary-transactions.md) |
-| Documents | [A manual arranged by task](the-manual.md) |
 | The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [a shorter commit](shorter-commit.md); [overlapping a round](overlapped-rounds.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [grouped calls](grouped-calls.md); [their SQL](grouped-calls-sql.md); [groups side by side](groups-side-by-side.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md); [its slowest share](slowest-share.md); [the slowest to apply](slowest-to-apply.md); [ordinary transactions](ordinary-transactions.md); [few quick clients](few-quick-clients.md) |
+| Documents | [A manual arranged by task](the-manual.md) |
 | Clients' connections | [A gateway beside the application](gateway.md) |
 | Partitions | [One plan for all partitions](partitions.md); [partitions, streams and a large deletion, measured](maintenance-beside-payments.md); [the rules of a write](rules-of-a-write.md); [DDL that waits outside the queue](partition-ddl-waits.md) |
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
