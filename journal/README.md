@@ -36,6 +36,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Documents | [A manual arranged by task](the-manual.md) |
 | Clients' connections | [A gateway beside the application](gateway.md) |
 | Partitions | [One plan for all partitions](partitions.md); [partitions, streams and a large deletion, measured](maintenance-beside-payments.md); [the rules of a write](rules-of-a-write.md); [DDL that waits outside the queue](partition-ddl-waits.md) |
+| Real programs | [Which of 27 load, and what moving in from Aurora still lacks](real-programs.md) |
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
 | Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md); [changed row types, hidden rows, shown sequences and revocations](rows-views-and-revocations.md) |
 | Parallel work | [One way to split work by key range](key-ranges.md) |
