@@ -521,8 +521,12 @@ fn a_standbys_replica_admits_no_request_before_it_knows_what_it_is() {
     for_seeds(false, async |world| {
         let site = &world.sites[1];
         world.record.lock().is_resting = true;
-        for _ in 0..10 {
+        for round in 0..15 {
             let leader = until(&world.sim, "a node leads", async || site.leader()).await;
+            // The replica's first read usually ends before it is told that it is fresh, which would hide a fault.
+            if round >= 10 {
+                site.delay_page_reads(1 - leader.0, 50 * MILLISECOND);
+            }
             site.boot(1 - leader.0);
             let follows = site.on_node(1 - leader.0, |_, region| async move {
                 let (engine, follows) = (region.engine(), region.follows());

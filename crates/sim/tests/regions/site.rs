@@ -8,10 +8,12 @@ use ledgerline_engine::{Config, Engine};
 use ledgerline_host::{BoxFuture, Host};
 use ledgerline_log::Lsn;
 use ledgerline_meta::embedded;
+use ledgerline_protocol::codec;
+use ledgerline_protocol::message::{Request, RequestBody};
 use ledgerline_protocol::origin::{Origin, Sharing};
 use ledgerline_protocol::reads::retention::ARCHIVE_SHARE_OF_ROOM;
 use ledgerline_region::{Answer, Duty, Order, Region, Source, Status, Surroundings};
-use ledgerline_simhost::{Machine, Sim};
+use ledgerline_simhost::{Fate, Machine, Sim};
 use ledgerline_storage::{Limits, Origins};
 use ledgerline_volume::origin::{self, Stage};
 use ledgerline_volume::status::Role;
@@ -125,6 +127,21 @@ impl Site {
 
     pub fn power_off(&self) {
         self.machines.iter().for_each(Machine::power_off);
+    }
+
+    /// Delays the page reads of the database node `at`, and none of its other messages.
+    pub fn delay_page_reads(&self, at: usize, delay: Duration) {
+        let reader = self.machines[at].id();
+        let storage = Vec::from_iter(self.machines[DATABASES.len() + 1..].iter().map(Machine::id));
+        self.sim.net().set_filter(move |sent| {
+            if sent.from != reader || !storage.contains(&sent.to) {
+                return Fate::Pass;
+            }
+            match codec::decode(sent.message) {
+                Ok(Request { body: RequestBody::ReadPage(_), .. }) => Fate::Delay(delay),
+                _ => Fate::Pass,
+            }
+        });
     }
 
     pub fn boot(&self, at: usize) {
