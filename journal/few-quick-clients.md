@@ -1,7 +1,7 @@
 # Few quick clients are not grouped
 
 **Decision.** Lanes stay closed for fewer than 512 clients that wait for each reply and come back within 8 ms (`lanes/load.rs`).
-Closed lanes gave `legs` a quarter more calls a second, for about twice the writer's cores. **The rule itself was not timed,** only a switch that closes the lanes.
+[It gives](#the-rule-itself) 256 to 500 such clients about a quarter more payments a second, and `legs` a twentieth more calls. The price is twice the writer's CPU for a payment, and nearly four times on one hot row.
 
 ## The problem
 With 256 clients, `legs` made 54,000 a second where 24123688 made [56,000 to 62,000](the-targets-on-32-cores.md). We blamed the gathering, whose timer is up to a millisecond late.
@@ -29,6 +29,23 @@ The old build had a cluster of its own, and the machine's first run. It was much
 - **The rule counts clients and ignores saturation.** Loops count as saturated at 70%, which ungrouped `legs` comes near, so lanes would open and close in turn.
   The price is that a small node, which a few hundred quick clients saturate, no longer saves CPU by groups.
 
+## The rule itself
+90e47e9c, without the rule, took turns with 02123cd5 on another machine of that kind. Files were in memory, each run took 3 s, and the host withheld at most 0.2 cores. `scripts/lab1.sh` in 86ffddaa repeats it.
+
+| Load and clients | Without: thousands a second | With | Without: the writer's µs | With |
+|---|---|---|---|---|
+| `flat`, 128 | 41.1; 47.0; 52.1 | 53.0; 51.2; 50.2 | 46; 51; 56 | 102; 114; 116 |
+| `flat`, 256 | 66.0; 65.8; 61.3 | **89.1; 81.2; 79.2** | 47; 47; 44 | 96; 102; 107 |
+| `flat`, 500 | 112.9; 110.6; 108.3 | **142.2; 138.1; 147.7** | 44; 49; 46 | 100; 103; 97 |
+| `hot-one`, 256 | 70.7; 63.7; 67.1 | **76.8; 78.8; 78.8** | 45; 49; 47 | 180; 179; 179 |
+| `linked@flat`, 256 | 64.8; 61.7; 56.6 | **76.5; 79.9; 78.5** | 69; 74; 61 | 153; 148; 152 |
+| `legs`, 256 | 64.7; 61.4; 66.0 | 66.4; 68.7; 68.0 | 124; 134; 125 | 192; 189; 188 |
+| `wallet`, 256 | 28.9; 27.9; 28.6 | 28.2; 26.8; 27.1 | 290; 311; 262 | 317; 313; 308 |
+| `tpcb`, 128, which is never grouped | 33.6; 33.4; 33.1 | 33.6; 33.6; 33.2 | 391; 394; 400 | 396; 391; 397 |
+| `open` at 60,000, 400: p99 in ms | 4.8; 5.0; 4.8 | 4.9; 4.9; 5.0 | 59; 57; 62 | 104; 102; 104 |
+
+The rule was kept. `wallet` is 5% lower, with ranges that overlap, and the p99 of `legs` rose from 7.7 to 8.0 ms to 9.9 to 10.5. At a fixed rate, clients gain nothing for the extra CPU.
+
 ## An ORM's transactions
 Nothing was changed, and **the aim of 1.7 times is still missed.** They never run in groups. The host withheld four to six cores during their turn, so it is void, and no regression is shown or ruled out.
 
@@ -52,5 +69,5 @@ Both runs with the switch beat all three without. But the host's share of that i
 
 ## What still stands in the way
 - The limits of 512 clients and 8 ms lie between measured loads, and were not tuned. Payments from 600 waiting clients are still grouped, and may be slower for it.
-- `wallet` is still grouped, since its turnaround is 10 ms. Its one run without groups was its best.
+- `wallet`'s turnaround is near the limit, so an eighth of its calls are still grouped, where a third or more were.
 - A node could try both ways now and then, and keep the faster. That would replace these guesses.
