@@ -40,7 +40,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
 | Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md); [changed row types, hidden rows, shown sequences and revocations](rows-views-and-revocations.md) |
 | Parallel work | [One way to split work by key range](key-ranges.md) |
-| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [grouped calls, from outside](testing-grouped-calls.md); [the gateway, from outside](testing-the-gateway.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [every change in two releases](every-change.md); [the bad day](the-bad-day.md); [its first runs on separate machines](first-bad-days.md); [the checks of 8beeb251](checks-at-8beeb251.md); [those of 1132dd57](checks-at-1132dd57.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md); [one package for the scripts' clusters](one-rig.md) |
+| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [grouped calls, from outside](testing-grouped-calls.md); [the gateway, from outside](testing-the-gateway.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [every change in two releases](every-change.md); [the bad day](the-bad-day.md); [its first runs on separate machines](first-bad-days.md); [the checks of 8beeb251](checks-at-8beeb251.md); [those of 1132dd57](checks-at-1132dd57.md); [the checks of 0.3.0](checks-of-0.3.0.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md); [one package for the scripts' clusters](one-rig.md) |
 
 ## Designs that are not in the product
 [Eight changes](left-out-of-0.2.0.md) were left out of 0.2.0. The code of those below is in commit 75bfca7, unless the row names another.
@@ -59,6 +59,6 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 ## Records
 | Subject | Entries |
 |---|---|
-| Speed | [Release 0.3.0](measurements-0.3.0.md); [a new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [the fleet of 480](the-fleet.md); [where the time goes at full size](where-the-time-goes.md); [grouped calls on a quiet machine](grouped-calls-on-32-cores.md); [the targets on a quiet machine](the-targets-on-32-cores.md); [why the peak does not last](the-peak-and-the-disk.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md); [after closing the known losses](after-the-known-losses.md) |
+| Speed | [Release 0.3.0](measurements-0.3.0.md); [a new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [the fleet of 480](the-fleet.md); [the whole bad day](the-whole-bad-day.md); [where the time goes at full size](where-the-time-goes.md); [grouped calls on a quiet machine](grouped-calls-on-32-cores.md); [the targets on a quiet machine](the-targets-on-32-cores.md); [why the peak does not last](the-peak-and-the-disk.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md); [after closing the known losses](after-the-known-losses.md) |
 | Promises | [The first list and its verdicts](promises-at-88c81b7.md); [every later check](outside-checks.md); [where the documents disagreed](contradictions.md); [those of 0.2.0](promises-of-0.2.0.md), which later entries cite as P7 and up |
 | Bugs | [**Every bug, by mechanism, open or mended**](bugs/README.md); [the earliest](bugs-found.md); [the known issues of 0.1.0](known-issues-0.1.0.md); [the changes that led to it](before-0.1.0.md); [those found in 75bfca7](unlanded-work.md); [and in its SQL](unlanded-work-sql.md) |

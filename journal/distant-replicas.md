@@ -55,6 +55,8 @@ Six nodes also leave nothing to spread over. It deserves a run on separate machi
 
 Neither change of pacing helped. `steady`, with no delay, waited 3.2 ms for the writer's word as released and 3.4 with the idle design. Its 450 clients are too few for that: their p99 was 94 ms, and with the design they fell behind, at 95,000 a second.
 
+It gained nothing [on separate machines](the-whole-bad-day.md#the-full-rate) either.
+
 ## Options
 | Option | Verdict |
 |---|---|

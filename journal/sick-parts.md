@@ -14,7 +14,7 @@ Most are single runs on a crowded machine. Only those marked † were taken for 
 | The archive pauses, or merely runs | One node maintains it, within a budget | Every copy swelled, to 2 GB | The other five grow by 2 to 30 MB. The one had 725 MB after 20 minutes | [Packing twice running, and giving memory back](archive-memory.md) | **The budget is not enforced,** and no run had the main job's rate |
 | 10,000 logins reach a starved writer | In order, and payments first | 627 were in after 60 s | All in after 24 to 40 s, with none failing. Payments' p99 fell from 138 ms to 63 | [Oldest first, with a niceness](logins-in-order.md) | The niceness does nothing under a CPU quota |
 | Urgent repair on a congested link | 80% of the link | Never ended | 80 to 86%† for long copies, and **60 to 71%† for short ones or tiny segments** | [Fewer headers and repeats](congested-repair.md); [all three sources](copying-by-pages.md), not shipped | See below |
-| The writer's zone and a node are lost | Look-ups within 3 s | Until every fourth copy is whole | 2.4 to 2.5 s† with small segments, and **3.08 s† on 300 nodes.** **With large ones they still wait for the copy** | [Stand-ins during recovery](losing-the-writers-zone.md) | See below |
+| The writer's zone and a node are lost | Look-ups within 3 s | Until every fourth copy is whole | 2.4 to 2.5 s† with small segments, and 2.7 s† on 300 nodes. **With large ones they still wait for the copy** | [Stand-ins during recovery](losing-the-writers-zone.md) | See below |
 | Storage nodes restart while etcd is down | A known disk rejoins | It cannot | **It still cannot** | None | A start takes its boot's number from the store, and learns there that it is condemned or adopted (R9, R16) |
 
 Overload alone moved no seat and no writer in ten simulated minutes of each of eight cases. [The clock group](clock-group.md) and [the front group](front-group.md) are recorded, and not built.

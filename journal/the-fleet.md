@@ -41,7 +41,7 @@ Each came under 60,000 payments and 10,000 look-ups a second, from 8,500 clients
 | The writer's zone and a node fall silent: 161 storage machines | 1.3 | 3.8 | **4.0 to 4.3** | 3 |
 
 - **A silent writer costs a second more than a dead one,** since that is how long its replicas wait for it. The paused writer refused its clients' writes as it woke, and left its epoch within 50 ms. The ledger had exactly the acknowledged payments.
-- **With a zone and a node,** the new writer took another second to give up on the silent nodes, and 1.2 s to copy the five groups that had three copies. etcd answered throughout, unlike [last time](first-bad-days.md).
+- **With a zone and a node,** the new writer soon had standbys for the five groups with three copies, and then waited out the grace of 2 s. [The release waits 1 s,](losing-the-writers-zone.md) and was not run here. etcd answered throughout, unlike [last time](first-bad-days.md).
 - **The backlog is the larger cost.** The writer could make 70,000 to 90,000 a second, so the payments that fell due in those 4 s took 40 s to clear.
 - Each fault refused about 500 look-ups, one for each connection, once replicas had not heard from a writer for a second.
 

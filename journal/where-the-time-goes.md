@@ -116,3 +116,16 @@ The later runs are in [the first bad days](first-bad-days.md). This is their mai
 | The writer's packets a second | 91,000 | About 120,000 |
 
 At the full rate, on busier hosts, the first; half; 90%; and the last of the storage machines had answered the median batch after 7.9; 12.4; 22.7; and 44 ms. The last tenth had lost 48% of their time to their hosts, the faster half 5%, and all had the same work.
+
+## At 0.3.0
+This is [the whole bad day](the-whole-bad-day.md) in its first five minutes: half the main job's rate, with random keys on 10 GB and 30 storage machines. [The fleet](the-fleet.md) has the same table for 480.
+
+| | Measured | The limit |
+|---|---|---|
+| A payment: p50; p99, ms | 82 to 120; 155 to 216 | Three round trips of 3 ms and an fsync: 10. The floor had 17 to 32; 43 to 125 |
+| Batching; planning; shipping; the quorum; counting and waking, mean ms | 6.8; 5.2; 1.7; 23.2; 3.3 | The quorum: 4 |
+| The writer's cores, %: in the node; stolen; idle | 43; 4; 31 | At the full rate it would need 73 in the node |
+| A storage machine's, %: stolen; idle | 12, and 50 on the worst; 62 | |
+| The writer's packets a second | 51,000 | About 120,000 |
+
+The waits are in the hosts and the tunnel, and the ceiling is the writer's CPU. On one machine it is [the shared disk](the-peak-and-the-disk.md), and then the applier.
