@@ -63,6 +63,6 @@ The same machines then ran 60,000 payments a second from 4,000 plain clients, wi
 The floor had p99s of 484, 367 and 177. But it ran on the machine that the writer had just left, by its own choice, for waiting for a core half of the time. So it is no floor for these runs.
 
 ## What stands in the way
-- **No run on separate machines has met 20 ms.** The best was 22.4, at 1.7 times its floor. In every other the floor alone had 16 ms or more.
+- **No run with plain clients on separate machines has met 20 ms.** The best was 22.4, at 1.7 times its floor. In every other the floor alone had 16 ms or more.
 - **With random keys, a writer of 8 cores is too small for 60,000.** A cold group runs its calls three times and sends four probes for each. Less CPU there matters more than a shorter wait.
 - **At 4 TB** the same 30 minutes add under a thousandth to the ledger, so the cache would not be outgrown within the day. But its share has to be kept as the ledger grows. Standbys that took two minutes here would take hours on 30 machines.
