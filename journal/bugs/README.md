@@ -1072,3 +1072,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 |---|---|
 | [W9570: a silent relay cost sound nodes their seats](W9570-a-silent-relay-cost-sound-nodes-their-seats.md) | Fixed |
 | [W9571: the first node to be heard again ended the replicas' links](W9571-the-first-node-heard-again-ended-the-replicas-links.md) | Fixed |
+| [W10300: a leader that had enrolled a tenth node believed restarts for too long](W10300-a-leader-that-enrolled-a-tenth-node-believed-restarts-for-too-long.md) | Mended |

@@ -437,6 +437,8 @@ impl Leader {
             sealed: false,
         };
         if next != self.state {
+            // A successor may find either layout, since the write can land without our hearing of it.
+            self.lapse.set_limit(least_term(&self.state.layout).min(least_term(&next.layout)));
             self.actions.push_back(Action::Record(Box::new(next.clone())));
             self.proposed = Some(next);
         }

@@ -240,32 +240,51 @@ fn metadata_from_before_there_were_witnesses_needs_an_operators_word_if_it_lacks
     }
 }
 
+/// A leader of `nodes` nodes, each of which has restarted. Further ones may have `registered`.
+fn leader_of_restarted(nodes: u64, registered: u64) -> Leader {
+    let mark = Mark { boot: BootNumber(1), checked: true, ..Mark::default() };
+    let marks = (0..nodes).map(|node| (NodeId(node), mark)).collect();
+    let state = VolumeState { layout: layout(nodes, 4), marks, ..state() };
+    let mut fleet = registrations(registered);
+    for entry in fleet.values_mut() {
+        entry.boot = BootNumber(2);
+    }
+    Leader::new(at(0), state, fleet, FanOut::Direct, Default::default(), true)
+}
+
 /// No node echoes a round here, so a leader that doubts their restarts assigns them nothing.
+fn believes_restarts(mut leader: Leader, out_of_touch: u64) -> bool {
+    let nodes = Vec::from_iter(leader.state().layout.nodes.keys().copied());
+    for now in (out_of_touch..out_of_touch + 500).step_by(10).map(at) {
+        for &from in &nodes {
+            let boot = Boot { number: BootNumber(2), ..Boot::default() };
+            let continuity = Continuity { boots: 1, began_old: false };
+            let body = ReplyBody::Report(Report { boot, continuity, ..Report::default() });
+            leader.handle_reply(now, Reply { from, view: leader.view(), body });
+        }
+        leader.tick(now);
+    }
+    std::iter::from_fn(|| leader.poll_action()).any(|action| {
+        let Action::Send { frame, .. } = action else { return false };
+        matches!(codec::decode(&frame), Ok(Request { body: RequestBody::Assign(_), .. }))
+    })
+}
+
 #[test]
 fn a_leader_doubts_proven_restarts_from_when_a_successor_could_have_seated_a_stand_in() {
-    let believes = |nodes, out_of_touch| {
-        let mark = Mark { boot: BootNumber(1), checked: true, ..Mark::default() };
-        let marks = (0..nodes).map(|node| (NodeId(node), mark)).collect();
-        let state = VolumeState { layout: layout(nodes, 4), marks, ..state() };
-        let mut fleet = registrations(nodes);
-        for entry in fleet.values_mut() {
-            entry.boot = BootNumber(2);
-        }
-        let mut leader = Leader::new(at(0), state, fleet, FanOut::Direct, Default::default(), true);
-        for now in (out_of_touch..out_of_touch + 500).step_by(10).map(at) {
-            for from in (0..nodes).map(NodeId) {
-                let boot = Boot { number: BootNumber(2), ..Boot::default() };
-                let continuity = Continuity { boots: 1, began_old: false };
-                let body = ReplyBody::Report(Report { boot, continuity, ..Report::default() });
-                leader.handle_reply(now, Reply { from, view: leader.view(), body });
-            }
-            leader.tick(now);
-        }
-        std::iter::from_fn(|| leader.poll_action()).any(|action| {
-            let Action::Send { frame, .. } = action else { return false };
-            matches!(codec::decode(&frame), Ok(Request { body: RequestBody::Assign(_), .. }))
-        })
-    };
+    let believes = |(nodes, millis)| believes_restarts(leader_of_restarted(nodes, nodes), millis);
     let cases = [(9, 1900), (9, 2100), (12, 900), (12, 1100)];
-    assert_eq!(cases.map(|(nodes, millis)| believes(nodes, millis)), [true, false, true, false]);
+    assert_eq!(cases.map(believes), [true, false, true, false]);
+}
+
+#[test]
+fn a_leader_that_has_proposed_a_tenth_node_counts_on_a_successor_who_finds_it() {
+    let believes = |millis| {
+        let mut leader = leader_of_restarted(9, 12);
+        (0..500).step_by(10).for_each(|now| leader.tick(at(now)));
+        assert_eq!(leader.state().layout.nodes.len(), 9);
+        assert_eq!(leader.latest_state().layout.nodes.len(), 12);
+        believes_restarts(leader, millis)
+    };
+    assert_eq!([900, 1100].map(believes), [true, false]);
 }
