@@ -186,6 +186,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6000: a failover ends a report that is one request](W6000-a-failover-ends-a-report-that-is-one-request.md) | Mended |
 | [W7000: a late replica overlooks `statement_timeout`](W7000-a-late-replica-overlooks-the-statement-timeout.md) | Mended |
 | [W6701: a promoted session shows a value that was never drawn](W6701-a-promoted-session-shows-a-value-that-was-never-drawn.md) | Mended |
+| [W10301: a new group's empty panel was given to distant replicas](W10301-a-new-groups-empty-panel-was-given-to-replicas.md) | Mended |
 
 ## Damage, condemned disks and repair
 | Bug | Status |

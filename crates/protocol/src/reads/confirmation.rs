@@ -86,9 +86,10 @@ impl Panel {
         self.panelists.iter().map(|it| it.node)
     }
 
-    /// Whether every voter is asked.
+    /// Whether it has voters, and every one is asked. A new group has none until it is witnessed (R13).
     fn is_complete(&self) -> bool {
-        self.sets.iter().flatten().all(|&voter| self.nodes().any(|node| node == voter))
+        let is_asked = |&voter| self.nodes().any(|node| node == voter);
+        !self.sets.is_empty() && self.sets.iter().flatten().all(is_asked)
     }
 }
 

@@ -169,5 +169,7 @@ fn distant_replicas_are_spread_over_the_complete_panels_that_were_set_last() {
         })
     };
     assert_eq!(panels_with(vec![complete.clone(), short]), [complete, own.clone(), own.clone()]);
+    // A group has no counted voters until its creation is witnessed (R13).
+    assert_eq!(panels_with(vec![panel(&[], 7..=12)]), [own.clone(), own.clone(), own.clone()]);
     assert_eq!(panels_with(Vec::new()), [own.clone(), own.clone(), own.clone()]);
 }
