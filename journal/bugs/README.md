@@ -1042,6 +1042,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 ## Open, with no attempt yet
 | Bug | Status |
 |---|---|
+| [W10302: half a second without etcd can count as a lapse](W10302-half-a-second-without-etcd-can-count-as-a-lapse.md) | **Open** |
 | [W8553: a cancel waits behind a crowd that fills the port](W8553-a-cancel-waits-behind-a-crowd-that-fills-the-port.md) | **Open** |
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
