@@ -4,6 +4,7 @@ These ran on a release build of 31a96275, with fresh seeds. Later commits change
 
 **Result.** No commit was lost, and no answer was wrong. **Five checks failed at first.** Two were faults of the checks, which are fixed. Three missed a time limit on a machine that we had overloaded, and passed when run once more with the same seeds.
 A model that had written none of it went through the first four failures below, and found no fault of the product.
+**Those three passes are unchanged reruns, which our rule for fault tests does not accept as a fix,** and a third reading would have left them open. We released because none of the three broke a documented promise.
 
 | Check | At first, with a load of 100 to 330 on 32 cores | Once more, with a load of 6 to 60 |
 |---|---|---|
@@ -19,8 +20,8 @@ A model that had written none of it went through the first four failures below, 
 **`features-power`** emptied a disk, and cut the power of four storage machines before two of its segments were rebuilt. Recovery then waited for `declare-lost`, as the manual says, and the storm never gave it.
 It looked only at the first power cut after the emptying, which was a database node's. We gave the command by hand on a copy of the disks. All 3,859 acknowledged transfers were there, none of the 2,388 failed ones, and `verify` passed.
 
-The storm now gives it only if three other storage machines have lost power since writes last flowed, and the cluster has not healed since the emptying. The second reading asked for the last two conditions, and nobody has read them since.
-They were tried on that run's record. One machine's power cut no longer excuses a wait, which it did before.
+The storm now gives it only if three other storage machines have lost power since writes last flowed, and the cluster has not healed since the emptying. The rerun met the same wait, gave the command, and passed its audit.
+One machine's power cut no longer excuses a wait, which it did before. It is looser in that a later cut now counts too. If other faults keep the cluster degraded, a disk that has been rebuilt could still be excused.
 
 **`noticed`** demands that a switchover gives a gateway's steady clients no error. Three transactions of several statements were rolled back with `57P01`, after 0.33 to 0.46 s. A transaction has 0.2 s to finish, and at that load their median was 0.3 to 0.4 s.
 The rule is unchanged. On the calmer machine 3,892 requests met a switchover, none failed, and the longest took 0.53 s.

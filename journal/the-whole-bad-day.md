@@ -37,8 +37,8 @@ It ran release 0.3.0 (31a96275), once, with 30,000 payments a second from 6,000 
 
 - The faults' own minutes had p99s of 2.0, 1.4, 1.9 and 0.36 s. The slow disk stopped no commit for long, but the payments that queued behind it took seconds to clear.
 - All 800 standbys were ready within two minutes of the zone's loss. All groups had six copies again within 70 s of its return.
-- 3,926 look-ups were refused, all in the minute of the failover. The lag is the time until a read on each replica has answered with the payment, so it includes that read's own wait. We did not find the cause of the 4.0 s.
-- The archive was out for the last 14 minutes. Commits went on, and it had no gap.
+- 3,926 look-ups were refused, all in the minute of the failover. **The aim of 1 s for replicas was missed in three minutes.** The lag is the time until a read on each replica has answered with the payment, so it includes that read's own wait. We did not find the cause of the 4.0 s.
+- The archive was out for the last 14 minutes. Commits went on. `status` showed no gap, but the store never returned, so nothing was restored from it.
 
 ### Why the writer fell behind
 | Minute | 8 | 12 | 18 | 20 | 22 | 24 | 26 | 29 |
@@ -63,6 +63,6 @@ The same machines then ran 60,000 payments a second from 4,000 plain clients, wi
 The floor had p99s of 484, 367 and 177. But it ran on the machine that the writer had just left, by its own choice, for waiting for a core half of the time. So it is no floor for these runs.
 
 ## What stands in the way
-- **No run with plain clients on separate machines has met 20 ms.** The best was 22.4, at 1.7 times its floor. In every other the floor alone had 16 ms or more.
+- **No run with plain clients on separate machines has met 20 ms.** The best was 22.4, at 1.7 times its floor. Most others had a floor of 16 ms or more, or no valid one.
 - **With random keys, a writer of 8 cores is too small for 60,000.** A cold group runs its calls three times and sends four probes for each. Less CPU there matters more than a shorter wait.
-- **At 4 TB** the same 30 minutes add under a thousandth to the ledger, so the cache would not be outgrown within the day. But its share has to be kept as the ledger grows. Standbys that took two minutes here would take hours on 30 machines.
+- **At 4 TB** the same 30 minutes add 0.2% to the ledger at the full rate, so the cache would not be outgrown within the day. But its share has to be kept as the ledger grows. Standbys that took two minutes here would take hours on 30 machines.
