@@ -30,7 +30,7 @@ The old build had a cluster of its own, and the machine's first run. It was much
   The price is that a small node, which a few hundred quick clients saturate, no longer saves CPU by groups.
 
 ## The rule itself
-90e47e9c, without the rule, took turns with 02123cd5 on another machine of that kind. Files were in memory, each run took 3 s, and the host withheld at most 0.2 cores. `scripts/lab1.sh` in 86ffddaa repeats it.
+90e47e9c, without the rule, took turns with 02123cd5 on another machine of that kind. Files were in memory, each run took 3 s, and the host withheld at most 0.2 cores. The loads are scenarios of `scripts/benchmark.py --riders 1000000 --storage-nodes 6 --warmup 1 --seconds 3`.
 
 | Load and clients | Without: thousands a second | With | Without: the writer's µs | With |
 |---|---|---|---|---|
