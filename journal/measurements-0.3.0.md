@@ -86,7 +86,14 @@ These and the aged ledger are of the release alone, on another machine of the sa
 | `steady` | 60,123; 59,982; 59,925 | 12.2; 11.9; 12.7 | 99,948; 99,958; 98,719 | **33.3; 36.6; 141** | 1.2; 0.5; 1.0 |
 | `lookups-pipelined` | 60,120; 60,028; 60,016 | 14.7; 20.2; 128 | 499,942; 499,452; 499,969 | 12.4; 17.8; 23.9 | 1.3; 2.1; 4.0 |
 
-Plain look-ups had a p99 of [10 to 14 ms on an earlier build](speed-after-shared-rounds.md#fifteen-replicas), with nine storage nodes and no core withheld. The two builds were not raced, so **a regression is neither shown nor ruled out.**
+Plain look-ups had a p99 of [10 to 14 ms on an earlier build](speed-after-shared-rounds.md#fifteen-replicas), with nine storage nodes and no core withheld. So we raced 0.3.0 against 24123688 on another machine, whose host withheld nothing, with 2 million riders and runs of 8 s. **That showed no regression.**
+
+| `steady`, on 15 replicas | 0.3.0 | 24123688 |
+|---|---|---|
+| Look-ups' p99, ms | 5.7; 5.8; 5.6 | 15.6; 7.6; 7.4 |
+| Payments' p99, ms | 8.1; 8.4; 7.9 | 14.0; 11.5; 11.3 |
+
+The aim of 5 ms is still missed. The host or the larger ledger made the 37 ms, and we did not tell them apart.
 Their median was 5.4, 4.4 and 15 ms, and 450 plain clients keep up with 100,000 a second only while the mean is under 4.5 ms. So much of that tail may be the wait for a free client.
 
 ## An aged ledger
