@@ -7,8 +7,10 @@
 
 use std::cell::Cell;
 
+/// Whether this build has the far larger stack frames of unoptimised code.
+pub const IS_UNOPTIMISED: bool = cfg!(unoptimised);
 /// The room for one pass: 4 KB for each level of the deepest tree, and more if unoptimised.
-const HEADROOM_BYTES: usize = if cfg!(debug_assertions) { 64 << 20 } else { 16 << 20 };
+const HEADROOM_BYTES: usize = if IS_UNOPTIMISED { 64 << 20 } else { 16 << 20 };
 /// The stack that a thread which runs sessions should have, and the size of each further segment.
 /// It is only address space, until deeply nested SQL needs it.
 pub const STACK_BYTES: usize = 2 * HEADROOM_BYTES;

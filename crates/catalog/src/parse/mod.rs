@@ -19,7 +19,7 @@ pub use visit::visit_nodes;
 
 pub use self::cost::Reservation;
 use ledgerline_value::panics::pure;
-use ledgerline_value::stack::STACK_BYTES;
+use ledgerline_value::stack::{IS_UNOPTIMISED, STACK_BYTES};
 
 /// Every pass over a parse tree recurses, down to its `Drop`. A level of SQL nesting is two or
 /// three messages, so this admits some 500 nested operators and keeps hostile SQL off the stack.
@@ -29,9 +29,9 @@ const BACKGROUND_BYTES: usize = 64 << 10;
 /// A tree takes some hundreds of bytes for a token, or some thousands.
 const MAX_TOKENS: usize = 2_000_000;
 /// The most stack that parsing and decoding take for one byte of SQL, in an unoptimised build.
-const STACK_PER_BYTE: usize = if cfg!(debug_assertions) { 64 << 10 } else { 2 << 10 };
+const STACK_PER_BYTE: usize = if IS_UNOPTIMISED { 64 << 10 } else { 2 << 10 };
 const LEAST_STACK: usize = 256 << 10;
-const MOST_STACK: usize = if cfg!(debug_assertions) { 128 << 20 } else { 16 << 20 };
+const MOST_STACK: usize = if IS_UNOPTIMISED { 128 << 20 } else { 16 << 20 };
 
 /// One statement of a query string.
 #[derive(Clone, Debug)]
