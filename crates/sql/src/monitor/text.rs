@@ -1,6 +1,4 @@
 //! A statement's text as others may see it: without its constants, or at least without its strings.
-//!
-//! PostgreSQL's scanner is of no use here, since a text that it refuses must be logged too.
 
 use std::fmt::Write;
 use std::ops::Range;
@@ -8,7 +6,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::statement::plan_cache::shape::{continues_word, skip_blank, skip_quoted};
+use crate::statement::tokens::{Token, tokens};
 
 /// Bounds a statement's text in the log and in `pg_stat_statements`.
 const MAX_SHOWN_BYTES: usize = 4 << 10;
@@ -23,16 +21,6 @@ pub struct Label {
     pub query_id: i64,
     /// The text with a parameter for each constant, and no comments.
     pub normalized: Arc<str>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Token {
-    Blank,
-    String,
-    Number,
-    Parameter,
-    Word,
-    Other,
 }
 
 impl Label {
@@ -89,66 +77,6 @@ fn start_of(text: &str, bytes: usize) -> &str {
     &text[..text.floor_char_boundary(bytes)]
 }
 
-/// Splits any text. A string or a comment that is not closed takes all the rest.
-fn tokens(text: &str) -> impl Iterator<Item = (Token, &str)> {
-    let mut rest = text;
-    std::iter::from_fn(move || {
-        let (token, length) = first_token(rest)?;
-        let written;
-        (written, rest) = rest.split_at(length.unwrap_or(rest.len()));
-        Some((token, written))
-    })
-}
-
-fn first_token(text: &str) -> Option<(Token, Option<usize>)> {
-    let bytes = text.as_bytes();
-    let run = |test: fn(u8) -> bool| 1 + bytes[1..].iter().take_while(|&&it| test(it)).count();
-    Some(match bytes {
-        [] => return None,
-        [..=b' ', ..] | [b'-', b'-', ..] | [b'/', b'*', ..] => (Token::Blank, skip_blank(bytes, 0)),
-        [b'\'', ..] => (Token::String, skip_quoted(bytes, 0)),
-        [b'e' | b'E', b'\'', ..] => (Token::String, skip_escaped(bytes)),
-        [b'b' | b'B' | b'x' | b'X' | b'n' | b'N', b'\'', ..] => {
-            (Token::String, skip_quoted(bytes, 1))
-        }
-        [b'u' | b'U', b'&', b'\'', ..] => (Token::String, skip_quoted(bytes, 2)),
-        [b'"', ..] => (Token::Other, skip_quoted(bytes, 0)),
-        [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => {
-            (Token::Number, Some(run(|it| matches!(it, b'0'..=b'9' | b'.' | b'e' | b'E'))))
-        }
-        [b'$', b'0'..=b'9', ..] => (Token::Parameter, Some(run(|it| it.is_ascii_digit()))),
-        [b'$', ..] => match text.split_at_checked(run(|it| it != b'$' && continues_word(it)) + 1) {
-            Some((tag, body)) if tag.ends_with('$') => {
-                (Token::String, body.find(tag).map(|length| length + 2 * tag.len()))
-            }
-            _ => (Token::Other, Some(1)),
-        },
-        [first, ..] if continues_word(*first) => (Token::Word, Some(run(continues_word))),
-        _ => (Token::Other, Some(1)),
-    })
-}
-
-/// Passes a string such as `E'it\'s'`, with any that continue it on later lines.
-fn skip_escaped(bytes: &[u8]) -> Option<usize> {
-    let mut at = 2;
-    loop {
-        match bytes.get(at)? {
-            b'\\' => at += 2,
-            b'\'' => {
-                let mut next = at + 1;
-                while matches!(bytes[next..], [..=b' ', ..] | [b'-', b'-', ..]) {
-                    next = skip_blank(bytes, next)?;
-                }
-                if bytes.get(next) != Some(&b'\'') {
-                    return Some(at + 1);
-                }
-                at = next + 1;
-            }
-            _ => at += 1,
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use pg_query::protobuf::Token::{Bconst, Sconst, Usconst, Xconst};
@@ -164,9 +92,25 @@ mod tests {
         assert_ne!(id, normalize("select a1,7 from \"t\" where b=$$y$$ and c<$1").1);
     }
 
+    #[test]
+    fn a_string_is_hidden_whatever_stands_just_before_it() {
+        for before in ["1..E'", ".1.E'", "1e1E'", "1.e'", "1e'"] {
+            let shown = for_log(&format!(r"{before}\'secret'"));
+            assert!(!shown.contains("secret"), "{shown}");
+        }
+        // Only white space with a line's end continues a string, and with it the meaning of a backslash.
+        for (between, rest) in
+            [(" ", r"'\''secret'"), ("\x01\n", r"'\''secret'"), ("\n", r"'\'secret'")]
+        {
+            let shown = for_log(&format!("E''{between}{rest}"));
+            assert!(!shown.contains("secret"), "{shown}");
+        }
+    }
+
     const PIECES: &[&str] = &[
         "'", "''", "\"", " ", "\n", "--", "/*", "*/", "1", ".", "e", "E'", "U&", "x", "$", "$$",
-        "$a$", "\\", ";", "é", "'Z'", "Z",
+        "$a$", "\\", ";", "é", "'Z'", "Z", "1.", "\x01", "\x0b", "\r", "E''", r"'\'", r"\'Z'", "+",
+        "_",
     ];
 
     proptest! {

@@ -2,7 +2,7 @@
 //!
 //! This is asked of requests that are refused, so it neither parses nor allocates.
 
-use crate::statement::plan_cache::shape::{continues_word, skip_blank, skip_quoted};
+use crate::statement::tokens::{Token, tokens};
 
 /// Whether a transaction block is open after the string has run. `None` if it leaves that as it was.
 pub(super) fn leaves_block_open(text: &str) -> Option<bool> {
@@ -49,53 +49,8 @@ fn is_one_of(word: &str, keywords: &[&str]) -> bool {
 
 /// The unquoted words and the semicolons, up to any string or comment that never ends.
 fn words(text: &str) -> impl Iterator<Item = &str> {
-    let (bytes, mut at) = (text.as_bytes(), 0);
-    std::iter::from_fn(move || {
-        loop {
-            let start = at;
-            at = match (*bytes.get(at)?, bytes.get(at + 1)) {
-                (b'-', Some(b'-')) | (b'/', Some(b'*')) => skip_blank(bytes, at)?,
-                (b'\'' | b'"', _) => skip_quoted(bytes, at)?,
-                (b'e' | b'E', Some(b'\'')) => skip_escaped(bytes, at + 1)?,
-                (b'$', _) => skip_dollars(text, at)?,
-                (b';', _) => {
-                    at += 1;
-                    return Some(";");
-                }
-                (first, _) if continues_word(first) && !first.is_ascii_digit() => {
-                    at += bytes[at..].iter().take_while(|&&byte| continues_word(byte)).count();
-                    return Some(&text[start..at]);
-                }
-                _ => at + 1,
-            };
-        }
-    })
-}
-
-/// Passes the quoted part of `E'…'`, with the parts that continue it on later lines.
-fn skip_escaped(bytes: &[u8], mut at: usize) -> Option<usize> {
-    while bytes.get(at) == Some(&b'\'') {
-        at += 1;
-        while *bytes.get(at)? != b'\'' {
-            at += if bytes[at] == b'\\' { 2 } else { 1 };
-        }
-        at += 1;
-        while bytes.get(at).is_some_and(u8::is_ascii_whitespace) || bytes[at..].starts_with(b"--") {
-            at = skip_blank(bytes, at)?;
-        }
-    }
-    Some(at)
-}
-
-/// Passes `$tag$…$tag$`, or else the one sign, as that of a parameter.
-fn skip_dollars(text: &str, at: usize) -> Option<usize> {
-    let rest = &text.as_bytes()[at + 1..];
-    let length = rest.iter().take_while(|&&byte| byte != b'$' && continues_word(byte)).count();
-    if rest.get(length) != Some(&b'$') || rest[0].is_ascii_digit() {
-        return Some(at + 1);
-    }
-    let (tag, body) = text[at..].split_at(length + 2);
-    Some(at + body.find(tag)? + 2 * tag.len())
+    let is_wanted = |&(token, written): &(Token, &str)| token == Token::Word || written == ";";
+    tokens(text).filter(is_wanted).map(|(_, written)| written)
 }
 
 #[cfg(test)]
@@ -118,6 +73,7 @@ mod tests {
             ("BEGIN; SELECT 1; COMMIT AND NO CHAIN", Some(false)),
             ("BEGIN; SELECT begin atomic FROM t; END", Some(false)),
             ("DO $x$ DECLARE n int; BEGIN NULL; END $x$", None),
+            (r"SELECT E'' '\'; BEGIN", Some(true)),
             ("SELECT E'\\'; begin', $1, a$b$; SELECT start -- ; begin", None),
         ] {
             assert_eq!(leaves_block_open(text), expected, "{text}");

@@ -7,6 +7,7 @@ pub(crate) mod plan_cache;
 mod prefetch;
 mod run;
 pub(crate) mod scalar;
+pub(crate) mod tokens;
 mod tuning;
 
 use std::sync::Arc;
