@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_testbed::{Cluster, connect, metric, query, until};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tokio::task::JoinHandle;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -42,9 +43,10 @@ impl Crowd {
             let statement = client.prepare(sql).await.unwrap();
             let (stop, done, expected) =
                 (crowd.stop.clone(), crowd.done.clone(), expected.to_vec());
+            let mut random = SmallRng::seed_from_u64(crowd.clients.len() as u64);
             crowd.clients.push(tokio::spawn(async move {
                 while !stop.load(Relaxed) {
-                    let [a, b] = [(); 2].map(|()| rand::rng().random_range(1..=25_000_i32));
+                    let [a, b] = [(); 2].map(|()| random.random_range(1..=25_000_i32));
                     match client.execute(&statement, &[&a, &b]).await {
                         Err(error) if !error.code().is_some_and(|code| expected.contains(code)) => {
                             panic!("{error:?}")

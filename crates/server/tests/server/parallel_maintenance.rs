@@ -3,6 +3,9 @@
 use std::cell::Cell;
 use std::ops::Range;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
 use crate::node::{Node, psql, until};
 use crate::parallel::{FORCE, succeed};
 use crate::raw::{Raw, message, query};
@@ -131,10 +134,11 @@ async fn indexes_of_each_kind_are_sound_after_a_build_beside_random_writes_and_o
     // Each writer keeps to the ids of one parity, so that none fails.
     let write = async |parity: u32| {
         let mut writer = node.raw().await;
+        let mut random = SmallRng::seed_from_u64(parity.into());
         while !is_done.get() {
-            let id = 2 * rand::random_range(1..5000) + parity;
+            let id = 2 * random.random_range(1..5000) + parity;
             let rows = format!("id IN ({id}, -{id})");
-            let sql = match rand::random_range(0..6) {
+            let sql = match random.random_range(0..6) {
                 0 => format!("DELETE FROM t WHERE {rows}"),
                 1 => format!("DELETE FROM t WHERE {rows}; INSERT INTO t VALUES ({id}, -{id}, '')"),
                 2 => format!("UPDATE t SET id = -id WHERE {rows}"),
