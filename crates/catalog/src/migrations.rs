@@ -23,9 +23,9 @@ impl Catalog {
         self.header.migrations
     }
 
-    /// Whether the volume is known to have this release's format, so that no earlier release reads it.
-    pub fn shuts_out_earlier_releases(&self) -> bool {
-        self.migrations() > 0
+    /// Whether the migration `number` has finished. The first shuts out the releases with format 9.
+    pub fn has_migration(&self, number: u32) -> bool {
+        self.migrations() >= number
     }
 }
 

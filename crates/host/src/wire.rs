@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 /// The newest that this build reads. Raise it with any change to a message that the last release would
 /// misread, or could not safely ignore.
-pub const WIRE_VERSION: u16 = 12;
+pub const WIRE_VERSION: u16 = 13;
 /// The oldest that this build reads and can send, which is the last release's newest.
-const OLDEST_WIRE_VERSION: u16 = 11;
+const OLDEST_WIRE_VERSION: u16 = 12;
 
 /// The version that a node sends. Every node of its cluster reads it, and it only rises.
 #[derive(Clone)]
@@ -25,12 +25,15 @@ impl Wire {
         Self(Arc::new(WIRE_VERSION.into()))
     }
 
-    /// Whether every node runs this release, so that this one may send and store what the last release
-    /// cannot read. A node that has just started says no until it has read the metadata. So the answer
-    /// decides only what a node writes, and every node reads both forms at all times.
+    /// Whether every node reads `version`, so that this one may send and store what that version added.
+    /// Name the number and not [`WIRE_VERSION`], or the next upgrade turns the feature off while it lasts.
+    ///
+    /// A node that has just started says no until it has read the metadata. So the answer decides only
+    /// what a node writes, and every node reads both forms at all times.
     #[inline]
-    pub fn is_cluster_upgraded(&self) -> bool {
-        self.in_force() == WIRE_VERSION
+    pub fn is_at_least(&self, version: u16) -> bool {
+        debug_assert!(version <= WIRE_VERSION, "no node reads it");
+        self.in_force() >= version
     }
 
     #[inline]

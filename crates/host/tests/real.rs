@@ -236,7 +236,8 @@ async fn an_older_version_or_a_bad_frame_closes_that_connection() {
     let greeting = [&b"LDGRL"[..], &ledgerline_host::WIRE_VERSION.to_le_bytes(), &[0]].concat();
     let oversized = [&greeting[..], &[0xff; 8]].concat();
     let zeros = [&greeting[..], &[0; 8]].concat();
-    for bytes in [b"LDGRL\x09\0\0".to_vec(), oversized, zeros] {
+    // Release 0.2.0 greets with 11, and is not mixed with this one.
+    for bytes in [b"LDGRL\x09\0\0".to_vec(), b"LDGRL\x0b\0\0".to_vec(), oversized, zeros] {
         let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
         socket.write_all(&bytes).await.unwrap();
         socket.read_to_end(&mut Vec::new()).await.ok();

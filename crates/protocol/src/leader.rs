@@ -156,8 +156,6 @@ pub struct Leader {
     /// When to give up without a cut, once a node has said that it serves another claim of this epoch.
     yields_at: Option<Instant>,
     lacks_store: bool,
-    /// Every node runs this release, so a cut may have fields that earlier ones refuse.
-    pub is_cluster_upgraded: bool,
     due: Due,
     /// A fence is sent afresh for each attempt, and to a node that begins to answer.
     fences: Repeats<(u32, bool)>,
@@ -243,7 +241,6 @@ impl Leader {
             working_until: now,
             yields_at: None,
             lacks_store: false,
-            is_cluster_upgraded: false,
             archiving: None,
             successors: Vec::new(),
             wall_micros: 0,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_host::WIRE_VERSION;
 use ledgerline_meta::{self as meta, Put, Store};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::archiving::veto::ArchiveEnd;
@@ -229,7 +230,8 @@ pub async fn rebuild_metadata_on(
         })
         .await?;
     }
-    let written = volume_key::write(store, None, &state).await.map_err(meta::Error::from)?;
+    // The disks do not say which version was in force. Every node is stopped, and must start with this release.
+    let written = volume_key::create(store, &state, WIRE_VERSION).await?;
     if written == Put::Conflict {
         let stored = meta::read::<VolumeState>(store, VOLUME_KEY).await?.ok_or(Error::NotEmpty)?;
         if state != stored.value {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledgerline_host::WIRE_VERSION;
 use ledgerline_log::Epoch;
 use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::metadata::{
@@ -187,13 +188,22 @@ pub async fn claim(
             }
             _ => return Err(Failure::Other),
         };
-        if current.is_none() && !node.host.wire.is_cluster_upgraded() {
-            wire_version::record(store).await?;
-        }
-        wire_version::learn(store, &node.host.wire).await?;
-        let written = volume_key::write(store, current.as_ref(), &state).await;
+        let written = match &current {
+            Some(current) => {
+                wire_version::learn(store, &node.host.wire).await?;
+                volume_key::replace(store, current, &state).await
+            }
+            // A new volume has no older nodes to wait for.
+            None => match volume_key::create(store, &state, WIRE_VERSION).await {
+                Err(meta::Error::Unavailable(cause)) => Err(cause),
+                created => Ok(created?),
+            },
+        };
         node.note_write(Write::Volume, written.clone().err().map(|Unavailable(cause)| cause));
         if let Ok(Put::Written(version)) = written {
+            if current.is_none() {
+                node.host.wire.raise_to(WIRE_VERSION);
+            }
             return Ok(Claim {
                 state,
                 version,

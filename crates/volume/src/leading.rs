@@ -195,7 +195,6 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         fleet_events: FleetEvents::default(),
         archive_lag: ArchiveLag::default(),
     };
-    driver.leader.is_cluster_upgraded = host.wire.is_cluster_upgraded();
     if handed_over {
         driver.replica.succession.handle_hand_back();
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use ledgerline_host::Host;
+use ledgerline_host::{Host, WIRE_VERSION};
 use ledgerline_meta::{self as meta, Store};
 use ledgerline_protocol::message::{Reply, Request, RequestBody};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY, VolumeState};
@@ -136,8 +136,7 @@ pub async fn advance(
         state.durable = origin.durable_point(reports.values().flatten());
         state.marks = Fetched::marks(reports.values().flatten(), &registrations);
         state.cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
-        crate::wire_version::record(store).await?;
-        _ = volume_key::write(store, None, &state).await?;
+        _ = volume_key::create(store, &state, WIRE_VERSION).await?;
     }
     Ok(Stage::Recorded)
 }

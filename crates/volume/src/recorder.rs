@@ -32,7 +32,7 @@ pub async fn record(
         let is_old_copy = node.shared_status.lock().status.old_metadata.is_some();
         let mut error = None;
         if !is_old_copy {
-            match volume_key::write(&*node.meta, Some(&before), &next).await {
+            match volume_key::replace(&*node.meta, &before, &next).await {
                 Ok(Put::Written(version)) => break Input::Recorded(version),
                 Ok(Put::Conflict) => {}
                 Err(Unavailable(cause)) => error = Some(cause),

@@ -106,7 +106,7 @@ async fn write_missing(
         let key = format!("{STORAGE_PREFIX}{name}");
         let _: Put = meta::write_if(store, &key, None, entry).await.map_err(unavailable)?;
     }
-    let _: Put = volume_key::write(store, None, state).await.map_err(unavailable)?;
+    let _: Put = volume_key::create(store, state, node.host.wire.in_force()).await?;
     // Last, since no storage node starts, and no new volume is made, without it. Should we die
     // first, any node finishes this (`meta::cluster_id`).
     let _: Put = meta::write_if(store, CLUSTER_KEY, None, &cluster).await.map_err(unavailable)?;

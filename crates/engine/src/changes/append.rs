@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_log::{Lsn, Page};
 
-use super::{ChangeBlock, block_key, decode_length};
+use super::{COMMIT_SPACING, ChangeBlock, block_key, decode_length};
 use crate::cache::Cache;
 use crate::commit::{Commit, RowKey, Writes};
 use crate::tree::Hint;
@@ -22,13 +22,12 @@ pub(crate) struct Appender {
 }
 
 impl Appender {
-    /// Returns the rows for the round that follows the batch `after`. Each commit takes at least `spacing` positions.
+    /// Returns the rows for the round that follows the batch `after`.
     pub async fn rows_for(
         &mut self,
         commits: Vec<&Commit>,
         cache: &Arc<Cache>,
         (after, wall_micros): (Lsn, i64),
-        spacing: u64,
     ) -> Result<Writes> {
         let mut length = match self.length {
             Some(length) => length,
@@ -41,12 +40,18 @@ impl Appender {
         let mut rest = commits.into_iter().flat_map(Commit::recordings).peekable();
         while let Some(first) = rest.next() {
             let (offset, overflow) = (length, first.overflow);
-            let mut block =
-                ChangeBlock { wall_micros, spacing, after, offset, overflow, runs: Vec::new() };
+            let mut block = ChangeBlock {
+                wall_micros,
+                spacing: COMMIT_SPACING,
+                after,
+                offset,
+                overflow,
+                runs: Vec::new(),
+            };
             let (mut known, mut next) = (Vec::new(), Some(first));
             while let Some(recorded) = next {
                 recorded.encode_run(&mut known, &mut block.runs);
-                length += recorded.length(spacing);
+                length += recorded.length(COMMIT_SPACING);
                 next = rest.next_if(|it| block.runs.len() < BLOCK_BYTES && it.overflow.is_none());
             }
             for (piece, bytes) in (0..).zip(block.encode().chunks(PIECE_BYTES)) {

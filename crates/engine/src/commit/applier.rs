@@ -22,7 +22,7 @@ use super::worker::Round;
 use super::writer::{Closed, Pending};
 use super::{Chunk, Need, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
-use crate::changes::{Appender, COMMIT_SPACING};
+use crate::changes::Appender;
 use crate::tree::{
     CATALOG_STAMP, ChangedPages, Extent, Hint, LeafNotes, Merger, Plan, Records, Replaced, Shares,
     Space, Staged, Watch,
@@ -204,9 +204,7 @@ impl Applier {
         let commits = chunks.iter().flat_map(|chunk| chunk.commits(chunk.len())).collect();
         // Not the cut, in a term's first round: the positions just after it may have been used before.
         let when = (Lsn(self.next_lsn.0 - 1), self.writer.host.runtime.wall_micros());
-        // A node of an earlier release would misread a block that has a spacing.
-        let spacing = if self.writer.host.wire.is_cluster_upgraded() { COMMIT_SPACING } else { 0 };
-        let rows = self.change_log.rows_for(commits, &self.cache, when, spacing).await?;
+        let rows = self.change_log.rows_for(commits, &self.cache, when).await?;
         pending.rows += rows.all().len();
         Ok(rows)
     }

@@ -30,7 +30,7 @@ pub(super) fn start(
     let wire = host.wire.clone();
     let help = "The version of the messages that this node sends";
     host.metrics.sampled("wire_version", help, move || wire.in_force().into());
-    if host.wire.is_cluster_upgraded() || cluster.read_only {
+    if host.wire.is_at_least(WIRE_VERSION) || cluster.read_only {
         return Ok(());
     }
     let (observer, host) = (Arc::new(Observer::on(host, cluster.clone(), None)?), host.clone());
@@ -40,7 +40,7 @@ pub(super) fn start(
             if let Err(error) = look(&observer, &host, may_record()).await {
                 tracing::debug!(%error, "the cluster's wire version is not known");
             }
-            if host.wire.is_cluster_upgraded() {
+            if host.wire.is_at_least(WIRE_VERSION) {
                 break;
             }
             host.sleep(pause).await;
@@ -54,10 +54,10 @@ pub(super) fn start(
 async fn look(observer: &Observer, host: &Host, may_record: bool) -> Result<(), meta::Error> {
     wire_version::learn(&*observer.meta, &host.wire).await?;
     if may_record
-        && !host.wire.is_cluster_upgraded()
+        && !host.wire.is_at_least(WIRE_VERSION)
         && observer.do_all_nodes_read(WIRE_VERSION).await
     {
-        wire_version::record(&*observer.meta).await?;
+        wire_version::record(&*observer.meta, WIRE_VERSION).await?;
         host.wire.raise_to(WIRE_VERSION);
     }
     Ok(())

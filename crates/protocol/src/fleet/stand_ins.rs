@@ -35,8 +35,6 @@ pub struct StandIns<'a> {
     pub recent: &'a Tails,
     /// How long an answer may take before its relay is replaced. It grows with commits' waits.
     pub patience: Duration,
-    /// A writer of the last release counts on the whole grace, whatever the fleet.
-    pub is_cluster_upgraded: bool,
 }
 
 impl StandIns<'_> {
@@ -46,7 +44,7 @@ impl StandIns<'_> {
         // The change needs four witnesses in some group, and a silent node still counts as one elsewhere.
         let has_witnesses = next.groups.iter().any(|it| self.answering(it) >= WRITE_QUORUM);
         let is_old_enough = self.repair.has_outlasted_grace(self.now)
-            || self.is_cluster_upgraded && self.repair.has_outlasted_least_term(self.now);
+            || self.repair.has_outlasted_least_term(self.now);
         if !has_witnesses || !is_old_enough {
             return BTreeSet::new();
         }

@@ -88,7 +88,7 @@ impl Leader {
                 let digest = DurablePoint::of(recovery.cut().expect("it is to be recorded")).digest;
                 let (epoch, nonce) = (self.state.epoch, self.state.leader.nonce);
                 let is_torn = recovery.is_torn();
-                let is_unproven = recovery.is_unproven() && self.is_cluster_upgraded;
+                let is_unproven = recovery.is_unproven();
                 let cut = Cut { epoch, at, nonce, digest, is_torn, is_unproven, number: 0 };
                 history.push_keeping(cut, self.kept_cuts);
                 history.forget_old(self.cuts_to_keep(), []);
@@ -258,9 +258,7 @@ impl Leader {
             }
             if let Some(patience) = self.patience_of_waiting_commits(now) {
                 let (facts, repair) = (self.facts(), &self.repair);
-                let is_cluster_upgraded = self.is_cluster_upgraded;
-                let stand_ins =
-                    StandIns { now, facts, repair, recent, patience, is_cluster_upgraded };
+                let stand_ins = StandIns { now, facts, repair, recent, patience };
                 for node in stand_ins.plan(&mut next, &self.changes) {
                     // Repair then leaves these learners alone, and the node's segments become standbys.
                     self.roster.avoid_until(node, now + AVOIDED_WHILE_SLOW);

@@ -95,7 +95,6 @@ async fn a_consumer_that_restarts_from_a_commits_position_plus_its_length_skips_
     const CLIENTS: usize = 8;
     const COMMITS: usize = 6;
     let node = Node::writer();
-    node.engine.host().wire.raise_to(u16::MAX);
     let client = node.client().await;
     ask(&client, "CREATE TABLE t (note text); CREATE PUBLICATION p FOR TABLE t").await;
     ask(&client, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')").await;

@@ -2,8 +2,9 @@
 
 use std::cell::OnceCell;
 
-use ledgerline_meta::Put;
-use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY};
+use ledgerline_host::WIRE_VERSION;
+use ledgerline_meta::{self as meta, Put};
+use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY, WIRE_VERSION_KEY};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
@@ -30,6 +31,24 @@ async fn rebuild_the_store(stage: &Stage) {
     let witnesses = witnesses(stage).await;
     stage.wait(SECOND).await;
     admin::rebuild_metadata(&*stage.bystander, &witnesses, &[], &Default::default()).await.unwrap();
+}
+
+/// A node that starts later would otherwise do without the safeguards of the newest version.
+#[test]
+fn a_store_that_has_lost_its_data_gets_the_wire_version_back() {
+    for is_rebuilt in [false, true] {
+        play(six_nodes, async |stage| {
+            stage.commit().await;
+            if is_rebuilt {
+                rebuild_the_store(stage).await;
+            } else {
+                empty_the_store(stage);
+                stage.until("the store is put back", || stage.recorded().is_some()).await;
+            }
+            let recorded = meta::read::<u16>(&*stage.bystander, WIRE_VERSION_KEY).await.unwrap();
+            assert_eq!(recorded.map(|it| it.value), Some(WIRE_VERSION));
+        });
+    }
 }
 
 #[test]

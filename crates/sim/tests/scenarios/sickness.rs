@@ -4,11 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::reads::feed::Call;
 use ledgerline_protocol::sickness::Sign;
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::plan::Plan;
-use ledgerline_sim::wire::Message;
 use ledgerline_simhost::{Direction, MachineId, Rng};
 use ledgerline_storage::Limits;
 use parking_lot::Mutex;
@@ -157,30 +155,6 @@ fn a_sick_replica_is_named_and_passed_over_until_it_is_well_or_all_are_as_sick()
             assert!(ward.within(10 * SECOND, || sign_of(sick).is_none()).await, "{sign:?}");
         });
     }
-}
-
-/// A writer of the last release cannot decode such a probe, and would raise an alert.
-#[test]
-fn a_replica_probes_aside_only_once_it_knows_that_the_cluster_is_upgraded() {
-    play_times(1, real_sizes, async |stage| {
-        let (ward, writer) = (Ward::new(stage), stage.writer().unwrap());
-        let [unaware, aware] = &stage.replicas()[..] else { panic!("there are two replicas") };
-        unaware.start_upgrading();
-        unaware.kill();
-        stage.boot(unaware);
-        stage.until("it serves again", || stage.serves(unaware)).await;
-        let senders = Arc::<Mutex<BTreeSet<MachineId>>>::default();
-        let noted = senders.clone();
-        stage.lose(move |sent| {
-            if matches!(sent.message, Message::ToDatabase(Call::ProbeAside(_))) {
-                noted.lock().insert(sent.from);
-            }
-            false
-        });
-        stage.sim.net().set_extra_latency(writer.id(), 150 * MILLISECOND);
-        ward.work(3 * SECOND).await;
-        assert_eq!(*senders.lock(), BTreeSet::from([aware.id()]));
-    });
 }
 
 /// In each case the writer is troubled, and an idle replica looks better than it would as the writer.

@@ -115,13 +115,8 @@ fn a_node_that_is_briefly_silent_during_a_failover_is_left_in_no_tie() {
 /// A predecessor that is out of touch counts on these waits (R9).
 #[test]
 fn a_successor_replaces_no_voter_sooner_than_its_predecessor_expects() {
-    for (zone_size, is_upgraded, least) in [(3, true, 2), (6, true, 1), (6, false, 2)] {
+    for (zone_size, least) in [(3, 2), (6, 1)] {
         play_times(2, fleet(zone_size, 12), async |stage| {
-            for replica in stage.replicas().iter().filter(|_| !is_upgraded) {
-                replica.start_upgrading();
-                replica.kill();
-                stage.boot(replica);
-            }
             stage.until("every node serves", || stage.is_serving()).await;
             stage.commit().await;
             let (epoch, generation) = (stage.epoch(), stage.recorded().unwrap().generation);

@@ -227,9 +227,9 @@ impl Context {
         .await
     }
 
-    /// Gives the batch's term, unless an earlier release may still read the slots.
+    /// Gives the batch's term, unless a release with catalog 9 may still read the slots.
     pub(super) fn term_to_record(&self, batch: Lsn) -> Option<Epoch> {
-        self.catalog.shuts_out_earlier_releases().then(|| batch.epoch())
+        self.catalog.has_migration(1).then(|| batch.epoch())
     }
 
     /// Call before a stream sends its first position of a term (R23).

@@ -50,7 +50,7 @@ impl OutdatedIndex {
     fn obstacle<'c>(&self, newest: &'c Catalog, only_deletes: bool) -> Option<&'c Index> {
         let index = self.find_in(newest)?;
         let needs_check = index.unique && !(only_deletes && index.has_failed_upgrade);
-        (needs_check || !newest.shuts_out_earlier_releases()).then_some(index)
+        (needs_check || !newest.has_migration(1)).then_some(index)
     }
 }
 

@@ -38,10 +38,9 @@ impl SideLink {
         }
     }
 
-    /// Sends the probe this way too, if answers have lately been late. A writer of the last release would count
-    /// it as a bad frame, so nothing is sent until every node runs this one.
+    /// Sends the probe this way too, if answers have lately been late.
     pub fn repeat(&mut self, node: &VolumeNode, now: Instant, probe: &Probe) {
-        if now >= self.wanted_until || !node.host.wire.is_cluster_upgraded() {
+        if now >= self.wanted_until {
             self.link = None;
             return;
         }

@@ -112,9 +112,7 @@ impl<'a> SavedFiles<'a> {
             let is_old = later_bytes > (LATER_PER_SAVED * bytes).max(stack.bytes() / LATER_SHARE);
             let has_grown = bytes > saved_bytes + saved_bytes / GROWTH_SHARE;
             let fits = !store.is_short_of_room() && bytes < store.room.spare_bytes() / SPARE_SHARE;
-            // An older release would not remove a file that has come to be ahead of the layers.
-            let may_save = fits && store.host.wire.is_cluster_upgraded();
-            if (is_old || has_grown) && may_save && stack.upto() > Lsn::ZERO {
+            if (is_old || has_grown) && fits && stack.upto() > Lsn::ZERO {
                 let upto = stack.upto();
                 drop(stack);
                 if save(store, segment, upto).await.is_err() {
