@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::wait::Waiting;
-use super::{LockMode, LockName, Locks, Owner};
+use super::{LockMode, LockName, Locks, Owner, Owners};
 use crate::TreeId;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,8 +39,6 @@ pub struct LockWait {
     pub is_for_session: bool,
     pub waited: Duration,
 }
-
-type Owners = BTreeMap<u32, Arc<Owner>>;
 
 impl Locks {
     /// Lists all named locks, and those on the rows that somebody waits for.

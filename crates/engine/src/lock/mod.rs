@@ -4,16 +4,21 @@
 //! just notes them, unless a strong request is about. A strong request announces itself, and then
 //! moves everyone's notes for that name into the table. PostgreSQL does the same.
 
+mod deadlock;
 mod instant;
 mod listing;
 mod mode;
+mod queue;
 mod reservation;
 mod rivals;
 mod runs;
 mod several;
 mod spilled;
 mod table;
+#[cfg(test)]
+mod tests;
 mod wait;
+mod waiters;
 mod written;
 
 use std::collections::BTreeMap;
@@ -49,6 +54,15 @@ const STRONG_SLOTS: usize = 1024;
 /// Bounds the search through an owner's notes.
 const MAX_NOTED_LOCKS: usize = 32;
 
+type Owners = BTreeMap<u32, Arc<Owner>>;
+
+/// Counts one look at an owner, a waiter or a holder, for the tests of what a long queue costs.
+#[inline]
+fn count_step() {
+    #[cfg(test)]
+    tests::STEPS.set(tests::STEPS.get() + 1);
+}
+
 pub(crate) struct Locks {
     host: Host,
     counters: Arc<Counters>,
@@ -62,7 +76,7 @@ pub(crate) struct Locks {
     strong: Box<[AtomicU32]>,
     /// Every owner, by id. This is locked before any owner's state, which is locked before the
     /// table.
-    owners: Mutex<BTreeMap<u32, Arc<Owner>>>,
+    owners: Mutex<Owners>,
     next_owner: AtomicU32,
     /// Until when, by the host's clock, a deadlock counts as recent.
     wary_until: AtomicU64,
@@ -316,7 +330,10 @@ impl Locks {
         let mut announcement = Announcement(self.strong_count(named));
         if let Some(count) = announcement.0 {
             count.fetch_add(1, SeqCst);
-            self.adopt_notes(request.key);
+            // A strong waiter has moved the notes already, and its announcement has kept new ones away.
+            if !self.table.has_strong_waiter(request.key) {
+                self.adopt_notes(request.key);
+            }
         }
         let is_new = match self.try_acquire(owner, request, wait) {
             Some(is_new) => is_new,
@@ -433,6 +450,7 @@ impl Locks {
 
     fn adopt_notes(&self, key: u64) {
         for owner in self.owners.lock().values() {
+            count_step();
             let mut state = owner.state.lock();
             for named in state.named.iter_mut().take(MAX_NOTED_LOCKS) {
                 if named.noted && named.request.key == key {

@@ -70,6 +70,7 @@ impl LockMode {
             0b1111_1110,
             0b1111_1111,
         ];
+        super::count_step();
         CONFLICTS[self as usize] & (held | held >> 8) as u8 != 0
     }
 

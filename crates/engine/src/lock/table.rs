@@ -5,7 +5,6 @@
 //! again, and meanwhile a running task may take the lock, as a busy row would otherwise stand idle
 //! for one wake-up per update. A waiter that *insists* cannot be overtaken.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -15,6 +14,8 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::mode::{Modes, TRANSACTION_MODES};
+use super::queue::Queue;
+use super::waiters::{BACK, FRONT, Waiter};
 use super::{LockMode, Owner};
 use crate::Padded;
 use crate::spin::LockSpinning;
@@ -23,12 +24,6 @@ const SHARDS: usize = 4096;
 const WATCHES: usize = 512;
 /// A shard that a large transaction blew up beyond this is shrunk when it empties.
 const MAX_IDLE_CAPACITY: usize = 32;
-/// The [`Queue::streak`] from which a release wakes two waiters.
-const LUCKY_STREAK: u32 = 4;
-/// Bounds the waiters for one lock that have been woken and have not run yet.
-const MAX_AWAKE: usize = 128;
-/// How many sharers may join those that keep the first waiter out, before it can come to insist.
-const MAX_JOINERS: u8 = 8;
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -61,35 +56,6 @@ pub(super) enum Stance {
 enum Lock {
     Sole(u32, Modes),
     Shared(Box<Queue>),
-}
-
-#[derive(Default)]
-struct Queue {
-    holders: SmallVec<[(u32, Modes); 2]>,
-    waiters: VecDeque<Waiter>,
-    /// How many of the waiters insist.
-    insisting: usize,
-    /// How many woken waiters in a row have got the lock. While they do, more and more are awake at
-    /// once, so the queue behind a holder that was descheduled clears in a few wake-ups' time; and
-    /// a lock that is held for long has few waiters woken in vain.
-    streak: u32,
-}
-
-struct Waiter {
-    owner: Arc<Owner>,
-    /// The owner's id, so that a search of the queue reads no owner's memory.
-    id: u32,
-    mode: LockMode,
-    /// For a row's lock: whether it only wants a reservation.
-    session: bool,
-    insists: bool,
-    woken: bool,
-    /// The holders that were in its way when it came, less some that have let go since.
-    elders: SmallVec<[u32; 2]>,
-    /// How many have joined the holders in its way while it was first.
-    joiners: u8,
-    /// Whether only those who came later keep it out. It then insists until its wait ends.
-    starved: bool,
 }
 
 /// Most shards have at most one lock, which then shares a cache line with the shard's mutex.
@@ -214,15 +180,14 @@ impl Table {
             |it: &Waiter| if is_row { it.session } else { it.owner.gives_way.load(Relaxed) };
         let mut shard = self.shard(request.key).lock();
         let Some(Lock::Shared(queue)) = shard.get(request.key) else { return None };
-        let (mode, place) = (request.mode, queue.place(owner));
-        let ahead = place.unwrap_or(queue.waiters.len());
+        let (mode, place) = (request.mode, queue.waiters.place(owner));
         if queue.holders_in_the_way(owner, mode).next().is_some()
-            || queue.waiters_in_the_way(mode, ahead).any(|waiter| !yields(waiter))
+            || queue.waiters.in_the_way(mode, place.unwrap_or(BACK)).any(|waiter| !yields(waiter))
         {
             return None;
         }
         if let Some(place) = place {
-            queue.remove_waiter(place);
+            queue.waiters.remove(place);
         }
         Some(queue.grant(owner, mode.bit(request.session)))
     }
@@ -294,8 +259,8 @@ impl Table {
     pub fn leave_queue(&self, owner: u32, key: u64) {
         self.change(key, |lock| {
             let queue = lock.queue();
-            if let Some(place) = queue.place(owner) {
-                queue.remove_waiter(place);
+            if let Some(place) = queue.waiters.place(owner) {
+                queue.waiters.remove(place);
             }
         });
     }
@@ -304,8 +269,9 @@ impl Table {
     pub fn blockers(&self, owner: u32, request: Request, with_waiters: bool) -> Vec<u32> {
         let mut shard = self.shard(request.key).lock();
         let Some(Lock::Shared(queue)) = shard.get(request.key) else { return Vec::new() };
-        let Some(place) = queue.place(owner) else { return Vec::new() };
-        let waiters = queue.waiters_in_the_way(request.mode, if with_waiters { place } else { 0 });
+        let Some(place) = queue.waiters.place(owner) else { return Vec::new() };
+        let waiters =
+            queue.waiters.in_the_way(request.mode, if with_waiters { place } else { FRONT });
         queue.holders_in_the_way(owner, request.mode).chain(waiters.map(|it| it.id)).collect()
     }
 
@@ -314,10 +280,22 @@ impl Table {
         let mut shard = self.shard(request.key).lock();
         let Some(Lock::Shared(queue)) = shard.get(request.key) else { return None };
         queue.holders_in_the_way(owner, request.mode).next().or_else(|| {
-            let first = queue.waiters_in_the_way(request.mode, queue.waiters.len()).next()?.id;
-            let earlier = queue.waiters.iter().find(|it| it.id == first || it.id == owner)?;
-            (earlier.id != owner).then_some(first)
+            let place = queue.waiters.place(owner).unwrap_or(BACK);
+            Some(queue.waiters.first_in_the_way(request.mode, place)?.id)
         })
+    }
+
+    /// Looks at a lock's queue, if it has one.
+    pub fn with_queue<T>(&self, key: u64, look: impl FnOnce(&mut Queue) -> T) -> Option<T> {
+        match self.shard(key).lock().get(key)? {
+            Lock::Shared(queue) => Some(look(queue)),
+            Lock::Sole(..) => None,
+        }
+    }
+
+    /// Whether anybody waits for the lock in a strong mode.
+    pub fn has_strong_waiter(&self, key: u64) -> bool {
+        self.with_queue(key, |queue| queue.waiters.modes().any(LockMode::is_strong)) == Some(true)
     }
 
     /// The owners whose transactions hold a lock, each with its strongest mode.
@@ -430,7 +408,7 @@ impl Table {
 }
 
 #[inline]
-fn add_mode(modes: &mut Modes, bit: Modes) -> Outcome {
+pub(super) fn add_mode(modes: &mut Modes, bit: Modes) -> Outcome {
     let held = *modes & bit != 0;
     *modes |= bit;
     if held { Outcome::AlreadyHeld } else { Outcome::Granted }
@@ -439,189 +417,12 @@ fn add_mode(modes: &mut Modes, bit: Modes) -> Outcome {
 impl Lock {
     fn queue(&mut self) -> &mut Queue {
         if let Self::Sole(holder, modes) = *self {
-            let holders = smallvec::smallvec![(holder, modes)];
-            *self = Self::Shared(Box::new(Queue { holders, ..Queue::default() }));
+            *self = Self::Shared(Box::new(Queue::held_by(holder, modes)));
         }
         match self {
             Self::Shared(queue) => queue,
             Self::Sole(..) => unreachable!("just made shared"),
         }
-    }
-}
-
-impl Queue {
-    fn attempt(
-        &mut self,
-        owner: &Arc<Owner>,
-        request: Request,
-        stance: Stance,
-        queued: bool,
-    ) -> Outcome {
-        // Grant the lock, unless a holder or a waiter that may not be passed is in the way.
-        let mode = request.mode;
-        let place = if queued { self.place(owner.id) } else { None };
-        let passes = self.passes_as_holder(owner.id, mode) || stance == Stance::Jump;
-        let ahead = if passes { 0 } else { place.unwrap_or(self.waiters.len()) };
-        let outcome = if self.waiters_in_the_way(mode, ahead).next().is_some() {
-            Outcome::Behind
-        } else if self.holders_in_the_way(owner.id, mode).next().is_some() {
-            Outcome::Busy
-        } else {
-            if let Some(place) = place {
-                self.remove_waiter(place);
-                self.streak = self.streak.saturating_add(1);
-            }
-            self.note_joiner(owner.id, mode);
-            if self.waiters.front().is_some_and(|it| mode.conflicts_with(it.mode.bit(false))) {
-                owner.blocks_others.store(true, Relaxed);
-            }
-            return self.grant(owner.id, mode.bit(request.session));
-        };
-        // Otherwise join the queue, or renew the owner's place in it.
-        if stance != Stance::Leave {
-            // Behind increments a waiter is never woken in vain, so it would never come to insist.
-            let insists = stance != Stance::Queue
-                && (stance != Stance::InsistIfFirst || ahead == 0)
-                || self
-                    .holders
-                    .iter()
-                    .any(|(_, held)| held & LockMode::RowExclusive.bit(false) != 0);
-            let mut waiter = match place {
-                Some(place) => self.remove_waiter(place),
-                None => Waiter {
-                    owner: owner.clone(),
-                    id: owner.id,
-                    mode,
-                    session: request.session,
-                    insists,
-                    woken: false,
-                    elders: self.holders_in_the_way(owner.id, mode).collect(),
-                    joiners: 0,
-                    starved: false,
-                },
-            };
-            if std::mem::take(&mut waiter.woken) {
-                self.streak = 0;
-            }
-            waiter.insists = insists || waiter.starved;
-            self.insisting += usize::from(waiter.insists);
-            self.waiters.insert(ahead, waiter);
-        }
-        outcome
-    }
-
-    /// Behind sharers that overlap, a waiter is never woken in vain. So it comes to insist here, as
-    /// another is about to be granted the lock. It does not while an older holder keeps it out
-    /// anyway, or one idle transaction would stop every sharer.
-    fn note_joiner(&mut self, owner: u32, mode: LockMode) {
-        let Some(first) = self.waiters.front_mut() else { return };
-        if self.holders.iter().any(|it| it.0 == owner && first.mode.conflicts_with(it.1)) {
-            return;
-        }
-        first.elders.retain(|elder| *elder != owner);
-        if first.insists || first.session || !first.mode.conflicts_with(mode.bit(false)) {
-            return;
-        }
-        let (waiter, wanted) = (first.id, first.mode);
-        let in_the_way = || {
-            let others = self.holders.iter().filter(|(holder, _)| *holder != waiter);
-            others.filter(|(_, held)| wanted.conflicts_with(*held)).map(|(holder, _)| holder)
-        };
-        if in_the_way().next().is_none() {
-            return;
-        }
-        first.joiners = first.joiners.saturating_add(1);
-        if first.joiners >= MAX_JOINERS && !in_the_way().any(|it| first.elders.contains(it)) {
-            (first.starved, first.insists) = (true, true);
-            self.insisting += 1;
-        }
-    }
-
-    /// A holder does not queue behind those who may be waiting for it. For an increment they must
-    /// really be, or a stream of transactions that each check a foreign key first would starve them.
-    /// Such a stream that goes on to share the row does not pass the waiter that it has starved.
-    fn passes_as_holder(&self, owner: u32, mode: LockMode) -> bool {
-        let Some(&(_, held)) = self.holders.iter().find(|(holder, _)| *holder == owner) else {
-            return false;
-        };
-        let starves = |first: &Waiter| {
-            first.starved
-                && first.mode.conflicts_with(mode.bit(false))
-                && !first.mode.conflicts_with(held)
-        };
-        if mode == LockMode::Share && self.waiters.front().is_some_and(starves) {
-            return false;
-        }
-        mode != LockMode::RowExclusive
-            || self.waiters.iter().any(|it| it.id != owner && it.mode.conflicts_with(held))
-    }
-
-    fn grant(&mut self, owner: u32, bit: Modes) -> Outcome {
-        match self.holders.iter_mut().find(|(holder, _)| *holder == owner) {
-            Some((_, modes)) => add_mode(modes, bit),
-            None => {
-                self.holders.push((owner, bit));
-                Outcome::Granted
-            }
-        }
-    }
-
-    /// Marks as woken, and returns, the waiters that could have the lock now, and have not been
-    /// told. Those that were told earlier are passed over: their threads may be busy for longer
-    /// than a thousand holders take.
-    fn wake(&mut self) -> SmallVec<[Arc<Owner>; 2]> {
-        let mut woken = SmallVec::new();
-        let mut claimed = 0;
-        let mut wanted = 0;
-        let mut rivals = 1 + usize::from(self.streak >= LUCKY_STREAK);
-        let mut awake = 0;
-        for place in 0..self.waiters.len() {
-            let Waiter { id, mode, .. } = &self.waiters[place];
-            let yields_to = if *mode == LockMode::RowExclusive { wanted } else { claimed };
-            wanted |= mode.bit(false);
-            let blocked = mode.conflicts_with(yields_to)
-                || self.holders_in_the_way(*id, *mode).next().is_some();
-            let waiter = &mut self.waiters[place];
-            let is_news = !blocked && !std::mem::replace(&mut waiter.woken, true);
-            if is_news {
-                woken.push(waiter.owner.clone());
-            }
-            if !blocked && waiter.mode >= LockMode::Exclusive {
-                rivals -= usize::from(is_news);
-                awake += 1;
-                // Whoever is behind is woken by that waiter's release.
-                if rivals == 0 || awake == MAX_AWAKE || waiter.insists {
-                    break;
-                }
-            } else if !blocked || waiter.insists {
-                claimed |= waiter.mode.bit(false);
-            }
-        }
-        woken
-    }
-
-    fn place(&self, owner: u32) -> Option<usize> {
-        self.waiters.iter().position(|waiter| waiter.id == owner)
-    }
-
-    fn remove_waiter(&mut self, place: usize) -> Waiter {
-        let waiter = self.waiters.remove(place).expect("a place in the queue");
-        self.insisting -= usize::from(waiter.insists);
-        waiter
-    }
-
-    fn holders_in_the_way(&self, owner: u32, mode: LockMode) -> impl Iterator<Item = u32> {
-        let others = self.holders.iter().filter(move |(holder, _)| *holder != owner);
-        others.filter(move |(_, modes)| mode.conflicts_with(*modes)).map(|(holder, _)| *holder)
-    }
-
-    fn waiters_in_the_way(&self, mode: LockMode, ahead: usize) -> impl Iterator<Item = &Waiter> {
-        // Increments overtake nobody. Their holders overlap, so the row would never come free.
-        let yields = mode == LockMode::RowExclusive;
-        let count = if yields { ahead } else { self.insisting };
-        let unpassable = self.waiters.iter().take(ahead).filter(move |it| it.insists || yields);
-        let in_the_way = move |waiter: &&Waiter| mode.conflicts_with(waiter.mode.bit(false));
-        unpassable.take(count).filter(in_the_way)
     }
 }
 

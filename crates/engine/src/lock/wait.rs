@@ -1,6 +1,5 @@
 //! Waiting for a lock: a short spin, then the queue, with checks for deadlock.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -27,10 +26,8 @@ const MAX_HALVINGS: u8 = 3;
 const MAX_SETBACKS: usize = 8;
 /// Checks are spaced out up to the second figure. A cycle is usually found by the waiter that closed
 /// it, as the others have backed off.
-const DEADLOCK_CHECKS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
-/// For this long after a deadlock, every wait begins with a check. Behind one cycle on a busy row,
-/// everyone queues with a lock in hand, and so makes the next.
-const WARY_FOR: Duration = Duration::from_secs(5);
+pub(super) const DEADLOCK_CHECKS: [Duration; 2] =
+    [Duration::from_millis(50), Duration::from_secs(1)];
 /// The wait for a reservation is given up once the same holders have been in its way for this long.
 /// It outlasts a lease, so that one idle retry does not cost all the others their seniority.
 const RESERVER_PATIENCE: Duration = Duration::from_millis(600);
@@ -157,6 +154,7 @@ impl Locks {
         let mut next_check = started + DEADLOCK_CHECKS[0];
         let mut setbacks = 0;
         let mut outcome = self.table.attempt(owner, request, stance, false);
+        let joined = self.host.now();
         let is_queued = matches!(outcome, Outcome::Busy | Outcome::Behind);
         if is_queued && started.as_nanos() < self.wary_until.load(Relaxed) {
             self.check_holders(&self.owners.lock(), owner);
@@ -203,7 +201,7 @@ impl Locks {
                 if waiting.is_for_reservation() {
                     self.check_worth_reserving(owner, request, &mut last_holders)?;
                 }
-                if self.check_for_deadlock(owner) {
+                if self.check_for_deadlock(owner, request, joined) {
                     stance = Stance::Jump;
                 }
                 interval = (interval * 2).min(DEADLOCK_CHECKS[1]);
@@ -243,89 +241,6 @@ impl Locks {
             self.counters.deadlocks.inc();
         }
         Err(Error::Deadlock)
-    }
-
-    /// Breaks any deadlock that the owner is in. Returns true if the owner waits for itself only
-    /// through the order of a queue, which can be changed.
-    fn check_for_deadlock(&self, owner: &Owner) -> bool {
-        let owners = self.owners.lock();
-        self.check_holders(&owners, owner)
-            && self.find_path(&owners, owner.id, owner.id, true).is_some()
-    }
-
-    /// Breaks a cycle through holders that the owner is on, by ending a member's wait. Returns true
-    /// if there was none. `owners` is locked throughout, so that two do not both give up.
-    fn check_holders(&self, owners: &BTreeMap<u32, Arc<Owner>>, owner: &Owner) -> bool {
-        // The search is not atomic. But owners that were in the same waits during two searches
-        // released nothing in between, so a cycle that is found twice is real.
-        let cycle = self.find_path(owners, owner.id, owner.id, false);
-        if let Some(members) = &cycle
-            && cycle == self.find_path(owners, owner.id, owner.id, false)
-        {
-            // One that waits for a reservation or gives way gives up, as that fails no statement. Next is one
-            // that outwaits another, since upkeep can better be repeated than a payment.
-            // Otherwise it is whoever is in the longest queue, so that the holder of a busy row gets on.
-            // The last member, which is this owner, loses a tie.
-            let queue = |member: &&Arc<Owner>| {
-                let waiting = member.state.lock().waiting;
-                let gives_way = member.gives_way.load(Relaxed);
-                waiting.map(|it| {
-                    let outwaits = matches!(it.name, Some(LockName::Transaction(_)));
-                    (
-                        it.is_for_reservation(),
-                        gives_way,
-                        outwaits,
-                        self.table.count_waiters(it.request.key),
-                    )
-                })
-            };
-            let (victim, serial) = (members.iter().map(|(id, serial)| (&owners[id], *serial)))
-                .max_by_key(|(member, _)| queue(member))
-                .expect("a cycle has members");
-            victim.state.lock().waiting.take_if(|waiting| waiting.serial == serial);
-            victim.wake.notify_one();
-            self.wary_until.store((self.host.now() + WARY_FOR).as_nanos(), Relaxed);
-        }
-        cycle.is_none()
-    }
-
-    /// Whether `waiter` waits for `holder`, even through others. As with a deadlock, a chain of waits
-    /// is real if it is found twice.
-    pub fn holds_up(&self, holder: &Owner, waiter: &Owner) -> bool {
-        let owners = self.owners.lock();
-        let find = || self.find_path(&owners, waiter.id, holder.id, true);
-        find().is_some_and(|path| Some(path) == find())
-    }
-
-    /// Finds a chain of waiting owners from `start` to `goal`. Each comes with the serial of its wait.
-    fn find_path(
-        &self,
-        owners: &BTreeMap<u32, Arc<Owner>>,
-        start: u32,
-        goal: u32,
-        through_queues: bool,
-    ) -> Option<Vec<(u32, u64)>> {
-        // For each owner reached: who led to it, and that one's wait.
-        let mut reached = BTreeMap::new();
-        let mut unexplored = vec![start];
-        while let Some(id) = unexplored.pop() {
-            let Some(waiting) = owners.get(&id).and_then(|owner| owner.state.lock().waiting) else {
-                continue;
-            };
-            for blocker in self.table.blockers(id, waiting.request, through_queues) {
-                if blocker == goal {
-                    let back = |(id, _): &(u32, u64)| reached.get(id).copied();
-                    return Some(std::iter::successors(Some((id, waiting.serial)), back).collect());
-                }
-                if blocker != start {
-                    reached.entry(blocker).or_insert_with(|| {
-                        unexplored.push(blocker);
-                        (id, waiting.serial)
-                    });
-                }
-            }
-        }
-        None
     }
 }
 
