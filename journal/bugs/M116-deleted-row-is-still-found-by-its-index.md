@@ -30,5 +30,13 @@ The second was then built, without its failure: `exec/scan/seen_rows.rs` remembe
 divided among workers. It also takes no column from an entry, since under `(f(a), b)` it had returned the deleted row's `b`. The cost to a sound index was not measured.
 A held unique key remains, and so does a repeated row in a scan that has run out of memory. Never scanning a range of such an index was rejected, since `(f(a)) WHERE f(a) IS NOT NULL` is common.
 
+## The held key changed another row
+A model that tried the admitted bugs of 0.3.0 found that the held key was worse than recorded. The entry names its row by primary key, so it came to name whichever row next had that key.
+An upsert then added its amount to a row with another unique key, and `DO NOTHING` dropped a new row.
+
+A write to such an index now locks the key, and tests any entry there against the row that it names. If that row is gone, or no longer has the key, the entry is removed and there is no conflict.
+The test is made for inserts, updates and arbiters alike, and costs such an index one more look-up for each key. `a_key_conflicts_only_with_a_row_that_has_it` compares generated writes with a table
+whose index was built after the function was replaced. The upgrade compares every index on a user's function with its table, so it also clears the entries that 0.3.0 left.
+
 ## Test
 `crates/server/tests/server/leftover_entries.rs`, `crates/sql/tests/schedules/outdated_entries.txt`, and `each_row_keeps_one_entry_while_its_indexs_function_is_replaced`. What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.

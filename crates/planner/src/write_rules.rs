@@ -147,6 +147,8 @@ pub struct IndexRule {
     pub may_drift: bool,
     /// The same for its predicate alone.
     pub predicate_may_drift: bool,
+    /// Whether an entry can outlive its row, since both its key and the predicate may have drifted.
+    pub may_have_leftovers: bool,
     pub keys: Vec<(Expr, Order)>,
     /// One for each of `keys` if this is a GIN index, and otherwise none.
     pub gin_keys: Vec<ledgerline_value::gin::Key>,

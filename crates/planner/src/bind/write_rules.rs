@@ -346,6 +346,7 @@ impl IndexRule {
             takes_entries: index.state().takes_entries(),
             may_drift: index.expressions().any(may_drift),
             predicate_may_drift: index.predicate.iter().any(may_drift),
+            may_have_leftovers: bound.may_have_leftovers,
             keys: keys.collect(),
             gin_keys: bound.gin_keys,
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(env, &all)),

@@ -47,3 +47,46 @@ async fn a_row_that_takes_a_deleted_rows_key_is_returned_once_with_its_own_value
         ask(&client, "ROLLBACK").await;
     }
 }
+
+#[tokio::test]
+async fn a_key_conflicts_only_with_a_row_that_has_it() {
+    const UPSERT: &str = "ON CONFLICT (f(a)) WHERE f(a) > 0";
+    let node = Node::writer();
+    let client = node.client().await;
+    for seed in 0..40 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let body = BODIES.choose(random).unwrap();
+        let function =
+            format!("CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE {body}");
+        // The model's index is built after the function was replaced, and the table's before.
+        let script = format!(
+            "{}; CREATE TABLE t (id int PRIMARY KEY, a int, b int); CREATE UNIQUE INDEX ON t (f(a)) WHERE f(a) > 0;
+             INSERT INTO t SELECT id, id, 0 FROM generate_series(1, 6) id; {}; DELETE FROM t WHERE id > {};
+             CREATE TABLE model (LIKE t INCLUDING ALL); INSERT INTO model TABLE t",
+            function.replace('#', "+"),
+            function.replace('#', "-"),
+            random.random_range(0..4)
+        );
+        ask(&client, &script).await;
+        for _ in 0..20 {
+            let (id, a) = (random.random_range(1..9), random.random_range(-6..2));
+            let insert = format!("INSERT INTO # AS it VALUES ({id}, {a}, 1)");
+            let change = match random.random_range(0..7) {
+                0 => insert,
+                1 => format!("{insert} ON CONFLICT DO NOTHING"),
+                2 => format!("{insert} {UPSERT} DO NOTHING"),
+                3 | 4 => format!("{insert} {UPSERT} DO UPDATE SET b = it.b + 100"),
+                5 => format!("UPDATE # SET a = {a} WHERE id = {id}"),
+                _ => format!("DELETE FROM # WHERE id = {id}"),
+            };
+            let mut outcomes = Vec::new();
+            for table in ["t", "model"] {
+                let outcome = client.execute(&change.replace('#', table), &[]).await;
+                let rows = ask(&client, &format!("SELECT * FROM {table} ORDER BY id")).await;
+                outcomes.push((outcome.map_err(|error| error.code().cloned()), rows));
+            }
+            assert_eq!(outcomes[0], outcomes[1], "seed {seed}: {change}");
+        }
+        ask(&client, "DROP TABLE t, model").await;
+    }
+}

@@ -10,6 +10,7 @@ use ledgerline_engine::{Error, Isolation, TreeId, Wait};
 use ledgerline_planner::write_rules::{IndexRule, Target};
 use ledgerline_value::{Result, Value};
 
+use super::index::old_entry::remove_leftover;
 use super::row::{Conflict, Entry, Writing, add_entry, index_entry};
 use crate::exec::Run;
 
@@ -117,6 +118,15 @@ impl Upsert<'_> {
             let (tree, first) = (index.tree, run.cx.txn.next_stamp());
             let found = if entry == Entry::Unique && index.takes_entries {
                 refuse_if_compressible(key)?;
+                if index.may_have_leftovers {
+                    match run.cx.txn.lock_key(tree, key, Wait::No).await {
+                        Err(Error::LockNotAvailable) => {
+                            return Ok(Some(Obstacle::Lock(tree, key.clone())));
+                        }
+                        locked => locked.sql()?,
+                    }
+                    Box::pin(remove_leftover((index, &self.target.layout), run, key, None)).await?;
+                }
                 match run.cx.txn.insert_with(tree, key, row_key, Wait::No).await {
                     Err(Error::LockNotAvailable) => {
                         return Ok(Some(Obstacle::Lock(tree, key.clone())));

@@ -21,7 +21,7 @@ use super::arbiters::Upsert;
 use super::capture::record_row;
 use super::foreign_key::{self, Obligation};
 use super::index::gin;
-use super::index::old_entry::{possible_entry, stored_entry};
+use super::index::old_entry::{possible_entry, remove_leftover, stored_entry};
 use super::{AfterQueue, Checked, check_policies, violation};
 use crate::exec::Run;
 use crate::exec::scan::foresight::foresee_dependents;
@@ -447,6 +447,11 @@ async fn propagate(
             gin::drop_shared_terms(old_entry, new_entry);
         }
         remove_entry(index, run, was, old_entry, old_key).await?;
+        if index.may_have_leftovers && is == Entry::Unique {
+            run.cx.txn.lock_key(index.tree, new_entry, Wait::Block).await.sql()?;
+            Box::pin(remove_leftover((index, &target.layout), run, new_entry, Some(new_key)))
+                .await?;
+        }
         if add_entry(index, run, is, new_entry, new_key).await?.is_some() {
             let key = index_values(index, run, new.unwrap_or_default()).await?;
             return Err(violation::duplicate(run.cx, &target.relation, &index.name, &key));

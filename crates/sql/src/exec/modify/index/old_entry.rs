@@ -1,12 +1,13 @@
 //! Finding the index entry of a row that is being changed, where computing it again may not give it.
 //!
 //! An entry that outlived its row would bring the row back, and removing another row's would admit a
-//! duplicate. Each function here leaves the entry's key in `out`, as [`index_entry`] does.
+//! duplicate. Each function that finds an entry leaves its key in `out`, as [`index_entry`] does.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::Unbounded;
 
 use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::Layout;
 use ledgerline_engine::{Direction, MAX_KEY_BYTES};
 use ledgerline_planner::write_rules::IndexRule;
 use ledgerline_value::{Result, SqlError, Value};
@@ -93,6 +94,44 @@ pub(in crate::exec::modify) async fn stored_entry(
         _ if is_left_out => Ok(Entry::Absent),
         _ => search(index, run, row_key, out).await,
     }
+}
+
+/// Whether the unique `key` is held by an entry whose row is gone, or has another key by now.
+///
+/// [`stored_entry`] cannot find the entry of a row that the predicate has come to leave out. Such an entry
+/// points at whichever row next has that primary key, and is no conflict. Neither is one that points at
+/// `own_row`, which is the stored row that the key is wanted for.
+async fn is_leftover(
+    (index, layout): (&IndexRule, &Layout),
+    run: &mut Run<'_>,
+    key: &[u8],
+    own_row: Option<&[u8]>,
+) -> Result<bool> {
+    if !index.complete {
+        return Ok(false);
+    }
+    let txn = &mut run.cx.txn;
+    let latest = txn.latest().sql()?;
+    let Some(row_key) = txn.get(&latest, index.tree, key).await.sql()? else { return Ok(false) };
+    let value = txn.get(&latest, layout.tree, &row_key).await.sql()?;
+    let Some(value) = value.filter(|_| own_row != Some(&row_key)) else { return Ok(true) };
+    let (mut row, mut its_key) = (vec![Value::Null; layout.width], Vec::new());
+    layout.decode(&row_key, &value, &mut row)?;
+    let computed = try_entry(index, run, &row, &row_key, &mut its_key).await?;
+    Ok(computed.is_ok_and(|entry| entry != Entry::Unique || its_key != key))
+}
+
+/// Frees a unique `key` that the caller has locked, if only a [leftover](is_leftover) holds it.
+pub(in crate::exec::modify) async fn remove_leftover(
+    (index, layout): (&IndexRule, &Layout),
+    run: &mut Run<'_>,
+    key: &[u8],
+    own_row: Option<&[u8]>,
+) -> Result<()> {
+    if is_leftover((index, layout), run, key, own_row).await? {
+        run.cx.txn.delete(index.tree, key).await.sql()?;
+    }
+    Ok(())
 }
 
 async fn is_stored(
