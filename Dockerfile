@@ -23,11 +23,10 @@ RUN if [ "$PGO" = true ]; then \
     fi
 
 FROM debian:bookworm-slim
-# `ledgerline psql` runs psql, and time zones come from the system's database. An archive on S3 needs
-# the public authorities' certificates.
+# `ledgerline psql` runs psql. An archive on S3 needs the public authorities' certificates.
 # hadolint ignore=DL3008
 RUN apt-get update \
-    && apt-get install -y --no-install-recommends ca-certificates postgresql-client tzdata \
+    && apt-get install -y --no-install-recommends ca-certificates postgresql-client \
     && rm -rf /var/lib/apt/lists/*
 # A new volume takes its owner from the folder that it is mounted on.
 RUN useradd --uid 7400 ledgerline \

@@ -79,10 +79,9 @@ impl Catalog {
     pub async fn put(
         self: &mut Arc<Self>,
         txn: &mut Transaction,
-        mut object: Object,
+        object: Object,
         is_exempt: bool,
     ) -> Result<()> {
-        self.note_built_indexes(&mut object);
         let (oid, value) = (object.oid(), self.encode_object(&object)?);
         let key = self.database.key_of(&object);
         let growth = self.growth_with(oid, plain_bytes(&value), is_exempt)?;

@@ -13,8 +13,10 @@ use serde::de::DeserializeOwned;
 
 /// The first byte of the catalog's header. It covers the encoding of rows and keys too. Raise it when
 /// what is already stored would no longer be read, or would mean something else.
-pub const CATALOG_VERSION: u8 = 10;
-/// The oldest version that this build reads. It writes only its own (`migrations.rs`).
+pub const CATALOG_VERSION: u8 = 11;
+/// What a header says until [`SHUTS_OUT_LAST_RELEASE`](crate::migrations::SHUTS_OUT_LAST_RELEASE) has finished.
+pub const LAST_RELEASES_CATALOG_VERSION: u8 = 10;
+/// The oldest version that this build reads.
 pub(crate) const OLDEST_CATALOG_VERSION: u8 = 9;
 /// LZ4 cannot expand its input further, so this bounds what a false length can make us allocate.
 const MAX_EXPANSION: usize = 255;

@@ -1,7 +1,7 @@
 //! What the catalog records of upgrades, and how it reads what format 9 stored in other places.
 //!
 //! The header counts the migrations that have finished, which `sql/src/ddl/upgrades` runs in order. This
-//! build writes a header only in its own format, so earlier releases refuse a volume from its first change on.
+//! build writes a header in the last release's format until every node has left that, and then in its own.
 //!
 //! A past moment of an archive can be opened read-only, and is then never migrated. So a fact that has only
 //! moved to a field is moved whenever its object is read, and is stored there with the object's next change.
@@ -15,7 +15,10 @@ use crate::store::{HEADER_KEY, decode_header};
 use crate::{Catalog, EngineResult, Object, Slot};
 
 /// How many migrations this release has. A new volume needs none of them, and begins with this count.
-pub const MIGRATIONS: u32 = 4;
+pub const MIGRATIONS: u32 = 5;
+/// The migration that waits until every node runs this release, and whose record raises the catalog's version.
+/// Until then the last release reads the volume, and may become its writer again.
+pub const SHUTS_OUT_LAST_RELEASE: u32 = 5;
 
 impl Catalog {
     /// How many migrations have finished.
@@ -67,4 +70,13 @@ pub async fn set_earlier_format(txn: &mut Transaction) {
     let mut bytes = crate::store::Header::new(stored.position(), 0).to_bytes();
     bytes[0] = crate::encoding::OLDEST_CATALOG_VERSION;
     txn.put(TreeId::CATALOG, HEADER_KEY, &bytes).await.expect("this is the writer");
+}
+
+/// Writes a header as the last release wrote it.
+#[cfg(feature = "testing")]
+pub async fn set_last_releases_format(txn: &mut Transaction) {
+    let snapshot = txn.latest().expect("this is the writer");
+    let stored = crate::store::read_header(txn, &snapshot).await.expect("it has a catalog");
+    let header = crate::store::Header::new(stored.position(), SHUTS_OUT_LAST_RELEASE - 1);
+    txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.expect("this is the writer");
 }

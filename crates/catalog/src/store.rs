@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::EngineResult;
 use crate::amend::Sources;
-use crate::encoding::{CATALOG_VERSION, OLDEST_CATALOG_VERSION, decode, encode};
+use crate::encoding::{
+    CATALOG_VERSION, LAST_RELEASES_CATALOG_VERSION, OLDEST_CATALOG_VERSION, decode, encode,
+};
 use crate::migrations::MIGRATIONS;
 use crate::{
     BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Index, Object,
@@ -89,7 +91,13 @@ impl Header {
     /// Encodes the header. The version comes first and by itself, so that any build can tell which
     /// one it has met.
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        [vec![CATALOG_VERSION], encode(self)].concat()
+        let is_own = self.shuts_out_last_release();
+        let version = if is_own { CATALOG_VERSION } else { LAST_RELEASES_CATALOG_VERSION };
+        [vec![version], encode(self)].concat()
+    }
+
+    pub(crate) fn shuts_out_last_release(&self) -> bool {
+        self.migrations >= crate::migrations::SHUTS_OUT_LAST_RELEASE
     }
 }
 
@@ -142,7 +150,7 @@ impl Catalog {
 
     pub fn is_withheld(&self, index: &Index) -> bool {
         self.withheld.contains(&index.tree)
-            || index.has_earlier_version()
+            || index.may_be_outdated(&self.header)
                 && self.index(index.oid).is_none_or(|(table, _)| self.is_outdated(table, index))
     }
 
@@ -305,19 +313,21 @@ impl Catalog {
         emptied: &FxHashSet<TreeId>,
     ) -> Result<Vec<TreeId>> {
         let mut missing = Vec::new();
-        if read_header(txn, snapshot).await?.generation == self.header.generation {
+        let header_then = read_header(txn, snapshot).await?;
+        if header_then.generation == self.header.generation {
             return Ok(missing);
         }
-        let readable = |table: &Relation| -> Vec<TreeId> {
-            let is_readable = |index: &&Index| index.valid && !self.is_outdated(table, index);
+        let readable = |table: &Relation, header: &Header| -> Vec<TreeId> {
+            let is_readable =
+                |index: &&Index| index.valid && !self.is_outdated_under(header, table, index);
             let indexes = table.indexes().filter(is_readable).map(|index| index.tree);
             indexes.chain(table.table().map(|table| table.tree)).collect()
         };
         let tables: Vec<_> = tables.iter().flat_map(|&oid| self.partition_tree(oid)).collect();
         for table in tables {
             let then = read_relation(txn, snapshot, self.database, table.oid).await?;
-            let then = then.as_deref().map(readable).unwrap_or_default();
-            let mut trees = readable(table);
+            let then = then.map(|then| readable(&then, &header_then)).unwrap_or_default();
+            let mut trees = readable(table, &self.header);
             trees.retain(|tree| !then.contains(tree) && !emptied.contains(tree));
             if table.table().is_some_and(|table| trees.contains(&table.tree)) {
                 return Err(altered_concurrently());

@@ -42,6 +42,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_catalog as catalog;
+use ledgerline_catalog::migrations::{MIGRATIONS, SHUTS_OUT_LAST_RELEASE};
 use ledgerline_engine::{Engine, Role};
 use ledgerline_sql::session::{HorizonUpkeep, Interrupt, Launcher, SharedState, SlotUpkeep};
 use tokio::task::JoinHandle;
@@ -328,12 +329,14 @@ impl Shared {
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
         self.has_catalog.store(true, Ordering::Release);
-        self.migrate_when_writer().await;
+        // The cluster moves to this release's messages on this word, and the later migrations wait for that.
+        self.migrate_when_writer(SHUTS_OUT_LAST_RELEASE - 1).await;
         self.has_migrated.store(true, Ordering::Release);
+        self.migrate_when_writer(MIGRATIONS).await;
     }
 
     /// A replica goes on waiting, since it may become the writer before any other has finished.
-    async fn migrate_when_writer(&self) {
+    async fn migrate_when_writer(&self, last: u32) {
         const LONGEST_PAUSE: Duration = Duration::from_secs(60);
         let report = |index: &str, error: &ledgerline_value::SqlError| {
             let state = error.state.as_str();
@@ -347,7 +350,9 @@ impl Shared {
         loop {
             if self.node.engine.role() != Role::Writer {
                 (failures, pause) = (0, BOOTSTRAP_POLL);
-            } else if let Err(error) = ledgerline_sql::migrate(&self.node, failures, report).await {
+            } else if let Err(error) =
+                ledgerline_sql::migrate(&self.node, last, failures, report).await
+            {
                 tracing::debug!(%error, "the volume's migrations have not finished");
                 (failures, pause) = (failures + 1, LONGEST_PAUSE.min(pause * 2));
             } else {

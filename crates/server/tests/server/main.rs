@@ -18,6 +18,7 @@ mod dumps;
 mod earlier_builds;
 mod earlier_indexes;
 mod earlier_rows;
+mod earlier_zones;
 mod early_key_checks;
 mod element_assignments;
 mod explain;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_catalog::encoding::CATALOG_VERSION;
-use ledgerline_catalog::migrations::MIGRATIONS;
+use ledgerline_catalog::migrations::{MIGRATIONS, SHUTS_OUT_LAST_RELEASE};
 use ledgerline_catalog::{Catalog, CatalogCache, Oid};
 use ledgerline_engine::{Isolation, LockMode, LockName, Transaction, TreeId, Wait};
 use rand::rngs::StdRng;
@@ -241,7 +241,7 @@ async fn a_node_says_that_it_has_migrated_only_once_earlier_releases_are_shut_ou
     assert!(!node.server.has_migrated());
     node.volume.set_stalled(false);
     until(async || node.server.has_migrated()).await;
-    assert_eq!(catalog(&node).await.migrations(), MIGRATIONS);
+    assert!(catalog(&node).await.has_migration(SHUTS_OUT_LAST_RELEASE - 1));
 }
 
 #[tokio::test]

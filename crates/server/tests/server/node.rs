@@ -48,6 +48,16 @@ impl Node {
         volume: Arc<MemoryVolume>,
         configure: impl FnOnce(&mut Config),
     ) -> Node {
+        engine.host().wire.raise_to(u16::MAX);
+        Node::start_beside_last_release(engine, volume, configure)
+    }
+
+    /// Starts a node of a cluster whose rolling upgrade has not finished.
+    pub fn start_beside_last_release(
+        engine: Arc<Engine>,
+        volume: Arc<MemoryVolume>,
+        configure: impl FnOnce(&mut Config),
+    ) -> Node {
         let superuser = Superuser { name: USER.into(), password: PASSWORD.into() };
         // With one loop, a reply on one connection shows that the others have had their turn.
         let mut config =

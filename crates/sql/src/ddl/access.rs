@@ -67,7 +67,17 @@ impl Context {
         self.save_object(object, true).await
     }
 
-    pub(super) async fn save_object(&mut self, object: Object, is_exempt: bool) -> Result<()> {
+    pub(super) async fn save_object(&mut self, mut object: Object, is_exempt: bool) -> Result<()> {
+        self.catalog.note_built_indexes(&mut object);
+        self.save_with_index_versions(object, is_exempt).await
+    }
+
+    /// Saves an object whose indexes are to keep the versions that it gives them.
+    pub(super) async fn save_with_index_versions(
+        &mut self,
+        object: Object,
+        is_exempt: bool,
+    ) -> Result<()> {
         self.refuse_nested_ddl(object.oid())?;
         // Rules that have only the rights of PUBLIC have no role to own an object or default privileges.
         if self.runs_as_public()

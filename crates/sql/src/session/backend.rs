@@ -47,6 +47,9 @@ pub struct SharedState {
     /// Runs a task that may compute for long where it holds up no short statement. The server sets it before
     /// the first session.
     pub slow_spawner: std::sync::OnceLock<Spawner>,
+    /// The term in which this node has dropped what earlier writers found of outdated indexes
+    /// (`ddl/upgrades/outdated_indexes.rs`).
+    pub(crate) term_of_verdicts: Mutex<Option<ledgerline_log::Epoch>>,
     pub(crate) tidying: Mutex<Tidying>,
     /// This is persistent, so that a walk over tens of thousands holds up no login.
     backends: Mutex<imbl::OrdMap<i32, Arc<Backend>>>,
@@ -172,6 +175,7 @@ impl SharedState {
             site: Default::default(),
             provenance: Default::default(),
             slow_spawner: Default::default(),
+            term_of_verdicts: Mutex::default(),
             tidying: Mutex::default(),
             backends: Mutex::default(),
             carried: AtomicUsize::new(0),

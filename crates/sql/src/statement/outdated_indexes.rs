@@ -2,11 +2,12 @@
 //!
 //! A unique index with an earlier release's entries would miss duplicates. So a write to its table waits for
 //! the migration (`ddl/upgrades/outdated_indexes.rs`), and is refused if that could not rebuild the index.
-//! A write to any other outdated index waits only until earlier releases refuse the volume, since they would
+//! A write to any other outdated index waits only until releases with format 9 refuse the volume, since they would
 //! miss its entries.
 
 use std::time::Duration;
 
+use ledgerline_catalog::migrations::SHUTS_OUT_LAST_RELEASE;
 use ledgerline_catalog::{Catalog, EngineResult, Index, Oid, TreeId};
 use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, error};
@@ -39,18 +40,25 @@ pub(super) fn written_with(catalog: &Catalog, locks: &[(Oid, LockMode)]) -> Vec<
 }
 
 impl OutdatedIndex {
-    /// Returns the index as `catalog` has it, unless it has been dropped, rebuilt or found to be sound there.
+    /// Returns the index as `catalog` has it, unless it has been dropped or rebuilt there.
     fn find_in<'c>(&self, catalog: &'c Catalog) -> Option<&'c Index> {
         let (_, index) = catalog.index(self.oid)?;
-        (index.tree == self.tree && index.has_earlier_version()).then_some(index)
+        (index.tree == self.tree).then_some(index)
     }
 
     /// Returns the index as the `newest` catalog has it, if it still holds the write up. Deletions are let
     /// through after a rebuild has failed, so that the duplicates can be removed.
-    fn obstacle<'c>(&self, newest: &'c Catalog, only_deletes: bool) -> Option<&'c Index> {
+    fn obstacle<'c>(
+        &self,
+        newest: &'c Catalog,
+        believes_verdicts: bool,
+        only_deletes: bool,
+    ) -> Option<&'c Index> {
         let index = self.find_in(newest)?;
-        let needs_check = index.unique && !(only_deletes && index.has_failed_upgrade);
-        (needs_check || !newest.has_migration(1)).then_some(index)
+        let is_let_through =
+            !index.has_earlier_version() || only_deletes && index.has_failed_upgrade;
+        let needs_check = index.unique && !(believes_verdicts && is_let_through);
+        (needs_check || index.has_earlier_version() && !newest.has_migration(1)).then_some(index)
     }
 }
 
@@ -72,15 +80,18 @@ impl Context {
     ) -> Result<()> {
         let began = tokio::time::Instant::now();
         while !outdated.is_empty() && self.txn.check_writable().is_ok() {
+            // This is read first, so that the catalog is from after the old verdicts were dropped.
+            let are_own = *self.session.node.term_of_verdicts.lock() == self.txn.epoch();
             let newest = self.catalogs.newest(&mut self.txn).await?;
+            let believes_verdicts = are_own || newest.has_migration(SHUTS_OUT_LAST_RELEASE);
             // The plan may be from before this transaction rebuilt or dropped the index.
             let Some((table, index)) = outdated.iter().find_map(|written| {
                 written.find_in(&self.catalog)?;
-                Some((written.table, written.obstacle(&newest, only_deletes)?))
+                Some((written.table, written.obstacle(&newest, believes_verdicts, only_deletes)?))
             }) else {
                 break;
             };
-            if index.has_failed_upgrade {
+            if believes_verdicts && index.has_failed_upgrade {
                 return Err(not_rebuilt(index));
             }
             let message =

@@ -1,12 +1,17 @@
 //! Time zones: the offset from UTC at any instant.
 
 use std::fmt;
+use std::sync::LazyLock;
 
 use jiff::tz;
 
 use super::calendar::DAYS_PER_CYCLE;
 use super::{MICROS_PER_DAY, MICROS_PER_SECOND, Offset, UNIX_EPOCH, check_timestamp, is_finite};
 use crate::{Result, SqlError, Text, error, wire};
+
+/// The rules that are built into the program. `jiff`'s global database prefers the machine's files whenever
+/// any crate turns that feature on, and nodes with different rules would disagree about an index's entries.
+static ZONES: LazyLock<tz::TimeZoneDatabase> = LazyLock::new(tz::TimeZoneDatabase::bundled);
 
 /// Abbreviations that mean one offset all year, with minutes east of UTC.
 const ABBREVIATIONS: [(&str, i32); 26] = [
@@ -115,7 +120,7 @@ impl TimeZone {
         if name.eq_ignore_ascii_case("utc") {
             return Some(TimeZone::UTC);
         }
-        if let Some(zone) = tz::TimeZone::get(name).ok().filter(|zone| !zone.is_unknown()) {
+        if let Some(zone) = ZONES.get(name).ok().filter(|zone| !zone.is_unknown()) {
             return Some(TimeZone {
                 name: zone.iana_name().unwrap_or(name).into(),
                 rules: Rules::Changing(zone),

@@ -9,10 +9,12 @@ mod standard_objects;
 mod system_shapes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use ledgerline_catalog::migrations::{self, MIGRATIONS};
+use ledgerline_catalog::migrations::{self, SHUTS_OUT_LAST_RELEASE};
 use ledgerline_catalog::{Catalog, DatabaseId, EngineResult, TreeId};
 use ledgerline_engine::Isolation;
+use ledgerline_log::Epoch;
 use ledgerline_value::{Result, SqlError};
 
 use crate::Context;
@@ -20,11 +22,13 @@ use crate::session::{Session, SharedState};
 
 /// Format 9 had a record of unchecked indexes under this key, among the slots.
 const UNCHECKED_INDEXES_KEY: &[u8] = &[0, 1];
+const UPGRADE_POLL: Duration = Duration::from_millis(100);
 
-/// Runs the migrations that the volume lacks, and succeeds once it durably has them all. Call it on the
+/// Runs the migrations up to `last` that the volume lacks, and succeeds once it durably has them all. Call it on the
 /// writer, with the number of calls that have failed there. It `report`s each index that cannot be rebuilt.
 pub async fn migrate(
     node: &Arc<SharedState>,
+    last: u32,
     failures: u32,
     report: fn(&str, &SqlError),
 ) -> Result<()> {
@@ -32,7 +36,11 @@ pub async fn migrate(
     txn.check_writable().sql()?;
     let (epoch, finished) = (txn.epoch(), node.catalogs.newest(&mut txn).await?.migrations());
     txn.rollback().wait().await.sql()?;
-    for number in finished + 1..=MIGRATIONS {
+    if finished < SHUTS_OUT_LAST_RELEASE && *node.term_of_verdicts.lock() != epoch {
+        outdated_indexes::forget_verdicts(node).await?;
+        *node.term_of_verdicts.lock() = epoch;
+    }
+    for number in finished + 1..=last {
         match number {
             // Its record raises the catalog's version, before anything is stored that would mislead an
             // earlier release.
@@ -40,6 +48,10 @@ pub async fn migrate(
             2 => standard_objects::add(node).await?,
             3 => system_shapes::migrate(node).await?,
             4 => outdated_indexes::migrate(node, failures, report).await?,
+            5 => {
+                outdated_indexes::migrate(node, failures, report).await?;
+                until_cluster_is_upgraded(node, epoch).await?;
+            }
             _ => unreachable!("migration {number} is counted, and does not exist"),
         }
         let mut txn = node.engine.connect(0).begin(Isolation::ReadCommitted);
@@ -52,6 +64,17 @@ pub async fn migrate(
         }
         migrations::record(&mut txn, number).await?;
         txn.commit().await.sql()?.wait().await.sql()?;
+    }
+    Ok(())
+}
+
+/// Waits until every node runs this release, or fails once the term of `epoch` has ended.
+async fn until_cluster_is_upgraded(node: &SharedState, epoch: Option<Epoch>) -> Result<()> {
+    while !node.engine.host().wire.is_at_least(13) {
+        if node.engine.connect(0).begin(Isolation::ReadCommitted).epoch() != epoch {
+            return Err(ledgerline_engine::Error::Deposed).sql();
+        }
+        tokio::time::sleep(UPGRADE_POLL).await;
     }
     Ok(())
 }

@@ -3,6 +3,10 @@
 //! An outdated index is compared with its table, and rebuilt only if they differ. If it cannot be rebuilt,
 //! it is marked as failed, and stays outdated until `REINDEX`. Statements keep off it all the while
 //! (`statement/outdated_indexes.rs`).
+//!
+//! Writes to a table with a unique index cannot wait for the end of a rolling upgrade, so a writer checks the
+//! indexes at once. But the last release may take over again, and write to them with its own functions. So until
+//! that release is shut out, a verdict lasts for one term: each writer begins by dropping those that it finds.
 
 use std::sync::Arc;
 
@@ -49,6 +53,24 @@ fn pending(cx: &Context) -> Vec<Pending> {
     found
 }
 
+/// Drops the verdicts of earlier terms.
+pub(super) async fn forget_verdicts(node: &Arc<SharedState>) -> Result<()> {
+    fn judged(cx: &Context) -> Vec<Oid> {
+        let tables = cx.catalog.user_relations().filter(|it| !cx.catalog.is_temporary(it.schema));
+        let indexes = tables.flat_map(|table| table.indexes());
+        indexes.filter(|index| index.has_verdict()).map(|index| index.oid).collect()
+    }
+    loop {
+        let work = find_work(node, judged).await?;
+        if work.is_empty() {
+            return Ok(());
+        }
+        for (database, index) in work {
+            mark(node, database, index, Index::forget_verdict).await?;
+        }
+    }
+}
+
 pub(super) async fn migrate(
     node: &Arc<SharedState>,
     failures: u32,
@@ -73,8 +95,10 @@ pub(super) async fn migrate(
                     outcome = Err(error);
                 }
                 Err(error) => {
-                    mark(node, database, index.oid, |index| index.has_failed_upgrade = true)
-                        .await?;
+                    mark(node, database, index.oid, |index| {
+                        index.has_failed_upgrade = index.has_earlier_version();
+                    })
+                    .await?;
                     report(&index.name, &error);
                 }
             }
@@ -97,13 +121,13 @@ async fn mark(
     change: fn(&mut Index),
 ) -> Result<()> {
     async fn save(cx: &mut Context, oid: Oid, change: fn(&mut Index)) -> Result<()> {
-        let Some(table) = table_if_earlier(&cx.catalog, oid) else { return Ok(()) };
+        let Some(table) = cx.catalog.index(oid).map(|(table, _)| table.oid) else { return Ok(()) };
         let mut table = cx.draft(table)?;
         if let Some(index) = table_mut(&mut table)?.indexes.iter_mut().find(|own| own.oid == oid) {
             change(index);
         }
         // The field adds a few bytes, which a full catalog must not refuse.
-        cx.save_object(table.into(), true).await
+        cx.save_with_index_versions(table.into(), true).await
     }
     let cx = &mut Session::in_background(node, database).cx;
     cx.begin();
