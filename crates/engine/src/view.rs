@@ -48,12 +48,11 @@ impl View {
         Overlay { chunks: &self.chunks, visible: self.chunks.last().map_or(0, |chunk| chunk.len()) }
     }
 
-    /// Returns the key's newest write in the overlay. It avoids reading the count, which every
-    /// commit changes.
+    /// Returns the key's newest write in the overlay.
     #[inline]
     pub fn newest_write(&self, row: RowKey<'_>) -> Result<Option<Written<'_>>> {
         let mut newest_first = self.chunks.iter().rev();
-        newest_first.find_map(|chunk| chunk.find(row, usize::MAX).transpose()).transpose()
+        newest_first.find_map(|chunk| chunk.find_newest(row).transpose()).transpose()
     }
 }
 

@@ -332,37 +332,53 @@ impl Chunk {
         }
     }
 
-    /// The key's newest write in the first `count` commits.
+    /// The key's newest write in the first `count` commits, which must be at most [`Self::len`].
     #[inline]
     pub fn find(&self, row: RowKey<'_>, count: usize) -> Result<Option<Written<'_>>> {
-        let written = |index: usize, write| {
-            let value = self.commit(index).writes.row(write).value.map(Cow::Borrowed);
-            Written { commit: self.first.plus(index), value }
-        };
-        if count == 0 {
-            return Ok(None);
-        }
-        if self.buckets.is_empty() {
+        self.find_among(row, 0, |index| index < count)
+    }
+
+    /// The key's newest write in the commits that are whole by now. It reads their count, which every commit
+    /// changes, only if it finds a write.
+    #[inline]
+    pub fn find_newest(&self, row: RowKey<'_>) -> Result<Option<Written<'_>>> {
+        self.find_among(row, 0, |index| index < self.len())
+    }
+
+    /// The key's newest write by the commits after `after` and up to `last`, which must be whole. It reads none of
+    /// the earlier commits, whose memory other cores wrote.
+    #[inline]
+    pub fn find_between(
+        &self,
+        row: RowKey<'_>,
+        after: CommitNumber,
+        last: CommitNumber,
+    ) -> Result<Option<Written<'_>>> {
+        let first = (after.0 + 1).saturating_sub(self.first.0) as usize;
+        self.find_among(row, first, |index| self.first.plus(index) <= last)
+    }
+
+    /// Searches the commits from the index `first` on. [`Self::push`] links a commit's writes one by one before it
+    /// counts the commit, so a chain may have part of one. `is_visible` must keep that out.
+    #[inline]
+    fn find_among(
+        &self,
+        row: RowKey<'_>,
+        first: usize,
+        is_visible: impl Fn(usize) -> bool,
+    ) -> Result<Option<Written<'_>>> {
+        if self.is_large() {
+            if first > 0 || !is_visible(0) {
+                return Ok(None);
+            }
             if self.whole_tree == Some(row.tree) {
                 return Ok(Some(Written { commit: self.first, value: None }));
             }
             let newest = self.commit(0).writes.find(row, u32::MAX)?;
             return Ok(newest.map(|newest| Written { commit: self.first, value: newest.value }));
         }
-        let mut chain = self.chain(row.hash);
-        let found = chain.find(|&(index, writes, write)| index < count && writes.is_of(write, row));
-        Ok(found.map(|(index, _, write)| written(index, write)))
-    }
-
-    /// The key's newest write in this chunk, if that is by a commit after `commit`. It reads none of the
-    /// earlier commits, whose memory other cores wrote.
-    #[inline]
-    pub fn find_after(&self, row: RowKey<'_>, commit: CommitNumber) -> Result<Option<Written<'_>>> {
-        if self.is_large() {
-            return Ok(self.find(row, usize::MAX)?.filter(|written| written.commit > commit));
-        }
-        let first = (commit.0 + 1).saturating_sub(self.first.0) as usize;
-        let found = self.chain_from(row.hash, first).find(|(_, of, write)| of.is_of(write, row));
+        let mut chain = self.chain_from(row.hash, first);
+        let found = chain.find(|&(index, of, write)| of.is_of(write, row) && is_visible(index));
         Ok(found.map(|(index, writes, write)| Written {
             commit: self.first.plus(index),
             value: writes.row(write).value.map(Cow::Borrowed),

@@ -515,3 +515,69 @@ async fn a_transaction_that_locks_a_row_during_a_groups_instant_loses_no_update(
     assert!(grouped > 0 && alone > 0);
     assert_eq!(rows.iter().map(|(_, value)| number(value)).sum::<i64>(), grouped + alone);
 }
+
+/// Has another thread give all of many rows the same new number, again and again, while `read` gives what it finds in the
+/// first and the last row. So many rows make it take long to add a commit to the overlay.
+async fn race_wide_commits(read: impl AsyncFn(&Arc<Engine>, TreeId, [&str; 2]) -> [i64; 2]) {
+    const COMMITS: i64 = 4000;
+    let keys = Vec::from_iter((0..250).map(|at| format!("{at:03}")));
+    let engine = MemoryVolume::new().writer();
+    let tree = tree_with(&engine, &Vec::from_iter(keys.iter().map(String::as_str))).await;
+    let (writer, written) = (engine.clone(), keys.clone());
+    let commits = tokio::spawn(async move {
+        for number in 1..=COMMITS {
+            let (mut transaction, value) = (begin(&writer), number.to_string());
+            for key in &written {
+                transaction.put(tree, key.as_bytes(), value.as_bytes()).await.unwrap();
+            }
+            transaction.commit().await.unwrap();
+        }
+    });
+    // A group looks among the later commits only if there is a whole one, so these keep it looking.
+    let writer = engine.clone();
+    let small_commits = tokio::spawn(async move {
+        loop {
+            let mut transaction = begin(&writer);
+            transaction.put(tree, b"other", b"0").await.unwrap();
+            transaction.commit().await.unwrap();
+            tokio::task::yield_now().await;
+        }
+    });
+    while !commits.is_finished() {
+        let [first, last] = read(&engine, tree, [&keys[0], &keys[keys.len() - 1]]).await;
+        assert!(first <= last, "commit {first} was seen in one row, and then not in another");
+    }
+    small_commits.abort();
+    commits.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_group_that_could_write_and_does_not_answers_from_one_snapshot() {
+    race_wide_commits(async |engine, tree, keys| {
+        let (mut transaction, mut group) = start(engine);
+        let rows = keys.map(|key| read(&mut group, tree, key));
+        loop {
+            let found = rows.map(|row| group.get(row).map(|found| number(found.unwrap().1)));
+            group.end_call(true);
+            let [Ok(first), Ok(last)] = found else { return [0, 0] };
+            group.check(&mut transaction).await.unwrap();
+            if group.commit(&mut transaction).unwrap().is_some() {
+                assert_eq!(first, last);
+                return [first, last];
+            }
+            group.forget_calls();
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_lock_that_keeps_no_writer_out_shows_no_part_of_a_commit() {
+    race_wide_commits(async |engine, tree, [first, last]| {
+        let mut transaction = begin(engine);
+        let locked = transaction.lock_row(tree, first.as_bytes(), RowLock::KeyShare, Wait::Block);
+        let first = number(&locked.await.unwrap().unwrap());
+        [first, number(get(&mut transaction, tree, last).await.unwrap().unwrap().as_bytes())]
+    })
+    .await;
+}

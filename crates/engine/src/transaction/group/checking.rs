@@ -1,7 +1,8 @@
 //! Finding the rows that other commits have changed since a group read them.
 //!
 //! A row was read from the group's snapshot, or from a page that is newer. So if no commit after the
-//! snapshot has written it, it is current. Groups take turns from here to their commit, since nearly
+//! snapshot has written it, it is current. A check moves the snapshot on, and leaves every row exactly as that has it,
+//! which is all that a group needs if it turns out to write nothing. Groups take turns from here to their commit, since nearly
 //! every two write the same busy rows. All that does not depend on the groups ahead is done before the turn.
 
 use std::sync::Arc;
@@ -31,27 +32,38 @@ pub enum Checked {
     Stale,
 }
 
-/// The commits after a snapshot.
+/// The commits after a snapshot, up to a last one. Each of them is whole.
 pub(super) struct Later {
     /// The chunks that have any, newest first.
     chunks: SmallVec<[Arc<Chunk>; 4]>,
     after: CommitNumber,
+    last: CommitNumber,
 }
 
 impl Later {
-    /// Fails if some of those commits have been forgotten.
+    /// Gives all that are whole by now. Fails if some of them have been forgotten.
     pub fn than(snapshot: &Snapshot) -> Result<Self> {
         let (mut chunks, after) = (SmallVec::new(), snapshot.overlay().last_commit());
-        let mut next = snapshot.view.chunks.last().cloned();
+        let (mut next, mut last) = (snapshot.view.chunks.last().cloned(), after);
         while let Some(chunk) = next {
             // The successor is read before the length, since a chunk that has one grows no more.
             let successor = chunk.next.get().map(|next| next.upgrade());
             next = successor.map(|next| next.ok_or(Error::Serialization)).transpose()?;
-            if chunk.len() > 0 && chunk.last() > after {
+            let end = chunk.last();
+            if end > last {
                 chunks.insert(0, chunk);
+                last = end;
             }
         }
-        Ok(Self { chunks, after })
+        Ok(Self { chunks, after, last })
+    }
+
+    /// Gives exactly those that `newer` has and `older` lacks.
+    fn between(older: &Snapshot, newer: &Snapshot) -> Result<Self> {
+        let (mut later, last) = (Self::than(older)?, newer.overlay().last_commit());
+        assert!(last <= later.last, "a snapshot has a commit that is not whole");
+        later.chunks.retain(|chunk| later.after < last && chunk.first <= last);
+        Ok(Self { last, ..later })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -60,11 +72,12 @@ impl Later {
 
     /// The newest of their writes to the row.
     #[inline]
-    pub fn write_of(&self, row: RowKey<'_>) -> Result<Option<Written<'_>>> {
-        self.chunks
-            .iter()
-            .find_map(|chunk| chunk.find_after(row, self.after).transpose())
-            .transpose()
+    pub fn write_of<'a>(&'a self, row: RowKey<'_>) -> Result<Option<Written<'a>>> {
+        let find = |chunk: &'a Arc<Chunk>| chunk.find_between(row, self.after, self.last);
+        let written = self.chunks.iter().find_map(|chunk| find(chunk).transpose()).transpose()?;
+        let is_whole = written.as_ref().is_none_or(|written| written.commit <= self.last);
+        assert!(is_whole, "a write was taken from a commit that may not be whole");
+        Ok(written)
     }
 
     #[inline]
@@ -187,12 +200,12 @@ impl Group {
         checked
     }
 
-    /// Moves the snapshot on to the newest commit, and gives each row that has been written since its
-    /// new value. Says what that means for the calls.
+    /// Moves the snapshot on to the newest commit, and gives each row that has been written since the value
+    /// that it has there. Says what that means for the calls.
     pub(super) fn catch_up(&mut self, txn: &mut Transaction) -> Result<Checked> {
         assert!(!self.is_read_only, "a replica has no overlay to tell which rows have changed");
         let newest = txn.latest()?;
-        let later = Later::than(self.snapshot.as_ref().expect("the group has begun"))?;
+        let later = Later::between(self.snapshot.as_ref().expect("the group has begun"), &newest)?;
         let mut checked = Checked::Current;
         let Self { rows, keys, values, changed, .. } = self;
         for at in 0..if later.is_empty() { 0 } else { rows.len() } {

@@ -25,6 +25,7 @@ impl Group {
         if self.checked != Some(Checked::Current) {
             return Ok(None);
         }
+        self.assert_one_snapshot();
         let ticket = if self.writing_calls == 0 {
             for row in self.rows.iter().filter(|row| row.used.rests_on > Reliance::Nothing) {
                 txn.depend_on_columns(row.key(&self.keys), row.used.read, row.source);
@@ -59,6 +60,23 @@ impl Group {
         self.forget_calls();
         self.failed_checks = 0;
         Ok(Some(ticket))
+    }
+
+    /// Stops the process rather than answer from two states of the database (R28). No row that a call has used may
+    /// come from a commit that the snapshot lacks. A group that writes is checked again as it is ordered. For one that
+    /// does not, this is the last look, so its rows are also compared with the snapshot's own overlay.
+    fn assert_one_snapshot(&self) {
+        let overlay = self.snapshot.as_ref().expect("the group has begun").overlay();
+        let last = overlay.last_commit();
+        let has_moved_unchecked = !self.is_read_only && self.writing_calls == 0;
+        for row in self.rows.iter().filter(|row| row.used.rests_on > Reliance::Nothing) {
+            let is_ahead = matches!(row.source, Source::Commit(commit) if commit > last);
+            assert!(!is_ahead, "a group has used a row that is newer than its snapshot");
+            if has_moved_unchecked && let Ok(Some(written)) = overlay.find(row.key(&self.keys)) {
+                let is_same = written.value.as_deref() == row.committed.of(&self.values);
+                assert!(is_same, "a group has used a row that is older than its snapshot");
+            }
+        }
     }
 
     /// After a commit that gave `None`: whether the calls may stand, so that another check is worth trying.
