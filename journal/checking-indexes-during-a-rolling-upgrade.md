@@ -21,6 +21,6 @@ The migration is recorded, and the catalog's version raised, by a writer that ha
 
 ## Costs
 - On upgraded nodes, queries do without such an index from the node's restart until the last node's. That includes every index on a user's function, since nothing says what a body calls,
-  and any that calls `date_trunc` or `AT TIME ZONE`, even with `'UTC'`. Letting the writer's own queries believe its verdicts was dropped: its cached plans would outlive its term.
+  and any that has `AT TIME ZONE`, even with `'UTC'`. Letting the writer's own queries believe its verdicts was dropped: its cached plans would outlive its term.
 - Each change of writer during the upgrade repeats the checks.
 - A node of 0.3.0 goes on reading the index with its machine's rules, as it always did.

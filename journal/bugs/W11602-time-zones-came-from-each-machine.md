@@ -13,10 +13,10 @@ so the global database read the machine's files first. The crate's own test pass
 ## Fix
 `value/src/datetime/zone.rs` names the bundled database, which no feature changes. The image no longer installs `tzdata`. There is no `pg_timezone_names` to fix: it gets `0A000`.
 
-That changes results, so `FUNCTIONS_VERSION` is 2. Migration 5 compares with its table each index that calls a function which takes a zone, has a literal that could name one,
+That changes results, so `FUNCTIONS_VERSION` is 2. Migration 5 compares with its table each index that has `AT TIME ZONE`, has a literal that could name a zone,
 or calls a user's function, and rebuilds it if they differ. [How that works during a rolling upgrade](../checking-indexes-during-a-rolling-upgrade.md).
 Generated columns, checks and partition keys that were computed under other rules are not rewritten. `verify` computes each again, and names the rows.
 
 ## Test
-`zones_are_found_while_no_file_can_be_opened` refuses the names that only a machine has. `crates/server/tests/server/earlier_zones.rs` crosses five ways to reach a zone
+`zones_are_found_while_no_file_can_be_opened` refuses the names that only a machine has. `crates/server/tests/server/earlier_zones.rs` crosses four ways to reach a zone
 with a failback to 0.3.0. That test uses the new migration, so it could not be run on the old code.

@@ -41,8 +41,9 @@ const CHANGED_IN_1: [&str; 13] = [
     "ts_headline",
 ];
 
-/// Earlier versions took the rules of time zones from each machine. These functions take a zone's name.
-const CHANGED_IN_2: [&str; 3] = ["timezone", "date_trunc", "make_timestamptz"];
+/// Earlier versions took the rules of time zones from each machine. This is `AT TIME ZONE`, and the other
+/// functions that take a zone are not immutable.
+const CHANGED_IN_2: [&str; 1] = ["timezone"];
 
 /// Whether a string in the expression could be a time with a zone's name, which is read at each use.
 fn may_have_zoned_literal(sql: &str) -> bool {

@@ -27,7 +27,11 @@ async fn upgraded_with_current_indexes(schema: &str) -> Node {
     let mark = |table: &mut ledgerline_catalog::Table| {
         table.indexes.iter_mut().for_each(ledgerline_catalog::Index::mark_current);
     };
-    altered((CAST, ""), schema, mark).await
+    let (engine, volume) = unserved((CAST, ""), schema, mark).await;
+    let mut transaction = engine.connect(0).begin(Isolation::ReadCommitted);
+    migrations::record(&mut transaction, migrations::MIGRATIONS).await.unwrap();
+    transaction.commit().await.unwrap().wait().await.unwrap();
+    Node::start(engine, volume, |_| {})
 }
 
 /// A server on `schema`, with `part` replaced in each of its definitions behind SQL's back.

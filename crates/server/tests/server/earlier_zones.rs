@@ -11,10 +11,9 @@ use crate::node::{Node, ask, code, until};
 
 /// The index is built with the first zone, and then says the second, as if that one's rules had differed.
 const ZONES: (&str, &str) = ("America/Vancouver", "Asia/Tokyo");
-const KEYS: [&str; 5] = [
+const KEYS: [&str; 4] = [
     "(at AT TIME ZONE 'America/Vancouver')",
     "timezone('America/Vancouver', at)",
-    "make_timestamptz(2027, 1, n, 0, 0, 0, 'America/Vancouver')",
     "(at - '2027-01-01 00:00 America/Vancouver'::timestamptz)",
     "local(at, 'America/Vancouver')",
 ];
