@@ -44,3 +44,13 @@ The generated test in `crates/server/tests/server/migrations.rs` passed its 10 s
 - The first run from 24123688 failed on one read with `55000`. The old writer serves for a moment between its switchover and its end, and by then refuses the volume. That is the design, so the check now allows that one error during that one step.
 - The generated test first expected a search of a partitioned table to use an index that only its partition has. It did not.
 - It then met a migration under way in only 5 of 60 rounds, since it locked one table, and too late. Locking most tables at the takeover made that 14 of 50.
+
+## Gates name a version
+`is_cluster_upgraded` compared the version in force with the newest. Raising that to 13 would have turned five features of version 12 off for the length of every rolling upgrade, among them the spacing of commits, without which a consumer skips some.
+
+| Option | Outcome |
+|---|---|
+| Keep the five gates, as `is_at_least(12)` | Rejected. They serve only a cluster that is mixed with 0.2.0, and that code had caused W11800 and W11810. |
+| Raise the oldest version to 12, and delete them | **Chosen.** A node then starts at 12 before it has read anything, so no lost key can turn them off. An upgrade from 0.2.0 needs a stop. |
+
+New gates say `is_at_least(13)`, and the catalog's says `has_migration(1)`, where it meant "any". Two cases of the simulator that started a node below version 12 went with the gates.

@@ -44,7 +44,6 @@ impl Message for Request {
         match self.body {
             RequestBody::Append(_)
             | RequestBody::ReadPage(_)
-            | RequestBody::Probe(..)
             | RequestBody::Probes(_)
             | RequestBody::Relay(_)
             | RequestBody::Echo(_)
@@ -105,8 +104,8 @@ pub enum RequestBody {
         slices: Bytes,
     },
 
-    /// From a database node before wire 12: may the page that this read would give hold the key (R14)?
-    Probe(ReadPage, KeyHash),
+    /// Never sent. It keeps the numbers of the positional variants after it.
+    Unused,
 
     /// From the epoch's leader, and answered by [`ReplyBody::Archived`] once it has been carried out.
     Archive(Box<ArchiveOrder>),
@@ -150,7 +149,6 @@ impl Message for Reply {
         match self.body {
             ReplyBody::Ack(_)
             | ReplyBody::Page { .. }
-            | ReplyBody::Probed { .. }
             | ReplyBody::Absent(_)
             | ReplyBody::Relayed(_)
             | ReplyBody::Echoed { .. }
@@ -205,11 +203,8 @@ pub enum ReplyBody {
         asker: NodeId,
         slices: Bytes,
     },
-    Probed {
-        id: u64,
-        /// False only if the page has no key with that hash.
-        may_hold: Result<bool, Refusal>,
-    },
+    /// Never sent. It keeps the numbers of the positional variants after it.
+    Unused,
     Archived {
         call: u64,
         outcome: Box<ArchiveOutcome>,

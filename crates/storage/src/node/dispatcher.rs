@@ -130,9 +130,6 @@ fn bypass_journal(
         RequestBody::ReadPage(page) if is_due(page) => {
             read::enqueue(store, &queues.queries, Query::Page(link.clone(), page))
         }
-        RequestBody::Probe(page, key) if is_due(page) => {
-            read::enqueue(store, &queues.queries, Query::BareProbe(link.clone(), page, key));
-        }
         RequestBody::Probes(ref mut probes) => {
             read::answer_probes_at_once(store, link, probes);
             for (page, key) in probes.extract_if(.., |&mut (page, _)| is_due(page)) {

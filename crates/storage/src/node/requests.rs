@@ -101,9 +101,7 @@ impl StorageNode {
             RequestBody::ReadPage(page) => {
                 read::enqueue(&self.store, &self.queues.queries, Query::Page(link, page))
             }
-            RequestBody::Probe(page, key) => {
-                read::enqueue(&self.store, &self.queues.queries, Query::BareProbe(link, page, key))
-            }
+            RequestBody::Unused => {}
             RequestBody::Probes(mut probes) => {
                 read::answer_probes_at_once(&self.store, &link, &mut probes);
                 for (page, key) in probes {

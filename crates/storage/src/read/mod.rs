@@ -51,8 +51,6 @@ pub enum Query {
     Page(Link, ReadPage),
     /// Wants the page only if it has the key.
     Probe(Link, ReadPage, KeyHash),
-    /// A probe from before wire 12, which never wants the page.
-    BareProbe(Link, ReadPage, KeyHash),
     Changes(Link, ListChanges),
 }
 
@@ -65,7 +63,7 @@ pub fn enqueue(store: &Store, queries: &Queries, query: Query) {
     // page read. So those go first, and have room of their own.
     let offered = match &query {
         Query::Page(..) => queries.offer_ahead((query, now), 1, MAX_QUERIES),
-        Query::Probe(..) | Query::BareProbe(..) => queries.offer((query, now), 1, MAX_QUERIES / 2),
+        Query::Probe(..) => queries.offer((query, now), 1, MAX_QUERIES / 2),
         Query::Changes(_, list) => {
             let weight = 1 + list.groups.len();
             queries.offer_ahead((query, now), weight, MAX_QUERIES)
@@ -75,9 +73,6 @@ pub fn enqueue(store: &Store, queries: &Queries, query: Query) {
     let (link, refusal) = match offered {
         Err((Query::Page(link, read) | Query::Probe(link, read, _), _)) => {
             (link, ReplyBody::Page { id: read.id, page: Err(busy) })
-        }
-        Err((Query::BareProbe(link, read, _), _)) => {
-            (link, ReplyBody::Probed { id: read.id, may_hold: Err(busy) })
         }
         Ok(()) | Err((Query::Changes(..), _)) => return,
     };
@@ -230,11 +225,6 @@ async fn answer(
                     None => ReplyBody::Absent(vec![read.id]),
                 };
             (link, store.encode_reply(reply))
-        }
-        Query::BareProbe(link, read, key) => {
-            let page = serve_probe(store, remembered, (&link, arrived), read, key).await;
-            let may_hold = page.map(|page| page.is_some());
-            (link, store.encode_reply(ReplyBody::Probed { id: read.id, may_hold }))
         }
         Query::Changes(link, list) => {
             let groups = Box::pin(listing::answer(store, &list)).await;

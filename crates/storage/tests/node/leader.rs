@@ -427,9 +427,6 @@ impl Leader {
         let group = group_of(page);
         let read = ReadPage { id: self.serial, group, page, upto: self.model.tail(group, at) };
         let pick = |answer: &ReplyBody| match answer {
-            ReplyBody::Probed { id, may_hold } if *id == read.id => {
-                Some(may_hold.map(|it| (it, None)))
-            }
             ReplyBody::Absent(ids) if ids.contains(&read.id) => Some(Ok((false, None))),
             ReplyBody::Page { id, page } if *id == read.id => {
                 Some(page.clone().map(|it| (true, Some(it))))
@@ -437,11 +434,7 @@ impl Leader {
             ReplyBody::Behind => Some(Err(Refusal::TryAnother)),
             _ => None,
         };
-        // Some are sent as the releases before wire 12 send them.
-        let body = match self.serial % 4 {
-            0 => RequestBody::Probe(read, key),
-            _ => RequestBody::Probes(vec![(read, key)]),
-        };
+        let body = RequestBody::Probes(vec![(read, key)]);
         let (holds, bytes) = self.call(node, self.request(node, body), pick).await?;
         let expected = self.model.page(page, at);
         assert_eq!(holds, expected.key_hashes().any(|held| held == key), "{page:?} at {at}");
