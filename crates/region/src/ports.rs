@@ -26,6 +26,7 @@ pub(crate) struct StandbyPages {
     pub relay: RwLock<Option<Relay>>,
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl Pages for StandbyPages {
     fn read(&self, page: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
         self.inner.read(page, at)
@@ -73,6 +74,7 @@ pub(crate) struct PrivateLog {
     pub term: u64,
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl Log for PrivateLog {
     fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
         let Some(switch) = self.switch.upgrade() else { return self.inner.append(lsn, records) };
@@ -121,6 +123,10 @@ impl Log for PrivateLog {
 
     fn usable_pages(&self) -> u64 {
         self.inner.usable_pages()
+    }
+
+    fn most_usable_pages(&self) -> u64 {
+        self.inner.most_usable_pages()
     }
 
     fn pages_for_upkeep(&self) -> u64 {

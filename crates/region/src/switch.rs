@@ -242,6 +242,7 @@ impl Switch {
     }
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl Compute for Switch {
     fn skip(&self, to: ReadPoint, changed: Option<&[PageId]>) {
         let mut state = self.state.lock();

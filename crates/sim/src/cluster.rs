@@ -11,6 +11,7 @@ use ledgerline_meta::{Patience, Store, Versioned, embedded};
 use ledgerline_protocol::fleet::creation::USUAL_GROUP_BYTES;
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::trust::name;
+use ledgerline_region::Region;
 use ledgerline_simhost::{Fate, Machine, MachineId, Process, Processor, Sim};
 use ledgerline_volume::status::{NodeStatus, Role};
 use ledgerline_volume::{Creation, Volume};
@@ -20,6 +21,7 @@ use tracing::Level;
 use crate::archive::Site;
 use crate::costs::PricedStore;
 use crate::events::Events;
+use crate::only_region::OnlyRegion;
 use crate::plan::{Load, MAX_DRIFT_PPM, Plan};
 use crate::referee::Referee;
 use crate::referee::metadata::{WatchedStore, WriteFault};
@@ -408,21 +410,27 @@ impl World {
                 .map_or(ledgerline_protocol::reads::retention::ARCHIVE_SHARE_OF_ROOM, |_| 0.0),
         };
         let host = process.host();
-        let volume = Volume::new(host.clone(), self.store_for(node, &host), config);
-        let pages = Arc::new(WatchedPages { world: self.clone(), inner: volume.pages() });
-        // Put the plan's load above the volume: a client of bare pages, or the real engine.
+        let store = self.store_for(node, &host);
+        let volume = Volume::new(host.clone(), store.clone(), config);
+        let watch = |inner| Arc::new(WatchedPages { world: self.clone(), inner });
+        // Put the plan's load above the volume: a client of bare pages, or what a real node has.
         let (above, compute): (_, Arc<dyn Compute>) = match self.plan.load {
             Load::Scripted | Load::Pages(_) => {
-                let client = PageClient::start(self, &host, pages);
+                let client = PageClient::start(self, &host, watch(volume.pages()));
                 (Above::Pages(client.clone()), client)
             }
             Load::Transactions { connections } => {
-                let engine = Engine::new(host.clone(), self.plan.engine.clone(), pages);
+                let settings = self.archive.as_ref().and_then(|site| site.settings(node));
+                let around = Arc::new(OnlyRegion { archive: settings.map(|it| it.location) });
+                let region = Region::new((host.clone(), store), volume.clone(), around, |pages| {
+                    Engine::new(host.clone(), self.plan.engine.clone(), watch(pages))
+                });
+                let engine = region.engine();
                 if let Some(bytes) = self.plan.spill_bytes {
                     engine.set_spill_bytes(bytes);
                 }
                 (0..connections).for_each(|_| Workloads::connect(self, &engine));
-                (Above::Engine(engine.clone()), engine)
+                (Above::Engine(engine), region.compute())
             }
         };
         // Start the volume, with a wrapper that lets the referee watch its calls.

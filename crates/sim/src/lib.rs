@@ -16,6 +16,7 @@ mod fault;
 pub mod healing;
 mod mount;
 mod old_site;
+mod only_region;
 pub mod plan;
 pub mod rebuilding;
 pub mod referee;

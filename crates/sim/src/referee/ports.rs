@@ -1,4 +1,6 @@
 //! Stands between one node's engine and its volume, passing every call on and checking it.
+//!
+//! A method that a wrapper left to its default would hide the volume's answer, so a lint demands them all.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +25,7 @@ pub struct WatchedPages {
     pub inner: Arc<dyn Pages>,
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl Pages for WatchedPages {
     fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
         let watch = WatchedRead::begin(&self.world, id, at.lsn());
@@ -74,6 +77,10 @@ impl Pages for WatchedPages {
         let watch = WatchedRead::begin(&self.world, request.page, request.at.lsn());
         let recipient = Box::new(WatchedRecipient { watch, inner: request.recipient });
         self.inner.request(host, PageRequest { recipient, ..request });
+    }
+
+    fn inherited_upto(&self, at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
+        self.inner.inherited_upto(at)
     }
 
     fn hasten_freshness(&self, arrived: Instant) {
@@ -145,6 +152,7 @@ struct WatchedLog {
     last: Mutex<Lsn>,
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl Log for WatchedLog {
     fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
         let previous = std::mem::replace(&mut *self.last.lock(), lsn);
@@ -198,6 +206,22 @@ impl Log for WatchedLog {
     fn has_outgrown_groups(&self) -> bool {
         self.inner.has_outgrown_groups()
     }
+
+    fn most_usable_pages(&self) -> u64 {
+        self.inner.most_usable_pages()
+    }
+
+    fn cluster(&self) -> Option<u64> {
+        self.inner.cluster()
+    }
+
+    fn is_annulled(&self, batch: Lsn) -> bool {
+        self.inner.is_annulled(batch)
+    }
+
+    fn may_have_gone_back(&self, earlier: Epoch, later: Epoch) -> bool {
+        self.inner.may_have_gone_back(earlier, later)
+    }
 }
 
 pub struct WatchedCompute {
@@ -236,6 +260,7 @@ impl WatchedCompute {
     }
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl Compute for WatchedCompute {
     fn skip(&self, to: ReadPoint, changed: Option<&[PageId]>) {
         if let (Some(from), Some(changed)) = (self.move_to(&to), changed) {
