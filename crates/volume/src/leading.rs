@@ -181,7 +181,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         pace: Arc::default(),
         batch_bytes: Arc::default(),
         room: Arc::default(),
-        growth: Arc::default(),
+        growth: Arc::new(SharedGrowth::new(&node)),
         publisher: None,
         in_flight: VecDeque::new(),
         first_reply: None,
@@ -351,7 +351,7 @@ impl LeaderDriver<'_> {
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
         }
-        self.growth.update(&mut self.leader, self.node.status().cannot_record());
+        self.growth.update(&mut self.leader);
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
         let state = self.leader.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
@@ -514,7 +514,7 @@ impl LeaderDriver<'_> {
         let point = self.replica.promote();
         assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
         self.room.exchange(now, &mut self.leader);
-        self.growth.update(&mut self.leader, self.node.status().cannot_record());
+        self.growth.update(&mut self.leader);
         let state = self.leader.state();
         tracing::info!(
             "{} is the writer of epoch {}, from {}",

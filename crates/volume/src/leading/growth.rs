@@ -1,10 +1,13 @@
 //! How far the volume can grow, as the leader tells it to commits.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_log::port::MAX_USABLE_PAGES;
 use ledgerline_protocol::leader::Leader;
+
+use crate::node::VolumeNode;
 
 /// More than the log in flight can fill (R3), and so than is used up between two updates.
 const AMPLE_PAGES: u64 = (128 << 20) / PAGE_SIZE as u64;
@@ -14,19 +17,27 @@ pub struct SharedGrowth {
     usable_pages: AtomicU64,
     pages_for_upkeep: AtomicU64,
     headroom_pages: AtomicU64,
-    cannot_record: AtomicBool,
+    node: Weak<VolumeNode>,
     /// The most usable pages that any commit has waited for.
     wanted_pages: AtomicU64,
 }
 
 impl SharedGrowth {
-    pub fn update(&self, leader: &mut Leader, cannot_record: bool) {
+    pub fn new(node: &Arc<VolumeNode>) -> Self {
+        Self { node: Arc::downgrade(node), ..Self::default() }
+    }
+
+    /// A copy of this would go on refusing writes for a moment after `status` has said that the store is back.
+    fn cannot_record(&self) -> bool {
+        self.node.upgrade().is_none_or(|node| node.status().cannot_record())
+    }
+
+    pub fn update(&self, leader: &mut Leader) {
         leader.want_usable_pages(self.wanted_pages.load(Relaxed));
         let (usable, headroom) = within_limit(leader.usable_pages(), leader.headroom());
         self.usable_pages.store(usable, Relaxed);
         self.pages_for_upkeep.store(leader.pages_for_upkeep(), Relaxed);
         self.headroom_pages.store(headroom, Relaxed);
-        self.cannot_record.store(cannot_record, Relaxed);
     }
 
     pub fn has_ample_headroom(&self) -> bool {
@@ -34,7 +45,7 @@ impl SharedGrowth {
     }
 
     pub fn has_outgrown_groups(&self) -> bool {
-        self.cannot_record.load(Relaxed) && self.headroom_pages.load(Relaxed) == 0
+        self.headroom_pages.load(Relaxed) == 0 && self.cannot_record()
     }
 
     pub fn usable_pages(&self) -> u64 {
@@ -47,7 +58,7 @@ impl SharedGrowth {
 
     /// Returns whether groups can be recorded.
     pub fn ask_for(&self, pages: u64) -> bool {
-        let can_record = !self.cannot_record.load(Relaxed);
+        let can_record = !self.cannot_record();
         if can_record {
             self.wanted_pages.fetch_max(pages, Relaxed);
         }
