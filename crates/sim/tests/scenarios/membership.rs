@@ -230,6 +230,11 @@ fn a_node_that_is_removed_and_at_once_started_again_is_used_again() {
         }
         admin::drain(&*stage.bystander, node.name()).await.unwrap();
         stage.until("it is drained", || stage.segments_on(&node) == 0).await;
+        stage
+            .until("its leaving is witnessed", || {
+                stage.recorded().unwrap().former_voters.is_empty()
+            })
+            .await;
         node.kill();
         // Too quickly for the writer to see it gone, and so to forget which boot it last heard.
         admin::remove(&*stage.bystander, node.name()).await.unwrap();
