@@ -65,7 +65,7 @@ async fn compare_now<'t>(
     tables: &[&'t Table],
 ) -> anyhow::Result<BTreeMap<&'t str, u64>> {
     // It must not pass the snapshot's position before that is known.
-    import.alter_subscription("SET (stop_lsn = '0/0')").await?;
+    import.alter_subscription(super::HALT).await?;
     let create = format!(
         "CREATE_REPLICATION_SLOT {}_{:08x} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
         import.slot,

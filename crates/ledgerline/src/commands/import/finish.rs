@@ -10,12 +10,12 @@ use super::inventory::Inventory;
 use super::record::Pause;
 use super::views::Views;
 use super::way_back::{self, WayBack};
-use super::{Import, compare, definitions, locale, login, pause, roles, schema, sequences};
+use super::{
+    HALT, Import, RESUME, compare, definitions, locale, login, pause, roles, schema, sequences,
+};
 
 /// The source is given back to its clients if the pause lasts this long.
 const PAUSE_LIMIT: Duration = Duration::from_secs(60);
-
-const RESUME: &str = "SET (stop_lsn = NONE)";
 
 pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()> {
     schema::report(&login::problems(&mut import.source).await?)?;
@@ -24,11 +24,7 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
     let mut interruptions = Interruptions::watch()?;
     let (compared, views) = match interruptions.unless(prepare(import)).await {
         Ok(prepared) => prepared,
-        Err(error) => {
-            let resumed = import.alter_subscription(RESUME).await;
-            resumed.context(format!("{error:#}, and the subscription may stand still"))?;
-            return Err(error);
-        }
+        Err(error) => return Err(resume_after(import, error).await),
     };
 
     let pause = Pause::plan(&mut import.source).await?;
@@ -41,8 +37,11 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
     };
     if let Err(error) = handed_over {
         let still_closed = format!("{error:#}, and the source is still closed; repeat the command");
-        pause.end(import).await.context(still_closed)?;
-        return Err(error.context("the source takes writes again"));
+        if !pause.end(import).await.context(still_closed)? {
+            return Err(error);
+        }
+        let error = error.context("the source takes writes again");
+        return Err(resume_after(import, error).await);
     }
     let seconds = paused.elapsed().as_secs_f64();
     say!("Ledgerline has every commit, after a pause of {seconds:.2} s. Send the clients to it.");
@@ -51,6 +50,14 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
         say!("To fail back to it later, run import --return.");
     }
     import.clean_up().await.context("the move is done, but --abort must still tidy up")
+}
+
+/// Lets the subscription go on after a failure, and returns what to report.
+async fn resume_after(import: &mut Import, error: anyhow::Error) -> anyhow::Error {
+    match import.alter_subscription(RESUME).await {
+        Ok(()) => error,
+        Err(second) => second.context(format!("{error:#}, and the subscription may stand still")),
+    }
 }
 
 /// Does all that needs no pause. Returns the tables that were found equal, and the views that were copied.
@@ -90,11 +97,14 @@ async fn hand_over(
     definitions::require_same(import).await?;
     views.copy(import).await?;
     for script in sequences::positions(&mut import.source).await? {
-        import.target.column(&script).await?;
+        import.change_target(&script).await?;
     }
     // An outbox's poller has passed the source's ids, and would never see a row that has a lower one.
     let id = import.source.value("SELECT txid_current()").await?;
-    import.target.value(&format!("SELECT ledgerline_skip_xact_ids('{id}')")).await?;
+    import.change_target(&format!("SELECT ledgerline_skip_xact_ids('{id}')")).await?;
+    // Dropping the subscription needs a new connection to the source, which may fail once the move is final.
+    // It would then bring back whatever the source takes from Ledgerline, over newer rows.
+    import.alter_subscription(HALT).await?;
     if let Some(way_back) = way_back {
         way_back.open(import).await?;
     }

@@ -35,7 +35,8 @@ pub fn admits_nobody() -> String {
 pub fn is_closed() -> String {
     format!(
         "EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
-         WHERE datname = current_database() AND 'default_transaction_read_only=on' = ANY (setconfig)
+         WHERE datname = current_database() AND EXISTS (SELECT FROM pg_options_to_table(setconfig)
+                 WHERE CASE option_name WHEN 'default_transaction_read_only' THEN option_value::bool END)
              AND ({} OR EXISTS (SELECT FROM pg_proc
                  WHERE proname = '{READ_ONLY_MARK}' AND pronamespace = to_regnamespace('{NAME}'))))",
         admits_nobody()

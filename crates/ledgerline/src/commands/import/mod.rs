@@ -31,6 +31,7 @@ mod schema;
 mod sequences;
 mod sides;
 mod texts;
+mod turn;
 mod views;
 mod way_back;
 
@@ -47,11 +48,15 @@ use self::inventory::Inventory;
 use self::record::Record;
 use self::schema::RELATIONS;
 use self::sides::{Side, explain};
+use self::turn::Turn;
 use super::clients::own_conninfo;
 use crate::config::Locate;
 use crate::config::secrets::DATABASE;
 
 const SUBSCRIPTION: &str = "ledgerline_import";
+/// These keep the subscription from applying anything more, and let it go on.
+const HALT: &str = "SET (stop_lsn = '0/0')";
+const RESUME: &str = "SET (stop_lsn = NONE)";
 const POLL: Duration = Duration::from_millis(20);
 /// How often progress is printed.
 const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -75,7 +80,7 @@ pub struct Args {
     #[arg(long, group = "step")]
     finish: bool,
     /// With --finish: keep all later changes in a slot, for PostgreSQL to subscribe to
-    #[arg(long, requires = "finish")]
+    #[arg(long, requires = "finish", conflicts_with_all = ["check", "fails_back", "abort", "skip_comparison", "accept_loss"])]
     way_back: bool,
     /// Move although text will sort and match otherwise than under this locale or collation. May be repeated
     #[arg(long, value_name = "NAME")]
@@ -84,10 +89,10 @@ pub struct Args {
     #[arg(long = "return", group = "step")]
     fails_back: bool,
     /// With --return: shorten the pause by trusting the source's subscription, and comparing no rows
-    #[arg(long, requires = "fails_back", conflicts_with = "accept_loss")]
+    #[arg(long, requires = "fails_back", conflicts_with_all = ["accept_loss", "check", "finish", "abort"])]
     skip_comparison: bool,
     /// With --return, if Ledgerline or its way back is gone: open the source without the commits that it lacks
-    #[arg(long, requires = "fails_back")]
+    #[arg(long, requires = "fails_back", conflicts_with_all = ["check", "finish", "abort"])]
     accept_loss: bool,
     /// End an import or an unfinished --return without moving. What has been copied stays
     #[arg(long, group = "step")]
@@ -101,6 +106,7 @@ struct Import {
     target: Side,
     /// The name of both the slot and the publication on the source. Each import has its own.
     slot: String,
+    turn: Turn,
     /// The locales and collations whose change the operator has accepted, in this call or an earlier one.
     accepted_locales: BTreeSet<String>,
 }
@@ -143,8 +149,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ensure!(is_new || !args.check, "an import is already under way");
     let slot = begun.unwrap_or_else(|| format!("{SUBSCRIPTION}_{:08x}", rand::random::<u32>()));
     let accepted_locales = args.accept_locale_change.into_iter().collect();
-    let mut import = Import { source, target, slot, accepted_locales };
+    let mut import = Import { source, target, slot, turn: Turn::draw(), accepted_locales };
     import.require_own_slot().await?;
+    if !is_new {
+        import.turn.take(&mut import.target).await?;
+    }
     if pause::settle(&mut import).await? {
         let closed = format!(
             "pg_database d WHERE datname = current_database() AND ({} OR {})",
@@ -186,12 +195,18 @@ impl Import {
         let (connection, slot) = (quote_literal(&self.source.info.reveal()), &self.slot);
         format!(
             "CREATE SUBSCRIPTION {SUBSCRIPTION} CONNECTION {connection} PUBLICATION {slot}
-             WITH (connect = false, slot_name = {slot})"
+             WITH (connect = false, slot_name = {slot}); {}",
+            self.turn.note_way_back("")
         )
     }
 
+    /// Runs a script on Ledgerline in one transaction, unless a later call has begun.
+    async fn change_target(&mut self, sql: &str) -> anyhow::Result<()> {
+        self.target.column(&self.turn.guard(sql)).await.map(drop)
+    }
+
     async fn alter_subscription(&mut self, change: &str) -> anyhow::Result<()> {
-        self.target.execute(&format!("ALTER SUBSCRIPTION {SUBSCRIPTION} {change}")).await
+        self.change_target(&format!("ALTER SUBSCRIPTION {SUBSCRIPTION} {change}")).await
     }
 
     /// Every step alters the source's slot or publication, which a restored volume shares with its original.
@@ -275,7 +290,7 @@ impl Import {
                 .await?;
         }
         let connection = format!("CONNECTION {}", quote_literal(&source.info.reveal()));
-        for change in [&connection, "REFRESH PUBLICATION", "SET (stop_lsn = NONE)", "ENABLE"] {
+        for change in [&connection, "REFRESH PUBLICATION", RESUME, "ENABLE"] {
             self.alter_subscription(change).await?;
         }
         Ok(())

@@ -6,9 +6,8 @@ use super::admission::Admission;
 use super::login::{self, IS_SUPERUSER};
 use super::record::{Pause, Record};
 use super::sides::Side;
+use super::turn::OVERTAKEN;
 use super::{Import, POLL, guard};
-
-const OVERTAKEN: &str = "another call of the command has taken the import over";
 
 /// Lists what would go on writing to the source once it is closed.
 pub async fn unstoppable(source: &mut Side) -> anyhow::Result<Vec<String>> {
@@ -110,8 +109,8 @@ impl Pause {
         Record::change(import, mark).await
     }
 
-    /// Opens the source, for the call that has closed it.
-    pub async fn end(&self, import: &mut Import) -> anyhow::Result<()> {
+    /// Opens the source, for the call that has closed it. Returns false if a later call has taken it over.
+    pub async fn end(&self, import: &mut Import) -> anyhow::Result<bool> {
         let undo = self.undo(&alter_database(&mut import.source).await?);
         let open = |record: &mut Record| {
             Ok(record
@@ -120,9 +119,14 @@ impl Pause {
                 .map(|_| undo.clone())
                 .unwrap_or_default())
         };
+        // A later call that has moved the database has dropped the record with the publication.
+        let is_overtaken = |record: Record| record.pause.is_some_and(|pause| pause.id != self.id);
+        if Record::read(import).await?.is_none_or(is_overtaken) {
+            return Ok(false);
+        }
         Record::change(import, open).await?;
         guard::remove(&mut import.source, self.was_closed()).await;
-        Ok(())
+        Ok(true)
     }
 }
 

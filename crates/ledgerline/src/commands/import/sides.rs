@@ -96,6 +96,10 @@ pub async fn connect(info: &ConnInfo) -> Result<Connection, SqlError> {
     let mut connection = Connection::open(info, Mode::Sql).await?;
     // `--finish` makes the source read-only, and must still be able to tidy it or undo that.
     connection.execute("SET default_transaction_read_only = off").await?;
+    // Clients are sent to the other side on the strength of a commit here, so no crash may take one back.
+    let durably = "DO $$ BEGIN IF current_setting('synchronous_commit') = 'off' THEN
+        SET synchronous_commit = local; END IF; END $$";
+    connection.execute(durably).await?;
     Ok(connection)
 }
 

@@ -11,6 +11,7 @@ use ledgerline_value::builtin::{quote_ident, quote_literal};
 use super::Import;
 use super::schema::RELATIONS;
 use super::sides::connect;
+use super::turn::Turn;
 
 /// For each view that has been copied, a digest of the rows that it was given. `None` if it is not populated.
 #[derive(Default)]
@@ -19,7 +20,7 @@ pub struct Views(BTreeMap<String, Option<String>>);
 impl Views {
     /// Copies each view that the source has changed since the last call.
     pub async fn copy(&mut self, import: &mut Import) -> anyhow::Result<()> {
-        let Import { source, target, .. } = import;
+        let Import { source, target, turn, .. } = import;
         let sql = format!(
             "SELECT name, relispopulated FROM {RELATIONS} WHERE relkind = 'm' ORDER BY oid"
         );
@@ -31,11 +32,12 @@ impl Views {
                     continue;
                 }
                 let copy = async |from: &mut Connection| {
-                    copy_rows(&name, from, connect(&target.info).await?).await
+                    copy_rows(&name, *turn, from, connect(&target.info).await?).await
                 };
                 Some(source.retry(copy).await.context(format!("{name} cannot be copied"))?)
             } else {
-                target.execute(&format!("REFRESH MATERIALIZED VIEW {name} WITH NO DATA")).await?;
+                let empty = format!("REFRESH MATERIALIZED VIEW {name} WITH NO DATA");
+                target.execute(&turn.guard(&empty)).await?;
                 None
             };
             self.0.insert(name, digest);
@@ -51,6 +53,7 @@ fn digest_of(view: &str) -> String {
 /// The rows wait as text, so that no user's code runs before the refresh, which acts as the view's owner.
 async fn copy_rows(
     view: &str,
+    turn: Turn,
     from: &mut Connection,
     mut to: Connection,
 ) -> Result<String, SqlError> {
@@ -88,5 +91,5 @@ async fn copy_rows(
         "SET search_path = public; SET restrict_nonsystem_relation_kind = '';
          REFRESH MATERIALIZED VIEW {view}"
     );
-    to.execute(&refresh).await.map(|()| digest)
+    to.execute(&turn.guard(&refresh)).await.map(|()| digest)
 }

@@ -10,7 +10,7 @@ use ledgerline_value::state;
 
 use super::schema::{self, RELATIONS};
 use super::sides::Side;
-use super::{Import, SUBSCRIPTION, login};
+use super::{Import, login, turn};
 
 /// The name of the publication, and of the slot unless another database has taken that.
 pub const NAME: &str = "way_back";
@@ -41,15 +41,15 @@ impl WayBack {
     pub async fn open(&self, import: &mut Import) -> anyhow::Result<()> {
         let slot = &self.slot;
         let publish = format!(
-            "DROP PUBLICATION IF EXISTS {NAME}; CREATE PUBLICATION {NAME} FOR ALL TABLES;
-             COMMENT ON SUBSCRIPTION {SUBSCRIPTION} IS '{slot}'"
+            "DROP PUBLICATION IF EXISTS {NAME}; CREATE PUBLICATION {NAME} FOR ALL TABLES; {}",
+            import.turn.note_way_back(slot)
         );
-        import.target.execute(&publish).await?;
+        import.change_target(&publish).await?;
         let create = format!(
             "{}; SELECT lsn FROM pg_create_logical_replication_slot('{slot}', 'pgoutput')",
             drop_slot(slot)
         );
-        import.target.column(&create).await.map(drop)
+        import.change_target(&create).await
     }
 
     /// The statement with which the source follows. Only the operator knows how it reaches Ledgerline.
@@ -94,19 +94,14 @@ pub async fn obstacles(source: &mut Side) -> anyhow::Result<Vec<String>> {
 
 /// Drops the way back of an attempt that did not move. Its slot would send the source its own changes.
 pub async fn discard(import: &mut Import) -> anyhow::Result<()> {
-    let sql = format!(
-        "SELECT obj_description(oid, 'pg_subscription') FROM pg_subscription WHERE subname = '{SUBSCRIPTION}'"
-    );
-    let slot = import.target.value(&sql).await?;
+    let slot = turn::noted_way_back(&mut import.target).await?;
     // Only the import's own source can tell that the attempt did not move.
     if slot.is_empty() || !import.is_published().await? {
         return Ok(());
     }
-    import.target.column(&drop_slot(&slot)).await?;
-    let forget = format!(
-        "DROP PUBLICATION IF EXISTS {NAME}; COMMENT ON SUBSCRIPTION {SUBSCRIPTION} IS NULL"
-    );
-    import.target.execute(&forget).await
+    import.change_target(&drop_slot(&slot)).await?;
+    let forget = format!("DROP PUBLICATION IF EXISTS {NAME}; {}", import.turn.note_way_back(""));
+    import.change_target(&forget).await
 }
 
 pub fn drop_slot(slot: &str) -> String {

@@ -90,6 +90,13 @@ async fn a_superuser_who_asks_for_read_write_commits_nothing_that_the_move_lacks
     for sql in ["INSERT INTO leaf VALUES (0)", "DELETE FROM t", "TRUNCATE leaf", unset] {
         assert_eq!(try_write(sql).await, None, "{sql}");
     }
+    // PostgreSQL stores a setting as it was spelled.
+    for spelling in ["true", "1", "'ON'", "yes"] {
+        let set =
+            format!("ALTER DATABASE ledgerline SET default_transaction_read_only = {spelling}");
+        try_write(&set).await.unwrap();
+        assert_eq!(try_write("DELETE FROM t").await, None, "{spelling}");
+    }
     assert_same_rows(&ours, &connect(&postgres.dsn).await.unwrap(), &["t"]).await;
 
     // Release 0.2.0 printed this, which leaves the triggers. They stop no write, and no later import.

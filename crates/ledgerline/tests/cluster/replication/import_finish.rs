@@ -105,9 +105,51 @@ async fn abort_drops_the_way_back_of_a_finish_that_failed_and_keeps_that_of_one_
         WHERE query LIKE 'DROP SUBSCRIPTION%'";
     until_true(&ours, end).await;
     query(&holder, "ROLLBACK").await.unwrap();
+    // The subscription has outlived the move, and must not bring back what the way back writes on the source.
+    let is_halted = "SELECT last_error LIKE '%stop_lsn%' FROM pg_stat_subscription_stats";
+    until_true(&ours, is_halted).await;
     let printed = succeed(&mut import(&cluster, &postgres, "--abort")).await;
     assert!(printed.contains("has moved the database"), "{printed}");
     assert_eq!(query(&ours, WAY_BACK).await.unwrap(), "way_back\nway_back");
+    assert_eq!(on_source(&postgres, STATE).await, "0|{default_transaction_read_only=on}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_is_durable_on_a_source_whose_commits_are_asynchronous() {
+    let (cluster, postgres, _) = servers().await;
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let watch =
+        "CREATE FUNCTION pg_catalog.watch() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT current_query() !~ 'has_moved' OR current_query() ~ 'ledgerline_closed'
+                OR current_setting('synchronous_commit') <> 'off'; END $$;
+        CREATE EVENT TRIGGER watch ON ddl_command_start EXECUTE FUNCTION watch();
+        ALTER ROLE CURRENT_USER SET synchronous_commit = off";
+    on_source(&postgres, watch).await;
+    succeed(&mut import(&cluster, &postgres, "--finish")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_finish_that_wakes_after_another_has_moved_the_database_changes_nothing() {
+    let (cluster, postgres, [ours, _]) = servers().await;
+    // Sequences are set in several scripts, and the first call is held in the first of them.
+    let each = |sql: &str| String::from_iter((0..60).map(|n| sql.replace('#', &n.to_string())));
+    on_source(&postgres, &each("CREATE SEQUENCE s#;")).await;
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let holder = cluster.writer().await;
+    query(&holder, &format!("BEGIN; {}", each("ALTER SEQUENCE s# RESTART;"))).await.unwrap();
+    let mut first = start_finish(&cluster, &postgres, "default");
+    until_held(&ours, "%setval%").await;
+    send(&first, Signal::STOP);
+    query(&holder, "ROLLBACK").await.unwrap();
+
+    succeed(&mut import(&cluster, &postgres, "--finish")).await;
+    query(&ours, &each("SELECT nextval('s#');")).await.unwrap();
+    send(&first, Signal::CONT);
+    assert!(!first.wait().await.unwrap().success());
+    let repeated =
+        "SELECT count(*) FROM pg_class WHERE CASE relkind WHEN 'S' THEN nextval(oid) <> 2 END";
+    assert_eq!(query(&ours, repeated).await.unwrap(), "0");
+    assert_eq!(query(&ours, "SELECT pubname FROM pg_publication").await.unwrap(), "");
     assert_eq!(on_source(&postgres, STATE).await, "0|{default_transaction_read_only=on}");
 }
 
