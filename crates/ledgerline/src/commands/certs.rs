@@ -67,7 +67,11 @@ pub fn issue_for_gateway(
 }
 
 pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<()> {
-    let count = secrets::revoke(folder, files)?;
+    let revoked = secrets::revoke(folder, files)?;
+    for name in revoked.names {
+        println!("Revoked {name}.");
+    }
+    let count = revoked.total;
     println!("Certificates revoked in {}: {count}.", folder.join("revoked.crl").display());
     println!(
         "Install that file for every node, etcd member and operator. Then turn on the two CRL_FILE \

@@ -13,7 +13,8 @@ use rand::distr::{Alphanumeric, SampleString};
 
 use super::Cluster;
 use super::certificates::AUTHORITY;
-use super::certificates::issue::{self, Life, issue};
+use super::certificates::issue::{Life, issue};
+use super::certificates::revoke::{self, Revoked};
 
 pub const SUPERUSER: &str = "ledgerline";
 pub const DATABASE: &str = "ledgerline";
@@ -72,10 +73,10 @@ pub fn create_for_gateway(
     super::certificates::gateway::issue(folder, out, hosts, life)
 }
 
-/// [Revokes](issue::revoke) the certificates in `files`.
-pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<usize> {
+/// [Revokes](revoke::revoke) the certificates in `files`.
+pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<Revoked> {
     let _locked = lock(folder)?;
-    issue::revoke(folder, files)
+    revoke::revoke(folder, files)
 }
 
 fn make_private_folder(folder: &Path) -> anyhow::Result<()> {

@@ -1,19 +1,19 @@
-//! Making the cluster's authority, and issuing and revoking certificates under it.
+//! Making the cluster's authority, and issuing certificates under it.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
-use ledgerline_host::real::{NODE_NAME, Revocations, Serial};
+use ledgerline_host::real::{NODE_NAME, Revocations};
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose};
 
 use super::load::{Files, Pem, parse};
 use super::{AUTHORITY, CERTIFICATE, KEY, REVOKED, revocation_list};
 use crate::config::archive::length_of_time;
-use crate::config::secrets::{read, read_file, read_secret, replace};
+use crate::config::secrets::{read, read_secret, replace};
 
 /// Needed only to issue certificates, so it stays off the nodes.
 const AUTHORITY_KEY: &str = "ca.key";
@@ -163,36 +163,6 @@ pub(super) fn members_hosts(folder: &Path) -> anyhow::Result<Vec<String>> {
         hosts.extend(earlier_hosts(&machine?.path())?);
     }
     Ok(hosts)
-}
-
-/// Adds the certificates in `files` to the folder's revocation list, and returns its new length.
-pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<usize> {
-    let serials = |pem: &str| -> anyhow::Result<Vec<Serial>> {
-        parse(pem)?.iter().map(|dated| Ok(Serial::of_certificate(&dated.der)?)).collect()
-    };
-    let authorities = read(folder, AUTHORITY)?;
-    let (authority, key) = authority(folder)?;
-    let roots = serials(&authorities)?;
-    let own = read(folder, CERTIFICATE).and_then(|pem| serials(&pem)).unwrap_or_default();
-    let list = revocation_list::read(folder)?;
-    let mut revoked = revocation_list::decode(list.as_deref(), &authorities)?;
-    for file in files {
-        let name = file.display();
-        for serial in serials(&read_file(file)?).with_context(|| name.to_string())? {
-            ensure!(
-                !roots.contains(&serial),
-                "{name} is an authority, which is changed and not revoked"
-            );
-            ensure!(
-                !own.contains(&serial),
-                "{name} is the certificate in use, so revoking it would stop the cluster: renew it, \
-                 install the new one everywhere, and then revoke {REPLACED}"
-            );
-            revoked.insert(serial);
-        }
-    }
-    replace(folder, &[(REVOKED, revocation_list::encode(&revoked, &authority, &key)?)])?;
-    Ok(revoked.len())
 }
 
 /// Returns the names in the folder's certificate. A renewal that forgot etcd's would cut every node off.

@@ -16,7 +16,7 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
-use x509_cert::der::Decode;
+use x509_cert::der::{Decode, Encode};
 use x509_cert::ext::pkix::SubjectAltName;
 use x509_cert::ext::pkix::name::GeneralName;
 
@@ -64,9 +64,9 @@ impl Files {
     pub fn read(&self) -> anyhow::Result<Pem> {
         let [authority, certificate, key] = self.names;
         Ok(Pem {
-            authority: secrets::read(&self.folder, authority)?,
-            certificate: secrets::read(&self.folder, certificate)?,
-            key: secrets::read_secret(&self.folder, key)?,
+            authority: without_marks(&secrets::read(&self.folder, authority)?),
+            certificate: without_marks(&secrets::read(&self.folder, certificate)?),
+            key: without_marks(&secrets::read_secret(&self.folder, key)?),
         })
     }
 
@@ -150,6 +150,16 @@ impl Files {
     }
 }
 
+pub(super) fn has_signed(
+    authority: &x509_cert::Certificate,
+    message: &[u8],
+    signature: &[u8],
+) -> bool {
+    let key = authority.tbs_certificate().subject_public_key_info().subject_public_key.raw_bytes();
+    let algorithms = crypto_provider().signature_verification_algorithms.all;
+    algorithms.iter().any(|algorithm| algorithm.verify_signature(key, message, signature).is_ok())
+}
+
 pub struct Dated {
     pub der: CertificateDer<'static>,
     begins: Timestamp,
@@ -157,6 +167,12 @@ pub struct Dated {
 }
 
 impl Dated {
+    pub fn is_signed_by(&self, authority: &Dated) -> anyhow::Result<bool> {
+        let own = x509_cert::Certificate::from_der(&self.der)?;
+        let authority = x509_cert::Certificate::from_der(&authority.der)?;
+        Ok(has_signed(&authority, &own.tbs_certificate().to_der()?, own.signature().raw_bytes()))
+    }
+
     /// The names and addresses that the certificate is for.
     pub fn hosts(&self) -> anyhow::Result<Vec<String>> {
         let certificate = x509_cert::Certificate::from_der(&self.der)?;
@@ -174,13 +190,19 @@ impl Dated {
     }
 }
 
+/// Some editors begin a file with a byte order mark, after which the parser passes over a certificate in silence.
+/// Files that were joined have one for each part.
+fn without_marks(pem: &str) -> String {
+    pem.replace('\u{feff}', "")
+}
+
 /// Returns a file's certificates, of which there is at least one.
 pub fn parse(pem: &str) -> anyhow::Result<Vec<Dated>> {
     let timestamp = |time: x509_cert::time::Time| {
         Timestamp::try_from(time.to_system_time()).unwrap_or(Timestamp::MAX)
     };
     let mut all = Vec::new();
-    for der in CertificateDer::pem_slice_iter(pem.as_bytes()) {
+    for der in CertificateDer::pem_slice_iter(without_marks(pem).as_bytes()) {
         let der = der.map_err(|_| anyhow!("it is not whole PEM"))?;
         let parsed = x509_cert::Certificate::from_der(&der)?;
         let validity = parsed.tbs_certificate().validity();

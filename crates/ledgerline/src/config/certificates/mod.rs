@@ -8,6 +8,7 @@ pub mod issue;
 mod load;
 mod reload;
 mod revocation_list;
+pub mod revoke;
 
 use ledgerline_host::real::{Current, Revocations, Serial, Tls};
 use ledgerline_meta::etcd;

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use ledgerline_host::real::{Serial, crypto_provider};
+use ledgerline_host::real::Serial;
 use rcgen::{CertificateRevocationListParams, KeyIdMethod, KeyPair, RevokedCertParams};
 use x509_cert::Certificate;
 use x509_cert::crl::CertificateList;
@@ -17,7 +17,7 @@ use x509_cert::der::{Decode, Encode};
 use x509_cert::ext::pkix::{AuthorityKeyIdentifier, SubjectKeyIdentifier};
 
 use super::REVOKED;
-use super::load::parse;
+use super::load::{has_signed, parse};
 
 /// Returns the list's bytes, or `None` for a directory that has no list.
 pub fn read(folder: &Path) -> anyhow::Result<Option<Vec<u8>>> {
@@ -49,17 +49,11 @@ fn check_signature(list: &CertificateList, authorities: &str) -> anyhow::Result<
         .context("it does not name its authority")?;
     let signer = AuthorityKeyIdentifier::from_der(signer.extn_value.as_bytes())?.key_identifier;
     let (signed, signature) = (list.tbs_cert_list.to_der()?, list.signature.raw_bytes());
-    let algorithms = crypto_provider().signature_verification_algorithms.all;
     for authority in parse(authorities)? {
         let authority = Certificate::from_der(&authority.der)?;
-        let authority = authority.tbs_certificate();
-        let name = authority.get_extension::<SubjectKeyIdentifier>()?.map(|(_, name)| name.0);
-        if name == signer {
-            let key = authority.subject_public_key_info().subject_public_key.raw_bytes();
-            let is_signed = algorithms
-                .iter()
-                .any(|algorithm| algorithm.verify_signature(key, &signed, signature).is_ok());
-            ensure!(is_signed, "its signature is wrong");
+        let name = authority.tbs_certificate().get_extension::<SubjectKeyIdentifier>()?;
+        if name.map(|(_, name)| name.0) == signer {
+            ensure!(has_signed(&authority, &signed, signature), "its signature is wrong");
         }
     }
     Ok(())
