@@ -10,6 +10,7 @@ mod allocator;
 mod commands;
 mod config;
 mod node;
+mod printable;
 mod process;
 mod status;
 mod version;

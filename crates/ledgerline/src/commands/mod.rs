@@ -9,6 +9,8 @@ mod demo;
 mod import;
 mod local;
 mod offline;
+#[cfg(test)]
+mod option_tests;
 mod region;
 mod running;
 mod switchover;

@@ -14,6 +14,7 @@ use ledgerline_audit::client::{Connection, Error, Target};
 use super::clients::own_target;
 use crate::config::Locate;
 use crate::config::secrets::{DATABASE, SUPERUSER};
+use crate::printable::printable;
 use crate::status::NodeRole;
 
 /// The rows or index entries of a table's first statement, and the most of any.
@@ -31,6 +32,10 @@ const REPORT_EVERY: Duration = Duration::from_secs(10);
 /// The errors for a table, or its database, that has been dropped.
 const DROPPED: [&str; 3] = ["42P01", "57P04", "3D000"];
 
+/// The options that find a cluster, which `--dsn` would leave without effect.
+const OF_A_CLUSTER: [&str; 7] =
+    ["dir", "config", "meta", "etcd", "etcd_prefix", "no_tls", "insecure"];
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Check only this table or view; may be repeated [default: every table and view]
@@ -40,10 +45,10 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     database: Option<String>,
     /// Where to check [default: a replica of the cluster, or the writer if it has none]
-    #[arg(long, conflicts_with_all = ["dir", "config", "meta", "etcd"])]
+    #[arg(long, conflicts_with_all = OF_A_CLUSTER)]
     dsn: Option<String>,
     /// With --dsn: require TLS, and check the server's certificate against this authority
-    #[arg(long, value_name = "PEM", requires = "dsn")]
+    #[arg(long, value_name = "PEM", requires = "dsn", conflicts_with_all = OF_A_CLUSTER)]
     authority: Option<PathBuf>,
     #[command(flatten)]
     cluster: Locate,
@@ -85,7 +90,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         session.enter(&database);
         match list_tables(&mut session, &args.tables).await {
             Err(error) if is_whole && error.downcast_ref().is_some_and(is_dropped) => {
-                eprintln!("database {database} was dropped meanwhile")
+                eprintln!("database {} was dropped meanwhile", printable(&database))
             }
             listed => tables.extend(listed?),
         }
@@ -104,7 +109,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let ending = match checked.with_context(|| format!("{} could not be checked", table.name)) {
             // One table's fault must not hide the problems of those after it.
             Err(error) if error.downcast_ref().is_some_and(is_lasting_refusal) => {
-                progress.bar.suspend(|| eprintln!("{error}: {}", error.root_cause()));
+                progress.bar.suspend(|| {
+                    eprintln!("{}", printable(&format!("{error}: {}", error.root_cause())))
+                });
                 unchecked += 1;
                 continue;
             }
@@ -162,6 +169,7 @@ async fn list_databases(
             let closed =
                 session.query(&list("NOT datallowconn AND datname <> 'template0'")).await?;
             for name in closed.concat() {
+                let name = printable(&name);
                 eprintln!("database {name} is not checked, since it allows no connections");
             }
             session.query(&list("datallowconn")).await?.concat()
@@ -193,7 +201,7 @@ async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<
     let prefix = if database == DATABASE { String::new() } else { format!("{database}.") };
     let table = |row: Vec<String>| match <[String; 3]>::try_from(row) {
         Ok([oid, name, kind]) if matches!(&*kind, "r" | "m" | "v" | "p") => {
-            let name = format!("{prefix}{name}");
+            let name = printable(&format!("{prefix}{name}"));
             Ok(Table {
                 database: database.clone(),
                 oid,
@@ -238,9 +246,8 @@ async fn check_table(
             } else {
                 let row = if row_key.is_empty() { String::new() } else { format!(" {row_key}") };
                 progress.problems += 1;
-                progress
-                    .bar
-                    .suspend(|| println!("{}{row}: {kind}: {object}: {detail}", table.name));
+                let line = printable(&format!("{}{row}: {kind}: {object}: {detail}", table.name));
+                progress.bar.suspend(|| println!("{line}"));
             }
         }
     }

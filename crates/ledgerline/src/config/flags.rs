@@ -8,10 +8,12 @@ use clap::value_parser;
 use super::archive::ArchiveFlags;
 use super::{Address, Cluster, FanOut, LOCAL_FILE, MAX_GROUPS, MIN_CACHE_MB, Node, Role, Standbys};
 
+const SECRETS_VARIABLE: &str = "LEDGERLINE_SECRETS";
+
 #[derive(clap::Args)]
 struct SecurityFlags {
     /// The folder made by `ledgerline certs`. Turns on TLS
-    #[arg(long, value_name = "DIR", env = "LEDGERLINE_SECRETS")]
+    #[arg(long, value_name = "DIR", env = SECRETS_VARIABLE)]
     secrets: Option<PathBuf>,
     /// Take the password and token from --secrets, but leave its certificates unused
     #[arg(long)]
@@ -31,7 +33,7 @@ pub struct ClusterFlags {
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Vec<String>,
     /// Goes before every key, so that clusters can share an etcd [default: /ledgerline/]
-    #[arg(long, value_name = "PREFIX", requires = "etcd")]
+    #[arg(long, value_name = "PREFIX", requires = "etcd", conflicts_with = "meta")]
     etcd_prefix: Option<String>,
     #[command(flatten)]
     security: SecurityFlags,
@@ -41,10 +43,10 @@ pub struct ClusterFlags {
 #[derive(clap::Args)]
 pub struct Locate {
     /// The folder of a cluster made by `up`
-    #[arg(long, conflicts_with_all = ["config", "meta", "etcd"])]
+    #[arg(long, conflicts_with_all = ["config", "meta", "etcd", "etcd_prefix", "no_tls", "insecure"])]
     pub dir: Option<PathBuf>,
     /// The cluster's configuration file
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["meta", "etcd"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["meta", "etcd", "etcd_prefix", "no_tls", "insecure"])]
     config: Option<PathBuf>,
     #[command(flatten)]
     flags: ClusterFlags,
@@ -237,6 +239,14 @@ impl Locate {
 
     pub fn cluster(self) -> anyhow::Result<Cluster> {
         ensure!(self.is_given(), "say which cluster, with --dir, --config, --etcd or --meta");
+        // The variable is only a default, which a file outranks.
+        let by_default = std::env::var_os(SECRETS_VARIABLE).map(PathBuf::from);
+        let has_own_secrets =
+            self.flags.security.secrets.is_some() && self.flags.security.secrets != by_default;
+        ensure!(
+            !has_own_secrets || self.dir.is_none() && self.config.is_none(),
+            "the cluster's file names its secrets, so --secrets goes only with --etcd or --meta"
+        );
         match (self.dir, self.config) {
             (Some(dir), _) => Cluster::read_local(&dir),
             (_, Some(file)) => Cluster::read(&file),

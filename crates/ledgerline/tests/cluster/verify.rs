@@ -58,7 +58,10 @@ async fn a_replica_checks_tables_that_are_being_changed_and_names_a_bad_row() {
     let by_index = run(on_writer().args(["--table", "by_bucket"])).await;
     let told = String::from_utf8_lossy(&by_index.stderr);
     assert!(!by_index.status.success() && told.contains("is not a table"), "{told}");
-    query(&writer, "REINDEX INDEX by_bucket").await.unwrap();
+    query(&writer, "ALTER INDEX by_bucket RENAME TO \"by\x1b[2J\nbucket\"").await.unwrap();
+    let printed = String::from_utf8(run(&mut on_writer()).await.stdout).unwrap();
+    assert!(printed.lines().count() == 2 && printed.contains(r"by\u{1b}[2J\nbucket"), "{printed}");
+    query(&writer, "REINDEX TABLE things").await.unwrap();
     succeed(&mut on_writer()).await;
 }
 
