@@ -23,7 +23,7 @@ pub async fn is_running(observer: &Observer, node: &NodeView) -> bool {
 pub async fn is_listening(observer: &Observer, node: &NodeView) -> bool {
     // The address may have passed to another node.
     if let Some(report) = observer.report(&node.address, false).await {
-        return report.name == node.name;
+        return report.name == node.name && !observer.caller.is_stranger(&report);
     }
     // A node serves its metrics from before it judges its disk.
     let metrics = node.http.as_deref().and_then(|url| url.split('/').nth(2));

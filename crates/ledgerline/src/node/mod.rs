@@ -35,7 +35,7 @@ use tokio::sync::Notify;
 use crate::config::archive::RealOrigins;
 use crate::config::{Cluster, Node, Role, certificates, metadata};
 use crate::process::Home;
-use crate::status::control::{ControlNetwork, ControlReply, ControlRequest};
+use crate::status::control::{ControlNetwork, ControlReply, ControlRequest, STRANGER};
 use crate::status::{DbReport, Report};
 use crate::version::{COMMIT, RELEASE};
 
@@ -78,9 +78,10 @@ struct Controls {
     name: String,
     began: std::time::Instant,
     recent: Recent,
-    /// These two are set on a storage node.
+    /// These three are set on a storage node.
     damaged_groups: Option<Gauge>,
     set_aside_disks: Option<Gauge>,
+    disks_cluster: OnceLock<u64>,
     db: OnceLock<Arc<Db>>,
     read_only: OnceLock<ReadOnly>,
     stop: Notify,
@@ -98,6 +99,7 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
             .then(|| ledgerline_storage::damaged_segments(&host.metrics)),
         set_aside_disks: (node.role == Role::Storage)
             .then(|| ledgerline_storage::set_aside_disks(&host.metrics)),
+        disks_cluster: OnceLock::new(),
         db: OnceLock::new(),
         read_only: OnceLock::new(),
         stop: Notify::new(),
@@ -186,13 +188,14 @@ async fn start(
             serve_http(Router::new())?;
             let folder = folder.context("the node has no data folder")?;
             let config = storage_config(cluster, node, url)?;
-            ledgerline_storage::start(
+            let id = ledgerline_storage::start(
                 host.clone(),
                 folder,
                 metadata::connect_patiently(cluster, host)?,
                 config,
             )
             .await?;
+            controls.disks_cluster.get_or_init(|| id);
         }
     }
     tracing::info!(listen = %node.listen, version = %RELEASE, commit = COMMIT, "started");
@@ -251,6 +254,13 @@ fn storage_config(
 impl Controls {
     async fn answer(self: Arc<Self>, call: ControlRequest) -> ControlReply {
         match (call, self.db.get()) {
+            (ControlRequest::For { cluster, call }, db) => {
+                let own = db.map_or(self.disks_cluster.get().copied(), |db| db.volume.cluster());
+                if own.is_some_and(|own| own != cluster) {
+                    return ControlReply::Refused(STRANGER.into());
+                }
+                Box::pin(self.answer(*call)).await
+            }
             (ControlRequest::Report { history, overview }, db) => {
                 ControlReply::Report(Box::new(Report {
                     name: self.name.clone(),
@@ -272,6 +282,7 @@ impl Controls {
                         .set_aside_disks
                         .as_ref()
                         .map_or(0, |it| it.get() as usize),
+                    disks_cluster: self.disks_cluster.get().copied(),
                 }))
             }
             (ControlRequest::HandOver { to }, Some(db)) => match db.hand_over(to).await {

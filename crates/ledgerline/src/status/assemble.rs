@@ -28,7 +28,17 @@ pub(super) fn status(
 ) -> Status {
     let is_stranger =
         |report: &mut super::Report| records.as_ref().is_ok_and(|it| it.disowns(report));
-    let strangers = Vec::from_iter(seen.iter_mut().filter_map(|it| it.report.take_if(is_stranger)));
+    let mut strangers = Vec::new();
+    for it in &mut seen {
+        let stranger = it.report.take_if(is_stranger).or(it.other_node.take_if(is_stranger));
+        if stranger.is_some() {
+            strangers.push(it.known.name.clone());
+        }
+        // No `dsn` may lead there, or a client would commit into the other cluster.
+        if stranger.is_some() || it.other_home.is_some() {
+            it.known.sql = None;
+        }
+    }
     // Placement goes by the zone that a node registered, whatever the file says now.
     for Observation { known, .. } in &mut seen {
         if let Some(entry) = records.as_ref().ok().and_then(|it| it.storage.get(&known.name)) {
@@ -146,7 +156,7 @@ pub(super) fn status(
     status.problems.extend(records.iter().flat_map(|it| diagnose::applicants(it, disks)));
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
-    status.problems.extend(strangers.iter().map(|report| diagnose::stranger(&report.name)));
+    status.problems.extend(strangers.iter().map(|name| diagnose::stranger(name)));
     let mut of_archive = match archive {
         Some(_) if records.as_ref().is_ok_and(super::archive::is_partly_set) => {
             vec![super::archive::partly_set()]
@@ -516,6 +526,7 @@ mod tests {
             db: None,
             damaged_groups: 0,
             set_aside_disks: 0,
+            disks_cluster: None,
         };
         let role = Role::Storage;
         let known =
@@ -526,6 +537,7 @@ mod tests {
             pid: None,
             is_local: true,
             other_home: None,
+            other_node: None,
         };
         let mut view = NodeView::new(&seen, None);
         view.describe_storage(&[&disk], Some(&serde_json::from_value(registered).unwrap()));

@@ -22,7 +22,9 @@ const TAG: u8 = 0xff;
 const MAX_CALLS_IN_PROGRESS: usize = 64;
 const BROKEN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
-#[derive(Serialize, Deserialize)]
+pub const STRANGER: &str = "the node at that address belongs to another cluster";
+
+#[derive(Clone, Serialize, Deserialize)]
 pub enum ControlRequest {
     /// Asks for the node's report, with recent events and traffic if `history` is set.
     Report {
@@ -45,6 +47,12 @@ pub enum ControlRequest {
     Close,
     /// Asks the leader for a step of `promote` or `rejoin`.
     Region(ledgerline_region::Order),
+    /// Any call but a report, which only a node of this cluster may carry out. Clusters can share their
+    /// secrets, and a machine can pass from one to another while the first still lists it.
+    For {
+        cluster: u64,
+        call: Box<ControlRequest>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,6 +126,8 @@ pub struct ControlClient {
     links: Mutex<HashMap<Address, Link>>,
     waiting: Waiting,
     next_id: AtomicU64,
+    /// The id in the metadata store, when that was last read.
+    cluster: Mutex<Option<u64>>,
     bad_frames: Arc<BadFrames>,
 }
 
@@ -129,12 +139,48 @@ impl ControlClient {
             links: Mutex::default(),
             waiting: Arc::default(),
             next_id: AtomicU64::new(0),
+            cluster: Mutex::default(),
         }
+    }
+
+    /// Has later calls name this cluster, so that another's node refuses them.
+    pub fn set_cluster(&self, cluster: Option<u64>) {
+        *self.cluster.lock() = cluster;
+    }
+
+    /// Whether the report is from a node that would refuse this client's calls.
+    pub fn is_stranger(&self, report: &Report) -> bool {
+        report.cluster().zip(*self.cluster.lock()).is_some_and(|(its, ours)| its != ours)
     }
 
     /// Sends a control request to a node. Gives `None` if the node refuses connections, or says
     /// nothing for `limit`.
     pub async fn call(
+        &self,
+        address: &Address,
+        call: &ControlRequest,
+        limit: Duration,
+    ) -> Option<ControlReply> {
+        let cluster = *self.cluster.lock();
+        let is_report = matches!(call, ControlRequest::Report { .. });
+        let Some(cluster) = cluster.filter(|_| !is_report) else {
+            return self.exchange(address, call, limit).await;
+        };
+        let question = ControlRequest::Report { history: false, overview: false };
+        let ControlReply::Report(report) = self.exchange(address, &question, limit).await? else {
+            return None;
+        };
+        if self.is_stranger(&report) {
+            Some(ControlReply::Refused(STRANGER.into()))
+        } else if report.wire_version < 13 {
+            self.exchange(address, call, limit).await
+        } else {
+            let call = ControlRequest::For { cluster, call: Box::new(call.clone()) };
+            self.exchange(address, &call, limit).await
+        }
+    }
+
+    async fn exchange(
         &self,
         address: &Address,
         call: &ControlRequest,

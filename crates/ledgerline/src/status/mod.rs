@@ -71,6 +71,16 @@ pub struct Report {
     /// On a storage node: former disks whose files may hold something that the volume lacks.
     #[serde(default, skip_serializing_if = "ledgerline_protocol::codec::is_default")]
     pub set_aside_disks: usize,
+    /// On a storage node that has started: the id of the cluster that its disk belongs to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disks_cluster: Option<u64>,
+}
+
+impl Report {
+    /// The id of the node's cluster, if it knows that.
+    pub fn cluster(&self) -> Option<u64> {
+        self.db.as_ref().map_or(self.disks_cluster, |db| db.cluster)
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -29,6 +29,8 @@ pub(super) struct Observation {
     pub is_local: bool,
     /// The folder of what answered in the node's place.
     pub other_home: Option<String>,
+    /// The report of what answered in the node's place, under another name.
+    pub other_node: Option<Report>,
 }
 
 pub(super) struct Records {

@@ -122,6 +122,7 @@ impl Observer {
             tokio::join!(self.read_records(), self.poll(self.known_nodes(), request));
         if let Ok(records) = &records {
             *self.registered.lock() = records.known_nodes();
+            self.caller.set_cluster(records.cluster);
             let mut known_nodes = self.known_nodes();
             seen.retain(|it| known_nodes.iter().any(|known| known.is(&it.known)));
             known_nodes.retain(|known| !seen.iter().any(|it| known.is(&it.known)));
@@ -168,15 +169,15 @@ impl Observer {
         request: &ControlRequest,
     ) -> Vec<Observation> {
         join_all(known_nodes.into_iter().map(|known| async move {
-            let mut report =
-                self.ask(&known.address, request).await.filter(|it| it.name == known.name);
+            let mut report = self.ask(&known.address, request).await;
+            let other_node = report.take_if(|it| it.name != known.name);
             let is_foreign = |report: &mut Report| {
                 report.home.as_ref().zip(self.dir.as_ref()).is_some_and(|(home, dir)| !home.is(dir))
             };
             let other_home = report.take_if(is_foreign).and_then(|it| Some(it.home?.path));
             let local = || Some(Process::running(self.dir.as_ref()?, &known.name)?.pid);
             let pid = report.as_ref().map(|report| report.pid).or_else(local);
-            Observation { known, report, pid, is_local: self.dir.is_some(), other_home }
+            Observation { known, report, pid, is_local: self.dir.is_some(), other_home, other_node }
         }))
         .await
     }

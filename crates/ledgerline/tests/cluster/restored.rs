@@ -46,6 +46,14 @@ async fn commands_do_not_take_the_old_clusters_writer_for_the_restored_ones() {
             .then_some(())
     })
     .await;
+    let status: serde_json::Value =
+        serde_json::from_slice(&call("status --json").await.stdout).unwrap();
+    assert_eq!(status["dsn"], serde_json::Value::Null);
+
+    let before = old.status().await.nodes.into_iter().find(|it| it.name == "db-1").unwrap().pid;
+    assert!(call("remove db-1").await.status.success());
+    let after = old.status().await.nodes.into_iter().find(|it| it.name == "db-1").unwrap();
+    assert!(after.up && after.pid == before, "the other cluster's node was stopped");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -139,7 +139,7 @@ fn boot(machine: &Machine, location: &Location) {
         match ledgerline_storage::start(host, disk, store, config).await {
             // The node's registration says so, which fails a restore.
             Err(StartError::OldMetadata(_)) => {}
-            started => started.unwrap(),
+            started => _ = started.unwrap(),
         }
     });
 }

@@ -127,13 +127,13 @@ struct Process {
 }
 
 /// Starts a node, which then runs for the life of the process. Resolves once it listens, however
-/// long the metadata store takes to answer, or an operator to end a quarantine.
+/// long the metadata store takes to answer, or an operator to end a quarantine. Returns its cluster's id.
 pub async fn start(
     host: Host,
     disk: Arc<dyn Disk>,
     meta: Arc<dyn meta::Store>,
     config: Config,
-) -> Result<(), StartError> {
+) -> Result<u64, StartError> {
     let (ready, outcome) = oneshot::channel();
     let process = Process { host: host.clone(), disk, meta, config, moved: OnceLock::new() };
     host.runtime.spawn_dedicated("journal", Priority::Foreground, Box::pin(process.run(ready)));
@@ -152,7 +152,7 @@ struct Booted {
 }
 
 impl Process {
-    async fn run(self, ready: oneshot::Sender<Result<(), StartError>>) {
+    async fn run(self, ready: oneshot::Sender<Result<u64, StartError>>) {
         metrics::quarantined(&self.host.metrics).set(0);
         let dispatcher =
             Arc::new(Dispatcher::new(Relay::new(self.host.clone(), self.config.advertise.clone())));
@@ -166,7 +166,7 @@ impl Process {
             Ok(booted) => booted,
             Err(error) => return drop(ready.send(Err(error))),
         };
-        ready.send(Ok(())).ok();
+        ready.send(Ok(booted.node.store.identity.cluster)).ok();
         loop {
             let Booted { node, interrupted } = booted;
             let (store, queues) = (node.store.clone(), node.queues.clone());

@@ -73,7 +73,7 @@ async fn start_with(
     let process = machine.start();
     let meta = Arc::new(embedded::Client::new(&process.host(), meta));
     let config = Config { limits, archive, ..config(name, &format!("{}:1", machine.name())) };
-    ledgerline_storage::start(process.host(), process.disk(), meta, config).await
+    ledgerline_storage::start(process.host(), process.disk(), meta, config).await.map(drop)
 }
 
 /// Runs `test` on a fleet of `nodes` in epoch 1.
