@@ -138,7 +138,9 @@ impl Catalog {
     pub fn plan_generation(&self, path: &SearchPath) -> u64 {
         let PlanGenerations { permanent, temporary, own, .. } = &self.plans;
         let private = path.temporary.and_then(|schema| temporary.get(&schema));
-        permanent ^ own ^ private.unwrap_or(&0)
+        // That migration lets plans use indexes, and changes no object.
+        let believes_indexes = u64::from(self.header.shuts_out_last_release());
+        permanent ^ own ^ private.unwrap_or(&0) ^ believes_indexes
     }
 
     by_oid!(schema, schemas, Schema, Schema);
