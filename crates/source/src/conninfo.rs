@@ -61,8 +61,13 @@ impl ConnInfo {
         self
     }
 
-    /// Spells out the port and the database, which libpq would otherwise take from its environment.
-    pub fn with_defaults(self) -> ConnInfo {
+    /// Spells out the port and the database, which libpq would otherwise take from its environment, and the
+    /// TLS that an authority demands here, which libpq would do without.
+    pub fn with_defaults(mut self) -> ConnInfo {
+        if self.get("sslrootcert").is_some() {
+            let mode = crate::tls::mode(&self).to_owned();
+            self = self.or_default("sslmode", &mode);
+        }
         let user = self.get("user").unwrap_or_default().to_owned();
         self.or_default("port", &DEFAULT_PORT.to_string()).or_default("dbname", &user)
     }
@@ -175,6 +180,19 @@ mod tests {
         assert_eq!(url.reveal(), ConnInfo::parse(keywords).unwrap().reveal());
         assert_eq!(url.addresses().unwrap(), [("a", 1), ("::1", DEFAULT_PORT)]);
         assert_eq!(ConnInfo::parse(&url.reveal()).unwrap().get("password"), Some(r"it's \"));
+    }
+
+    #[test]
+    fn libpq_is_told_of_the_tls_that_an_authority_demands() {
+        for (given, mode) in [
+            ("sslrootcert=ca.pem", Some("verify-ca")),
+            ("sslrootcert=system", Some("verify-full")),
+            ("sslrootcert=ca.pem sslmode=verify-full", Some("verify-full")),
+            ("", None),
+        ] {
+            let info = ConnInfo::parse(&format!("host=a {given}")).unwrap().with_defaults();
+            assert_eq!(info.get("sslmode"), mode, "{given}");
+        }
     }
 
     #[test]
