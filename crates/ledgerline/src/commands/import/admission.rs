@@ -3,7 +3,7 @@
 //! `CONNECTION LIMIT 0` would shut such a login out too, and it could never open the source again. So it revokes
 //! `CONNECT` from all but the database's owner, whose rights it has.
 
-use ledgerline_value::builtin::quote_literal;
+use ledgerline_value::builtin::{quote_ident, quote_literal};
 use serde::{Deserialize, Serialize};
 
 use super::sides::Side;
@@ -32,6 +32,21 @@ impl Admission {
     /// Whether the role had `CONNECT`. `name` may be `PUBLIC`.
     pub fn has(&self, name: &str) -> bool {
         self.grantees.iter().any(|(it, _)| it == name || it.is_empty() && name == "PUBLIC")
+    }
+
+    /// Leaves out what has been revoked on Ledgerline, which `ours` describes. The same `REVOKE` did nothing on
+    /// the closed source, where the pause had already taken the right.
+    pub fn keep_only(&mut self, ours: &Admission) {
+        self.grantees.retain_mut(|(name, has_option)| {
+            let mut there = ours.grantees.iter().filter(|(it, _)| it == name).peekable();
+            if there.peek().is_none() {
+                let name = if name.is_empty() { "PUBLIC".into() } else { quote_ident(name) };
+                say!("{name} does not get CONNECT on the source again, since it lacks that on Ledgerline.");
+                return false;
+            }
+            *has_option &= there.any(|(_, has_option)| *has_option);
+            true
+        });
     }
 
     pub fn revoke(&self) -> String {

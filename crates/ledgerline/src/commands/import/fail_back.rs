@@ -11,6 +11,7 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use ledgerline_source::Connection;
 
+use super::admission::Admission;
 use super::closing::{self, Closing};
 use super::follower::Follower;
 use super::interruptions::Interruptions;
@@ -123,7 +124,7 @@ async fn hand_back(
     for script in sequences::positions(target).await? {
         commit_while_closed(source, target, closing, &script).await?;
     }
-    let open = opening(source, former, Some(follower)).await?;
+    let open = opening(source, Some(target), former, Some(follower)).await?;
     commit_while_closed(source, target, closing, &open).await
 }
 
@@ -158,9 +159,14 @@ async fn require_no_subscription(target: &mut Side) -> anyhow::Result<()> {
 /// The statements that open the source.
 async fn opening(
     source: &mut Side,
+    target: Option<&mut Side>,
     former: &Pause,
     follower: Option<&Follower>,
 ) -> anyhow::Result<String> {
+    let mut former = former.clone();
+    if let Some((admission, target)) = former.admission.as_mut().zip(target) {
+        admission.keep_only(&Admission::read(target).await?);
+    }
     let undo = former.undo(&pause::alter_database(source).await?);
     Ok(format!("{undo}; {}", follower.map(Follower::mark_returned).unwrap_or_default()))
 }
@@ -204,7 +210,7 @@ pub async fn without_ledgerline(
     source: &mut Side,
     mut target: Option<&mut Side>,
 ) -> anyhow::Result<()> {
-    let follower = Follower::find(source).await?;
+    let (follower, mut has_closed) = (Follower::find(source).await?, false);
     if has_yet_to_open(source).await? {
         if let Some(target) = &mut target {
             ensure!(
@@ -214,7 +220,16 @@ pub async fn without_ledgerline(
             );
         }
         require_rights(source, follower.as_ref()).await?;
-        let former = Pause::stored(source, target).await?;
+        let former = Pause::stored(source, target.as_deref_mut()).await?;
+        // Only the database that the source is known to have moved to is closed.
+        let mut target = target.filter(|_| former.destination.is_some());
+        if let Some((target, name)) = target.as_mut().zip(former.destination.as_ref()) {
+            let given = target.value("SELECT current_database()").await?;
+            ensure!(
+                given == *name,
+                "the source has moved to the database {name}; check --database"
+            );
+        }
         match &follower {
             Some(follower) => follower.stop(source).await?,
             None => say!("The source lacks whatever Ledgerline committed since the move."),
@@ -227,11 +242,25 @@ pub async fn without_ledgerline(
         for name in sequences::without_column(source).await? {
             say!("No column shows how far {name} has come. Set it yourself.");
         }
-        let open = opening(source, &former, follower.as_ref()).await?;
-        source.execute(&format!("{BEGIN_UNDER_LOCK}; {open}; COMMIT")).await?;
+        let open = opening(source, target.as_deref_mut(), &former, follower.as_ref()).await?;
+        if let Some(target) = target {
+            let closing = Closing::new();
+            let work = async {
+                closing.begin(target).await?;
+                commit_while_closed(source, target, &closing, &open).await
+            };
+            work.await.context("both sides may be closed; repeat the command")?;
+            has_closed = true;
+        } else {
+            source.execute(&format!("{BEGIN_UNDER_LOCK}; {open}; COMMIT")).await?;
+        }
         list_what_stays_behind(source).await?;
     }
-    say!("The source is open. Ledgerline was not closed, so keep all clients away from it.");
+    if has_closed {
+        say!("The source is open, and Ledgerline's database takes no more writes.");
+    } else {
+        say!("The source is open. Ledgerline was not closed, so keep all clients away from it.");
+    }
     guard::remove(source, false).await;
     match follower {
         Some(follower) => follower.forget(source).await,

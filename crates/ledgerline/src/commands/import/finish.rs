@@ -27,7 +27,8 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
         Err(error) => return Err(resume_after(import, error).await),
     };
 
-    let pause = Pause::plan(&mut import.source).await?;
+    let destination = Some(import.target.value("SELECT current_database()").await?);
+    let pause = Pause { destination, ..Pause::plan(&mut import.source).await? };
     say!("Stopping the source's writes.");
     let paused = Instant::now();
     let work = hand_over(import, &pause, &compared, views, way_back.as_ref());

@@ -4,7 +4,7 @@
 //! without applying them, and another consumer may have read the slot. So the source must also list every table,
 //! and must itself have heard of the position.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::time::{Duration, Instant};
 
@@ -96,18 +96,29 @@ impl Follower {
             problems
                 .push(format!("{name}: Ledgerline publishes no such table; make the two alike"));
         }
-        // A new column's default is in every row, and no stream carries that.
-        let columns = format!(
-            "SELECT nspname, relname, attname FROM {RELATIONS} JOIN pg_attribute ON attrelid = c.oid
-             WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped"
-        );
-        let their_columns = BTreeSet::from_iter(source.query::<3>(&columns).await?);
-        for column in target.query::<3>(&columns).await? {
-            let (table, name) = (qualified(&column[0], &column[1]), quote_ident(&column[2]));
-            if tables.contains(&table) && !their_columns.contains(&column) {
-                problems
-                    .push(format!("{table}.{name}: only Ledgerline has it; make the two alike"));
-            }
+        // A new column or a change of type alters every row, and no stream carries that.
+        let columns = async |side: &mut Side| {
+            let sql = format!(
+                "SELECT nspname, relname, attname, format_type(atttypid, atttypmod)
+                 FROM {RELATIONS} JOIN pg_attribute ON attrelid = c.oid
+                 WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped"
+            );
+            let rows = side.query(&sql).await?.into_iter();
+            let entry = |[schema, table, name, ty]: [String; 4]| {
+                ((qualified(&schema, &table), quote_ident(&name)), ty)
+            };
+            anyhow::Ok(BTreeMap::from_iter(rows.map(entry)))
+        };
+        let their_columns = columns(source).await?;
+        for (column @ (table, name), ours) in &columns(target).await? {
+            let difference = match their_columns.get(column) {
+                None if tables.contains(table) => "only Ledgerline has it".to_owned(),
+                Some(theirs) if theirs != ours => {
+                    format!("it is {ours} on Ledgerline, and {theirs} on the source")
+                }
+                _ => continue,
+            };
+            problems.push(format!("{table}.{name}: {difference}; make the two alike"));
         }
         schema::list(&problems, "keep the source from taking over")?;
 

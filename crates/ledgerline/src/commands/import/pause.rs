@@ -94,8 +94,13 @@ impl Pause {
         drain(import).await?;
         // A source that was read-only before stays so when it is opened, so only its grants can tell.
         let outlasts_grants = self.admission.is_some() && !self.was_read_only;
+        // A source that has moved before keeps the note of how it was while it was open, for its return.
+        let mut note = guard::note(&mut import.source).await?;
+        if note.is_empty() || !self.looked_closed {
+            note = serde_json::to_string(self)?;
+        }
         // Superusers' clients may have connected again, and written, before the guard had its locks.
-        guard::install(&mut import.source, &serde_json::to_string(self)?, outlasts_grants).await?;
+        guard::install(&mut import.source, &note, outlasts_grants).await?;
         drain(import).await
     }
 

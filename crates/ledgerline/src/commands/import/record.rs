@@ -40,6 +40,9 @@ pub struct Pause {
     /// Whether it looked closed already. An earlier release did not note this.
     #[serde(default)]
     pub looked_closed: bool,
+    /// The name of the database on Ledgerline. Release 0.3.0 did not note it.
+    #[serde(default)]
+    pub destination: Option<String>,
     /// Whether clients may have been sent to Ledgerline, so that only an operator may open the source.
     pub has_moved: bool,
 }

@@ -181,6 +181,11 @@ impl Role {
                 self.verifier != ours.verifier && !is_copy,
                 "another password verifier (pg_authid.rolpassword)",
             ),
+            // A managed server hides every verifier, so two logins of two servers would look alike.
+            (
+                self.origin.is_some() && ours.origin.is_some() && !is_copy,
+                "another password, which an earlier import could not copy",
+            ),
             (self.member_of != ours.member_of, "other memberships"),
             (!has_same_members, "other members"),
             (self.settings != ours.settings, "other settings"),

@@ -162,3 +162,40 @@ async fn letting_a_reader_into_a_moved_source_does_not_open_it() {
     cluster.run(&format!("{call} --return --accept-loss")).await;
     query(&connect(&from).await.unwrap(), write).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_return_gives_no_role_the_connect_that_it_has_lost_on_ledgerline() {
+    let (cluster, _postgres, dsn, _) = managed_source().await;
+    let from = as_role(&dsn, "master");
+    let schema = "CREATE ROLE app LOGIN; CREATE ROLE contractor LOGIN;
+        REVOKE CONNECT ON DATABASE shop FROM PUBLIC; GRANT CONNECT ON DATABASE shop TO app, contractor";
+    query(&connect(&from).await.unwrap(), schema).await.unwrap();
+    let call = format!("import --from {from}");
+    cluster.run(&call).await;
+    cluster.run(&format!("{call} --finish")).await;
+    let revoke = "REVOKE CONNECT ON DATABASE ledgerline FROM contractor";
+    query(&cluster.writer().await, revoke).await.unwrap();
+    cluster.run(&format!("{call} --return --accept-loss")).await;
+    connect(&as_role(&dsn, "app")).await.unwrap();
+    assert!(connect(&as_role(&dsn, "contractor")).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_login_whose_password_is_hidden_is_not_taken_for_another_of_its_name() {
+    let (cluster, postgres, dsn, _) = managed_source().await;
+    let (superuser, create) =
+        (connect(&dsn).await.unwrap(), "CREATE ROLE app LOGIN PASSWORD 'pin'");
+    query(&superuser, create).await.unwrap();
+    cluster.run(&format!("import --from {}", as_role(&dsn, "master"))).await;
+    let ours = cluster.writer().await;
+    query(&ours, "CREATE DATABASE second").await.unwrap();
+    let from = as_role(&postgres.create_database_with("second", "OWNER master").await, "master");
+    let check = format!("import --from {from} --database second --check");
+    cluster.run(&check).await;
+
+    // A role is known by its server and its id there, so this one is as another server's would be.
+    query(&superuser, &format!("DROP ROLE app; {create}")).await.unwrap();
+    assert!(failure(cluster.command(&check)).await.contains("role app: "));
+    query(&ours, "ALTER ROLE app RESET ledgerline.imported_from").await.unwrap();
+    cluster.run(&check).await;
+}

@@ -73,6 +73,9 @@ async fn a_source_that_lacks_anything_stays_closed_and_ledgerline_stays_in_use()
     until_caught_up(&cluster.writer().await).await;
     on_ledgerline("ALTER TABLE t ADD fee int DEFAULT 7").await;
     refused("--return --skip-comparison", "public.t.fee: only Ledgerline").await;
+    as_operator(&postgres, "ALTER TABLE t ADD fee numeric DEFAULT 7").await;
+    refused("--return --skip-comparison", "it is integer on Ledgerline, and numeric on").await;
+    as_operator(&postgres, "ALTER TABLE t DROP fee").await;
     on_ledgerline("ALTER TABLE t DROP fee").await;
 
     // Somebody else consumes a commit, of which PostgreSQL says nothing.
@@ -95,6 +98,24 @@ async fn a_source_that_lacks_anything_stays_closed_and_ledgerline_stays_in_use()
     assert_eq!(on_source(&postgres, next).await, "5|2|1");
     assert_eq!(on_source(&postgres, LEFTOVERS).await, "");
     assert_eq!(on_ledgerline("SELECT slot_name FROM pg_replication_slots").await, "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_return_with_loss_closes_the_database_that_the_source_first_moved_to_and_opens_the_source()
+ {
+    let (cluster, postgres, [ours, _]) = servers().await;
+    on_source(&postgres, "CREATE TABLE t (id int PRIMARY KEY)").await;
+    query(&ours, "CREATE DATABASE second").await.unwrap();
+    for flags in ["", "--finish", "--database second", "--database second --finish"] {
+        succeed(&mut import(&cluster, &postgres, flags)).await;
+    }
+    let elsewhere = import(&cluster, &postgres, "--return --accept-loss --database second");
+    assert!(failure(elsewhere).await.contains("check --database"));
+    succeed(&mut import(&cluster, &postgres, "--return --accept-loss")).await;
+    on_source(&postgres, "INSERT INTO t VALUES (1)").await;
+    let refusal =
+        cluster.writer().await.batch_execute("INSERT INTO t VALUES (2)").await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "25006");
 }
 
 #[tokio::test(flavor = "multi_thread")]
