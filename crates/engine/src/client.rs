@@ -42,6 +42,8 @@ struct Connection {
     is_unadmitted: AtomicBool,
     /// The counters that it has been shown on a replica, and so ahead of their positions.
     counters_seen_ahead: Mutex<FxHashSet<u64>>,
+    /// Its transactions cannot write even on the writer.
+    is_read_only: AtomicBool,
 }
 
 impl Client {
@@ -64,6 +66,7 @@ impl Client {
             arrived: AtomicU64::new(0),
             is_unadmitted: AtomicBool::new(false),
             counters_seen_ahead: Mutex::default(),
+            is_read_only: AtomicBool::new(false),
             engine,
             owner,
             account,
@@ -117,8 +120,20 @@ impl Client {
         self.0.counters_seen_ahead.lock().clear();
     }
 
-    pub(crate) fn counters_seen_ahead(&self) -> &Mutex<FxHashSet<u64>> {
+    /// Returns the counters that it has been shown on a replica. A session that moves takes them along.
+    #[inline]
+    pub fn counters_seen_ahead(&self) -> &Mutex<FxHashSet<u64>> {
         &self.0.counters_seen_ahead
+    }
+
+    /// Makes every write of its later transactions fail, as it would on a replica.
+    pub fn forbid_writes(&self) {
+        self.0.is_read_only.store(true, Relaxed);
+    }
+
+    #[inline]
+    pub fn is_read_only(&self) -> bool {
+        self.0.is_read_only.load(Relaxed)
     }
 
     /// Begins a transaction. This is cheap, and takes no snapshot yet.

@@ -47,7 +47,7 @@ pub async fn keep_linked(worker: Arc<Worker>, node: String) {
             }
         };
         last_failure = None;
-        let route = Route::new(shown.as_ref());
+        let route = Route::new(&node, shown.as_ref());
         drop(shown);
         let running =
             tokio::spawn(run(worker.clone(), node.clone(), route.clone(), stream, credentials));
@@ -89,7 +89,7 @@ async fn run(
         let Event::Signal(id, signal) = event else { return };
         let client = || route.clients.lock().get(&id).cloned();
         match signal {
-            Signal::Standing(standing) => worker.routes.hear(&route, standing),
+            Signal::Standing(standing, cluster) => worker.routes.hear(&route, standing, cluster),
             Signal::Look => {
                 if let Some(signs) = client().as_ref().and_then(SocketHandle::signs) {
                     route.link.signal(id, Signal::Signs(signs));

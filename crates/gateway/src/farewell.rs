@@ -1,4 +1,4 @@
-//! The errors with which the gateway itself ends a connection.
+//! What the gateway itself says to a client, which is mostly an error that ends the connection.
 
 use std::time::Duration;
 
@@ -11,6 +11,8 @@ use crate::greeting::Stream;
 const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// Closing with bytes unread resets the connection, and the client may lose our last message.
 const LINGER: Duration = Duration::from_secs(1);
+const CANCELLED: &str = "canceling statement due to user request";
+const NEVER_SENT: &str = "The request was waiting for a node, and has not run.";
 
 pub enum Farewell {
     TlsRequired,
@@ -19,6 +21,10 @@ pub enum Farewell {
     /// No node could take the session in time, and none of its waiting requests has run.
     NoNode,
     LoginInterrupted,
+    /// The client has cancelled a request that no node had, and the session cannot go on without it.
+    Cancelled,
+    /// The client has stopped sending while no node had its request. It may still be reading.
+    Abandoned,
     /// The node was lost while a request was under way.
     OutcomeUnknown,
     RolledBack,
@@ -51,6 +57,13 @@ impl Farewell {
             Self::LoginInterrupted => {
                 ("57P03", "the login was interrupted", LOST, "Connect again.")
             }
+            Self::Cancelled => ("57014", CANCELLED, NEVER_SENT, NOTHING_RAN),
+            Self::Abandoned => (
+                "57P03",
+                "the client has closed its side of the connection",
+                NEVER_SENT,
+                NOTHING_RAN,
+            ),
             Self::OutcomeUnknown => (
                 "08007",
                 "the transaction may or may not have committed",
@@ -70,26 +83,39 @@ impl Farewell {
                 ("57P01", message, &*because, NOTHING_RAN)
             }
         };
-        let fields = [
-            ("S", "FATAL"),
-            ("V", "FATAL"),
-            ("C", state),
-            ("M", message),
-            ("D", detail),
-            ("H", hint),
-        ];
-        let given = fields.into_iter().filter(|(_, text)| !text.is_empty());
-        let body: String =
-            given.flat_map(|(code, text)| [code, text, "\0"]).chain(["\0"]).collect();
-        [b"E", &(body.len() as u32 + 4).to_be_bytes()[..], body.as_bytes()].concat()
+        report(b'E', "FATAL", [state, message, detail, hint])
     }
 }
 
-/// Says whether an ErrorResponse that refuses a session is one that another try may not meet.
+/// Encodes the error that answers a cancelled request which no node has had. The session goes on.
+pub fn cancelled() -> Vec<u8> {
+    report(b'E', "ERROR", ["57014", CANCELLED, NEVER_SENT, ""])
+}
+
+/// Encodes a notice that means nothing. A client that has closed its socket answers it with a reset.
+pub fn probe() -> Vec<u8> {
+    let message = "checking that the client is still connected, since its request waits for a node";
+    report(b'N', "DEBUG", ["00000", message, "", ""])
+}
+
+fn report(kind: u8, severity: &str, [state, message, detail, hint]: [&str; 4]) -> Vec<u8> {
+    let fields = [
+        ("S", severity),
+        ("V", severity),
+        ("C", state),
+        ("M", message),
+        ("D", detail),
+        ("H", hint),
+    ];
+    let given = fields.into_iter().filter(|(_, text)| !text.is_empty());
+    let body: String = given.flat_map(|(code, text)| [code, text, "\0"]).chain(["\0"]).collect();
+    [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body.as_bytes()].concat()
+}
+
+/// Says whether a node that has refused a session with this ErrorResponse wants it to try again. The node
+/// decides that, and has this one code for it.
 pub fn is_passing(refusal: &[u8]) -> bool {
-    let mut fields = refusal.get(5..).unwrap_or_default().split(|&byte| byte == 0);
-    let state = fields.find_map(|field| field.strip_prefix(b"C")).unwrap_or_default();
-    [&b"57P03"[..], b"40", b"58", b"72"].iter().any(|start| state.starts_with(start))
+    refusal.get(5..).unwrap_or_default().split(|&byte| byte == 0).any(|field| field == b"C57P03")
 }
 
 /// Sends the last bytes, and closes the socket in a way that lets the client read them.

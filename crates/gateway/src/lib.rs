@@ -51,6 +51,8 @@ pub struct Config {
 
 /// One certificate, as the gateway shows it to nodes and to clients.
 pub struct Identity {
+    /// This tells a renewal from a change to the trusted authorities alone, which voids no ticket.
+    pub certificate: Arc<str>,
     pub links: Arc<Tls>,
     pub clients: Arc<rustls::ServerConfig>,
 }

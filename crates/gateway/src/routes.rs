@@ -1,7 +1,7 @@
 //! One thread's links, and which of them suits a session.
 //!
 //! A wrong choice costs time and never an answer: a node that is no longer the writer runs nothing
-//! of a writing session's, and a stale replica refuses to read (R10).
+//! of a writing session's, a stale replica refuses to read (R10), and another cluster takes no ticket.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -30,15 +30,35 @@ const TICKS_BETWEEN_REMINDERS: u32 = 10;
 /// A link to one node.
 pub struct Route {
     pub link: Arc<Link>,
-    /// The certificate that the link was opened with. It is gone once that has been replaced, and
-    /// the last session that knew it has ended.
+    /// The node's address, as it was dialled.
+    node: Box<str>,
+    /// What the link was opened with. It is gone once that has been replaced, and the last session that
+    /// knew it has ended.
     identity: Option<Weak<Identity>>,
+    certificate: Option<Arc<str>>,
     /// The sockets of the clients whose sessions are on this link.
     pub clients: Mutex<HashMap<ChannelId, SocketHandle>>,
     /// This is indexed by [`Purpose`].
     suits: [AtomicBool; 2],
     /// Tells the link's task to end it.
     pub given_up: Notify,
+}
+
+/// What a session needs of a link.
+pub struct Need<'a> {
+    pub purpose: Purpose,
+    pub identity: Option<&'a Arc<Identity>>,
+    /// Whether it has logged in. It then has a ticket, which is good only in `cluster`.
+    pub resumes: bool,
+    pub cluster: Option<u64>,
+}
+
+pub enum Choice {
+    /// This is the link, and the id of its node's cluster.
+    Take(Arc<Route>, Option<u64>),
+    Wait,
+    /// No link will do. The text completes "the session cannot move because …".
+    Never(&'static str),
 }
 
 #[derive(Default)]
@@ -50,11 +70,16 @@ struct Table {
     /// Spreads sessions over the replicas.
     turn: usize,
     waiting: Vec<Waker>,
+    /// The cluster that last had the writer, to which new sessions go. The nodes may be of two regions.
+    home: Option<u64>,
+    /// Those that links have been opened with, for as long as a session knows them.
+    identities: Vec<Weak<Identity>>,
 }
 
 struct Entry {
     route: Arc<Route>,
     standing: Standing,
+    cluster: Option<u64>,
     /// The epoch of which the node was the writer, until it says that it is a replica.
     led: Option<u64>,
     silent_ticks: u32,
@@ -64,10 +89,11 @@ struct Entry {
 }
 
 impl Route {
-    pub fn new(identity: Option<&Arc<Identity>>) -> Arc<Self> {
+    pub fn new(node: &str, identity: Option<&Arc<Identity>>) -> Arc<Self> {
+        let certificate = identity.map(|identity| identity.certificate.clone());
         let (link, identity) = (Link::new(Side::Gateway), identity.map(Arc::downgrade));
         let (clients, suits, given_up) = Default::default();
-        Arc::new(Self { link, identity, clients, suits, given_up })
+        Arc::new(Self { link, node: node.into(), identity, certificate, clients, suits, given_up })
     }
 
     #[inline]
@@ -78,13 +104,35 @@ impl Route {
     pub fn shows(&self, identity: Option<&Arc<Identity>>) -> bool {
         self.identity.as_ref().map(Weak::as_ptr) == identity.map(Arc::as_ptr)
     }
+
+    fn has_certificate_of(&self, identity: Option<&Arc<Identity>>) -> bool {
+        self.certificate.as_ref() == identity.map(|identity| &identity.certificate)
+    }
+}
+
+impl Entry {
+    /// A node that names no cluster may be of any.
+    fn may_be_in(&self, cluster: Option<u64>) -> bool {
+        self.cluster.zip(cluster).is_none_or(|(own, other)| own == other)
+    }
 }
 
 impl Routes {
     pub fn add(&self, route: Arc<Route>) {
-        let standing = Standing::Unavailable;
-        let entry = Entry { route, standing, led: None, silent_ticks: 0, spare_ticks: 0 };
-        self.0.lock().entries.push(entry);
+        let (mut table, standing) = (self.0.lock(), Standing::Unavailable);
+        table.identities.retain(|known| {
+            known.strong_count() > 0 && !route.identity.iter().any(|new| new.ptr_eq(known))
+        });
+        table.identities.extend(route.identity.clone());
+        let (cluster, led) = (None, None);
+        table.entries.push(Entry {
+            route,
+            standing,
+            cluster,
+            led,
+            silent_ticks: 0,
+            spare_ticks: 0,
+        });
     }
 
     pub fn remove(&self, route: &Arc<Route>) {
@@ -94,10 +142,11 @@ impl Routes {
         table.review();
     }
 
-    pub fn hear(&self, route: &Arc<Route>, standing: Standing) {
+    pub fn hear(&self, route: &Arc<Route>, standing: Standing, cluster: Option<u64>) {
         let mut table = self.0.lock();
         for entry in table.entries.iter_mut().filter(|entry| Arc::ptr_eq(&entry.route, route)) {
             (entry.standing, entry.silent_ticks, entry.spare_ticks) = (standing, 0, 0);
+            entry.cluster = cluster;
             match standing {
                 Standing::Writer { epoch } => entry.led = Some(epoch),
                 Standing::Replica => entry.led = None,
@@ -115,14 +164,41 @@ impl Routes {
         self.0.lock().entries.iter().any(|entry| entry.route.suits(purpose))
     }
 
-    /// Gives one of the links that suit `purpose` and are `usable`, each in its turn.
-    pub fn choose(&self, purpose: Purpose, usable: impl Fn(&Route) -> bool) -> Option<Arc<Route>> {
+    /// Gives one of the links that meet `need`, each in its turn.
+    pub fn choose(&self, need: &Need) -> Choice {
         let mut table = self.0.lock();
-        let Table { entries, turn, .. } = &mut *table;
-        let routes = entries.iter().map(|entry| &entry.route);
-        let mut suitable = routes.filter(|route| route.suits(purpose) && usable(route));
-        *turn += usize::from(purpose == Purpose::Reads);
-        suitable.nth(turn.checked_rem(suitable.clone().count())?).cloned()
+        table.turn += usize::from(need.purpose == Purpose::Reads);
+        let Table { entries, turn, home, .. } = &*table;
+        let home = home.filter(|_| entries.iter().any(|entry| entry.cluster == *home));
+        let cluster = if need.resumes { need.cluster } else { home };
+        let suitable = entries
+            .iter()
+            .filter(|entry| entry.route.suits(need.purpose) && entry.may_be_in(cluster));
+        let pick = |is_usable: &dyn Fn(&Route) -> bool| {
+            let mut usable = suitable.clone().filter(|entry| is_usable(&entry.route));
+            usable.nth(turn.checked_rem(usable.clone().count())?)
+        };
+        let chosen = pick(&|route| route.shows(need.identity))
+            .or_else(|| pick(&|route| route.has_certificate_of(need.identity)));
+        // A node's links hear of its standing one after another, so the right one may yet suit.
+        let has_right_link = |of: &Entry| {
+            let mut links = entries.iter().filter(|entry| entry.route.node == of.route.node);
+            links.any(|entry| entry.route.has_certificate_of(need.identity))
+        };
+        let has_writer_elsewhere = entries
+            .iter()
+            .any(|entry| entry.route.suits(Purpose::Writes) && !entry.may_be_in(cluster));
+        match (chosen, suitable.clone().next()) {
+            (Some(entry), _) => Choice::Take(entry.route.clone(), entry.cluster),
+            _ if !need.resumes => Choice::Wait,
+            (None, Some(_)) if !suitable.clone().any(has_right_link) => {
+                Choice::Never("the links with the gateway's certificate of its login have ended")
+            }
+            (None, None) if has_writer_elsewhere => {
+                Choice::Never("the writer is now in another cluster")
+            }
+            (None, _) => Choice::Wait,
+        }
     }
 
     /// Has the task woken when the choice may have changed.
@@ -156,7 +232,8 @@ impl Table {
         let newest = self.entries.iter().filter_map(|entry| entry.led).max();
         let is_heard = |entry: &Entry| entry.silent_ticks < DOUBTED_TICKS;
         let is_replica = |entry: &Entry| is_heard(entry) && entry.standing == Standing::Replica;
-        let has_replica = self.entries.iter().any(is_replica);
+        let has_replica =
+            |cluster| self.entries.iter().any(|it| is_replica(it) && it.may_be_in(cluster));
         let is_writer = |entry: &Entry| {
             is_heard(entry)
                 && matches!(entry.standing, Standing::Writer { epoch } if Some(epoch) == newest)
@@ -164,12 +241,18 @@ impl Table {
         let mut has_changed = false;
         for entry in &self.entries {
             let is_writer = is_writer(entry);
-            let takes_reads = if has_replica { is_replica(entry) } else { is_writer };
+            if is_writer {
+                self.home = entry.cluster;
+            }
+            let takes_reads =
+                if has_replica(entry.cluster) { is_replica(entry) } else { is_writer };
             for (purpose, suits) in [(Purpose::Writes, is_writer), (Purpose::Reads, takes_reads)] {
                 has_changed |= entry.route.suits[purpose as usize].swap(suits, Relaxed) != suits;
             }
             let is_replaced = !is_heard(entry) && entry.led.is_some() && entry.led < newest;
-            let is_unused = entry.route.identity.as_ref().is_some_and(|it| it.strong_count() == 0);
+            let is_unused = entry.route.certificate.is_some()
+                && !(self.identities.iter().filter_map(Weak::upgrade))
+                    .any(|identity| entry.route.has_certificate_of(Some(&identity)));
             let is_spare = entry.led.is_none() && entry.spare_ticks >= SPARE_REPLICA_TICKS;
             if is_replaced || is_unused || is_spare || entry.silent_ticks >= LOST_TICKS {
                 entry.route.given_up.notify_one();
@@ -193,21 +276,70 @@ mod tests {
         pin!(route.given_up.notified()).enable()
     }
 
+    fn link(routes: &Routes, route: Arc<Route>, standing: Standing, cluster: u64) -> Arc<Route> {
+        routes.add(route.clone());
+        routes.hear(&route, standing, Some(cluster));
+        route
+    }
+
+    /// Names the node for a session that has logged in to `cluster`, or for a new one.
+    fn choose(routes: &Routes, purpose: Purpose, cluster: Option<u64>) -> String {
+        match routes.choose(&Need { purpose, identity: None, resumes: cluster.is_some(), cluster })
+        {
+            Choice::Take(route, _) => route.node.to_string(),
+            Choice::Wait => "wait".into(),
+            Choice::Never(_) => "never".into(),
+        }
+    }
+
+    #[test]
+    fn a_reader_stays_in_its_cluster_and_new_ones_go_to_the_writers() {
+        let routes = Routes::default();
+        let standby = link(&routes, Route::new("standby", None), Standing::Replica, 2);
+        assert_eq!(choose(&routes, Purpose::Reads, None), "standby");
+        let writer = link(&routes, Route::new("writer", None), WRITER, 1);
+        let replica = link(&routes, Route::new("replica", None), Standing::Replica, 1);
+        let choices =
+            || [None, None, Some(1), Some(1)].map(|it| choose(&routes, Purpose::Reads, it));
+        assert_eq!(choices(), ["replica"; 4]);
+        routes.remove(&replica);
+        assert_eq!(choices(), ["writer"; 4]);
+        routes.hear(&writer, Standing::Unavailable, Some(1));
+        assert_eq!(choices(), ["wait"; 4]);
+        routes.hear(&standby, Standing::Writer { epoch: 2 }, Some(2));
+        assert_eq!(choices(), ["standby", "standby", "never", "never"]);
+    }
+
+    #[test]
+    fn a_session_waits_for_the_link_with_its_certificate_to_hear_of_the_writer() {
+        let (routes, mut renewed) = (Routes::default(), Route::new("node", None));
+        let fields = Arc::get_mut(&mut renewed).unwrap();
+        (fields.identity, fields.certificate) = (Some(Weak::new()), Some("renewed".into()));
+        let old = link(&routes, Route::new("node", None), Standing::Replica, 1);
+        link(&routes, renewed, WRITER, 1);
+        assert_eq!(choose(&routes, Purpose::Writes, Some(1)), "wait");
+        routes.hear(&old, WRITER, Some(1));
+        assert_eq!(choose(&routes, Purpose::Writes, Some(1)), "node");
+        routes.remove(&old);
+        assert_eq!(choose(&routes, Purpose::Writes, Some(1)), "never");
+    }
+
     #[test]
     fn a_replica_is_left_early_only_for_silence_in_which_another_node_answered() {
-        let (routes, [writer, replica]) = (Routes::default(), [None; 2].map(Route::new));
+        let (routes, [writer, replica]) =
+            (Routes::default(), ["a", "b"].map(|node| Route::new(node, None)));
         for (route, standing) in [(&writer, WRITER), (&replica, Standing::Replica)] {
             routes.add(route.clone());
-            routes.hear(route, standing);
+            routes.hear(route, standing, None);
         }
         (0..LOST_TICKS / 2).for_each(|_| routes.0.lock().tick());
-        routes.hear(&writer, WRITER);
+        routes.hear(&writer, WRITER, None);
         assert!(!is_given_up(&replica));
 
-        routes.hear(&replica, Standing::Replica);
+        routes.hear(&replica, Standing::Replica, None);
         for _ in 0..SPARE_REPLICA_TICKS {
             assert!(!is_given_up(&replica));
-            routes.hear(&writer, WRITER);
+            routes.hear(&writer, WRITER, None);
             routes.0.lock().tick();
         }
         assert!(is_given_up(&replica) && !is_given_up(&writer));

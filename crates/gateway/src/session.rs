@@ -19,7 +19,7 @@ use crate::Worker;
 use crate::cancels::Registration;
 use crate::farewell::{self, Farewell};
 use crate::greeting::Client;
-use crate::routes::Route;
+use crate::routes::{Choice, Need, Route};
 
 /// Nothing more is read from one side while this much waits for the other.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -32,7 +32,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// A session that has lost its node gets another with its next request, or else tries at some time in this
 /// range of seconds. Thousands of idle ones then do not crowd out those that have work.
 const IDLE_RETURN_SECONDS: std::ops::Range<f64> = 5.0..30.0;
-/// A cancel for a request that was held follows it after this long, since an idle session would ignore it.
+/// A cancel for a request that waits for room on its link follows it after this long, since an idle session would ignore it.
 const CANCEL_DELAY: Duration = Duration::from_millis(50);
 const TERMINATE: &[u8] = b"X\0\0\0\x04";
 
@@ -50,8 +50,10 @@ struct Session<'a> {
     /// This is set once the client has its key.
     cancels: Option<Registration<'a>>,
     cancel: Cancel,
-    /// When the client's bytes began to wait for a node.
-    held_since: Option<Instant>,
+    /// This is set while the client's bytes wait for a node.
+    hold: Option<Hold>,
+    /// The cluster in which the session has logged in, if its node has named one.
+    cluster: Option<u64>,
     /// A session without a node looks for one when this ends.
     pause: Option<Pause>,
     /// This is held while a node takes up a session that has no request.
@@ -65,10 +67,16 @@ struct Attachment {
     channel: Channel,
 }
 
+struct Hold {
+    since: Instant,
+    /// The client is probed once a second while its bytes are too many to read to their end.
+    probes: u64,
+}
+
 enum Cancel {
     None,
-    /// It has come for a request that no node has yet.
-    Held,
+    /// It has come for a request that waits for room on the link to its node.
+    Queued,
     Delayed(Pin<Box<Sleep>>),
 }
 
@@ -88,6 +96,8 @@ enum End {
     ClientGone,
     /// The node has ended the session, or the client has asked for that.
     Finished,
+    /// The client has given up a request that no node had.
+    GivenUp(Farewell),
     Failed(Farewell),
 }
 
@@ -108,6 +118,7 @@ pub async fn serve(mut client: Client, peer: SocketAddr, purpose: Purpose, worke
             is_secure,
             purpose,
             resumes: false,
+            attempt: 0,
         },
         conversation,
         node: None,
@@ -116,7 +127,8 @@ pub async fn serve(mut client: Client, peer: SocketAddr, purpose: Purpose, worke
         has_grown: false,
         cancels: None,
         cancel: Cancel::None,
-        held_since: None,
+        hold: None,
+        cluster: None,
         pause: None,
         idle_return: None,
         last_review: 0,
@@ -129,6 +141,7 @@ pub async fn serve(mut client: Client, peer: SocketAddr, purpose: Purpose, worke
     match end {
         End::ClientGone => return,
         End::Finished => {}
+        End::GivenUp(farewell) => last.extend(farewell.encode()),
         End::Failed(farewell) => {
             shared.stats.lost_sessions.inc();
             shared
@@ -158,7 +171,7 @@ impl Session<'_> {
                 break;
             }
         }
-        self.pass_cancel_on(task);
+        self.pass_cancel_on(task)?;
         let Conversation { requests, replies, .. } = &mut self.conversation;
         if self.has_grown && requests.is_empty() && replies.is_empty() {
             (*requests, *replies, self.has_grown) = (BytesMut::new(), BytesMut::new(), false);
@@ -175,8 +188,8 @@ impl Session<'_> {
             return Ok(false);
         };
         // A client sends its next request only once its cancel has been taken, which must not strike that.
-        self.pass_cancel_on(task);
-        // What a client sent before it left still runs, as it would without a gateway.
+        self.pass_cancel_on(task)?;
+        // What a client sent before it left still runs, as it would without a gateway, unless it has to wait.
         self.has_client_finished = read.is_err() || scratch.filled().is_empty();
         self.conversation.requests.extend_from_slice(scratch.filled());
         self.has_grown |= self.conversation.requests.len() > MAX_IDLE_BYTES;
@@ -223,7 +236,8 @@ impl Session<'_> {
             Ok(Some(Outcome::Refused(error))) if !farewell::is_passing(&error) => {
                 return Err(End::Failed(Farewell::Refused(error)));
             }
-            Ok(Some(Outcome::Released | Outcome::Refused(_))) => self.lose_node()?,
+            Ok(Some(Outcome::Released { is_cancelled: true })) => self.withdraw()?,
+            Ok(Some(Outcome::Released { .. } | Outcome::Refused(_))) => self.lose_node()?,
             Err(violation) => {
                 tracing::warn!(%violation, "ending a session");
                 return Err(End::Failed(Farewell::OutcomeUnknown));
@@ -241,7 +255,7 @@ impl Session<'_> {
                 Pause { timer: Box::pin(sleep(RETRY_AFTER)), ends_with_request: false }
             }
             Position::Free | Position::Resuming => Pause::while_idle(),
-            Position::Busy if self.conversation.key.is_none() => {
+            Position::Busy if self.conversation.has_only_begun_login() => {
                 return Err(End::Failed(Farewell::LoginInterrupted));
             }
             Position::Busy => return Err(End::Failed(Farewell::OutcomeUnknown)),
@@ -256,14 +270,30 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// Says whether the session has no node that would run a request.
+    fn is_nowhere(&self) -> bool {
+        self.node.is_none() || self.conversation.position() == Position::Resuming
+    }
+
     fn send(&mut self, task: &mut Context) -> Result<bool, End> {
+        let (is_nowhere, requests) = (self.is_nowhere(), &self.conversation.requests);
+        let is_leaving = requests == TERMINATE || requests.is_empty() && self.has_client_finished;
+        if is_leaving && is_nowhere {
+            return Err(End::Finished);
+        } else if let Some(node) = self.node.as_ref().filter(|_| is_leaving)
+            && self.conversation.position() == Position::Free
+        {
+            // A channel that only closes leaves the session's ticket good for another.
+            _ = node.channel.poll_send(task, TERMINATE);
+            return Err(End::Finished);
+        } else if (is_nowhere || self.hold.is_some())
+            && !requests.is_empty()
+            && self.review_hold(task)?
+        {
+            return Ok(true);
+        }
         let (position, requests) = (self.conversation.position(), &self.conversation.requests);
         let is_idle = matches!(position, Position::Free | Position::Tied(_));
-        let is_nowhere = self.node.is_none() || position == Position::Resuming;
-        let is_leaving = requests == TERMINATE || requests.is_empty() && self.has_client_finished;
-        if is_leaving && (is_nowhere || position == Position::Free) {
-            return Err(End::Finished);
-        }
         let Some(node) = &self.node else { return self.find_node(task) };
         let bytes = self.conversation.sendable();
         if bytes.is_empty() {
@@ -274,7 +304,8 @@ impl Session<'_> {
         }
         // A replica's session that cannot move stays for as long as its node will have it.
         let would_move = position == Position::Free || self.opening.purpose == Purpose::Writes;
-        if is_idle && would_move && !node.route.suits(self.opening.purpose) {
+        if is_idle && would_move && !node.route.suits(self.opening.purpose) && !self.must_stay(node)
+        {
             return self.find_node(task);
         }
         // If the channel has ended, `receive` will find out how.
@@ -282,7 +313,7 @@ impl Session<'_> {
             return Ok(false);
         };
         if !is_nowhere {
-            self.held_since = None;
+            self.hold = None;
             self.worker
                 .gather
                 .note_request(&mut self.last_review, position == Position::InTransaction);
@@ -291,11 +322,55 @@ impl Session<'_> {
         Ok(true)
     }
 
+    /// Makes sure that requests which wait for a node are still wanted. One that ran late could overwrite
+    /// what its application has written since. Says whether there is now something to tell the client.
+    #[cold]
+    fn review_hold(&mut self, task: &mut Context) -> Result<bool, End> {
+        self.hold.get_or_insert_with(|| Hold { since: Instant::now(), probes: 0 });
+        self.pass_cancel_on(task)?;
+        let Some(hold) = &mut self.hold else { return Ok(true) };
+        let has_unread = self.conversation.requests.len() >= BUFFER_BYTES;
+        if self.has_client_finished || has_unread && self.client.socket.has_peer_left() {
+            return Err(End::GivenUp(Farewell::Abandoned));
+        }
+        // The end of the stream may be stuck on the client's machine, behind the rest of its request.
+        let is_probe_due = has_unread && hold.probes <= hold.since.elapsed().as_secs();
+        if is_probe_due {
+            hold.probes += 1;
+            self.conversation.replies.extend(farewell::probe());
+        }
+        Ok(is_probe_due)
+    }
+
+    /// Answers a cancel for the requests that wait for a node.
+    #[cold]
+    fn withdraw(&mut self) -> Result<(), End> {
+        if !self.conversation.withdraw_requests(&farewell::cancelled()) {
+            return Err(End::GivenUp(Farewell::Cancelled));
+        }
+        (self.hold, self.cancel) = (None, Cancel::None);
+        self.lose_node()
+    }
+
+    fn need(&self) -> Need<'_> {
+        let (Opening { purpose, resumes, .. }, cluster) = (self.opening.clone(), self.cluster);
+        Need { purpose, identity: self.client.identity.as_ref(), resumes, cluster }
+    }
+
+    /// Says whether this is a reader on the writer, which no replica could take.
+    #[cold]
+    fn must_stay(&self, node: &Attachment) -> bool {
+        node.route.suits(Purpose::Writes)
+            && matches!(self.worker.routes.choose(&self.need()), Choice::Never(_))
+    }
+
     /// Opens a channel to a node that suits the session, or waits for one. No request is under way.
     #[cold]
     fn find_node(&mut self, task: &mut Context) -> Result<bool, End> {
         let has_request = !self.conversation.requests.is_empty();
-        if has_request && self.held_since.get_or_insert_with(Instant::now).elapsed() > HOLD_LIMIT {
+        if has_request && self.hold.is_none() {
+            return self.review_hold(task).map(|_| true);
+        } else if self.hold.as_ref().is_some_and(|hold| hold.since.elapsed() > HOLD_LIMIT) {
             return Err(End::Failed(Farewell::NoNode));
         }
         if let Some(pause) = &mut self.pause
@@ -305,12 +380,13 @@ impl Session<'_> {
             return Ok(false);
         }
         self.pause = None;
-        let (routes, purpose) = (&self.worker.routes, self.opening.purpose);
-        let same = routes.choose(purpose, |route| route.shows(self.client.identity.as_ref()));
-        // A link with another certificate cannot take the session either, but its node says why.
-        let Some(route) = same.or_else(|| routes.choose(purpose, |_| self.opening.resumes)) else {
-            routes.wait(task.waker());
-            return Ok(false);
+        let (route, cluster) = match self.worker.routes.choose(&self.need()) {
+            Choice::Take(route, cluster) => (route, cluster),
+            Choice::Wait => {
+                self.worker.routes.wait(task.waker());
+                return Ok(false);
+            }
+            Choice::Never(reason) => return Err(End::Failed(Farewell::CannotMove(reason.into()))),
         };
         if !has_request {
             self.idle_return = self.worker.idle_returns.try_acquire().ok();
@@ -327,38 +403,47 @@ impl Session<'_> {
         let channel = route.link.open(&self.opening);
         route.clients.lock().insert(channel.id(), self.client.socket.clone());
         self.node = Some(Attachment { route, channel });
-        self.opening.resumes = true;
+        self.cluster = self.cluster.or(cluster);
+        (self.opening.resumes, self.opening.attempt) =
+            (true, self.opening.attempt.saturating_add(1));
         Ok(true)
     }
 
     #[inline]
-    fn pass_cancel_on(&mut self, task: &mut Context) {
+    fn pass_cancel_on(&mut self, task: &mut Context) -> Result<(), End> {
         let is_raised = self.cancels.as_ref().is_some_and(Registration::take);
         if is_raised || !matches!(self.cancel, Cancel::None) {
-            self.handle_cancel(is_raised, task);
+            self.handle_cancel(is_raised, task)?;
         }
+        Ok(())
     }
 
     #[cold]
-    fn handle_cancel(&mut self, is_raised: bool, task: &mut Context) {
+    fn handle_cancel(&mut self, is_raised: bool, task: &mut Context) -> Result<(), End> {
+        let has_requests = !self.conversation.requests.is_empty();
+        if has_requests && (self.hold.is_some() || self.is_nowhere()) {
+            // The answer is written in the task's next turn.
+            task.waker().wake_by_ref();
+            return self.withdraw();
+        }
+        self.conversation.note_cancel();
         let is_busy = self.conversation.position() == Position::Busy;
         let (Some(node), Some(key), true) = (&self.node, self.conversation.key, is_busy) else {
-            let is_returning = self.conversation.position() == Position::Returning;
-            let is_held = is_returning || !self.conversation.requests.is_empty();
-            self.cancel = if is_held { Cancel::Held } else { Cancel::None };
-            return;
+            self.cancel = if has_requests { Cancel::Queued } else { Cancel::None };
+            return Ok(());
         };
-        if matches!(self.cancel, Cancel::Held) {
+        if matches!(self.cancel, Cancel::Queued) {
             self.cancel = Cancel::Delayed(Box::pin(sleep(CANCEL_DELAY)));
         }
         if let Cancel::Delayed(timer) = &mut self.cancel
             && timer.as_mut().poll(task).is_pending()
             && !is_raised
         {
-            return;
+            return Ok(());
         }
         self.cancel = Cancel::None;
         node.route.link.signal(node.channel.id(), Signal::Cancel(key));
+        Ok(())
     }
 }
 

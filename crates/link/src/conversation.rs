@@ -1,7 +1,7 @@
 //! What the gateway knows of one session: the bytes that wait in each direction, the session's state,
 //! and whether anything is under way. There is no I/O here.
 //!
-//! A client's bytes are never looked at. The node's are split into messages, only to find its notes.
+//! A client's bytes are passed on unread. The node's are split into messages, only to find its notes.
 //! A byte that has gone to a node is sent again only if that node has returned it, unrun. So no
 //! request is ever repeated.
 
@@ -9,13 +9,19 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, BytesMut};
 
-use crate::{CancelKey, MAX_STATE_BYTES, NOTE, Note, Tie, Violation, state_cost};
+use crate::{
+    CancelKey, MAX_STATE_BYTES, NOTE, Note, Tie, Violation, WITHDRAWN, requests, state_cost,
+};
 
 const HEADER_BYTES: usize = 5;
 /// A node gives up no session of which it has read more bytes than this without running them.
 pub const MAX_UNRUN_BYTES: usize = 8 << 20;
 /// It returns those, and what was under way, which is far less.
 const MAX_RETURNED_BYTES: u64 = MAX_UNRUN_BYTES as u64 + (1 << 20);
+/// No login is longer, so whatever follows may be a request.
+const MAX_LOGIN_BYTES: usize = 32 << 10;
+/// Bounds the [`WITHDRAWN`] part of the state.
+const MAX_WITHDRAWN_BYTES: usize = 1 << 20;
 
 const ERROR: u8 = b'E';
 const KEY_DATA: u8 = b'K';
@@ -39,6 +45,11 @@ pub struct Conversation {
     /// How many of those the node had answered at its last rest. An error takes that back, since the
     /// node may have ended the session with it.
     answered: Option<u64>,
+    /// How many of the present channel's bytes the client had sent when it last cancelled. An error
+    /// may be that cancel's answer, and takes it back.
+    cancelled: Option<u64>,
+    /// All that has been sent, until the node has given the session a key, or this is too long for a login.
+    login: Vec<u8>,
     is_in_transaction: bool,
     lasting_tie: Option<Box<str>>,
     /// The start of a message that cannot be handled until more of it has come.
@@ -76,7 +87,10 @@ pub enum Position<'a> {
 #[derive(Debug, PartialEq)]
 pub enum Outcome {
     /// The node has given the session up, and all that it had not run is in `requests` again.
-    Released,
+    Released {
+        /// A cancel has come for some of those requests, and the node has not answered it.
+        is_cancelled: bool,
+    },
     Resumed,
     /// The node will not take the session, and says why in this ErrorResponse.
     Refused(Vec<u8>),
@@ -99,6 +113,35 @@ impl Conversation {
         self.passing == 0
     }
 
+    /// Says whether the node has been sent nothing that it could run. A client need not wait for the end of
+    /// its login before it sends a request.
+    pub fn has_only_begun_login(&self) -> bool {
+        self.key.is_none()
+            && self.sent == self.login.len() as u64
+            && !requests::go_beyond_login(&self.login)
+    }
+
+    /// Call for a cancel that goes to the node, which may be about to return the request.
+    pub fn note_cancel(&mut self) {
+        self.cancelled = Some(self.sent + self.requests.len() as u64);
+    }
+
+    /// Answers every request that waits with `error`, so that none is ever sent. The session must then be
+    /// resumed on a new channel. Gives false, and changes nothing, if the session cannot go on without them.
+    pub fn withdraw_requests(&mut self, error: &[u8]) -> bool {
+        let earlier = self.state.get(WITHDRAWN).map_or(&[][..], |earlier| earlier);
+        let withdrawn = [earlier, &self.requests].concat();
+        let fits = withdrawn.len() <= MAX_WITHDRAWN_BYTES
+            && self.state_bytes + state_cost(WITHDRAWN, &withdrawn) <= MAX_STATE_BYTES;
+        let is_movable = matches!(self.position(), Position::Free | Position::Resuming);
+        let count = requests::count_whole(&self.requests).filter(|_| fits && is_movable);
+        let Some(count) = count else { return false };
+        self.state.insert(WITHDRAWN.into(), withdrawn.into());
+        self.requests.clear();
+        self.replies.extend([error, &[READY, 0, 0, 0, 5, b'I']].concat().repeat(count));
+        true
+    }
+
     /// Begins anew for another channel. Call this only while the session is free, or resuming.
     pub fn resume(&mut self) {
         assert!(matches!(self.position(), Position::Free | Position::Resuming));
@@ -106,7 +149,7 @@ impl Conversation {
         let mut state = BytesMut::from(&(encoded.len() as u32 + 4).to_be_bytes()[..]);
         state.extend_from_slice(&encoded);
         self.stage = Stage::Resuming { state };
-        (self.sent, self.answered, self.key) = (0, None, None);
+        (self.sent, self.answered, self.cancelled, self.key) = (0, None, None, None);
         self.partial.clear();
     }
 
@@ -123,6 +166,9 @@ impl Conversation {
         if let Stage::Resuming { state } = &mut self.stage {
             state.advance(count);
         } else {
+            if self.key.is_none() && self.sent as usize + count <= MAX_LOGIN_BYTES {
+                self.login.extend_from_slice(&self.requests[..count]);
+            }
             self.requests.advance(count);
             self.sent += count as u64;
         }
@@ -185,6 +231,7 @@ impl Conversation {
         let (kind, length, mut body) = (start[0], (&start[1..]).get_u32(), &start[HEADER_BYTES..]);
         if kind == KEY_DATA && body.len() == 8 {
             self.key = Some(CancelKey { pid: body.get_i32(), secret: body.get_u32() });
+            self.login = Vec::new();
         }
         match (kind, &self.stage) {
             (NOTE, Stage::Open | Stage::Returning { .. }) => {
@@ -192,7 +239,9 @@ impl Conversation {
                 return self.handle_note(note?);
             }
             (_, Stage::Open) => {
-                self.answered.take_if(|_| kind == ERROR);
+                if kind == ERROR {
+                    (self.answered, self.cancelled) = (None, None);
+                }
                 self.replies.extend_from_slice(start);
                 self.passing = length as usize + 1 - start.len();
             }
@@ -200,6 +249,7 @@ impl Conversation {
             (PARAMETER_STATUS, Stage::Resuming { .. }) => self.replies.extend_from_slice(start),
             (READY, Stage::Resuming { .. }) => {
                 (self.stage, self.answered) = (Stage::Open, Some(0));
+                self.state.remove(WITHDRAWN);
                 return Ok(Some(Outcome::Resumed));
             }
             (_, Stage::Resuming { .. }) => {}
@@ -239,13 +289,17 @@ impl Conversation {
         {
             returned.extend_from_slice(&self.requests);
             self.requests = std::mem::take(returned);
+            let is_cancelled = self.cancelled.take() > self.answered;
             (self.stage, self.answered) = (Stage::Open, Some(self.sent));
-            return Ok(Some(Outcome::Released));
+            return Ok(Some(Outcome::Released { is_cancelled }));
         }
         Ok(None)
     }
 
     fn store(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Violation> {
+        if key == WITHDRAWN {
+            return Err(Violation("a note has the gateway's own key"));
+        }
         if let Some(old) = self.state.remove(key) {
             self.state_bytes -= state_cost(key, &old);
         }
@@ -298,7 +352,7 @@ mod tests {
             let returns = requests[taken..taken + returned].chunks(4).map(Note::Returned);
             let stream = [replies.clone(), notes.into_iter().chain(returns).flat_map(note).collect()].concat();
             let outcomes = stream.chunks(piece).filter_map(|piece| conversation.handle_replies(piece).unwrap());
-            prop_assert_eq!(Vec::from_iter(outcomes), [Outcome::Released]);
+            prop_assert_eq!(Vec::from_iter(outcomes), [Outcome::Released { is_cancelled: false }]);
             prop_assert_eq!(&conversation.replies, &replies);
             prop_assert_eq!(&conversation.requests, &requests[taken..]);
             conversation.resume();
@@ -314,10 +368,49 @@ mod tests {
         ) {
             let mut conversation = Conversation::default();
             for (kind, body) in messages {
-                if conversation.handle_replies(&message(kind, &body)) == Ok(Some(Outcome::Released)) {
+                if let Ok(Some(Outcome::Released { .. })) = conversation.handle_replies(&message(kind, &body)) {
                     conversation.resume();
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_login_with_a_request_behind_it_may_have_committed() {
+        let mut conversation = Conversation::default();
+        let login =
+            [&b"\0\0\0\x08\0\x03\0\0"[..], &message(b'p', b"first"), &message(b'p', b"last")]
+                .concat();
+        conversation.requests.extend([login.clone(), message(b'Q', b"INSERT")].concat());
+        conversation.mark_sent(login.len());
+        assert!(conversation.has_only_begun_login());
+        conversation.mark_sent(conversation.requests.len());
+        assert!(!conversation.has_only_begun_login());
+    }
+
+    #[test]
+    fn a_cancel_follows_only_the_returned_requests_that_it_came_for() {
+        const QUERY: &[u8] = b"Q\0\0\0\x05\0";
+        // Two requests are sent, and the second comes back. Each case says how many came before the cancel.
+        for (before, reply, is_cancelled) in
+            [(2, READY, true), (1, READY, false), (2, ERROR, false)]
+        {
+            let mut conversation = Conversation::default();
+            for sent in 1..=2 {
+                conversation.requests.extend_from_slice(QUERY);
+                conversation.mark_sent(QUERY.len());
+                if sent == before {
+                    conversation.note_cancel();
+                }
+            }
+            let rest = Note::Rest { taken: QUERY.len() as u64, tie: None };
+            let notes = [rest, Note::Released, Note::Returned(QUERY)].map(note).concat();
+            let outcome = conversation.handle_replies(&[message(reply, b""), notes].concat());
+            assert_eq!(outcome, Ok(Some(Outcome::Released { is_cancelled })));
+
+            assert!(conversation.withdraw_requests(b"error") && conversation.requests.is_empty());
+            conversation.resume();
+            assert_eq!(decode_state(&conversation.sendable()[4..]).unwrap(), [(WITHDRAWN, QUERY)]);
         }
     }
 

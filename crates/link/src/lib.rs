@@ -7,13 +7,14 @@ mod driver;
 mod message;
 mod mux;
 mod note;
+mod requests;
 pub mod startup;
 
 pub use conversation::{Conversation, MAX_UNRUN_BYTES, Outcome, Position};
 pub use driver::{Channel, Link};
 pub use message::{CancelKey, LINK_REQUEST, Opening, Purpose, Signal, Standing, VERSION};
 pub use mux::{ChannelId, Event, Mux, Side};
-pub use note::{MAX_STATE_BYTES, NOTE, Note, Tie, decode_state, state_cost};
+pub use note::{MAX_STATE_BYTES, NOTE, Note, Tie, WITHDRAWN, decode_state, state_cost};
 
 /// The peer has broken the protocol, so nothing more that it sends can be trusted.
 #[derive(Debug, PartialEq, thiserror::Error)]

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 /// A gateway's first message has this in place of PostgreSQL's protocol version, as a request for
 /// TLS does. Its lower half is [`VERSION`].
 pub const LINK_REQUEST: i32 = 0x4c4c << 16 | VERSION;
-/// Raise this with any change to the link's frames or notes. A node refuses a version that it lacks.
+/// A node refuses a version that it lacks. Raise this with any change to the link's frames or notes, except
+/// for a new last field of an [`Opening`] or a [`Signal`]: an earlier release ignores that, and what an
+/// earlier release leaves out is read as zero.
 pub const VERSION: i32 = 1;
 
 /// Describes the client for which the gateway opens a channel.
@@ -22,6 +24,8 @@ pub struct Opening {
     pub purpose: Purpose,
     /// Whether the channel begins with a session's state, and not with a startup message.
     pub resumes: bool,
+    /// How many channels the session has had before. A node that meets two of them keeps the later.
+    pub attempt: u32,
 }
 
 /// Which of the gateway's two addresses a client came to.
@@ -54,8 +58,8 @@ pub struct CancelKey {
 /// A small message that no window holds back.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Signal {
-    /// The node sends this when it changes, and as its heartbeat.
-    Standing(Standing),
+    /// The node sends this when it changes, and as its heartbeat, with the id of its cluster if it has one.
+    Standing(Standing, Option<u64>),
     Cancel(CancelKey),
     /// The node asks for the [`Signs`] of a channel's client, which is in another's way.
     Look,

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use bytes::{Buf, BufMut};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::{Opening, Signal, Violation};
 
@@ -27,6 +28,8 @@ const MAX_OUTPUT_BYTES: usize = 32 << 20;
 const MAX_CHANNELS: usize = 1 << 17;
 /// An empty inbox that is larger is freed.
 const MAX_IDLE_INBOX_BYTES: usize = 2 << 10;
+/// The most fields that any message has gained since this version of the link began.
+const LATER_FIELDS: usize = 1;
 
 mod kind {
     pub const OPEN: u8 = 1;
@@ -110,6 +113,12 @@ fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("a message has no part of unknown length")
 }
 
+/// Reads the last fields as zeros if the peer's release does not have them.
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Violation> {
+    postcard::from_bytes(&[body, &[0; LATER_FIELDS]].concat())
+        .map_err(|_| Violation("a frame is malformed"))
+}
+
 impl Mux {
     pub fn new(side: Side) -> Self {
         let (channels, last_opened, output, events, crowded_out) = Default::default();
@@ -133,7 +142,6 @@ impl Mux {
     }
 
     fn handle_frame(&mut self, kind: u8, id: ChannelId, body: &[u8]) -> Result<(), Violation> {
-        let malformed = |_| Violation("a frame is malformed");
         let event = match (kind, self.channels.get_mut(&id)) {
             (kind::DATA, Some(channel)) => {
                 let room = channel.window - channel.ungranted - channel.inbox.len();
@@ -158,12 +166,12 @@ impl Mux {
             }
             // These crossed our own CLOSE.
             (kind::DATA | kind::GRANT | kind::FINISH | kind::CLOSE, None) => return Ok(()),
-            (kind::SIGNAL, _) => Event::Signal(id, postcard::from_bytes(body).map_err(malformed)?),
+            (kind::SIGNAL, _) => Event::Signal(id, decode(body)?),
             (kind::OPEN, None) if self.side == Side::Node => {
                 if self.channels.len() >= MAX_CHANNELS {
                     return Err(Violation("there are too many channels"));
                 }
-                let opening = postcard::from_bytes(body).map_err(malformed)?;
+                let opening = decode(body)?;
                 self.channels.insert(id, ChannelState::new());
                 Event::Opened(id, opening)
             }
@@ -285,7 +293,24 @@ mod tests {
 
     fn opening() -> Opening {
         let client = ([127, 0, 0, 1], 1).into();
-        Opening { session: 1, client, is_secure: false, purpose: Purpose::Writes, resumes: false }
+        Opening {
+            session: 1,
+            client,
+            is_secure: false,
+            purpose: Purpose::Writes,
+            resumes: false,
+            attempt: 0,
+        }
+    }
+
+    #[test]
+    fn an_opening_and_a_heartbeat_of_release_0_3_0_are_read_and_ours_only_add_to_them() {
+        let (old_opening, old_heartbeat) = ([1, 0, 127, 0, 0, 1, 1, 0, 0, 0], [0, 2, 7]);
+        let heartbeat = |cluster| Signal::Standing(crate::Standing::Writer { epoch: 7 }, cluster);
+        assert_eq!(decode(&old_opening), Ok(opening()));
+        assert_eq!(decode(&old_heartbeat), Ok(heartbeat(None)));
+        assert_eq!(encode(&Opening { attempt: 3, ..opening() }), [&old_opening[..], &[3]].concat());
+        assert_eq!(encode(&heartbeat(Some(9))), [&old_heartbeat[..], &[1, 9]].concat());
     }
 
     /// One end, with what it has yet to receive, and what each channel has written and read.

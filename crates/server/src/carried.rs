@@ -11,7 +11,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
@@ -21,7 +21,7 @@ use ledgerline_link::{
     Channel, ChannelId, MAX_STATE_BYTES, MAX_UNRUN_BYTES, Note, Opening, Purpose, Signal, Tie,
     state_cost,
 };
-use ledgerline_sql::session::{Clearance, Interrupt, Session, Told, cannot_move};
+use ledgerline_sql::session::{Backend, Clearance, Interrupt, Session, TICKET, Told, cannot_move};
 use ledgerline_value::Result;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -34,6 +34,7 @@ use crate::login_record::Attempt;
 use crate::replies::Replies;
 use crate::requests::Frame;
 use crate::socket::Socket;
+use crate::tickets::Holder;
 use crate::vanished::Peer;
 use crate::{Shared, connection, login};
 
@@ -43,6 +44,10 @@ const RETURN_BYTES: usize = 32 << 10;
 pub struct Carried {
     shared: Arc<Shared>,
     purpose: Purpose,
+    bearer: Arc<Bearer>,
+    holder: Holder,
+    /// The edition of the node's keys with which the last ticket was signed.
+    edition: u64,
     /// How many of the client's bytes have been read from the channel.
     received: Arc<AtomicU64>,
     told: Told,
@@ -54,6 +59,41 @@ pub struct Carried {
     /// A part has been left out, so the gateway's copy of the state is of no use any more.
     has_overflowed: bool,
     pub is_released: bool,
+}
+
+/// How a connection has ended.
+pub enum Ending {
+    /// The client has sent Terminate.
+    Asked,
+    /// The client has gone, the link has broken, or the session has been released.
+    ChannelClosed,
+    /// The node has sent a fatal error.
+    Error,
+}
+
+/// A gateway's side of one session, to which that session's tickets are bound.
+pub struct Bearer {
+    pub opening: Opening,
+    /// This is the same on every channel of the session, and has the gateway's certificate.
+    pub name: Vec<u8>,
+}
+
+impl Bearer {
+    fn new(opening: Opening, certificate: &[u8]) -> Self {
+        let Opening { session, client, purpose, .. } = &opening;
+        let name = postcard::to_stdvec(&(session, client, purpose, certificate));
+        Self { name: name.expect("every field has a length"), opening }
+    }
+
+    /// Call before the session logs in or resumes.
+    pub fn mark(&self, session: &Session) {
+        let backend = session.backend();
+        backend.is_carried.store(true, Relaxed);
+        backend.attempt.store(self.opening.attempt, Relaxed);
+        if self.opening.purpose == Purpose::Reads {
+            backend.client.forbid_writes();
+        }
+    }
 }
 
 /// A channel that counts what is read from it.
@@ -103,17 +143,16 @@ impl Newcomer {
         let Newcomer { channel, opening, mut attempt, gateway, shared, assignment } = self;
         let received = Arc::<AtomicU64>::default();
         let behind = Peer::Behind(Arc::new(Behind(gateway.clone(), channel.id())));
+        let Opening { purpose, resumes, is_secure, .. } = opening;
+        let bearer = Arc::new(Bearer::new(opening, &gateway.certificate));
         let handshake = Handshake::carried(
             Box::new(Counted(channel, received.clone())),
             vec![Peer::Socket(gateway.socket.clone()), behind],
-            opening.is_secure.then(|| gateway.scram.clone()),
+            is_secure.then(|| gateway.scram.clone()),
+            bearer.clone(),
         );
-        let Opening { session, client, purpose, resumes, .. } = opening;
-        let names = format!("{session} {client} {purpose:?} ");
-        let bearer = [names.as_bytes(), &gateway.certificate].concat();
-        let (limit, resuming) = (shared.config.login_timeout, resumes.then_some(&*bearer));
-        let steps =
-            Box::pin(login::admit_carried(handshake, resuming, &mut attempt, &shared, &assignment));
+        let limit = shared.config.login_timeout;
+        let steps = Box::pin(login::admit_carried(handshake, &mut attempt, &shared, &assignment));
         let outcome = match place {
             Some((slot, queue)) => {
                 let arrival = slot.arrival();
@@ -131,13 +170,20 @@ impl Newcomer {
             // The state is none of the client's bytes, and the gateway sends those only from now on.
             received.store(0, Relaxed);
             shared.links.resumed.fetch_add(1, Relaxed);
+        } else {
+            session.backend().serial.store(shared.tickets.draw_serial(), Relaxed);
         }
+        let Backend { serial, pid, .. } = &**session.backend();
+        let holder = Holder { serial: serial.load(Relaxed), pid: *pid };
         let costs = std::mem::take(&mut handshake.state_costs);
         handshake.carried = Some(Box::new(Carried {
             shared: shared.clone(),
             purpose,
+            bearer,
+            holder,
+            edition: 0,
             received,
-            told: session.begin_telling(&bearer),
+            told: session.begin_telling(),
             rested_at: None,
             total_cost: costs.values().sum(),
             costs,
@@ -181,15 +227,21 @@ impl Carried {
     ) -> Option<Poll<Result<Option<Frame>>>> {
         let links = &self.shared.links;
         let (is_ended, is_sent_away) = (session.backend().is_terminated(), links.is_sending_away());
+        // Only the gateway can answer a cancel for a request that has not begun, so the session goes back to it.
+        let is_cancelled = session.backend().check_interrupt().is_err();
+        let is_held = !is_sent_away && links.wait_for_handover(task.waker());
         if is_ended && !is_sent_away {
             return None;
-        } else if !is_sent_away && links.wait_for_handover(task.waker()) {
+        } else if is_held && client.has_left(task) {
+            return Some(Poll::Ready(Ok(None)));
+        } else if is_held && !is_cancelled {
             // The wait is no sign of overload.
             client.backlog.emptied();
             self.rest(session, client);
             return Some(Poll::Pending);
         }
-        let is_misplaced = self.purpose == Purpose::Writes && !self.shared.node.engine.is_writer();
+        let is_misplaced =
+            is_held || self.purpose == Purpose::Writes && !self.shared.node.engine.is_writer();
         if !is_misplaced && !is_sent_away {
             return None;
         }
@@ -222,7 +274,15 @@ impl Carried {
         debug_assert!(notes.is_empty());
         let is_in_transaction = session.in_transaction();
         if !is_in_transaction && !self.has_overflowed {
+            let tickets = &self.shared.tickets;
+            if std::mem::replace(&mut self.edition, tickets.edition()) != self.edition {
+                self.told.forget_ticket();
+            }
             session.tell(&mut self.told, |key, value| {
+                let ticket = value.filter(|_| key == TICKET);
+                let signed =
+                    ticket.map(|ticket| tickets.sign(self.holder, &self.bearer.name, ticket));
+                let value = signed.as_ref().map_or(value, Option::as_deref);
                 self.total_cost -= self.costs.remove(key).unwrap_or(0);
                 if let Some(cost) = value.map(|value| state_cost(key, value)) {
                     self.total_cost += cost;
@@ -247,9 +307,30 @@ impl Carried {
         }
     }
 
+    /// Call when the connection ends. The session's tickets die with it,
+    /// unless it is only losing this node: its gateway may not hear of the end, and would open it again.
+    #[cold]
+    pub fn end(&self, ending: Ending, session: &Session, client: &Client) {
+        let tickets = &self.shared.tickets;
+        let is_losing_node = || {
+            self.shared.links.is_sending_away()
+                || client.is_cut_off()
+                || session.backend().is_displaced.load(SeqCst)
+        };
+        match ending {
+            Ending::Asked => tickets.note_end(self.holder.serial),
+            Ending::ChannelClosed if session.in_transaction() => {
+                tickets.note_end(self.holder.serial)
+            }
+            Ending::ChannelClosed => {}
+            Ending::Error if is_losing_node() => {}
+            Ending::Error => drop(tickets.revoke(&[self.holder.serial])),
+        }
+    }
+
     fn tie(&self, session: &Session) -> Option<&'static str> {
         let too_large = "its prepared statements and settings have taken over 8 MB";
-        session.tie(&self.told).or(self.has_overflowed.then_some(too_large))
+        session.tie().or(self.has_overflowed.then_some(too_large))
     }
 }
 

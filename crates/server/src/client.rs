@@ -136,6 +136,16 @@ impl<'a> Client<'a> {
         self.input.len() + self.socket.lock().bytes_read_ahead()
     }
 
+    /// Says whether the client is known to have closed the connection. If not, the task is woken when it does.
+    pub fn has_left(&self, task: &mut Context) -> bool {
+        self.socket.lock().has_ended(task, || false)
+    }
+
+    /// Says whether the outbox has dropped replies, and so the session is ending for a reason that is not its own.
+    pub fn is_cut_off(&self) -> bool {
+        self.socket.lock().outbox.is_sealed()
+    }
+
     /// Takes those of them that the socket does not hold.
     pub fn take_input(&mut self) -> BytesMut {
         std::mem::take(&mut self.input)

@@ -16,6 +16,8 @@ pub struct Config {
     pub members: Option<Current<ledgerline_host::real::Tls>>,
     pub superuser: Superuser,
     pub site: ledgerline_log::site::Site,
+    /// Without the cluster's metadata store, no session can move between this node and another.
+    pub metadata: Option<Arc<dyn ledgerline_meta::Store>>,
     /// The superuser logs in with the password above, whichever the volume has. This is for a node
     /// that serves another cluster's archive.
     pub superuser_password_overrides: bool,
@@ -70,6 +72,7 @@ impl Config {
             members: None,
             superuser,
             site: Default::default(),
+            metadata: None,
             superuser_password_overrides: false,
             follows_region: Default::default(),
             max_connections: 10_000 + SUPERUSER_RESERVED_CONNECTIONS,

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledgerline_engine::usage::{Usage, WaitEvent};
 use ledgerline_host::real::PendingSlot;
-use ledgerline_sql::session::{Backend, Block, Formats, Interrupt, Session};
+use ledgerline_sql::session::{Backend, Block, Formats, Interrupt, Session, Severity};
 use ledgerline_value::panics::Panic;
 use ledgerline_value::{Result, SqlError, panics, state};
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Sleep, sleep_until, timeout};
 
 use crate::balancer::LoopAssignment;
-use crate::carried::{self, Carried};
+use crate::carried::{self, Carried, Ending};
 use crate::client::Client;
 use crate::foresight::Foresight;
 use crate::lanes::{Caller, Next};
@@ -46,6 +46,7 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(1);
 
 struct Connection<'a> {
+    shared: &'a Shared,
     session: Session,
     client: Client<'a>,
     assignment: &'a LoopAssignment,
@@ -128,7 +129,6 @@ async fn converse(
 ) {
     let mut carried = handshake.carried;
     let backend = session.backend().clone();
-    let _registration = shared.sockets.register(backend.pid, handshake.peers);
     // Only this task ever locks it. It is shared by the requests and the loop that polls them.
     let socket = Mutex::new(Socket::new(
         handshake.stream,
@@ -144,6 +144,7 @@ async fn converse(
             shared.pressure.backlog(),
         );
         let mut connection = Connection {
+            shared: &shared,
             session: *session,
             client,
             assignment: &assignment,
@@ -155,6 +156,8 @@ async fn converse(
             is_skipping: false,
             is_refused: false,
         };
+        // This goes before the session, whose pid a gateway may then bring back.
+        let _registration = shared.sockets.register(backend.pid, handshake.peers);
         let mut requests = pin!(connection.run());
         let mut interrupts = backend.interrupt_watch();
         let (mut usage, mut grace, mut is_asleep) = (Usage::default(), None, false);
@@ -218,21 +221,31 @@ impl Connection<'_> {
     /// Handles messages until the connection ends. A request is all the messages up to the next
     /// Query, Sync or FunctionCall, which the server answers with ReadyForQuery.
     async fn run(&mut self) {
+        let ending = self.serve_requests().await;
+        if let Some(carried) = &self.carried {
+            carried.end(ending, &self.session, &self.client);
+        }
+    }
+
+    async fn serve_requests(&mut self) -> Ending {
         self.ready();
         let mut is_between_requests = true;
         loop {
             let frame = match self.next_frame(is_between_requests).await {
                 Ok(Some(frame)) if frame.kind != kind::TERMINATE => frame,
-                Ok(Some(_)) => return self.session.take_leave(),
-                Ok(None) => return,
+                Ok(Some(_)) => {
+                    self.session.take_leave();
+                    return Ending::Asked;
+                }
+                Ok(None) => return Ending::ChannelClosed,
                 Err(error) => {
                     self.fail(error, true);
-                    return;
+                    return Ending::Error;
                 }
             };
             if self.is_skipping && frame.kind != kind::SYNC {
                 if self.pass_over(&frame) {
-                    return;
+                    return Ending::Error;
                 }
                 continue;
             }
@@ -257,10 +270,13 @@ impl Connection<'_> {
                 self.client.has_new_input = !self.session.admit_requests().await;
             }
             let handled = panics::contain(pin!(self.handle(&frame))).await;
+            if let Some(serials) = self.session.take_terminated() {
+                Box::pin(self.revoke_tickets(serials)).await;
+            }
             if let Err(error) = handled.unwrap_or_else(|panic| Err(self.recover(&panic))) {
                 self.is_refused = self.session.note_error(&error);
                 if self.fail(error, self.client.is_broken) || self.pass_over(&frame) {
-                    return;
+                    return Ending::Error;
                 }
                 self.is_skipping = !ends_request;
             }
@@ -456,6 +472,22 @@ impl Connection<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Makes sure that no gateway opens again the sessions that this one has terminated.
+    #[cold]
+    async fn revoke_tickets(&mut self, serials: Vec<u64>) {
+        if !self.shared.tickets.revoke(&serials).await {
+            let warning = SqlError::new(
+                state::WARNING,
+                "the end of a gateway's session is not yet recorded",
+            )
+            .with_detail("The metadata store does not answer. This node goes on trying.")
+            .with_hint(
+                "Until then, ALTER ROLE … NOLOGIN keeps the session from going on at another node.",
+            );
+            self.client.replies.report(b'N', Severity::Warning.as_str(), &warning);
+        }
     }
 
     /// Turns a panic in a statement into an error for its client.

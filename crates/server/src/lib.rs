@@ -29,9 +29,11 @@ mod prefetch;
 mod read_waiters;
 mod replies;
 mod requests;
+mod resuming;
 mod socket;
 mod stages;
 mod stats;
+mod tickets;
 mod vanished;
 mod watchdog;
 
@@ -53,6 +55,7 @@ pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use links::Yield;
 pub use login_record::LOGIN_LOG;
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
+pub use tickets::Register as SessionRegister;
 /// Returns the settings for an engine whose keys are SQL's.
 pub fn engine_config(cache_bytes: usize) -> ledgerline_engine::Config {
     let first_column = ledgerline_value::key::first_column;
@@ -81,6 +84,7 @@ struct Shared {
     authenticator: login::Authenticator,
     logins: listener::Logins,
     links: links::Links,
+    tickets: tickets::Tickets,
     sockets: vanished::ClientSockets,
     gate: gate::Gate,
     catalog_reader: Arc<catalog_reader::CatalogReader>,
@@ -112,6 +116,7 @@ impl Server {
             config,
             logins: listener::Logins::start(&loops.logins),
             links: links::Links::default(),
+            tickets: tickets::Tickets::default(),
             loops,
             authenticator,
             sockets: vanished::ClientSockets::default(),
@@ -136,6 +141,7 @@ impl Server {
         chores.spawn(shared.clone().bootstrap_when_writer());
         chores.spawn(shared.clone().remind_old_sessions());
         chores.spawn(shared.clone().keep_reviewing_standing());
+        chores.spawn(tickets::keep(shared.clone()));
         chores.spawn(vanished::keep_watch(shared.node.clone(), shared.sockets.clone()));
         chores.spawn(shared.node.clone().keep_sampling());
         chores.spawn(shared.node.clone().keep_sizing());

@@ -22,7 +22,7 @@ use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use slab::Slab;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::balancer::{LoopAssignment, MovableStream};
 use crate::socket::Stream;
@@ -32,8 +32,6 @@ use crate::{Shared, carried, login};
 const HEARTBEAT: Duration = Duration::from_millis(100);
 /// How often the node looks at its own role while it has links. A new writer is found this soon.
 const REVIEW_EVERY: Duration = Duration::from_millis(4);
-/// Idle sessions are woken this often, to renew their tickets.
-const RENEW_EVERY: Duration = Duration::from_secs(300);
 /// A handover waits this long for the transactions of gateways' sessions. All others wait meanwhile.
 const YIELD_LIMIT: Duration = Duration::from_millis(200);
 const YIELD_POLL: Duration = Duration::from_millis(2);
@@ -139,7 +137,7 @@ impl Shared {
         let (links, engine) = (&self.links, &self.node.engine);
         let mut held = links.held.lock();
         let standing = match engine.role() {
-            _ if links.is_sending_away() => Standing::Unavailable,
+            _ if links.is_sending_away() || self.tickets.edition() == 0 => Standing::Unavailable,
             Role::Writer if links.is_yielding() => Standing::Yielding,
             Role::Writer => match engine.connect(0).begin(Isolation::ReadCommitted).epoch() {
                 Some(epoch) => Standing::Writer { epoch: epoch.0.into() },
@@ -279,13 +277,14 @@ impl Gateway {
     }
 
     async fn keep_informed(&self, shared: &Shared) {
-        let (mut standing, mut renewed) = (shared.links.standing.subscribe(), Instant::now());
+        let (mut standing, mut edition) =
+            (shared.links.standing.subscribe(), shared.tickets.edition());
         loop {
             let now = *standing.borrow_and_update();
-            self.link.signal(ChannelId::default(), Signal::Standing(now));
+            self.link.signal(ChannelId::default(), Signal::Standing(now, shared.tickets.cluster()));
             shared.links.writes.fetch_add(self.link.take_write_count(), Ordering::Relaxed);
-            if renewed.elapsed() > RENEW_EVERY {
-                renewed = Instant::now();
+            // Idle sessions need new tickets too.
+            if std::mem::replace(&mut edition, shared.tickets.edition()) != edition {
                 self.link.wake_channels();
             }
             tokio::time::timeout(HEARTBEAT, standing.changed()).await.ok();

@@ -11,8 +11,8 @@ use ledgerline_catalog::ScramVerifier;
 use ledgerline_link::startup::{
     CANCEL_REQUEST, GSS_REQUEST, TLS_HANDSHAKE, TLS_REQUEST, tls_for_clients,
 };
-use ledgerline_link::{LINK_REQUEST, MAX_STATE_BYTES, decode_state, state_cost};
-use ledgerline_sql::session::{Interrupt, Session};
+use ledgerline_link::{LINK_REQUEST, MAX_STATE_BYTES, WITHDRAWN, decode_state, state_cost};
+use ledgerline_sql::session::{Interrupt, Refusal, Session};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::balancer::{LoopAssignment, MovableStream};
-use crate::carried::Carried;
+use crate::carried::{Bearer, Carried};
 use crate::links::{self, Arrival, SMALL_STATE_BYTES};
 use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
@@ -30,7 +30,7 @@ use crate::replies::Replies;
 use crate::requests::{Fields, MAX_SMALL_MESSAGE_BYTES, take_frame, violation};
 use crate::socket::Stream;
 use crate::vanished::Peer;
-use crate::{Config, Shared, Superuser, Tls};
+use crate::{Config, Shared, Superuser, Tls, resuming};
 
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
@@ -52,8 +52,8 @@ pub struct Handshake {
     is_secure: bool,
     /// This is bound to the certificate that this client saw, which may have been replaced since.
     scram: ScramServerAuth,
-    /// Its gateway decides whether it needs TLS.
-    is_carried: bool,
+    /// This is set if a gateway carries the client. That decides whether it needs TLS.
+    bearer: Option<Arc<Bearer>>,
     /// What each part of a resumed session's state costs its gateway.
     pub state_costs: HashMap<Box<[u8]>, usize>,
     /// This is set once a gateway's client has logged in.
@@ -158,18 +158,17 @@ pub async fn admit(
     outcome.flatten().map(|client| Admitted::Client(Box::new(client)))
 }
 
-/// Logs in a gateway's client, or with `bearer` takes up its session from another node.
+/// Logs in a gateway's client, or takes up its session from another node.
 pub async fn admit_carried(
     mut handshake: Handshake,
-    bearer: Option<&[u8]>,
     attempt: &mut Attempt,
     shared: &Shared,
     assignment: &Loop,
 ) -> Option<(Handshake, Session)> {
     attempt.is_open = true;
     let outcome = async {
-        if let Some(bearer) = bearer {
-            return handshake.resume(bearer, attempt, shared).await;
+        if let Some(bearer) = handshake.bearer.clone().filter(|bearer| bearer.opening.resumes) {
+            return handshake.resume(&bearer, attempt, shared).await;
         }
         let mut packet = handshake.first_message(MAX_SMALL_MESSAGE_BYTES).await?;
         handshake.log_in(packet.get_i32(), Fields(&packet), attempt, shared, assignment).await
@@ -250,7 +249,7 @@ impl Handshake {
             replies: Replies::default(),
             is_secure: false,
             scram: ScramServerAuth::new(),
-            is_carried: false,
+            bearer: None,
             state_costs: HashMap::new(),
             carried: None,
         }
@@ -261,9 +260,10 @@ impl Handshake {
         stream: Box<dyn Stream>,
         peers: Vec<Peer>,
         scram: Option<ScramServerAuth>,
+        bearer: Arc<Bearer>,
     ) -> Self {
         let (is_secure, scram) = (scram.is_some(), scram.unwrap_or_default());
-        Self { is_secure, scram, is_carried: true, ..Self::new(stream, peers) }
+        Self { is_secure, scram, bearer: Some(bearer), ..Self::new(stream, peers) }
     }
 
     /// Tells a client that is turned away why, before its connection is closed.
@@ -286,7 +286,9 @@ impl Handshake {
     fn new_session(&self, attempt: &Attempt, shared: &Shared) -> Result<Session> {
         refuse_if_closing(shared)?;
         let session = Session::new(&shared.node, Some(attempt.peer));
-        session.backend().is_carried.store(self.is_carried, Ordering::Relaxed);
+        if let Some(bearer) = &self.bearer {
+            bearer.mark(&session);
+        }
         Ok(session)
     }
 
@@ -303,7 +305,7 @@ impl Handshake {
 
     async fn resume(
         &mut self,
-        bearer: &[u8],
+        bearer: &Bearer,
         attempt: &Attempt,
         shared: &Shared,
     ) -> Result<Session> {
@@ -313,11 +315,16 @@ impl Handshake {
         };
         let state = self.first_message(MAX_STATE_BYTES).await?;
         let parts = decode_state(&state).map_err(violation)?;
-        self.state_costs =
-            parts.iter().map(|&(key, value)| (key.into(), state_cost(key, value))).collect();
+        let kept = parts.iter().filter(|(key, _)| *key != WITHDRAWN);
+        self.state_costs = kept.map(|&(key, value)| (key.into(), state_cost(key, value))).collect();
         self.input = BytesMut::new();
-        let mut session = self.new_session(attempt, shared)?;
-        shared.gate.pass(shared.config.login_timeout / 2, session.resume(bearer, &parts)).await?;
+        refuse_if_closing(shared)?;
+        let steps = async {
+            resuming::resume(&parts, bearer, attempt.peer, shared)
+                .await
+                .map_err(Refusal::into_error)
+        };
+        let session = shared.gate.pass(shared.config.login_timeout / 2, steps).await?;
         self.welcome(session, shared)
     }
 
@@ -398,7 +405,7 @@ impl Handshake {
             attempt.role = Some(startup.user.clone());
         }
         let needs_tls = shared.config.tls.as_ref().is_some_and(|tls| tls.required);
-        if needs_tls && !self.is_secure && !self.is_carried {
+        if needs_tls && !self.is_secure && self.bearer.is_none() {
             return Err(error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
                 .with_hint("Connect with sslmode=require, or stricter."));
         }

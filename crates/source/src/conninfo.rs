@@ -28,7 +28,11 @@ const KEYWORDS: &[(&str, &[&str])] = &[
 
 /// It has no `Debug`, so that its password cannot reach a log.
 #[derive(Clone)]
-pub struct ConnInfo(BTreeMap<String, String>);
+pub struct ConnInfo {
+    pairs: BTreeMap<String, String>,
+    /// The name that the server's certificate must have, whichever host is dialled.
+    pub(crate) certified_name: Option<&'static str>,
+}
 
 impl ConnInfo {
     pub fn parse(text: &str) -> Result<ConnInfo> {
@@ -46,18 +50,18 @@ impl ConnInfo {
                 return Err(invalid(&format!("{keyword} must be one of {}", allowed.join(", "))));
             }
         }
-        let info = ConnInfo(pairs);
+        let info = ConnInfo { pairs, certified_name: None };
         info.addresses()?;
         info.connect_timeout()?;
         Ok(info)
     }
 
     pub fn get(&self, keyword: &str) -> Option<&str> {
-        self.0.get(keyword).map(String::as_str)
+        self.pairs.get(keyword).map(String::as_str)
     }
 
     pub fn or_default(mut self, keyword: &str, value: &str) -> ConnInfo {
-        self.0.entry(keyword.into()).or_insert_with(|| value.into());
+        self.pairs.entry(keyword.into()).or_insert_with(|| value.into());
         self
     }
 
@@ -67,15 +71,23 @@ impl ConnInfo {
         self.or_default("port", &DEFAULT_PORT.to_string()).or_default("dbname", &user)
     }
 
+    /// Accepts only a server whose certificate is from `authority`, and has this `name`.
+    pub fn only_servers_named(self, name: &'static str, authority: &str) -> ConnInfo {
+        let info = self.without("sslmode").without("sslrootcert");
+        let info = info.or_default("sslmode", "verify-full").or_default("sslrootcert", authority);
+        ConnInfo { certified_name: Some(name), ..info }
+    }
+
     pub fn without(mut self, keyword: &str) -> ConnInfo {
-        self.0.remove(keyword);
+        self.pairs.remove(keyword);
         self
     }
 
     /// Spells it as keywords, with the password if it has one.
     pub fn reveal(&self) -> String {
         let quote = |value: &str| value.replace('\\', r"\\").replace('\'', r"\'");
-        let pairs = self.0.iter().map(|(keyword, value)| format!("{keyword}='{}'", quote(value)));
+        let pairs =
+            self.pairs.iter().map(|(keyword, value)| format!("{keyword}='{}'", quote(value)));
         pairs.collect::<Vec<_>>().join(" ")
     }
 

@@ -162,8 +162,8 @@ async fn dial(info: &ConnInfo, host: &str, port: u16) -> Result<Box<dyn Stream>>
         b'N' if tls::mode(info) == "prefer" => return Ok(Box::new(socket)),
         _ => bail!(CONNECTION_FAILURE, "the server does not offer TLS"),
     }
-    let name =
-        ServerName::try_from(host.to_owned()).map_err(|_| invalid("a host has a bad name"))?;
+    let name = ServerName::try_from(info.certified_name.unwrap_or(host).to_owned())
+        .map_err(|_| invalid("a host has a bad name"))?;
     let connector = TlsConnector::from(tls::config(info)?);
     Ok(Box::new(connector.connect(name, socket).await.map_err(failed)?))
 }

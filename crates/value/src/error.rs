@@ -28,6 +28,12 @@ impl SqlState {
         std::str::from_utf8(&self.0).expect("a SQLSTATE is ASCII")
     }
 
+    /// Whether the error speaks of the moment and not of the request, so that another try may succeed: a
+    /// conflict, a shortage, an interruption, a fault of storage, or a snapshot that is too old.
+    pub fn is_passing(self) -> bool {
+        matches!(&self.0[..2], b"40" | b"53" | b"57" | b"58" | b"72")
+    }
+
     /// Whether this is `other`, or `other` names this one's whole class (it ends in `000`).
     pub fn is_within(self, other: SqlState) -> bool {
         self == other || (other.0[2..] == *b"000" && self.0[..2] == other.0[..2])

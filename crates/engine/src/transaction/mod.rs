@@ -193,7 +193,7 @@ impl Transaction {
             self.writer = self.client.handle(&self.view);
         }
         self.isolation = isolation;
-        self.writable = self.writer.is_some();
+        self.writable = self.writer.is_some() && !self.client.is_read_only();
         self.forget_reads();
         self.reach = Default::default();
         self.fixed = None;

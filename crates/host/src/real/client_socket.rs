@@ -60,6 +60,12 @@ impl SocketHandle {
         Some(Signs { packets: info.tcpi_segs_in, unanswered: repeats.max(info.tcpi_probes) })
     }
 
+    /// Says whether the peer has closed or reset the connection, even behind bytes that are unread.
+    pub fn has_peer_left(&self) -> bool {
+        const ESTABLISHED: u8 = 1;
+        self.with(tcp_info).is_none_or(|info| info.tcpi_state != ESTABLISHED)
+    }
+
     /// Sends a keepalive probe, if the peer has been silent for a second. Setting the keepalive's
     /// time restarts its timer, which fires at once if that time has passed.
     pub fn probe(&self) {

@@ -29,7 +29,7 @@ pub fn own_conninfo(cluster: &Cluster, status: &Status) -> anyhow::Result<ConnIn
         .or_default("password", &password)
         .or_default("require_auth", "scram-sha-256");
     Ok(match authority(cluster) {
-        Some(path) => info.without("sslmode").or_default("sslrootcert", &path.to_string_lossy()),
+        Some(path) => info.only_servers_named(NODE_NAME, &path.to_string_lossy()),
         None => info,
     })
 }
@@ -57,9 +57,31 @@ pub async fn psql(observer: &Observer, arguments: &[String]) -> anyhow::Result<(
         ("PGREQUIREAUTH", "scram-sha-256"),
     ]);
     if let Some(authority) = authority(&observer.cluster) {
-        psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", authority);
+        // The authority signs gateways' certificates too, so the name matters.
+        psql.env("PGSSLMODE", "verify-full").env("PGSSLROOTCERT", authority);
+        if !arguments.iter().any(|argument| names_host(argument)) {
+            // libpq dials the address, and looks for the host's name in the certificate.
+            let mut addresses = Vec::new();
+            for (host, port) in hosts.iter().zip(&ports) {
+                let resolved = tokio::net::lookup_host((*host, 0)).await.into_iter().flatten();
+                addresses.extend(resolved.map(|address| (address.ip().to_string(), port.as_str())));
+            }
+            ensure!(!addresses.is_empty(), "cannot resolve {}", hosts.join(" or "));
+            let (addresses, ports): (Vec<_>, Vec<_>) = addresses.into_iter().unzip();
+            psql.envs([
+                ("PGHOST", vec![NODE_NAME; addresses.len()].join(",")),
+                ("PGHOSTADDR", addresses.join(",")),
+                ("PGPORT", ports.join(",")),
+            ]);
+        }
     }
     Err(psql.exec()).context("cannot run psql; Debian has it in postgresql-client")
+}
+
+/// Says whether an argument of psql's chooses the server, whose certificate must then have that name.
+fn names_host(argument: &str) -> bool {
+    let starts = ["-h", "--host", "host=", "postgres://", "postgresql://"];
+    starts.iter().any(|start| argument.starts_with(start))
 }
 
 pub async fn bench(mut args: bench::Args, cluster: Option<Observer>) -> anyhow::Result<()> {

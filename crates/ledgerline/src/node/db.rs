@@ -88,6 +88,7 @@ impl Db {
                 new_engine(cluster, node, host, pages)
             });
         let engine = region.engine();
+        server_config.metadata = Some(store.clone());
         server_config.follows_region = region.follows();
         let server = Server::start(engine.clone(), server_config)
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use futures::FutureExt;
 use ledgerline_catalog::{DatabaseId, Oid};
+use ledgerline_value::Type;
 use ledgerline_value::panics::{Mutex, Panic, contain};
-use ledgerline_value::{Type, state};
 use rustc_hash::FxHashMap;
 
 use super::Compiled;
@@ -79,5 +79,5 @@ pub(super) fn contained<T>(work: impl FnOnce() -> T) -> Result<T, Box<Panic>> {
 
 /// Whether compiling may go otherwise the next time.
 pub(super) fn is_passing(error: &ledgerline_value::SqlError) -> bool {
-    [state::QUERY_CANCELED, state::OUT_OF_MEMORY, state::ADMIN_SHUTDOWN].contains(&error.state)
+    error.state.is_passing()
 }

@@ -72,7 +72,13 @@ impl Context {
     async fn require_slots(&mut self) -> Result<()> {
         let mut aside = slots::begin_aside(&self.session.node);
         require_right(&*self.catalogs.newest(&mut aside).await?, self.session.role())?;
-        aside.check_writable().map_err(|_| {
+        let is_refused = self.session.backend.client.is_read_only();
+        let writable = if is_refused {
+            Err(ledgerline_engine::Error::ReadOnly)
+        } else {
+            aside.check_writable()
+        };
+        writable.map_err(|_| {
             // A consumer that came for the writer must look for it again, as after a refused write.
             let state = match self.is_on_former_writer() {
                 true => ledgerline_value::state::READ_ONLY_SQL_TRANSACTION,

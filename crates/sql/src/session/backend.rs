@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
@@ -17,6 +17,7 @@ use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
 use super::census::Census;
 use super::outcome::Request;
+use super::pids::Pids;
 use super::transaction::exported::Exports;
 use crate::ddl::temporary::Tidying;
 use crate::notify;
@@ -54,7 +55,7 @@ pub struct SharedState {
     carried: AtomicUsize,
     /// Counts `backends`, and changes only under their lock.
     census: Mutex<Census>,
-    next_pid: AtomicI32,
+    pub pids: Pids,
     pub(crate) samples: crate::statistics::Samples,
     pub(super) exports: Exports,
     pub(crate) slot_holders: crate::replication::Holders,
@@ -76,6 +77,12 @@ pub struct Backend {
     pub address: Option<SocketAddr>,
     /// Whether a gateway carries the session. It is set before the login.
     pub is_carried: AtomicBool,
+    /// The number by which a carried session's tickets are revoked, on whichever node. Any other has 0.
+    pub serial: AtomicU64,
+    /// How many channels a carried session has had before its present one.
+    pub attempt: AtomicU32,
+    /// Set when that session comes by a later channel, so that the end of this one revokes nothing.
+    pub is_displaced: AtomicBool,
     pub started: i64,
     pub client: Client,
     pub(crate) activity: Mutex<Activity>,
@@ -176,7 +183,7 @@ impl SharedState {
             backends: Mutex::default(),
             carried: AtomicUsize::new(0),
             census: Mutex::default(),
-            next_pid: AtomicI32::new(1),
+            pids: Pids::default(),
             samples: Default::default(),
             exports: Exports::default(),
             slot_holders: Default::default(),
@@ -262,6 +269,35 @@ impl SharedState {
         role: &Role,
         database: &Database,
     ) -> Result<()> {
+        self.enter(backend, role, database, |census, free_slots| {
+            if !role.superuser && free_slots <= SUPERUSER_RESERVED_CONNECTIONS {
+                bail!(
+                    TOO_MANY_CONNECTIONS,
+                    "remaining connection slots are reserved for superusers"
+                );
+            }
+            census.check_room(role, database)
+        })
+    }
+
+    /// The same for a session that another node has admitted. It counts towards each limit on logins, and
+    /// only the node's own capacity holds it back.
+    pub(super) fn take_in(
+        &self,
+        backend: &Arc<Backend>,
+        role: &Role,
+        database: &Database,
+    ) -> Result<()> {
+        self.enter(backend, role, database, |_, _| Ok(()))
+    }
+
+    fn enter(
+        &self,
+        backend: &Arc<Backend>,
+        role: &Role,
+        database: &Database,
+        check_limits: impl FnOnce(&Census, usize) -> Result<()>,
+    ) -> Result<()> {
         backend.activity.lock().role = role.oid;
         let mut backends = self.backends.lock();
         let is_carried = backend.is_carried.load(Ordering::Relaxed);
@@ -271,31 +307,37 @@ impl SharedState {
         };
         if count >= limit {
             bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+        } else if backends.get(&backend.pid).is_some_and(|other| !Arc::ptr_eq(other, backend)) {
+            bail!(CANNOT_CONNECT_NOW, "another session has just taken this one's process ID");
         }
-        if !role.superuser && count + SUPERUSER_RESERVED_CONNECTIONS >= limit {
-            bail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for superusers");
-        }
-        self.census.lock().enter(backend.pid, role, database)?;
+        let mut census = self.census.lock();
+        check_limits(&census, limit - count)?;
+        census.enter(backend.pid, role, database);
         backends.insert(backend.pid, backend.clone());
         self.carried.fetch_add(is_carried.into(), Ordering::Relaxed);
         Ok(())
     }
 
-    pub(super) fn new_backend(&self, address: Option<SocketAddr>) -> Arc<Backend> {
-        let pid = loop {
-            let pid = self.next_pid.fetch_add(1, Ordering::Relaxed) & i32::MAX;
-            if pid != 0 && self.backend(pid).is_none() {
-                break pid;
-            }
-        };
+    /// Gives it the pid `wanted` unless another session here has that.
+    pub(super) fn new_backend(
+        &self,
+        wanted: Option<i32>,
+        address: Option<SocketAddr>,
+    ) -> Arc<Backend> {
+        let mut pid = wanted.unwrap_or_else(|| self.pids.draw());
+        while self.backend(pid).is_some() {
+            pid = self.pids.draw();
+        }
         Backend::new(pid, address, self.engine.connect(pid))
     }
 
-    pub(crate) fn forget(&self, pid: i32) {
+    pub(crate) fn forget(&self, backend: &Arc<Backend>) {
         let mut backends = self.backends.lock();
-        self.census.lock().leave(pid);
-        if backends.remove(&pid).is_some_and(|backend| backend.is_carried.load(Ordering::Relaxed)) {
-            self.carried.fetch_sub(1, Ordering::Relaxed);
+        if backends.get(&backend.pid).is_some_and(|known| Arc::ptr_eq(known, backend)) {
+            backends.remove(&backend.pid);
+            self.census.lock().leave(backend.pid);
+            self.carried
+                .fetch_sub(backend.is_carried.load(Ordering::Relaxed).into(), Ordering::Relaxed);
         }
     }
 }
@@ -307,6 +349,9 @@ impl Backend {
             secret: rand::random(),
             address,
             is_carried: AtomicBool::new(false),
+            serial: AtomicU64::new(0),
+            attempt: AtomicU32::new(0),
+            is_displaced: AtomicBool::new(false),
             started: datetime::now(),
             client,
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),

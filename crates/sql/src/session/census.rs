@@ -21,7 +21,7 @@ enum Subject {
 }
 
 impl Census {
-    pub fn enter(&mut self, pid: i32, role: &Role, database: &Database) -> Result<()> {
+    pub fn check_room(&self, role: &Role, database: &Database) -> Result<()> {
         let subjects = [Subject::Role(role.oid), Subject::Database(database.id)];
         let is_full = |subject, limit: Option<u32>| {
             let count = self.counts.get(subject).copied().unwrap_or(0);
@@ -33,12 +33,16 @@ impl Census {
         if is_full(&subjects[1], database.connection_limit) {
             bail!(TOO_MANY_CONNECTIONS, "too many connections for database \"{}\"", database.name);
         }
+        Ok(())
+    }
+
+    pub fn enter(&mut self, pid: i32, role: &Role, database: &Database) {
+        let subjects = [Subject::Role(role.oid), Subject::Database(database.id)];
         self.leave(pid);
         for subject in subjects {
             *self.counts.entry(subject).or_default() += 1;
         }
         self.sessions.insert(pid, subjects);
-        Ok(())
     }
 
     pub fn leave(&mut self, pid: i32) {

@@ -98,6 +98,10 @@ fn signal(cx: &mut Context, pid: &Value, why: Interrupt) -> Result<bool> {
     };
     cx.require_right_to_signal(&backend)?;
     backend.interrupt(why);
+    let serial = backend.serial.load(std::sync::atomic::Ordering::Relaxed);
+    if why == Interrupt::Terminate && serial != 0 {
+        cx.session.terminated.push(serial);
+    }
     cx.session.check_interrupt().map(|()| true)
 }
 

@@ -118,7 +118,7 @@ impl Session {
         }
         let compiled = compiled_for(cx, statement)?;
         let settings = &cx.session.settings;
-        let may_modify = || !settings.default_modes.read_only && !cx.is_standby();
+        let may_modify = || !settings.default_modes.read_only && !cx.cannot_write();
         let is_useful = || {
             settings.group_calls == GroupCalls::Always || !compiled.rests.is_resting(datetime::now)
         };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_catalog::{Database, Role};
 use ledgerline_catalog::{DatabaseId, EngineResult, Privileges, ScramVerifier};
 use ledgerline_engine::Isolation;
+use ledgerline_log::Epoch;
 use ledgerline_value::{Result, bail, datetime};
 use ring::hmac;
 
@@ -34,7 +35,16 @@ pub(crate) fn stored_settings<'c>(
 impl Session {
     /// It can do nothing, and takes no connection slot, until [`Session::log_in`].
     pub fn new(node: &Arc<SharedState>, address: Option<SocketAddr>) -> Session {
-        let backend = node.new_backend(address);
+        Self::with_pid(node, None, address)
+    }
+
+    /// The same for a session that may have had a pid on another node.
+    pub fn with_pid(
+        node: &Arc<SharedState>,
+        pid: Option<i32>,
+        address: Option<SocketAddr>,
+    ) -> Session {
+        let backend = node.new_backend(pid, address);
         let txn = backend.client.begin(Isolation::ReadCommitted);
         Session {
             cx: Context::new(txn, State::new(node.clone(), backend)),
@@ -56,14 +66,18 @@ impl Session {
     /// `None` if the role does not exist or has no password. Fails with 57P03 on a node that
     /// cannot serve, which sends a client on to its next host.
     pub async fn verifier(&mut self, user: &str) -> Result<Option<ScramVerifier>> {
+        self.catch_up_with_roles().await?;
+        Ok(self.cx.catalog.role_named(user).and_then(|role| role.verifier.clone()))
+    }
+
+    pub(super) async fn catch_up_with_roles(&mut self) -> Result<()> {
         // A replica may not yet have a new password, or the revocation of an old one (R10).
         self.cx.txn.client().admit_requests().await;
         self.cx.session.node.engine.wait_until_readable().await.sql()?;
         self.cx.begin();
         let refreshed = self.cx.refresh_catalog().await;
         self.cx.roll_back();
-        refreshed?;
-        Ok(self.cx.catalog.role_named(user).and_then(|role| role.verifier.clone()))
+        refreshed.map(drop)
     }
 
     /// Whether there is such a role. Call after [`Session::verifier`].
@@ -98,17 +112,8 @@ impl Session {
         self.proven = self.cx.catalog.role_named(user).cloned();
         let proven_role = self.proven.as_ref().map(|role| role.oid);
         let id = self.cx.catalog.find_database(database)?.id;
-        if id != DatabaseId::FIRST {
-            // The reading must outlast a login that times out, or a large catalog would never be read.
-            let node = self.cx.session.node.clone();
-            tokio::spawn(async move { node.read_catalog(id).await }).await.ok();
-        }
-        self.enter_database(id);
+        let epoch = self.begin_entering(id).await?;
         let cx = &mut self.cx;
-        cx.begin();
-        let epoch = cx.txn.epoch();
-        cx.hold_database().await?;
-        cx.peek_at_catalog().await?;
         let catalog = cx.catalog.clone();
         let Some(role) = proven_role.and_then(|oid| catalog.role(oid)).filter(|role| role.login)
         else {
@@ -132,7 +137,6 @@ impl Session {
         }
         cx.session.node.admit(&cx.session.backend, role, database)?;
 
-        cx.session.has_seen_writer = !cx.is_standby();
         cx.session.login_role = role.oid;
         cx.note_role_taken(role.oid);
         cx.session.settings.set_roles(role.oid, None, false)?;
@@ -150,6 +154,31 @@ impl Session {
         {
             return Err(crate::settings::isolation_set_too_late());
         }
+        self.finish_entering(epoch).await?;
+        self.cx.session.settings.finish_login();
+        Ok(())
+    }
+
+    /// Begins a transaction that keeps a database from being dropped until others can see the session in it.
+    pub(super) async fn begin_entering(&mut self, id: DatabaseId) -> Result<Option<Epoch>> {
+        if id != DatabaseId::FIRST {
+            // The reading must outlast a login that times out, or a large catalog would never be read.
+            let node = self.cx.session.node.clone();
+            tokio::spawn(async move { node.read_catalog(id).await }).await.ok();
+        }
+        self.enter_database(id);
+        let cx = &mut self.cx;
+        cx.begin();
+        let epoch = cx.txn.epoch();
+        cx.hold_database().await?;
+        cx.peek_at_catalog().await?;
+        cx.session.has_seen_writer = !cx.is_standby();
+        Ok(epoch)
+    }
+
+    /// Ends that transaction, which began in `epoch`.
+    pub(super) async fn finish_entering(&mut self, epoch: Option<Epoch>) -> Result<()> {
+        let cx = &mut self.cx;
         cx.commit().await?;
         // A lock from before this node became the writer keeps nobody out.
         cx.begin();
@@ -157,7 +186,6 @@ impl Session {
             cx.hold_database().await?;
         }
         cx.roll_back();
-        cx.session.settings.finish_login();
         self.note_catalog_revealed();
         self.note_login();
         Ok(())

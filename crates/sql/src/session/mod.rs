@@ -13,19 +13,21 @@ mod group_calls;
 mod grouped_replies;
 pub(crate) mod identity;
 pub(crate) mod login;
+mod moved_state;
 mod moving;
 pub(crate) mod notice;
 pub(crate) mod outcome;
 pub(crate) mod output;
+mod pids;
 pub(crate) mod portal;
 mod prepared;
 mod provenance;
 mod refusal;
 pub(crate) mod requests;
+mod resuming;
 pub(crate) mod run;
 pub(crate) mod state;
 pub(crate) mod stream;
-mod ticket;
 pub(crate) mod timeout;
 pub(crate) mod transaction;
 mod verbs;
@@ -54,12 +56,14 @@ pub(crate) use identity::StoredFor;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::panics::Panic;
 use ledgerline_value::{SqlError, datetime, state as code};
+pub use moved_state::{STATE_VERSION, TICKET};
 pub use moving::{Told, cannot_move};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
 pub use output::{Clearance, Formats, Output, Tag};
 pub use refusal::Message;
 pub(crate) use refusal::is_refusal;
+pub use resuming::Refusal;
 pub(crate) use run::run_utility;
 pub use state::{Scope, State};
 pub(crate) use stream::{Stream, check_held_bytes};
@@ -104,7 +108,7 @@ pub struct Session {
     /// What cut short this request's wait for the writer, on a replica.
     wait_ended_by: Option<Interrupt>,
     reported: login::Reported,
-    /// The role as it was when its password was proved, until a ticket's key has been made from it.
+    /// The role as it was when its password was proved, until its gateway has been told of it.
     proven: Option<Arc<ledgerline_catalog::Role>>,
 }
 
@@ -127,6 +131,14 @@ impl Session {
 
     pub fn in_transaction(&self) -> bool {
         self.cx.transaction.is_open || self.block != Block::None
+    }
+
+    /// Takes the serials of the carried sessions that this one has terminated. Its client must not be
+    /// answered until their tickets have been revoked.
+    #[inline]
+    pub fn take_terminated(&mut self) -> Option<Vec<u64>> {
+        let serials = &mut self.cx.session.terminated;
+        (!serials.is_empty()).then(|| std::mem::take(serials))
     }
 
     fn statement_timeout(&self) -> Option<Duration> {
@@ -337,7 +349,7 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.note_departure();
         self.cx.session.backend.client.unlock_all_for_session();
-        self.cx.session.node.forget(self.cx.session.backend.pid);
+        self.cx.session.node.forget(&self.cx.session.backend);
         if self.cx.session.temporaries.is_some() {
             crate::ddl::temporary::tidy_soon(&self.cx.session.node, self.cx.catalogs.database());
         }

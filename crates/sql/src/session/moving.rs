@@ -1,36 +1,27 @@
-//! Telling a gateway a session's state, and making the session again from that on another node.
-//!
-//! The state is a set of parts, each under a key, so that only what has changed is sent. The
-//! [ticket] is signed. The other parts are prepared statements and `currval`'s values,
-//! which give no right that the session lacks.
+//! Telling a gateway a session's [state](super::moved_state), from which another node can
+//! [make the session again](super::resuming).
 
 use std::sync::Arc;
 
-use ledgerline_catalog::parse::parse;
-use ledgerline_value::{Oid, Result, SqlError, Type, datetime, error};
-use pg_query::NodeEnum;
-use serde::{Deserialize, Serialize};
+use ledgerline_value::{Oid, SqlError, Type, error};
 
+use super::moved_state::{
+    Login, Meaning, MovedStatement, SEEN_AHEAD, SEQUENCES, STATEMENT, SessionTicket, TICKET, encode,
+};
 use super::requests::Prepared;
-use super::ticket::{self, SessionTicket, TicketKey, encode};
 use super::{Session, State, Statement};
 use crate::Context;
 use crate::settings::SettingsStamp;
-use crate::statement::plan_cache::statement::inner;
-
-const TICKET: &[u8] = b"t";
-const SEQUENCES: &[u8] = b"q";
-/// A statement's key is this and its name.
-const STATEMENT: u8 = b's';
+use crate::settings::table::REPORTED;
 
 /// What a session's gateway has been told.
 pub struct Told {
-    user: String,
-    /// This is derived at the login, so no later ticket outlives the password that was proved.
-    key: Option<TicketKey>,
+    /// This is taken at the login, so no later ticket outlives the password that was proved.
+    login: Login,
     ticket: Option<TicketStamp>,
     unnamed: Option<Arc<Statement>>,
     sequences: Vec<((Oid, u32), i64)>,
+    seen_ahead: Vec<u64>,
 }
 
 /// Tells whether a ticket has to be replaced.
@@ -38,28 +29,13 @@ struct TicketStamp {
     settings: SettingsStamp,
     roles_taken: usize,
     reports: u64,
-    renew_at: i64,
 }
 
-#[derive(Serialize, Deserialize)]
-struct MovedStatement<'a> {
-    text: &'a str,
-    /// If `PREPARE` made it, this is where that is in `text`.
-    from_sql: Option<(usize, usize)>,
-    created: i64,
-    declared: Vec<Oid>,
-    /// This is `None` if no other node could give the statement the same meaning.
-    meaning: Option<Meaning>,
-}
-
-/// What a client relies on in a statement that it has prepared.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Meaning {
-    param_types: Vec<Oid>,
-    /// A hash of the columns' names and types.
-    columns: u64,
-    /// The time zone and the order of dates, if a literal depends on them.
-    literals: Option<(String, bool)>,
+impl Told {
+    /// Has the ticket told again, so that it can be signed with a newer key.
+    pub fn forget_ticket(&mut self) {
+        self.ticket = None;
+    }
 }
 
 /// Makes the error that ends a session which cannot follow its writer or leave its node.
@@ -70,13 +46,12 @@ pub fn cannot_move(reason: &str) -> SqlError {
 }
 
 impl Session {
-    /// Call once the session has logged in or resumed. `bearer` names the gateway and the session.
-    pub fn begin_telling(&mut self, bearer: &[u8]) -> Told {
+    /// Call once the session has logged in or resumed.
+    pub fn begin_telling(&mut self) -> Told {
         self.cx.session.prepared.start_counting_changes();
         Told {
-            user: self.proven.as_ref().map(|role| role.name.clone()).unwrap_or_default(),
-            key: (self.proven.take())
-                .and_then(|role| TicketKey::derive(&self.cx.catalog, &role, bearer)),
+            login: self.proven.take().as_deref().map(Login::of).unwrap_or_default(),
+            seen_ahead: self.counters_seen_ahead(),
             ticket: None,
             unnamed: self.cx.session.prepared.get("").map(|unnamed| unnamed.statement.clone()),
             sequences: self.cx.session.drawn.values().collect(),
@@ -87,7 +62,7 @@ impl Session {
     ///
     /// Every field is named here, so whoever adds one must say whether it moves, ties or is of no account.
     #[inline]
-    pub fn tie(&self, told: &Told) -> Option<&'static str> {
+    pub fn tie(&self) -> Option<&'static str> {
         let Session {
             cx,
             // This moves.
@@ -140,6 +115,7 @@ impl Session {
             owed: _,
             reply_timeout: _,
             time_in_group: _,
+            terminated: _,
             open: _,
             request: _,
             statement: _,
@@ -168,7 +144,6 @@ impl Session {
             (replication.is_in_use(), "it uses replication"),
             (env.is_seeded(), "it has called setseed()"),
             (exec.verifying.is_some(), "it is verifying a table"),
-            (told.key.is_none(), "the volume had no key for tickets when it logged in"),
         ];
         ties.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
     }
@@ -182,15 +157,19 @@ impl Session {
             state.settings.has_stamp(&stamp.settings)
                 && stamp.roles_taken == state.roles_taken.len()
                 && stamp.reports == self.reported.count
-                && datetime::now() < stamp.renew_at
         };
         if !told.ticket.as_ref().is_some_and(is_current) {
-            tell(TICKET, self.issue_ticket(told).as_deref());
+            tell(TICKET, Some(&self.write_ticket(told)));
         }
         if !state.drawn.values().eq(told.sequences.iter().copied()) {
             told.sequences.clear();
             told.sequences.extend(state.drawn.values());
             tell(SEQUENCES, Some(&encode(&told.sequences)));
+        }
+        let seen_ahead = self.counters_seen_ahead();
+        if seen_ahead != told.seen_ahead {
+            told.seen_ahead = seen_ahead;
+            tell(SEEN_AHEAD, Some(&encode(&told.seen_ahead)));
         }
         let unnamed = state.prepared.get("");
         let statement = unnamed.map(|unnamed| &unnamed.statement);
@@ -209,23 +188,32 @@ impl Session {
         }
     }
 
+    #[inline]
+    fn counters_seen_ahead(&self) -> Vec<u64> {
+        let mut ids =
+            Vec::from_iter(self.backend().client.counters_seen_ahead().lock().iter().copied());
+        ids.sort_unstable();
+        ids
+    }
+
     #[cold]
-    fn issue_ticket(&self, told: &mut Told) -> Option<Vec<u8>> {
-        let (state, now) = (&self.cx.session, datetime::now());
+    fn write_ticket(&self, told: &mut Told) -> Vec<u8> {
+        let state = &self.cx.session;
         told.ticket = Some(TicketStamp {
             settings: state.settings.stamp(),
             roles_taken: state.roles_taken.len(),
             reports: self.reported.count,
-            renew_at: now + ticket::LIFE / 3,
         });
-        Some(told.key.as_ref()?.sign(&SessionTicket {
-            user: told.user.clone(),
+        let reported = REPORTED.into_iter().zip(&self.reported.values);
+        encode(&SessionTicket {
+            login: told.login,
             database: self.cx.catalogs.database(),
-            expires: now + ticket::LIFE,
             settings: state.settings.to_moved(),
             roles_taken: state.roles_taken.iter().map(|(&oid, &lap)| (oid, lap)).collect(),
-            reported: self.reported.values.to_vec(),
-        }))
+            reported: reported
+                .filter_map(|(name, value)| Some((name.into(), value.clone()?)))
+                .collect(),
+        })
     }
 
     fn describe(&self, Prepared { statement, from_sql, created, .. }: &Prepared) -> Vec<u8> {
@@ -243,7 +231,7 @@ impl Session {
         })
     }
 
-    fn meaning(&self, statement: &Statement) -> Option<Meaning> {
+    pub(super) fn meaning(&self, statement: &Statement) -> Option<Meaning> {
         let env = &self.cx.env;
         let literals = match statement.moment() {
             Some(moment) if moment.reads_clock() || !moment.is_present(env) => return None,
@@ -256,110 +244,5 @@ impl Session {
         }
         let param_types = statement.param_types.iter().map(Type::oid).collect();
         Some(Meaning { param_types, columns: columns.digest(), literals })
-    }
-
-    /// Logs in with the ticket among `parts`, as [`Session::log_in`] would with a password, and takes
-    /// up the rest of the state. After an error the session must be dropped.
-    pub async fn resume(&mut self, bearer: &[u8], parts: &[(&[u8], &[u8])]) -> Result<()> {
-        let part = |wanted| parts.iter().find(|(key, _)| *key == wanted).map(|&(_, value)| value);
-        let ticket = self.redeem(bearer, part(TICKET).unwrap_or_default()).await?;
-
-        let account = self.cx.account().clone();
-        let state = &mut self.cx.session;
-        state.settings.take_moved(ticket.settings, || account.charge())?;
-        state.roles_taken.extend(ticket.roles_taken);
-        self.cx.confirm_same_roles()?;
-        self.cx.apply_settings();
-        for (told, value) in self.reported.values.iter_mut().zip(ticket.reported) {
-            *told = value;
-        }
-        if let Some(sequences) = part(SEQUENCES) {
-            self.cx.session.drawn = postcard::from_bytes::<Vec<_>>(sequences)
-                .map_err(|_| cannot_move("its state is malformed"))?
-                .into_iter()
-                .collect();
-        }
-
-        self.cx.begin();
-        self.cx.peek_at_catalog().await?;
-        for (key, value) in parts {
-            let Some(name) = key.strip_prefix(&[STATEMENT]) else { continue };
-            let (Ok(name), Ok(moved)) = (str::from_utf8(name), postcard::from_bytes(value)) else {
-                return Err(cannot_move("its state is malformed"));
-            };
-            // The unnamed statement has nearly always run already. A Bind for it would fail clearly.
-            if self.prepare_again(name, &moved).await.is_none() && !name.is_empty() {
-                let reason = format!("its prepared statement \"{name}\" would change its meaning");
-                return Err(cannot_move(&reason));
-            }
-        }
-        self.cx.roll_back();
-        self.note_catalog_revealed();
-        Ok(())
-    }
-
-    /// Checks a ticket against the newest roles, and logs in as its role.
-    async fn redeem(&mut self, bearer: &[u8], signed: &[u8]) -> Result<SessionTicket> {
-        let void = || cannot_move(ticket::VOID);
-        let user = ticket::claimed_user(signed).ok_or_else(void)?;
-        self.verifier(user).await?;
-        let catalog = self.cx.catalog.clone();
-        let role = catalog.role_named(user).ok_or_else(void)?;
-        let key = TicketKey::derive(&catalog, role, bearer).ok_or_else(void)?;
-        let ticket = key.open(signed, datetime::now()).map_err(cannot_move)?;
-        let (session_role, chosen_role) = ticket.settings.roles();
-        if chosen_role.is_some_and(|chosen| !catalog.is_member_of(session_role, chosen)) {
-            return Err(void());
-        }
-        let database = catalog.databases().find(|database| database.id == ticket.database);
-        let database = database.ok_or_else(|| cannot_move("its database has been dropped"))?;
-        self.log_in(user, &database.name, &[]).await?;
-        // The login has looked at the catalog again.
-        if self.proven.as_deref() != Some(&**role) || self.cx.catalogs.database() != ticket.database
-        {
-            return Err(void());
-        }
-        Ok(ticket)
-    }
-
-    /// Gives `None` unless the statement has been kept, and means what it did.
-    async fn prepare_again(&mut self, name: &str, moved: &MovedStatement<'_>) -> Option<()> {
-        let meaning = moved.meaning.as_ref()?;
-        // The types that were inferred at first are kept, whatever would be inferred now.
-        for types in [&moved.declared, &meaning.param_types] {
-            if let Some(statement) = self.compile_moved(moved, types).await
-                && self.meaning(&statement).as_ref() == Some(meaning)
-            {
-                self.keep_prepared(name, statement, moved.from_sql.is_some()).ok()?;
-                self.cx.session.prepared.get_mut(name)?.created = moved.created;
-                return Some(());
-            }
-        }
-        None
-    }
-
-    async fn compile_moved(
-        &mut self,
-        moved: &MovedStatement<'_>,
-        types: &[Oid],
-    ) -> Option<Arc<Statement>> {
-        let declared = types.iter().map(|&oid| self.declared_type(oid)).collect::<Result<Vec<_>>>();
-        let (declared, is_whole) = (declared.ok()?, moved.from_sql.is_none());
-        let cached = Statement::cached(moved.text, &declared).filter(|_| is_whole);
-        if let Some(cached) = cached.filter(|cached| cached.is_current(&self.cx)) {
-            return Some(cached);
-        }
-        let range = moved.from_sql.map_or(0..moved.text.len(), |(start, end)| start..end);
-        let mut statements = parse(moved.text.get(range.clone())?).ok()?;
-        let tree = match statements.pop().map(|parsed| (parsed.node, parsed.footprint)) {
-            _ if !statements.is_empty() => return None,
-            tree if is_whole => tree,
-            Some((NodeEnum::PrepareStmt(prepare), footprint)) => {
-                Some((inner(&prepare.query).ok()?.clone(), footprint))
-            }
-            _ => return None,
-        };
-        let statement = self.compile((moved.text.into(), range), is_whole, tree, &declared).await;
-        statement.inspect(Statement::share).ok()
     }
 }

@@ -21,9 +21,6 @@ use super::{Backend, Failure, Interrupt};
 /// nothing more meanwhile.
 const GRACE_AFTER_COMMIT: Duration = Duration::from_millis(100);
 
-/// The classes of the errors that say "nothing was committed, so try again".
-const RETRY_CLASSES: [&str; 5] = ["40", "53", "57", "58", "72"];
-
 #[derive(Default)]
 pub(crate) struct Request {
     stage: Stage,
@@ -180,7 +177,7 @@ impl Backend {
         let Failure { mut error, is_fatal } = failure;
         let stage = self.request.lock().stage;
         let denies_commit = stage >= Stage::Committed
-            && RETRY_CLASSES.contains(&&error.state.as_str()[..2])
+            && error.state.is_passing()
             && error.reason != Some(Reason::Raised);
         if is_fatal
             || error.state == state::TRANSACTION_RESOLUTION_UNKNOWN && error.reason.is_none()

@@ -31,8 +31,8 @@ pub(crate) struct Refusals {
 
 /// Whether the error is the server's doing, so that the same request might have run elsewhere or later.
 pub(crate) fn is_refusal(error: &SqlError) -> bool {
-    const CLASSES: [&str; 10] = ["08", "0A", "40", "53", "54", "55", "57", "58", "72", "XX"];
-    CLASSES.contains(&&error.state.as_str()[..2])
+    const LASTING_CLASSES: [&str; 5] = ["08", "0A", "54", "55", "XX"];
+    error.state.is_passing() || LASTING_CLASSES.contains(&&error.state.as_str()[..2])
 }
 
 impl Session {
@@ -88,6 +88,19 @@ impl Session {
             Message::Bind { .. } => {}
         }
         Ok(())
+    }
+
+    /// Call for each message that a gateway has answered with a cancel, before the session runs anything
+    /// here. Says whether the session can go on without it, even if its client has not waited for that answer.
+    pub fn can_go_without(&mut self, message: Message) -> bool {
+        let begins_block = self.text_of(message).and_then(verbs::leaves_block_open) == Some(true);
+        let is_relied_on = begins_block || self.changes_settings(message);
+        // A Bind must not find the unnamed statement that this message would have replaced.
+        if matches!(message, Message::Query { .. } | Message::Parse { name: "", .. }) {
+            self.close_statement("");
+        }
+        self.refusals.has_occurred = true;
+        !is_relied_on
     }
 
     /// Call at the end of a request in which a message was refused.

@@ -60,6 +60,8 @@ pub struct State {
     /// A keyed hash of the search path as it is written. What is compiled for groups has the bodies of
     /// `SECURITY DEFINER` routines in it, and to their owners that text may name other schemas.
     pub(super) written_path: u64,
+    /// See [`super::Session::take_terminated`].
+    pub(super) terminated: Vec<u64>,
     pub(crate) prepared: PreparedStatements,
     pub(crate) portals: Portals,
     pub(crate) listener: Option<Box<Listener>>,
@@ -190,6 +192,7 @@ impl State {
             has_seen_writer: false,
             naming: 0,
             written_path: 0,
+            terminated: Vec::new(),
             prepared: PreparedStatements::default(),
             portals: Portals::default(),
             listener: None,

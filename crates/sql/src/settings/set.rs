@@ -283,9 +283,16 @@ impl Context {
         !self.session.node.engine.is_writer()
     }
 
+    /// Whether the session is on a replica, or has come to a gateway's address for replicas.
+    pub(crate) fn cannot_write(&self) -> bool {
+        self.is_standby() || self.session.backend.client.is_read_only()
+    }
+
     /// Whether the client may take this node for the writer, which it no longer is.
     pub(crate) fn is_on_former_writer(&self) -> bool {
-        self.session.has_seen_writer && self.is_standby()
+        self.session.has_seen_writer
+            && self.is_standby()
+            && !self.session.backend.client.is_read_only()
     }
 
     /// Whether `error` ends the session because it is on a former writer. One whose code would have the
@@ -318,12 +325,12 @@ impl Context {
         let value = match table::find(name).map_or(name, |known| known.name) {
             "transaction_isolation" => self.transaction.modes.isolation.name(),
             "transaction_read_only" => {
-                on_off(self.transaction.modes.read_only || self.is_standby())
+                on_off(self.transaction.modes.read_only || self.cannot_write())
             }
             "transaction_deferrable" => on_off(self.transaction.modes.deferrable),
             "lc_collate" => self.catalog.database().collate.name(),
             "lc_ctype" => self.catalog.database().ctype.name(),
-            "in_hot_standby" => on_off(self.is_standby()),
+            "in_hot_standby" => on_off(self.cannot_write()),
             "is_superuser" => {
                 on_off(self.catalog.is_superuser(settings.role.unwrap_or(settings.session_role)))
             }

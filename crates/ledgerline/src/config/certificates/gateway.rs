@@ -14,6 +14,7 @@ use rcgen::{DnType, ExtendedKeyUsagePurpose, KeyPair};
 
 use super::issue::{self, HOSTS, Life, REPLACED, VALID_FOR};
 use super::load::{Files, Pem};
+use super::names::covers;
 use super::{AUTHORITY, Https, REVOKED, follow, revocation_list};
 use crate::config::secrets::{read, replace};
 
@@ -39,6 +40,26 @@ pub fn https(directory: Option<&Path>) -> anyhow::Result<Option<Current<Https>>>
     follow(directory.map(files), |loaded| &loaded.https)
 }
 
+/// Fails if a gateway of the authority in `secrets` could pose as a node that is given these `hosts`.
+pub(super) fn refuse_for_nodes<'a>(
+    secrets: &Path,
+    hosts: impl Iterator<Item = &'a String> + Clone,
+) -> anyhow::Result<()> {
+    for gateway in std::fs::read_dir(secrets.join("gateways")).into_iter().flatten() {
+        let directory = gateway?.path();
+        let names = read(&directory, HOSTS).unwrap_or_default();
+        for name in names.lines().filter(|name| !OWN_MACHINE.contains(name)) {
+            ensure!(
+                !hosts.clone().any(|host| covers(host, name)),
+                "the gateway in {} has the name {name}, and could pose as a node; give the nodes other \
+                 names, or revoke its certificates and delete that directory",
+                directory.display()
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Writes all that a gateway needs to `out`, with a new key, under the authority in `secrets`. A renewal
 /// keeps the hosts and the life. Returns when the certificate expires, if it does.
 pub fn issue(
@@ -56,8 +77,8 @@ pub fn issue(
     let of_members = issue::members_hosts(secrets)?;
     for name in &names {
         let could_be_member = name.contains('*')
-            || name.ends_with(".ledgerline")
-            || of_members.iter().any(|member| member.eq_ignore_ascii_case(name));
+            || name.trim_end_matches('.').ends_with(".ledgerline")
+            || of_members.iter().any(|member| covers(member, name));
         ensure!(
             !could_be_member,
             "with the name {name} a gateway could pose as a node; give it a name of its own"

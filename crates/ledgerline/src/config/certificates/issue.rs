@@ -108,6 +108,7 @@ pub fn issue(
         !(earlier.is_empty() && hosts.is_empty() && folder.join(AUTHORITY).exists()),
         "a renewal keeps the hosts of {CERTIFICATE}: copy that from any node, or give them all to --hosts"
     );
+    super::gateway::refuse_for_nodes(folder, hosts.iter().filter(|host| !earlier.contains(host)))?;
     let (authority, authority_key) = authority(folder)?;
 
     let always = [NODE_NAME, "localhost", "127.0.0.1"];

@@ -122,7 +122,11 @@ impl Files {
         let links = Arc::new(links.with_revocations(revocations.clone()));
         let clients = public.server.clone();
         Ok(Loaded {
-            gateway: Arc::new(ledgerline_gateway::Identity { links: links.clone(), clients }),
+            gateway: Arc::new(ledgerline_gateway::Identity {
+                certificate: pem.certificate.as_str().into(),
+                links: links.clone(),
+                clients,
+            }),
             links,
             public,
             https: Arc::new(https),

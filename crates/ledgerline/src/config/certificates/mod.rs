@@ -6,6 +6,7 @@
 pub mod gateway;
 pub mod issue;
 mod load;
+mod names;
 mod reload;
 mod revocation_list;
 

@@ -72,6 +72,7 @@ fn every_metadata_value_is_pinned() {
     pin::<ledgerline_protocol::archiving::ArchiveProgress>(&mut format, "ArchiveProgress");
     pin::<ledgerline_protocol::origin::RestorePlan>(&mut format, "RestorePlan");
     pin::<ledgerline_protocol::origin::Fetched>(&mut format, "Fetched");
+    pin::<ledgerline_server::SessionRegister>(&mut format, "SessionRegister");
     pin::<Vec<embedded::Entry>>(&mut format, "Entries");
     format.finish();
 }

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_host::real::Tls;
+use ledgerline_host::real::{NODE_NAME, Tls};
 use ledgerline_link::{
     Channel, Conversation, LINK_REQUEST, Link, Opening, Outcome, Position, Purpose, Side,
 };
+use ledgerline_source::{ConnInfo, Connection, Mode};
 use ledgerline_testbed::{Cluster, complaint, connect, ledgerline, metric, query, succeed, until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -19,14 +20,14 @@ use tokio_postgres::{Config, NoTls};
 use super::{SMALL, gateway_metric};
 
 /// Trusts the authority in `secrets`, and presents the certificate and key at `own`.
-fn identity(secrets: &Path, own: &Path) -> Tls {
+pub fn identity(secrets: &Path, own: &Path) -> Tls {
     let read = |path| std::fs::read::<std::path::PathBuf>(path).unwrap();
     let [certificate, key] = ["pem", "key"].map(|kind| read(own.with_extension(kind)));
     Tls::from_pem(&read(secrets.join("ca.pem")), &certificate, &key).unwrap()
 }
 
 /// Opens a link as a gateway would. Gives `None` if the node refuses it.
-async fn link(port: u16, tls: &Tls) -> Option<Arc<Link>> {
+pub async fn link(port: u16, tls: &Tls) -> Option<Arc<Link>> {
     let mut socket = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
     socket.write_all(&[8, LINK_REQUEST].map(i32::to_be_bytes).concat()).await.unwrap();
     assert_eq!(socket.read_u8().await.unwrap(), b'S');
@@ -48,6 +49,11 @@ async fn exchange(channel: &Channel, conversation: &mut Conversation) -> Option<
 
 /// Logs in through `link`, and returns the bytes with which the session would be resumed.
 async fn state_after_login(link: &Arc<Link>, opening: &Opening, config: Config) -> Vec<u8> {
+    log_in(link, opening, config).await.1
+}
+
+/// The same, with the channel on which the session goes on.
+pub async fn log_in(link: &Arc<Link>, opening: &Opening, config: Config) -> (Channel, Vec<u8>) {
     let (near, mut far) = tokio::io::duplex(1 << 16);
     let _client = tokio::spawn(async move { config.connect_raw(near, NoTls).await });
     let (channel, mut conversation) = (link.open(opening), Conversation::default());
@@ -60,11 +66,11 @@ async fn state_after_login(link: &Arc<Link>, opening: &Opening, config: Config) 
         exchange(&channel, &mut conversation).await;
     }
     conversation.resume();
-    conversation.sendable().to_vec()
+    (channel, conversation.sendable().to_vec())
 }
 
 /// Says whether the node takes the session up.
-async fn resumes(link: &Arc<Link>, opening: &Opening, state: &[u8]) -> bool {
+pub async fn resumes(link: &Arc<Link>, opening: &Opening, state: &[u8]) -> bool {
     let channel = link.open(&Opening { resumes: true, ..opening.clone() });
     assert_eq!(poll_fn(|task| channel.poll_send(task, state)).await.unwrap(), state.len());
     let mut received = Vec::new();
@@ -93,6 +99,22 @@ async fn a_gateway_is_neither_a_node_nor_a_role_that_has_not_logged_in_through_i
         .await;
         assert!(said.contains("could pose as a node"), "{said}");
     }
+    let certs = |flags: &str| {
+        let mut command = ledgerline(&format!("certs {flags} --out"));
+        command.arg(&theirs);
+        command
+    };
+    succeed(&mut certs("--hosts *.db.example,2001:db8::1")).await;
+    succeed(&mut certs("--gateway one --hosts one.app.example")).await;
+    for flags in [
+        "--gateway one --hosts one.db.example",
+        "--gateway one --hosts 2001:0db8:0::1",
+        "--hosts *.app.example",
+        "--machine db-9 --hosts ONE.app.example",
+    ] {
+        let said = complaint(&mut certs(flags)).await;
+        assert!(said.contains("could pose as a node"), "{flags}: {said}");
+    }
 
     // Its certificate opens no node port, and no other certificate opens a link.
     let gateway =
@@ -112,8 +134,14 @@ async fn a_gateway_is_neither_a_node_nor_a_role_that_has_not_logged_in_through_i
         link(port, &gateway(&ours, "two")).await.unwrap(),
     );
     let client = "192.0.2.7:51234".parse().unwrap();
-    let opening =
-        Opening { session: 7, client, is_secure: false, purpose: Purpose::Writes, resumes: false };
+    let opening = Opening {
+        session: 7,
+        client,
+        is_secure: false,
+        purpose: Purpose::Writes,
+        resumes: false,
+        attempt: 0,
+    };
     config.user("teller").password("secret");
     let state = state_after_login(&one, &opening, config).await;
     assert!(resumes(&one, &opening, &state).await);
@@ -150,8 +178,14 @@ async fn a_node_reads_only_a_few_large_states_at_once_and_small_ones_pass_them()
     let tls = identity(&secrets, &secrets.join("gateways/one/gateway"));
     let link = link(config.get_ports()[0], &tls).await.unwrap();
     let client = "192.0.2.7:51234".parse().unwrap();
-    let opening =
-        Opening { session: 7, client, is_secure: false, purpose: Purpose::Writes, resumes: false };
+    let opening = Opening {
+        session: 7,
+        client,
+        is_secure: false,
+        purpose: Purpose::Writes,
+        resumes: false,
+        attempt: 0,
+    };
     let state = state_after_login(&link, &opening, config).await;
 
     // Each announces 8 MB, and stops after 1.
@@ -194,4 +228,53 @@ async fn a_renewal_keeps_sessions_and_a_revocation_ends_them() {
     until("the old certificate's links have ended", async || has_links(1.0).await).await;
     until("its session has ended", async || query(&old, "SELECT 1").await.err()).await;
     assert_eq!(query(&new, "SELECT 1").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_keeps_the_links_that_were_opened_after_the_authorities_changed() {
+    let cluster = Cluster::up(&format!("{SMALL} --replicas 0")).await;
+    let (secrets, next) = (cluster.dir.join("secrets"), cluster.site.path("next"));
+    let (session, threads) = (cluster.writer().await, gateway_metric(&cluster, "threads").await);
+    let until_links = async |each: f64| {
+        let has_links = async || gateway_metric(&cluster, "links").await == each * threads;
+        until(&format!("each thread has {each} links"), async || has_links().await.then_some(()))
+            .await;
+    };
+    succeed(ledgerline("certs --out").arg(&next)).await;
+    let both = [&secrets, &next].map(|it| std::fs::read_to_string(it.join("ca.pem")).unwrap());
+    std::fs::write(secrets.join("gateways/gateway/ca.pem"), both.concat()).unwrap();
+    until_links(2.0).await;
+    cluster.kill(&["db-1"]).await;
+    until_links(0.0).await;
+    cluster.start(&["db-1"]).await;
+    query(&session, "BEGIN").await.unwrap();
+
+    succeed(ledgerline("certs --gateway gateway --out").arg(&secrets)).await;
+    until_links(2.0).await;
+    query(&session, "COMMIT").await.unwrap();
+    drop(session);
+    until_links(1.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operators_commands_do_not_take_a_gateway_for_a_node() {
+    let cluster = Cluster::up(&format!("{SMALL} --replicas 0")).await;
+    let psql = || cluster.command("psql");
+    assert_eq!(succeed(psql().args(["--", "-XAtc", "SELECT 1"])).await.trim(), "1");
+    let status = cluster.status().await;
+    let dsns = [status.writer().dsn.clone().unwrap(), cluster.dsn.clone()];
+    let [node, gateway] = dsns.each_ref().map(|dsn| dsn.parse::<Config>().unwrap().get_ports()[0]);
+    let to = |port: u16| ["--", "-XAtc", "SELECT 1", "-p", &port.to_string()].map(str::to_owned);
+    succeed(psql().args(to(node)).args(["-h", "127.0.0.1"])).await;
+    let said = complaint(psql().args(to(gateway))).await;
+    assert!(said.contains("does not match host name"), "{said}");
+
+    // This is how `import` logs in.
+    let authority = cluster.dir.join("secrets/ca.pem");
+    for (dsn, is_node) in dsns.iter().zip([true, false]) {
+        let info = ConnInfo::parse(dsn)
+            .unwrap()
+            .only_servers_named(NODE_NAME, authority.to_str().unwrap());
+        assert_eq!(Connection::open(&info, Mode::Sql).await.is_ok(), is_node);
+    }
 }

@@ -2,7 +2,10 @@
 
 mod access;
 mod generated;
+mod holds;
+mod moves;
 mod sessions;
+mod tickets;
 
 use std::io;
 use std::pin::Pin;

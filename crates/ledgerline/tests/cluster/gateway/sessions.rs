@@ -81,7 +81,6 @@ async fn a_session_that_cannot_move_is_told_why() {
         ("PREPARE p AS SELECT * FROM t", "ALTER TABLE t ADD m int", "\"p\" would"),
         ("", "ALTER ROLE # PASSWORD 'secret'", "its password"),
         ("", "ALTER ROLE # NOLOGIN", "its role"),
-        ("", "ALTER ROLE # VALID UNTIL '2001-01-01'", "password authentication failed"),
         ("", "DROP ROLE #; CREATE ROLE # LOGIN PASSWORD 'secret'", "its role"),
         ("SET ROLE other", "REVOKE other FROM #", "its role"),
     ];

@@ -63,7 +63,7 @@ impl Context {
             snapshot,
             database: self.catalogs.database(),
             is_serializable: self.txn.isolation() == Isolation::Serializable,
-            is_read_only: self.transaction.modes.read_only || self.is_standby(),
+            is_read_only: self.transaction.modes.read_only || self.cannot_write(),
         };
         // It is random, so that a client which reaches another node, or this one after a restart,
         // gets an error and not some other snapshot.
@@ -113,7 +113,7 @@ impl Context {
 
     /// PostgreSQL's conditions. Validation at the commit would need none of them.
     fn check_serializable_import(&self, exported: &Exported) -> Result<()> {
-        let is_read_only = self.transaction.modes.read_only || self.is_standby();
+        let is_read_only = self.transaction.modes.read_only || self.cannot_write();
         let refusal = if !exported.is_serializable {
             "a serializable transaction cannot import a snapshot from a non-serializable transaction"
         } else if exported.is_read_only && !is_read_only {
