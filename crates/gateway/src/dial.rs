@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use ledgerline_host::real::Credentials;
 use ledgerline_host::real::client_socket::SocketHandle;
-use ledgerline_link::{Event, LINK_REQUEST, Signal};
+use ledgerline_link::{Event, LINK_REQUEST, SILENCE_LIMIT, Signal};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -24,12 +25,11 @@ const RETRY_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
 pub async fn keep_linked(worker: Arc<Worker>, node: String) {
-    let identity = || worker.shared.config.identity.as_ref().map(|identity| identity.get());
+    let identity = || worker.shared.identity();
     let mut last_failure = None;
     loop {
         let shown = identity();
-        let connected = timeout(CONNECT_LIMIT, TcpStream::connect(&node)).await;
-        let (linked, pause) = match connected.unwrap_or_else(|late| Err(late.into())) {
+        let (linked, pause) = match connect(&node).await {
             Ok(socket) => {
                 let linked = timeout(HANDSHAKE_LIMIT, shake_hands(socket, shown.as_deref())).await;
                 (linked.unwrap_or_else(|late| Err(late.into())), RETRY_AFTER_REFUSAL)
@@ -59,11 +59,28 @@ pub async fn keep_linked(worker: Arc<Worker>, node: String) {
     }
 }
 
+/// The look-up takes as long as the resolver does, which is seconds while its first name server is down.
+async fn connect(node: &str) -> io::Result<TcpStream> {
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    for address in tokio::net::lookup_host(node).await? {
+        match timeout(CONNECT_LIMIT, TcpStream::connect(address)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => failure = error,
+            Err(late) => failure = late.into(),
+        }
+    }
+    Err(failure)
+}
+
 async fn shake_hands(
     mut socket: TcpStream,
     identity: Option<&Identity>,
 ) -> io::Result<(Box<dyn Stream>, Option<Credentials>)> {
     socket.set_nodelay(true)?;
+    // The kernel must not go on sending requests whose clients have been told that the link is lost.
+    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+    // Heartbeats show only that the way from the node works.
+    SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE_LIMIT))?;
     socket.write_all(&[8, LINK_REQUEST].map(i32::to_be_bytes).concat()).await?;
     match (socket.read_u8().await?, identity) {
         (b'S', Some(identity)) => {
@@ -89,7 +106,9 @@ async fn run(
         let Event::Signal(id, signal) = event else { return };
         let client = || route.clients.lock().get(&id).cloned();
         match signal {
-            Signal::Standing(standing, cluster) => worker.routes.hear(&route, standing, cluster),
+            Signal::Heartbeat { standing, cluster, .. } => {
+                worker.routes.hear(&route, standing, cluster)
+            }
             Signal::Look => {
                 if let Some(signs) = client().as_ref().and_then(SocketHandle::signs) {
                     route.link.signal(id, Signal::Signs(signs));
@@ -100,7 +119,7 @@ async fn run(
                     if is_probing { SocketHandle::probe } else { SocketHandle::stop_probing };
                 client().inspect(step);
             }
-            Signal::Cancel(_) | Signal::Signs(_) => {}
+            Signal::Cancel(_) | Signal::Signs(_) | Signal::Echo(_) => {}
         }
     };
     let revoked = async {

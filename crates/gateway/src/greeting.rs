@@ -50,7 +50,7 @@ async fn negotiate(stream: TcpStream, requires_tls: bool, shared: &Shared) -> Op
         socket: SocketHandle::new(&stream),
         stream: Box::new(stream),
         is_secure: false,
-        identity: shared.config.identity.as_ref().map(|identity| identity.get()),
+        identity: shared.identity(),
         startup: Vec::new(),
     };
     if first == [TLS_HANDSHAKE] {

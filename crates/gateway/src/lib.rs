@@ -14,6 +14,7 @@ mod stats;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use ledgerline_host::Metrics;
@@ -25,7 +26,7 @@ use tokio::sync::Semaphore;
 use crate::gather::Gather;
 use crate::routes::Routes;
 
-/// Bounds the clients that have yet to send their startup message.
+/// Bounds the clients that have yet to log in.
 const MAX_GREETINGS: usize = 10_000;
 /// A node takes no more from all its gateways together.
 const MAX_SESSIONS: usize = 60_000;
@@ -71,7 +72,15 @@ struct Shared {
     greetings: PendingConnections,
     sockets: Arc<Semaphore>,
     /// This leaves some sockets over, so that a client too many can be told so.
-    sessions: Semaphore,
+    max_sessions: usize,
+    /// Counts the clients that have logged in. One that has not can be evicted, and takes no place from others.
+    sessions: AtomicUsize,
+}
+
+impl Shared {
+    fn identity(&self) -> Option<Arc<Identity>> {
+        self.config.identity.as_ref().map(Current::get)
+    }
 }
 
 /// One thread, whose sessions use only its own links.
@@ -92,7 +101,8 @@ pub fn start(config: Config, writer: Port, replicas: Port, metrics: &Metrics) ->
         stats: stats::Stats::new(metrics, sessions),
         greetings: PendingConnections::new(MAX_GREETINGS),
         sockets: Arc::new(Semaphore::new(sockets.min(MAX_SESSIONS + MAX_GREETINGS))),
-        sessions: Semaphore::new(sessions),
+        max_sessions: sessions,
+        sessions: AtomicUsize::new(0),
     });
     let workers = (0..shared.config.threads).map(|_| start_worker(&shared));
     let workers: Arc<[_]> = workers.collect::<io::Result<_>>()?;
@@ -151,11 +161,11 @@ async fn accept(
             shared.greetings.evict();
         }
         let socket = shared.sockets.clone().acquire_owned().await.expect("it is never closed");
-        let slot = shared.greetings.enter(peer.ip());
+        let mut slot = shared.greetings.enter(peer.ip());
         runtime.spawn(async move {
             let greeted = Box::pin(greeting::greet(stream, requires_tls, &worker.shared));
-            if let Some(client) = slot.during(greeted).await.flatten() {
-                session::serve(client, peer, purpose, &worker).await;
+            if let Some(client) = slot.unless_evicted(greeted).await.flatten() {
+                session::serve(client, slot, peer, purpose, &worker).await;
             }
             drop(socket);
         });

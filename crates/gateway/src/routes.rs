@@ -10,7 +10,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use ledgerline_host::real::client_socket::SocketHandle;
-use ledgerline_link::{ChannelId, Link, Purpose, Side, Standing};
+use ledgerline_link::{ChannelId, Link, Purpose, SILENCE_LIMIT, Side, Standing};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -21,7 +21,7 @@ const TICK: Duration = Duration::from_millis(50);
 /// A node that has missed three heartbeats gets no new request, whose outcome might become unknown.
 const DOUBTED_TICKS: u32 = 6;
 /// A link is given up after this much silence, or as soon as its node is doubted and has a successor.
-const LOST_TICKS: u32 = 200;
+const LOST_TICKS: u32 = (SILENCE_LIMIT.as_millis() / TICK.as_millis()) as u32;
 /// A replica's is given up after this much in which its readers had another node to go to.
 const SPARE_REPLICA_TICKS: u32 = 40;
 /// Sessions that wait for a node are woken this often, to see whether they have waited too long.
@@ -160,8 +160,11 @@ impl Routes {
         self.0.lock().entries.len()
     }
 
-    pub fn serves(&self, purpose: Purpose) -> bool {
-        self.0.lock().entries.iter().any(|entry| entry.route.suits(purpose))
+    /// Says whether a new session, which knows this `identity`, would find a node.
+    pub fn serves(&self, purpose: Purpose, identity: Option<&Arc<Identity>>) -> bool {
+        let table = self.0.lock();
+        let mut routes = table.entries.iter().map(|entry| &entry.route);
+        routes.any(|route| route.suits(purpose) && route.has_certificate_of(identity))
     }
 
     /// Gives one of the links that meet `need`, each in its turn.

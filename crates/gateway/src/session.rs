@@ -6,10 +6,12 @@ use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use ledgerline_host::real::PendingSlot;
 use ledgerline_link::{Channel, Conversation, Opening, Outcome, Position, Purpose, Signal};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::SemaphorePermit;
@@ -101,12 +103,19 @@ enum End {
     Failed(Farewell),
 }
 
-pub async fn serve(mut client: Client, peer: SocketAddr, purpose: Purpose, worker: &Worker) {
+/// The client keeps `slot` until it has logged in.
+pub async fn serve(
+    mut client: Client,
+    slot: PendingSlot,
+    peer: SocketAddr,
+    purpose: Purpose,
+    worker: &Worker,
+) {
     let (shared, is_secure) = (&worker.shared, client.is_secure);
-    let Ok(_permit) = shared.sessions.try_acquire() else {
-        return Box::pin(farewell::close(&mut client.stream, &Farewell::TooManyClients.encode()))
-            .await;
-    };
+    if shared.sessions.load(Relaxed) >= shared.max_sessions {
+        let refusal = Farewell::TooManyClients.encode();
+        return drop(Box::pin(slot.during(farewell::close(&mut client.stream, &refusal))).await);
+    }
     let mut conversation = Conversation::default();
     conversation.requests.extend_from_slice(&std::mem::take(&mut client.startup));
     let mut session = Session {
@@ -134,7 +143,24 @@ pub async fn serve(mut client: Client, peer: SocketAddr, purpose: Purpose, worke
         last_review: 0,
     };
     shared.stats.sessions.inc();
-    let end = poll_fn(|task| session.advance(task).err().map_or(Poll::Pending, Poll::Ready)).await;
+    let login = poll_fn(|task| match session.advance(task) {
+        Ok(()) if session.conversation.key.is_none() && session.opening.attempt <= 1 => {
+            Poll::Pending
+        }
+        outcome => Poll::Ready(outcome),
+    });
+    let end = match slot.during(login).await {
+        None => End::ClientGone,
+        Some(Err(end)) => end,
+        Some(Ok(())) => {
+            shared.sessions.fetch_add(1, Relaxed);
+            let end =
+                poll_fn(|task| session.advance(task).err().map_or(Poll::Pending, Poll::Ready))
+                    .await;
+            shared.sessions.fetch_sub(1, Relaxed);
+            end
+        }
+    };
     shared.stats.sessions.dec();
     (session.node, session.idle_return) = (None, None);
     let mut last = std::mem::take(&mut session.conversation.replies);

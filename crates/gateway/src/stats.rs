@@ -51,6 +51,11 @@ pub fn watch(metrics: &Metrics, workers: Arc<[Arc<Worker>]>) {
     metrics.sampled(
         "gateway_has_writer",
         "1 if every thread has a link to the writer",
-        move || workers.iter().all(|worker| worker.routes.serves(Purpose::Writes)).into(),
+        move || {
+            let serves = |worker: &Arc<Worker>| {
+                worker.routes.serves(Purpose::Writes, worker.shared.identity().as_ref())
+            };
+            workers.iter().all(serves).into()
+        },
     );
 }

@@ -12,7 +12,9 @@ pub mod startup;
 
 pub use conversation::{Conversation, MAX_UNRUN_BYTES, Outcome, Position};
 pub use driver::{Channel, Link};
-pub use message::{CancelKey, LINK_REQUEST, Opening, Purpose, Signal, Standing, VERSION};
+pub use message::{
+    CancelKey, LINK_REQUEST, Opening, Purpose, SILENCE_LIMIT, Signal, Standing, VERSION,
+};
 pub use mux::{ChannelId, Event, Mux, Side};
 pub use note::{MAX_STATE_BYTES, NOTE, Note, Tie, WITHDRAWN, decode_state, state_cost};
 

@@ -1,6 +1,7 @@
 //! What the two ends of a link tell each other, besides their sessions' bytes.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ledgerline_host::real::client_socket::Signs;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ pub const LINK_REQUEST: i32 = 0x4c4c << 16 | VERSION;
 /// for a new last field of an [`Opening`] or a [`Signal`]: an earlier release ignores that, and what an
 /// earlier release leaves out is read as zero.
 pub const VERSION: i32 = 1;
+/// A gateway gives up no writer's link, while that has no successor, before this much silence.
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 
 /// Describes the client for which the gateway opens a channel.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,12 +61,19 @@ pub struct CancelKey {
 /// A small message that no window holds back.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Signal {
-    /// The node sends this when it changes, and as its heartbeat, with the id of its cluster if it has one.
-    Standing(Standing, Option<u64>),
+    /// The node sends this when its standing changes, and otherwise at a steady pace.
+    Heartbeat {
+        standing: Standing,
+        cluster: Option<u64>,
+        /// A gateway answers with an [`Signal::Echo`] of this, unless it is 0.
+        stamp: u64,
+    },
     Cancel(CancelKey),
     /// The node asks for the [`Signs`] of a channel's client, which is in another's way.
     Look,
     /// The node has the gateway probe that client's machine, or stop doing so.
     Probe(bool),
     Signs(Signs),
+    /// The gateway has heard this heartbeat, and so keeps the link for [`SILENCE_LIMIT`] from then on.
+    Echo(u64),
 }

@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use ledgerline_catalog::ScramVerifier;
@@ -13,11 +14,11 @@ use ledgerline_link::startup::{
 };
 use ledgerline_link::{LINK_REQUEST, MAX_STATE_BYTES, WITHDRAWN, decode_state, state_cost};
 use ledgerline_sql::session::{Interrupt, Refusal, Session};
-use ledgerline_value::{Result, SqlError, bail, error};
+use ledgerline_value::{Result, SqlError, bail, error, state};
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::balancer::{LoopAssignment, MovableStream};
@@ -34,6 +35,9 @@ use crate::{Config, Shared, Superuser, Tls, resuming};
 
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
+/// A gateway's client has no other host to go on to, so its login waits this long for a change of roles to end.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
+const HANDOVER_POLL: Duration = Duration::from_millis(20);
 
 /// Holds what all logins share.
 pub struct Authenticator {
@@ -229,11 +233,18 @@ pub fn cancel(shared: &Shared, pid: i32, secret: u32) {
     }
 }
 
-fn refuse_if_closing(shared: &Shared) -> Result<()> {
-    if shared.is_closing.load(Ordering::SeqCst) {
-        bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
+fn wrong_password(user: &str) -> SqlError {
+    error!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"")
+}
+
+/// Pauses and says so, if a step of a login that has failed with `error` is to be tried again.
+async fn outwaits_handover(error: &SqlError, until: Instant) -> bool {
+    let is_limit = error.state == state::TOO_MANY_CONNECTIONS;
+    let tries_again = error.state.is_passing() && !is_limit && Instant::now() < until;
+    if tries_again {
+        sleep(HANDOVER_POLL).await;
     }
-    Ok(())
+    tries_again
 }
 
 fn lost(error: io::Error) -> SqlError {
@@ -283,8 +294,17 @@ impl Handshake {
         }
     }
 
+    /// A gateway's client may finish its login, since its session then moves to another node.
+    fn refuse_if_closing(&self, shared: &Shared) -> Result<()> {
+        let is_carried_login = self.bearer.as_ref().is_some_and(|bearer| !bearer.opening.resumes);
+        if shared.is_closing.load(Ordering::SeqCst) && !is_carried_login {
+            bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
+        }
+        Ok(())
+    }
+
     fn new_session(&self, attempt: &Attempt, shared: &Shared) -> Result<Session> {
-        refuse_if_closing(shared)?;
+        self.refuse_if_closing(shared)?;
         let session = Session::new(&shared.node, Some(attempt.peer));
         if let Some(bearer) = &self.bearer {
             bearer.mark(&session);
@@ -295,7 +315,7 @@ impl Handshake {
     /// Ends a login with the key for cancels.
     fn welcome(&mut self, session: Session, shared: &Shared) -> Result<Session> {
         // A shutdown ends the sessions that it can see, and it could not see this one until now.
-        refuse_if_closing(shared)?;
+        self.refuse_if_closing(shared)?;
         let backend = session.backend();
         self.replies.message(b'K', |body| {
             body.extend([backend.pid as u32, backend.secret].map(u32::to_be_bytes).concat())
@@ -318,7 +338,7 @@ impl Handshake {
         let kept = parts.iter().filter(|(key, _)| *key != WITHDRAWN);
         self.state_costs = kept.map(|&(key, value)| (key.into(), state_cost(key, value))).collect();
         self.input = BytesMut::new();
-        refuse_if_closing(shared)?;
+        self.refuse_if_closing(shared)?;
         let steps = async {
             resuming::resume(&parts, bearer, attempt.peer, shared)
                 .await
@@ -409,26 +429,59 @@ impl Handshake {
             return Err(error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
                 .with_hint("Connect with sslmode=require, or stricter."));
         }
-        let mut session = self.new_session(attempt, shared)?;
-        let look_up_role = async {
-            shared.bootstrap().await;
-            shared.catalog_reader.catch_up().await;
-            session.verifier(&startup.user).await
+        let patience = if self.bearer.is_some() { HANDOVER_PATIENCE } else { Duration::ZERO };
+        let until = Instant::now() + patience;
+        let (mut session, verifier) = loop {
+            match self.look_up_role(&startup.user, attempt, shared).await {
+                Err(error) if outwaits_handover(&error, until).await => {}
+                found => break found?,
+            }
         };
-        let verifier = shared.gate.pass(shared.config.login_timeout / 2, look_up_role).await?;
         attempt.role = session.knows_role(&startup.user).then(|| startup.user.clone());
-        let secret = shared.authenticator.secret(&session, &startup.user, verifier);
+        let secret = shared.authenticator.secret(&session, &startup.user, verifier.clone());
         shared.password_requests.fetch_add(1, Ordering::Relaxed);
         if !self.authenticate(secret, attempt).await? {
             assignment.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
-            bail!(INVALID_PASSWORD, "password authentication failed for user \"{}\"", startup.user);
+            return Err(wrong_password(&startup.user));
         }
         self.replies.authentication(0, &[]);
-        if startup.is_for_replication {
-            session.take_replication_commands();
+        let (until, mut is_fresh) = (Instant::now() + patience, true);
+        loop {
+            let entered = async {
+                if !std::mem::take(&mut is_fresh) {
+                    let present;
+                    (session, present) = self.look_up_role(&startup.user, attempt, shared).await?;
+                    if present != verifier {
+                        return Err(wrong_password(&startup.user));
+                    }
+                }
+                if startup.is_for_replication {
+                    session.take_replication_commands();
+                }
+                session.log_in(&startup.user, &startup.database, &startup.settings).await
+            };
+            match entered.await {
+                Err(error) if outwaits_handover(&error, until).await => {}
+                outcome => return outcome.and_then(|()| self.welcome(session, shared)),
+            }
         }
-        session.log_in(&startup.user, &startup.database, &startup.settings).await?;
-        self.welcome(session, shared)
+    }
+
+    /// Makes a session that has the newest roles, and gives `user`'s verifier.
+    async fn look_up_role(
+        &mut self,
+        user: &str,
+        attempt: &Attempt,
+        shared: &Shared,
+    ) -> Result<(Session, Option<ScramVerifier>)> {
+        let mut session = self.new_session(attempt, shared)?;
+        let steps = async {
+            shared.bootstrap().await;
+            shared.catalog_reader.catch_up().await;
+            session.verifier(user).await
+        };
+        let verifier = shared.gate.pass(shared.config.login_timeout / 2, steps).await?;
+        Ok((session, verifier))
     }
 
     fn read_startup(&mut self, version: i32, mut fields: Fields) -> Result<Startup> {

@@ -65,6 +65,11 @@ impl PendingSlot {
 
     /// Keeps the slot while `work` runs. `None` if it was evicted first.
     pub async fn during<T>(mut self, work: impl Future<Output = T>) -> Option<T> {
+        self.unless_evicted(work).await
+    }
+
+    /// The same for a first step, after which the slot is still held. Drop it once this has given `None`.
+    pub async fn unless_evicted<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
             outcome = work => Some(outcome),

@@ -58,12 +58,12 @@ pub(super) struct MovedStatement<'a> {
 }
 
 /// What a client relies on in a statement that it has prepared.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Meaning {
     pub param_types: Vec<Oid>,
     /// A hash of the columns' names and types.
     pub columns: u64,
-    /// The time zone and the order of dates, if a literal depends on them.
+    /// The time zone and the order of dates, if a literal may depend on them.
     pub literals: Option<(String, bool)>,
 }
 
@@ -78,6 +78,15 @@ pub(super) fn decode<'a, T: Deserialize<'a>>(part: &'a [u8]) -> Result<T, &'stat
         return Err("its last node runs another release");
     };
     postcard::from_bytes(value).or(Err("its state is malformed"))
+}
+
+impl Meaning {
+    /// Says whether a statement that has been compiled anew means what it did `before`.
+    pub fn keeps(&self, before: &Meaning) -> bool {
+        let Meaning { param_types, columns, literals } = self;
+        (param_types, columns) == (&before.param_types, &before.columns)
+            && (literals.is_none() || *literals == before.literals)
+    }
 }
 
 impl Login {

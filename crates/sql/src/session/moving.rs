@@ -236,6 +236,10 @@ impl Session {
         let literals = match statement.moment() {
             Some(moment) if moment.reads_clock() || !moment.is_present(env) => return None,
             Some(_) => Some((env.time_zone.to_string(), env.day_first)),
+            // A template does not record whether the literals that it was given depend on these.
+            None if statement.has_literals_read_as_in(&self.cx) => {
+                Some((env.time_zone.to_string(), env.day_first))
+            }
             None => None,
         };
         let mut columns = xxhash_rust::xxh3::Xxh3Default::new();

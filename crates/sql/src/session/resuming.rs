@@ -131,7 +131,9 @@ impl Session {
         // The types that were inferred at first are kept, whatever would be inferred now.
         for types in [&moved.declared, &meaning.param_types] {
             match self.compile_moved(moved, types).await {
-                Ok(Some(statement)) if self.meaning(&statement).as_ref() == Some(meaning) => {
+                Ok(Some(statement))
+                    if self.meaning(&statement).is_some_and(|now| now.keeps(meaning)) =>
+                {
                     self.keep_prepared(name, statement, moved.from_sql.is_some())?;
                     let kept = self.cx.session.prepared.get_mut(name);
                     return Ok(kept.map(|kept| kept.created = moved.created).is_some());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use jiff::Timestamp;
-use ledgerline_host::real::{NODE_NAME, Revocations, Serial, Tls, crypto_provider};
+use ledgerline_host::real::{GATEWAY_NAME, NODE_NAME, Revocations, Serial, Tls, crypto_provider};
 use ledgerline_meta::etcd;
 use ledgerline_server::Certificate;
 use rustls::RootCertStore;
@@ -103,6 +103,10 @@ impl Files {
             check_membership(&chain, &roots).with_context(|| {
                 format!("{certificate_file} is not a node's certificate from {authority_file}")
             })?;
+        } else if self.names == super::gateway::FILES {
+            check_server(&chain, &roots, GATEWAY_NAME).with_context(|| {
+                format!("{certificate_file} is not a gateway's certificate from {authority_file}")
+            })?;
         }
 
         let server = rustls::ServerConfig::builder_with_provider(Arc::new(crypto_provider()))
@@ -197,13 +201,22 @@ pub fn parse(pem: &str) -> anyhow::Result<Vec<Dated>> {
 
 /// Checks a chain as a peer does, both when it dials and when it listens.
 fn check_membership(chain: &[CertificateDer], roots: &Arc<RootCertStore>) -> anyhow::Result<()> {
+    check_server(chain, roots, NODE_NAME)?;
     let (own, intermediates) = chain.split_first().context("there is no certificate")?;
-    let (provider, now) = (Arc::new(crypto_provider()), UnixTime::now());
-    WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+    WebPkiClientVerifier::builder_with_provider(roots.clone(), Arc::new(crypto_provider()))
         .build()?
-        .verify_server_cert(own, intermediates, &NODE_NAME.try_into()?, &[], now)?;
-    WebPkiClientVerifier::builder_with_provider(roots.clone(), provider)
+        .verify_client_cert(own, intermediates, UnixTime::now())?;
+    Ok(())
+}
+
+fn check_server(
+    chain: &[CertificateDer],
+    roots: &Arc<RootCertStore>,
+    name: &str,
+) -> anyhow::Result<()> {
+    let (own, intermediates) = chain.split_first().context("there is no certificate")?;
+    WebPkiServerVerifier::builder_with_provider(roots.clone(), Arc::new(crypto_provider()))
         .build()?
-        .verify_client_cert(own, intermediates, now)?;
+        .verify_server_cert(own, intermediates, &name.try_into()?, &[], UnixTime::now())?;
     Ok(())
 }

@@ -306,6 +306,11 @@ impl Statement {
         self.moment.as_deref()
     }
 
+    /// Whether a template has made it, under the settings that the session has now.
+    pub fn has_literals_read_as_in(&self, cx: &Context) -> bool {
+        self.borrows.is_some() && self.scope.names_as(cx)
+    }
+
     /// Whether a literal has read the clock. The plan then has that time in it, and suits no other statement.
     pub fn has_read_clock(&self) -> bool {
         self.moment.as_ref().is_some_and(|it| it.reads_clock())
