@@ -6,9 +6,8 @@ use super::admission::Admission;
 use super::login::{self, IS_SUPERUSER};
 use super::record::{Pause, Record};
 use super::sides::Side;
+use super::turn::OVERTAKEN;
 use super::{Import, POLL, guard};
-
-const OVERTAKEN: &str = "another call of the command has taken the import over";
 
 /// Lists what would go on writing to the source once it is closed.
 pub async fn unstoppable(source: &mut Side) -> anyhow::Result<Vec<String>> {
@@ -95,8 +94,13 @@ impl Pause {
         drain(import).await?;
         // A source that was read-only before stays so when it is opened, so only its grants can tell.
         let outlasts_grants = self.admission.is_some() && !self.was_read_only;
+        // A source that has moved before keeps the note of how it was while it was open, for its return.
+        let mut note = guard::note(&mut import.source).await?;
+        if note.is_empty() || !self.looked_closed {
+            note = serde_json::to_string(self)?;
+        }
         // Superusers' clients may have connected again, and written, before the guard had its locks.
-        guard::install(&mut import.source, &serde_json::to_string(self)?, outlasts_grants).await?;
+        guard::install(&mut import.source, &note, outlasts_grants).await?;
         drain(import).await
     }
 
@@ -110,8 +114,8 @@ impl Pause {
         Record::change(import, mark).await
     }
 
-    /// Opens the source, for the call that has closed it.
-    pub async fn end(&self, import: &mut Import) -> anyhow::Result<()> {
+    /// Opens the source, for the call that has closed it. Returns false if a later call has taken it over.
+    pub async fn end(&self, import: &mut Import) -> anyhow::Result<bool> {
         let undo = self.undo(&alter_database(&mut import.source).await?);
         let open = |record: &mut Record| {
             Ok(record
@@ -120,9 +124,14 @@ impl Pause {
                 .map(|_| undo.clone())
                 .unwrap_or_default())
         };
+        // A later call that has moved the database has dropped the record with the publication.
+        let is_overtaken = |record: Record| record.pause.is_some_and(|pause| pause.id != self.id);
+        if Record::read(import).await?.is_none_or(is_overtaken) {
+            return Ok(false);
+        }
         Record::change(import, open).await?;
         guard::remove(&mut import.source, self.was_closed()).await;
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -9,6 +9,7 @@ mod load;
 mod names;
 mod reload;
 mod revocation_list;
+pub mod revoke;
 
 use ledgerline_host::real::{Current, Revocations, Serial, Tls};
 use ledgerline_meta::etcd;
