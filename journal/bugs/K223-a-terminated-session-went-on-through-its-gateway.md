@@ -14,4 +14,4 @@ Each carried session has a serial number, and the metadata store lists those tha
 What is left: a session that ends while it has no node cannot be recorded, since the gateway has nobody to tell. Its ticket lapses with its key. A hostile gateway gains nothing by that, as it could have kept the session open. [The design](../moving-a-session.md) has the cost.
 
 ## Test
-`a_ticket_outlives_its_channel_and_dies_with_its_session_on_every_node` in `crates/ledgerline/tests/cluster/gateway/tickets.rs`. It was not run against the old code, whose interfaces it does not fit; the finder's script fails there, and passes now.
+`a_ticket_outlives_its_channel_and_dies_with_its_session_on_every_node` in `crates/ledgerline/tests/cluster/gateway/tickets.rs`. The test of real processes fails against release 0.3.0. The finder's script passes now.

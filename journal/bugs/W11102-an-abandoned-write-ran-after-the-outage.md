@@ -14,4 +14,4 @@ The gateway answers such a cancel itself, with `57014`, and drops the request. I
 Two kin were closed with it. A writer that is handing over holds requests too, and forgot a cancel for them: it now gives the session back, and the gateway knows which returned bytes a cancel came for. And a client may send a transaction without waiting for the answer to its `BEGIN`. If only that were dropped, the rest would commit piece by piece. So the next node is shown the dropped requests, and ends the session if one began a block or changed a setting.
 
 ## Test
-`a_held_request_never_runs_once_its_client_has_cancelled_it_or_left` in `crates/ledgerline/tests/cluster/gateway/holds.rs`, and `a_cancel_follows_only_the_returned_requests_that_it_came_for` in `crates/link/src/conversation.rs`. It was not run against the old code, whose interfaces it does not fit; the finder's script fails there, and passes now.
+`a_held_request_never_runs_once_its_client_has_cancelled_it_or_left` in `crates/ledgerline/tests/cluster/gateway/holds.rs`, and `a_cancel_follows_only_the_returned_requests_that_it_came_for` in `crates/link/src/conversation.rs`. The test of real processes fails against release 0.3.0. The finder's script passes now.

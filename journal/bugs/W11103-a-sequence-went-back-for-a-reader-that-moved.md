@@ -12,4 +12,4 @@ A replica shows the value that was logged ahead, and a mark keeps the session at
 The marks are one more part of the moved state.
 
 ## Test
-`a_reader_on_the_writer_cannot_write_and_sees_no_sequence_go_back` in `crates/ledgerline/tests/cluster/gateway/moves.rs`. It was not run against the old code; the finder's script fails there, and passes now.
+`a_reader_on_the_writer_cannot_write_and_sees_no_sequence_go_back` in `crates/ledgerline/tests/cluster/gateway/moves.rs`. The test of real processes fails against release 0.3.0. It stops there at an earlier assertion, which is for another bug of the same test. The finder's script passes now.

@@ -11,5 +11,7 @@ The welcome of a resumed session waited in the outbox like any reply. If the wri
 ## Fix
 A node waits for the welcome's clearance before it writes that. Every failure of a move is a `Refusal`, passing or lasting, which the node sends as `57P03` or `57P01`. The gateway knows only the first code. `SqlState::is_passing` owns the classes, for moves, commits' outcomes, refusals and grouped calls. The client for other servers keeps its list, since it judges PostgreSQL's errors.
 
+On four crowded cores the finder's script then showed a second cause once: the writer that had just yielded was too busy to send a heartbeat for 0.3 s, and the gateway gave its link up. A writer that has announced its handover now gets 2 s.
+
 ## Test
 The race has no test of its own in the suites, since it needs hundreds of sessions and dozens of switchovers. `crates/ledgerline/tests/cluster/gateway/generated.rs` fails if a switchover ends an idle session. The finder's script passes now.

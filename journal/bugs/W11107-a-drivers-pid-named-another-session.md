@@ -14,4 +14,4 @@ A node claims blocks of 262,143 pids in the metadata store, and a session's pid 
 A session can come back to a node that has not yet noticed its old link's end. Each channel therefore has a number, and the later one displaces the earlier.
 
 ## Test
-`a_session_keeps_its_pid_and_meets_no_limit_on_logins` in `crates/ledgerline/tests/cluster/gateway/moves.rs`, and the unit test of `crates/sql/src/session/pids.rs`. It was not run against the old code; the finder's script fails there, and passes now.
+`a_session_keeps_its_pid_and_meets_no_limit_on_logins` in `crates/ledgerline/tests/cluster/gateway/moves.rs`, and the unit test of `crates/sql/src/session/pids.rs`. The test of real processes fails against release 0.3.0. The finder's script passes now.

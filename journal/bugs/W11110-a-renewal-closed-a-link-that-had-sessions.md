@@ -12,4 +12,4 @@ A link counted as unused when no session had logged in under the files that it w
 A link is kept for as long as any session knows its certificate, whatever the other files were.
 
 ## Test
-`a_renewal_keeps_the_links_that_were_opened_after_the_authorities_changed` in `crates/ledgerline/tests/cluster/gateway/access.rs`. It was not run against the old code; the finder's script fails there, and passes now.
+`a_renewal_keeps_the_links_that_were_opened_after_the_authorities_changed` in `crates/ledgerline/tests/cluster/gateway/access.rs`. The test of real processes fails against release 0.3.0. The finder's script passes now.

@@ -12,4 +12,4 @@ Names were compared as text, and only when a gateway's certificate was issued.
 `certificates/names.rs` compares as a TLS client does, and both kinds of issue use it. A renewal of the nodes' certificate checks only the names that it adds, so that an old mistake cannot make it expire.
 
 ## Test
-`a_gateway_is_neither_a_node_nor_a_role_that_has_not_logged_in_through_it` in `crates/ledgerline/tests/cluster/gateway/access.rs`, and the unit test of `names.rs`. It was not run against the old code; the finder's script fails there, and passes now.
+`a_gateway_is_neither_a_node_nor_a_role_that_has_not_logged_in_through_it` in `crates/ledgerline/tests/cluster/gateway/access.rs`, and the unit test of `names.rs`. The test of real processes fails against release 0.3.0. The finder's script passes now.

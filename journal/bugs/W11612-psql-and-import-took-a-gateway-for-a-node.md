@@ -12,4 +12,4 @@ Both checked only the authority. That was enough until the authority began to si
 Both now demand the name `node.ledgerline`, as the other commands do. libpq is given that as the host, with the nodes' addresses beside it. An operator who names a host to `psql` gets `verify-full` against that name.
 
 ## Test
-`the_operators_commands_do_not_take_a_gateway_for_a_node` in `crates/ledgerline/tests/cluster/gateway/access.rs`. It was not run against the old code, whose interfaces it does not fit; the finder's script fails there, and passes now.
+`the_operators_commands_do_not_take_a_gateway_for_a_node` in `crates/ledgerline/tests/cluster/gateway/access.rs`. The test of real processes fails against release 0.3.0. The finder's script passes now.

@@ -252,7 +252,11 @@ impl Table {
             for (purpose, suits) in [(Purpose::Writes, is_writer), (Purpose::Reads, takes_reads)] {
                 has_changed |= entry.route.suits[purpose as usize].swap(suits, Relaxed) != suits;
             }
-            let is_replaced = !is_heard(entry) && entry.led.is_some() && entry.led < newest;
+            // A writer that has announced its handover is probably only busy returning requests.
+            let has_yielded = !matches!(entry.standing, Standing::Writer { .. });
+            let patience = if has_yielded { SPARE_REPLICA_TICKS } else { DOUBTED_TICKS };
+            let is_replaced =
+                entry.silent_ticks >= patience && entry.led.is_some() && entry.led < newest;
             let is_unused = entry.route.certificate.is_some()
                 && !(self.identities.iter().filter_map(Weak::upgrade))
                     .any(|identity| entry.route.has_certificate_of(Some(&identity)));
@@ -325,6 +329,23 @@ mod tests {
         assert_eq!(choose(&routes, Purpose::Writes, Some(1)), "node");
         routes.remove(&old);
         assert_eq!(choose(&routes, Purpose::Writes, Some(1)), "never");
+    }
+
+    #[test]
+    fn a_writer_that_has_yielded_may_be_silent_for_longer_than_one_that_was_replaced_unawares() {
+        for (last_word, ticks) in
+            [(WRITER, DOUBTED_TICKS), (Standing::Yielding, SPARE_REPLICA_TICKS)]
+        {
+            let routes = Routes::default();
+            let old = link(&routes, Route::new("old", None), WRITER, 1);
+            routes.hear(&old, last_word, Some(1));
+            link(&routes, Route::new("new", None), Standing::Writer { epoch: 2 }, 1);
+            for _ in 0..ticks {
+                assert!(!is_given_up(&old));
+                routes.0.lock().tick();
+            }
+            assert!(is_given_up(&old));
+        }
     }
 
     #[test]

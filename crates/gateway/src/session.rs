@@ -114,7 +114,8 @@ pub async fn serve(
     let (shared, is_secure) = (&worker.shared, client.is_secure);
     if shared.sessions.load(Relaxed) >= shared.max_sessions {
         let refusal = Farewell::TooManyClients.encode();
-        return drop(Box::pin(slot.during(farewell::close(&mut client.stream, &refusal))).await);
+        Box::pin(slot.during(farewell::close(&mut client.stream, &refusal))).await;
+        return;
     }
     let mut conversation = Conversation::default();
     conversation.requests.extend_from_slice(&std::mem::take(&mut client.startup));

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use ledgerline_meta::{self as meta, Store, Versioned};
+use ledgerline_protocol::metadata::CLUSTER_KEY;
 use ledgerline_sql::session::Interrupt;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -93,7 +94,8 @@ impl Keeper<'_> {
     async fn write(&mut self, round: u64) -> Result<(), meta::Error> {
         let Shared { tickets, node, config, .. } = self.shared;
         // Nothing is written to a store that is new, or has been emptied and not yet rebuilt.
-        let Some(cluster) = meta::cluster_id(self.store).await? else {
+        let Some(Versioned { value: cluster, .. }) = meta::read(self.store, CLUSTER_KEY).await?
+        else {
             return Err(meta::Unavailable("it has no cluster".into()).into());
         };
         let (ends, wants_block) = (tickets.unrecorded.lock().clone(), node.pids.wants_block());

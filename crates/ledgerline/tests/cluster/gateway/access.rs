@@ -12,7 +12,9 @@ use ledgerline_link::{
     Channel, Conversation, LINK_REQUEST, Link, Opening, Outcome, Position, Purpose, Side,
 };
 use ledgerline_source::{ConnInfo, Connection, Mode};
-use ledgerline_testbed::{Cluster, complaint, connect, ledgerline, metric, query, succeed, until};
+use ledgerline_testbed::{
+    Cluster, Site, complaint, connect, ledgerline, metric, query, succeed, until,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::{Config, NoTls};
@@ -277,4 +279,44 @@ async fn the_operators_commands_do_not_take_a_gateway_for_a_node() {
             .only_servers_named(NODE_NAME, authority.to_str().unwrap());
         assert_eq!(Connection::open(&info, Mode::Sql).await.is_ok(), is_node);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn strangers_who_never_finish_their_logins_take_no_place_from_a_client() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0 --no-tls").await;
+    let node = cluster.dsn.parse::<Config>().unwrap().get_ports()[0];
+    let port = cluster.site.spare_port(3);
+    let flags = format!("gateway --threads 1 --listen 127.0.0.1:{port} --nodes 127.0.0.1:{node}");
+    let (gateway, mut limited) = (ledgerline(&flags), tokio::process::Command::new("prlimit"));
+    limited
+        .arg("--nofile=64")
+        .arg(gateway.as_std().get_program())
+        .args(gateway.as_std().get_args());
+    let _gateway = limited.kill_on_drop(true).spawn().unwrap();
+
+    // So few open files leave 30 places.
+    let mut strangers = Vec::new();
+    for _ in 0..40 {
+        let dial = async || TcpStream::connect(("127.0.0.1", port)).await.ok();
+        let mut socket = until("the gateway listens", dial).await;
+        socket.write_all(b"\0\0\0\x10\0\x03\0\0user\0x\0\0").await.unwrap();
+        assert_eq!(socket.read_u8().await.unwrap(), b'R');
+        strangers.push(socket);
+    }
+    connect(&cluster.dsn.replace(&format!(":{node}"), &format!(":{port}"))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_refuses_authorities_that_did_not_sign_its_certificate() {
+    let site = Site::reserve().await;
+    let [ours, theirs] = ["ours", "theirs"].map(|name| site.path(name));
+    for (flags, secrets) in [("", &ours), ("", &theirs), ("--gateway one", &ours)] {
+        succeed(ledgerline(&format!("certs {flags} --out")).arg(secrets)).await;
+    }
+    let own = ours.join("gateways/one");
+    std::fs::copy(theirs.join("ca.pem"), own.join("ca.pem")).unwrap();
+    let [port, node] = [3, 0].map(|number| site.spare_port(number));
+    let flags = format!("gateway --listen 127.0.0.1:{port} --nodes 127.0.0.1:{node} --secrets");
+    let said = complaint(ledgerline(&flags).arg(own)).await;
+    assert!(said.contains("not a gateway's certificate from ca.pem"), "{said}");
 }

@@ -1,5 +1,8 @@
 //! A session that has moved is the same session, and not a new login.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use ledgerline_testbed::{Cluster, connect, query, until};
 use tokio_postgres::{Client, Config};
 
@@ -108,4 +111,25 @@ async fn a_reader_on_the_writer_cannot_write_and_sees_no_sequence_go_back() {
     until_in_recovery("f").await;
     assert_eq!(outcomes().await, on_the_replica);
     assert_eq!(ask(&admin, "TABLE t").await, "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn logins_that_are_under_way_outlast_a_switchover() {
+    let cluster = Cluster::up(&format!("{SMALL} --replicas 1")).await;
+    let gateway = cluster.until_healthy().await.gateway.unwrap();
+    let is_done = AtomicBool::new(false);
+    let log_in = async |dsn: &String| {
+        while !is_done.load(Relaxed) {
+            connect(dsn).await.unwrap();
+        }
+    };
+    let switch = async {
+        for _ in 0..6 {
+            cluster.run("switchover").await;
+            cluster.until_healthy().await;
+        }
+        is_done.store(true, Relaxed);
+    };
+    let dsns = [&cluster.dsn, &gateway.replicas_dsn].repeat(4);
+    tokio::join!(switch, futures::future::join_all(dsns.into_iter().map(log_in)));
 }

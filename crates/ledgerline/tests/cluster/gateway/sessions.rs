@@ -26,7 +26,12 @@ with session.cursor().copy("COPY t FROM STDIN") as copy:
     for n in range(50000):
         copy.write_row((n, "x" * 40))
 session.pgconn.prepare(b"", b"SELECT count(*) + $1, '2020-01-01'::timestamptz FROM t")
+# After several of one form, this statement is made from a template.
+other, dated = psycopg.connect(dsn, autocommit=True), "SELECT 1 FROM t WHERE n = 1 AND now() > '2020-01-0%d 10:00'"
+for day in range(1, 7):
+    other.pgconn.prepare(b"", (dated % day).encode())
 subprocess.run(switchover, check=True, stdout=subprocess.DEVNULL)
+assert other.pgconn.exec_prepared(b"", []).ntuples == 1
 row = session.pgconn.exec_prepared(b"", [b"1"])
 with session.cursor().copy("COPY t TO STDOUT") as copy:
     print(row.get_value(0, 0).decode(), row.get_value(0, 1).decode(), len(list(copy.rows())))
@@ -55,7 +60,7 @@ async fn libpq_binds_its_login_to_the_gateway_copies_listens_and_keeps_its_unnam
         Vec::from_iter(said.lines()),
         ["50001 2020-01-01 00:00:00+09 50000", "off", "heard"]
     );
-    assert_eq!(gateway_metric(&cluster, "moves_total").await, 1.0);
+    assert_eq!(gateway_metric(&cluster, "moves_total").await, 2.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
