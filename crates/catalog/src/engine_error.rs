@@ -30,9 +30,13 @@ pub fn engine_error(cause: Error) -> SqlError {
             );
         }
         Error::Stale { lag: None } | Error::Unconfirmed => state::CANNOT_CONNECT_NOW,
-        Error::Deposed | Error::ConcurrentUpdate | Error::Serialization => {
-            state::SERIALIZATION_FAILURE
+        Error::Deposed => {
+            // Nothing that the transaction tries can succeed now, so a handler that retries would never end.
+            let mut error = error!(SERIALIZATION_FAILURE, "{cause}");
+            error.escapes_handlers = true;
+            return error;
         }
+        Error::ConcurrentUpdate | Error::Serialization => state::SERIALIZATION_FAILURE,
         Error::OutcomeUnknown => state::TRANSACTION_RESOLUTION_UNKNOWN,
         Error::Deadlock => state::DEADLOCK_DETECTED,
         Error::OutOfMemory(exhausted) => return exhausted.into(),

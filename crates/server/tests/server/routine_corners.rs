@@ -158,3 +158,22 @@ async fn a_copy_of_an_unlike_old_cannot_be_compared() {
     let replies = insert_with_trigger(statements).await;
     assert!(replies.contains("42804"), "{replies}");
 }
+
+#[tokio::test]
+async fn a_routine_that_retries_conflicts_ends_once_its_writer_is_deposed() {
+    let node = Node::writer();
+    let (client, watcher) = (node.client().await, node.client().await);
+    client.batch_execute("CREATE TABLE t (n int); INSERT INTO t VALUES (0)").await.unwrap();
+    let retries = "DO $$ BEGIN PERFORM FROM t; LOOP
+        BEGIN PERFORM pg_sleep(0.001) FROM t; EXCEPTION WHEN serialization_failure THEN NULL; END;
+    END LOOP; END $$";
+    client.batch_execute("SET statement_timeout = '60s'").await.unwrap();
+    let depose = async {
+        let locks = "SELECT count(*) FROM pg_locks WHERE relation = 't'::regclass";
+        crate::node::until_answer(&watcher, locks, "1").await;
+        node.successor(ledgerline_engine::Config::default())
+    };
+    let (outcome, _successor) = tokio::join!(client.batch_execute(retries), depose);
+    let code = crate::node::code(outcome);
+    assert!(["40001", "57P01"].contains(&&*code), "{code}");
+}
