@@ -39,3 +39,21 @@ async fn nothing_may_grow_the_volume_and_everything_that_shrinks_it_works() {
     node.volume.set_short_of_room(false);
     client.batch_execute("INSERT INTO t VALUES (3, 3)").await.unwrap();
 }
+
+#[tokio::test]
+async fn no_way_of_updating_a_row_goes_into_the_reserve() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, sum bigint NOT NULL, n int);
+        INSERT INTO t SELECT g, 0, 0 FROM generate_series(1, 3000) g;
+        ALTER TABLE t ALTER sum SET (commutative = true)";
+    client.batch_execute(setup).await.unwrap();
+    node.volume.set_short_of_room(true);
+    for set in ["sum = sum + 1", "n = n + 1"] {
+        for rows in ["id = 1", "id IN (1, 2)", "id + 0 > 2990"] {
+            let update = format!("UPDATE t SET {set} WHERE {rows}");
+            assert_eq!(crate::node::code(client.batch_execute(&update).await), "53100", "{update}");
+        }
+        client.batch_execute(&format!("UPDATE t SET {set} WHERE id = 0")).await.unwrap();
+    }
+}

@@ -29,6 +29,10 @@ impl Writer<'_> {
         change: &Change,
         plan: &Increments,
     ) -> Result<bool> {
+        // The general way refuses the update, if there is a row to update.
+        if run.cx.txn.check_room().is_err() {
+            return Ok(false);
+        }
         let (layout, Scratch { writing, old, .. }) = (&target.layout, &mut *self.scratch);
         let tree = layout.tree;
         let key = &writing.key[..];

@@ -60,6 +60,10 @@ impl Writer<'_> {
         if change.assignments.is_none() && run.cx.catalog.is_changed() {
             return Ok(0);
         }
+        // It is also the general way that refuses an update for lack of free space.
+        if change.assignments.is_some() && run.cx.txn.check_room().is_err() {
+            return Ok(0);
+        }
         let target = &self.plan.target;
         let first = source.at;
         let mode = change.assignments.as_ref().map_or(RowLock::Update, |_| RowLock::NoKeyUpdate);
