@@ -20,7 +20,7 @@ use tokio_postgres::Client;
 use crate::earlier_builds::{problems, unserved};
 use crate::node::{Node, ask, code, connect, until};
 
-const SEEDS: u64 = 10;
+const SEEDS: u64 = 16;
 const TABLES: usize = 5;
 const ROUNDS: usize = 5;
 const STEPS: usize = 12;

@@ -15,7 +15,7 @@ use super::schema::Schema;
 use super::values::Dice;
 use super::{Way, create_database, grouped_calls, histories, judge, replay};
 
-const HISTORIES: u64 = 9;
+const HISTORIES: u64 = 12;
 pub const SESSIONS: usize = 12;
 const MIN_GROUPED_PERCENT: usize = 10;
 pub const DATABASE: &str = "crowd";

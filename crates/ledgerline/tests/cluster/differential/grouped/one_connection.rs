@@ -14,7 +14,7 @@ use super::{
     Servers, Way, connect, contents, create_database, damage, grouped_calls, histories, stream,
 };
 
-const HISTORIES: u64 = 40;
+const HISTORIES: u64 = 48;
 const STEPS: usize = 300;
 const WORKERS: usize = 4;
 /// Calls that fail or are unusual leave their group, but a test in which most did would show little.
