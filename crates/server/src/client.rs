@@ -176,12 +176,10 @@ impl<'a> Client<'a> {
         !outbox.is_empty()
     }
 
-    /// Tells the outbox whether a group has calls of this client's that it may commit. Gives what
-    /// [`Self::begin_request`] does.
+    /// Call as calls go to a group. Gives what [`Self::begin_request`] does.
     #[inline]
-    pub fn note_calls_out(&mut self, may_commit: bool) -> bool {
+    pub fn begin_calls(&mut self, may_commit: bool) -> bool {
         let outbox = &mut self.socket.lock().outbox;
-        outbox.has_calls_out = may_commit;
         if may_commit {
             outbox.timed_request = crate::stages::sample_request();
         }

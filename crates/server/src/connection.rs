@@ -311,9 +311,6 @@ impl Connection<'_> {
                         );
                         return Poll::Pending;
                     }
-                    Next::Fail(cause) => {
-                        return Poll::Ready(Err(self.session.backend().last_error(cause, true)));
-                    }
                 }
             }
             if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests)

@@ -95,6 +95,7 @@ struct Shared {
 impl Server {
     /// Binds and starts to serve. Fails at once if the address is taken.
     pub fn start(engine: Arc<Engine>, config: Config) -> io::Result<Self> {
+        ledgerline_sql::group::GroupCalls::check_environment().map_err(io::Error::other)?;
         let stages = Arc::new(stages::StageTimes::new(&engine.host().metrics));
         let listener = listener::bind(config.listen)?;
         let address = listener.local_addr()?;

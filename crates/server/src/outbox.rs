@@ -44,9 +44,6 @@ pub struct Outbox {
     timer: Option<Pin<Box<Sleep>>>,
     /// Nothing more will be taken: the connection's last message is in `bytes`, or it is gone.
     is_sealed: bool,
-    /// A group has calls of this connection that it may commit, or has committed, and their replies
-    /// are not here yet.
-    pub has_calls_out: bool,
     backend: Arc<Backend>,
     assignment: Arc<LoopAssignment>,
     stages: Arc<StageTimes>,
@@ -102,7 +99,6 @@ impl Outbox {
             waiting: None,
             timer: None,
             is_sealed: false,
-            has_calls_out: false,
             backend,
             assignment,
             stages,
@@ -272,8 +268,7 @@ impl Outbox {
     /// session no longer matches what its client knows, and the connection must end.
     #[cold]
     fn abandon(&mut self, cause: SqlError) {
-        let drops_commit =
-            self.has_calls_out || self.holds.iter().any(|hold| hold.clearance.follows_commit);
+        let drops_commit = self.holds.iter().any(|hold| hold.clearance.follows_commit);
         let error = self.backend.last_error(cause, drops_commit);
         let mut last = Replies::default();
         last.error(&error, true);

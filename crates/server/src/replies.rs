@@ -1,9 +1,8 @@
 //! The server's messages, written straight into the buffer that is sent.
 
-use ledgerline_memory::meter::Filling;
 use ledgerline_sql::ResultColumn;
-use ledgerline_sql::session::{Block, Formats, Tag};
-use ledgerline_value::{self as value, Result, SqlError, Type, Value, error, wire};
+use ledgerline_sql::session::{Block, Formats, Tag, write_row};
+use ledgerline_value::{self as value, Result, SqlError, Type, Value};
 
 /// The type bytes of the replies that have no body.
 pub const PARSE_COMPLETE: u8 = b'1';
@@ -107,7 +106,7 @@ impl Replies {
     ) -> Result<()> {
         let before = self.0.len();
         let mut result = Ok(());
-        self.message(b'D', |body| result = put_row(body, env, columns, formats, row));
+        self.message(b'D', |body| result = write_row(body, env, columns, formats, row));
         result.inspect_err(|_| self.0.truncate(before))
     }
 
@@ -172,37 +171,6 @@ impl Replies {
 fn put_string(body: &mut Vec<u8>, text: &str) {
     body.extend_from_slice(text.as_bytes());
     body.push(0);
-}
-
-fn put_row(
-    body: &mut Vec<u8>,
-    env: &value::Context,
-    columns: &[ResultColumn],
-    formats: &Formats,
-    row: &[Value],
-) -> Result<()> {
-    /// A row may have this many bytes, as in PostgreSQL. The limit keeps a message's length within
-    /// its 31 bits.
-    const MAX_ROW_BYTES: usize = 1 << 30;
-    let (row_start, mut memory) = (body.len(), Filling::default());
-    body.extend((row.len() as u16).to_be_bytes());
-    for (index, (value, column)) in row.iter().zip(columns).enumerate() {
-        body.extend((-1i32).to_be_bytes());
-        let start = body.len();
-        match value {
-            Value::Null => continue,
-            _ if formats.is_binary(index) => wire::write_binary(&column.ty, value, body)?,
-            _ => wire::write_result(env, value, body)?,
-        }
-        if body.len() - row_start > MAX_ROW_BYTES {
-            return Err(error!(PROGRAM_LIMIT_EXCEEDED, "a result row exceeds 1 GB"));
-        }
-        // Columns may share one large value, so the row can be far larger written out.
-        memory.cover(body.len() - row_start)?;
-        let length = (body.len() - start) as u32;
-        body[start - 4..start].copy_from_slice(&length.to_be_bytes());
-    }
-    Ok(())
 }
 
 #[cfg(test)]

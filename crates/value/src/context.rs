@@ -64,6 +64,28 @@ impl Context {
         }
     }
 
+    /// Takes every field that comes from a setting. It names the others, so that a new field must be sorted here.
+    pub fn take_settings_of(&mut self, other: &Context) {
+        let Context {
+            time_zone,
+            iso_intervals,
+            day_first,
+            text_search,
+            transaction_time: _,
+            statement_time: _,
+            clock: _,
+            entropy: _,
+            names: _,
+            holdings: _,
+            random: _,
+            is_seeded: _,
+            next_uuid_step: _,
+        } = other;
+        self.time_zone = time_zone.clone();
+        (self.iso_intervals, self.day_first) = (*iso_intervals, *day_first);
+        self.text_search = *text_search;
+    }
+
     pub fn set_seed(&self, seed: u64) {
         self.random.store(seed, Ordering::Relaxed);
         self.is_seeded.store(true, Ordering::Relaxed);

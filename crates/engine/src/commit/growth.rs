@@ -180,7 +180,12 @@ impl Commit {
                 }
             }
         }
-        let splits = self.large.as_ref().map_or(0, |large| large.leaves_that_may_split);
+        let splits = match &self.large {
+            Some(large) => large.leaves_that_may_split,
+            // A group may have far more rows than the spare pages allow for in a small commit.
+            None if self.group.is_some() => self.stored_rows().count(),
+            None => 0,
+        };
         ((own.div_ceil(PAGE_SIZE) + splits) as u64, built_in.div_ceil(PAGE_SIZE) as u64)
     }
 }

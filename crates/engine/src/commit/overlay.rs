@@ -131,6 +131,15 @@ impl Commit {
         self.group.as_ref().map_or(1, |calls| calls.count as usize)
     }
 
+    /// Whether it does more than delete.
+    pub fn stores_rows(&self) -> bool {
+        self.stored_rows().next().is_some()
+    }
+
+    pub(super) fn stored_rows(&self) -> impl Iterator<Item = &Write> {
+        self.writes.all().iter().filter(|write| self.writes.row(write).value.is_some())
+    }
+
     /// What each of those adds to the change log.
     #[inline]
     pub fn recordings(&self) -> &[Recorded] {

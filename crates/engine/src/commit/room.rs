@@ -63,6 +63,13 @@ impl Need {
         if grows { Self::Growth(bytes) } else { Self::Upkeep(bytes) }
     }
 
+    /// For a group, should each of its rows split or move a leaf. It counts as one small commit, but its calls would
+    /// have been refused one by one as the room fell. So it may commit only while even this fits.
+    pub fn at_worst(commit: &Commit) -> Self {
+        let bytes = most_bytes(&commit.writes) + commit.change_bytes() as u64;
+        if commit.stores_rows() { Self::Growth(bytes) } else { Self::Upkeep(bytes) }
+    }
+
     /// Adds the leaves that a commit means to write blind. The applier moves them all the same if the
     /// round's other commits have filled the batch.
     pub fn with_blind(self, leaves: usize) -> Self {
@@ -146,6 +153,11 @@ impl Need {
     }
 }
 
+/// What these writes would log if each split or moved a leaf.
+fn most_bytes(writes: &Writes) -> u64 {
+    (writes.memory() + writes.all().len() * PAGE_SIZE) as u64
+}
+
 /// The bytes of large commits that are ordered, and that storage may not have counted. Each is under its
 /// commit's number, in order. Small ones are left to the [`Crowd`].
 #[derive(Default)]
@@ -179,8 +191,7 @@ impl Writer {
     /// The crowd keeps the log in flight below its bound, so this has to refuse in the bound's stead (R3).
     /// It never refuses a drop, which is how a queue for lack of room is ended.
     pub async fn place_for(&self, commit: &Commit, need: Need) -> Result<Place> {
-        let writes = &commit.writes;
-        let worst = Need::Upkeep((writes.memory() + writes.all().len() * PAGE_SIZE) as u64);
+        let worst = Need::Upkeep(most_bytes(&commit.writes));
         let wait = self.wait_for_place(worst.bytes().max(need.bytes()));
         match need.unless_dropping(commit) {
             Need::Nothing => wait.await,

@@ -60,6 +60,9 @@ pub(crate) struct Locks {
     spillers: Spillers,
     /// Counts the strong locks on objects that are held or wanted, by the hash of their names.
     strong: Box<[AtomicU32]>,
+    /// Counts the strong locks that have been released. Each slot of `strong` has the count at its last release.
+    strong_releases: crate::Padded<AtomicU64>,
+    last_strong_release: Box<[AtomicU64]>,
     /// Every owner, by id. This is locked before any owner's state, which is locked before the
     /// table.
     owners: Mutex<BTreeMap<u32, Arc<Owner>>>,
@@ -202,6 +205,8 @@ impl Locks {
             runs: Box::default(),
             spillers: Spillers::default(),
             strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),
+            strong_releases: Default::default(),
+            last_strong_release: (0..STRONG_SLOTS).map(|_| AtomicU64::new(0)).collect(),
             owners: Mutex::default(),
             next_owner: AtomicU32::new(0),
             wary_until: AtomicU64::new(0),
@@ -421,9 +426,31 @@ impl Locks {
     #[inline]
     fn release(&self, owner: &Owner, named: Named) {
         if !named.noted {
+            let announcement = Announcement(self.strong_count(named));
+            if announcement.0.is_some() {
+                // This comes first, so that the lock's next holder finds it.
+                let count = self.strong_releases.fetch_add(1, SeqCst) + 1;
+                self.last_strong_release[named.request.key as usize % STRONG_SLOTS]
+                    .fetch_max(count, SeqCst);
+            }
             self.table.release(owner.id, named.request);
-            drop(Announcement(self.strong_count(named)));
         }
+    }
+
+    pub fn count_strong_releases(&self) -> u64 {
+        self.strong_releases.load(SeqCst)
+    }
+
+    /// Whether a strong lock on `name` may have been released since that count was `count`.
+    pub fn has_strong_release_since(
+        &self,
+        owner: &Owner,
+        term: u64,
+        name: LockName,
+        count: u64,
+    ) -> bool {
+        let key = name.key(term, owner.scope.load(Relaxed));
+        self.last_strong_release[key as usize % STRONG_SLOTS].load(SeqCst) > count
     }
 
     fn strong_count(&self, named: Named) -> Option<&AtomicU32> {

@@ -581,3 +581,65 @@ async fn a_lock_that_keeps_no_writer_out_shows_no_part_of_a_commit() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_group_stores_no_row_unless_all_could_fit_above_the_reserve() {
+    let volume = MemoryVolume::new();
+    let engine = volume.writer();
+    let tree = tree_with(&engine, &["old"]).await;
+    let commit_rows = async |count: usize| {
+        let (mut transaction, mut group) = start(&engine);
+        for key in 0..count {
+            let row = read(&mut group, tree, &key.to_string());
+            group.put(row, b"1").unwrap();
+        }
+        let old = read(&mut group, tree, "old");
+        group.delete(old).unwrap();
+        group.end_call(true);
+        assert_eq!(group.check(&mut transaction).await, Ok(Checked::Current));
+        group.commit(&mut transaction).map(drop)
+    };
+    volume.set_short_of_room(true);
+    assert_eq!([commit_rows(1).await, commit_rows(0).await], [Err(Error::DiskFull), Ok(())]);
+    volume.set_room(ledgerline_log::port::Room { for_growth: 1 << 20, for_upkeep: 1 << 30 });
+    assert_eq!([commit_rows(1000).await, commit_rows(1).await], [Err(Error::DiskFull), Ok(())]);
+    volume.set_outgrown(true);
+    assert_eq!(commit_rows(1).await, Err(Error::CannotGrow));
+}
+
+/// A key that is inserted and deleted again serves as a lock, under which ids are drawn in order.
+#[tokio::test]
+async fn a_group_that_inserts_a_key_is_stale_if_that_has_come_and_gone() {
+    let engine = MemoryVolume::new().writer();
+    let tree = tree_with(&engine, &[]).await;
+    let (mut transaction, mut group) = start(&engine);
+    let row = read(&mut group, tree, "mutex");
+    assert_eq!(group.exists(row), Ok(false));
+    group.put(row, b"1").unwrap();
+    group.delete(row).unwrap();
+    group.end_call(true);
+    let mut other = begin(&engine);
+    other.insert(tree, b"mutex", b"2").await.unwrap();
+    other.delete(tree, b"mutex").await.unwrap();
+    commit(other).await;
+    assert_eq!(group.check(&mut transaction).await, Ok(Checked::Stale));
+}
+
+#[tokio::test]
+async fn a_group_is_promised_a_page_for_each_leaf_that_it_may_split() {
+    let volume = MemoryVolume::new();
+    let engine = volume.writer();
+    let tree = tree_with(&engine, &[]).await;
+    volume.set_most_pages(200);
+    put(&engine, tree, "counts the free pages", "0").await;
+    for (rows, outcome) in [(500, Err(Error::VolumeFull)), (5, Ok(()))] {
+        let (mut transaction, mut group) = start(&engine);
+        for key in 0..rows {
+            let row = read(&mut group, tree, &key.to_string());
+            group.put(row, b"1").unwrap();
+        }
+        group.end_call(true);
+        assert_eq!(group.check(&mut transaction).await, Ok(Checked::Current));
+        assert_eq!(group.commit(&mut transaction).map(drop), outcome);
+    }
+}

@@ -57,6 +57,15 @@ impl DomainRules {
         self.items.as_deref().into_iter().chain(self.fields.iter().map(|it| &it.1))
     }
 
+    /// Visits the condition of each rule, until one visit fails.
+    pub fn try_each_condition<E>(
+        &self,
+        visit: &mut impl FnMut(&Expr) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.inner().try_for_each(|rules| rules.try_each_condition(visit))?;
+        self.own.iter().try_for_each(|rule| visit(&rule.condition))
+    }
+
     /// The greatest measure of any condition.
     fn max<T: Ord>(&self, measure: fn(&Expr) -> T) -> Option<T> {
         let own = self.own.iter().map(|rule| measure(&rule.condition));

@@ -92,7 +92,7 @@ pub struct Insert {
     /// The unique indexes whose conflicts `ON CONFLICT` handles.
     pub arbiters: Vec<TreeId>,
     /// The same for each of [`Target::leaves`].
-    leaf_arbiters: Vec<Vec<TreeId>>,
+    pub leaf_arbiters: Vec<Vec<TreeId>>,
     pub update: Option<ConflictUpdate>,
     /// Whether nothing in the statement can read the table.
     pub is_plain_load: bool,
@@ -115,7 +115,7 @@ pub struct Change {
     /// The assignments as increments, if they only add to commutative columns.
     pub increments: Option<Increments>,
     /// The same for each of [`Target::leaves`], or for none.
-    leaf_increments: Vec<Option<Increments>>,
+    pub leaf_increments: Vec<Option<Increments>>,
     /// Whether nothing else in the statement reads the snapshot. A row that is named by its key may
     /// then be newer than that, as if the statement had begun later.
     pub is_alone: bool,

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use ledgerline_engine::Ticket;
-use ledgerline_sql::group::{Answer, Fate, GroupCall, GroupRunner};
+use ledgerline_sql::group::{Answer, Fate, GroupCall, GroupRunner, Intake};
 use ledgerline_sql::session::{Backend, Block, Formats, Tag};
-use ledgerline_value::{Result, SqlError};
+use ledgerline_value::Result;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -40,6 +40,8 @@ pub struct Batch {
     pub follows: Ticket,
     /// The requests had all arrived by this time, on the engine's clock.
     pub arrived: ledgerline_host::Instant,
+    /// When the first call's `statement_timeout` runs out.
+    pub deadline: Option<std::time::Instant>,
     /// A copy of the requests.
     pub input: Vec<u8>,
     pub calls: Vec<Call>,
@@ -59,8 +61,6 @@ pub struct Batch {
     pub replies: Replies,
     /// What the replies must wait for (R2).
     pub ticket: Ticket,
-    /// Set if a reply could not be written. The connection must end after the replies before it.
-    pub failure: Option<SqlError>,
     pub waker: Option<Waker>,
     /// Whether the connection has more to do. If not, it is woken only once its replies can leave.
     pub is_in_a_hurry: bool,
@@ -83,6 +83,7 @@ impl Batch {
             backend,
             follows: Ticket::default(),
             arrived: Default::default(),
+            deadline: None,
             input: Vec::new(),
             calls: Vec::new(),
             statements: Vec::new(),
@@ -95,7 +96,6 @@ impl Batch {
             commits: 0,
             replies: Replies::default(),
             ticket: Ticket::default(),
-            failure: None,
             waker: None,
             is_in_a_hurry: false,
         }))
@@ -112,8 +112,8 @@ impl Batch {
     }
 
     /// Gives the runner the calls, up to the first request that is malformed.
-    pub fn add_to(&mut self, runner: &mut GroupRunner) {
-        runner.require(&self.follows);
+    pub fn add_to(&mut self, intake: &mut Intake<'_>) {
+        intake.begin_connection(&self.backend, &self.follows, self.deadline);
         for request in self.calls.split_inclusive_mut(|call| call.request_end.is_some()) {
             let input = &self.input[request[0].request_start..];
             let decode = |call: &Call| match &call.messages {
@@ -130,7 +130,7 @@ impl Batch {
                 };
                 let (statement, formats) =
                     (&self.statements[call.statement], [&param_formats, &result_formats]);
-                let number = runner.add(statement, &self.backend, &params, formats, at > 0);
+                let number = intake.add(statement, &params, formats, at > 0);
                 self.first = number - self.added;
                 self.added += 1;
                 call.result_formats = result_formats;
@@ -141,9 +141,7 @@ impl Batch {
     /// Writes the replies of the calls that the runner has answered since the last time, whose ticket this
     /// is. Says whether all the calls are now decided.
     pub fn take_answers(&mut self, runner: &GroupRunner, ticket: &Ticket) -> bool {
-        let (before, mut request_start, mut has_written) =
-            (self.answered, self.replies.0.len(), false);
-        let mut is_decided = true;
+        let (before, mut has_written, mut is_decided) = (self.answered, false, true);
         while self.answered < self.added {
             let answer = match runner.fate(self.first + self.answered) {
                 Fate::Answered(answer) => answer,
@@ -154,17 +152,12 @@ impl Batch {
                 Fate::Left => break,
             };
             let call = &self.calls[self.answered];
-            if let Err(error) = write_reply(call, &answer, &mut self.replies) {
-                self.replies.0.truncate(request_start);
-                self.failure = Some(error);
-                break;
-            }
+            write_reply(call, &answer, &mut self.replies);
             self.answered += 1;
             has_written |= answer.has_written;
             if call.request_end.is_some() {
                 self.replies.ready(Block::None);
                 self.commits += u32::from(std::mem::take(&mut has_written));
-                request_start = self.replies.0.len();
             }
         }
         if self.answered > before && self.answered < self.calls.len() {
@@ -187,8 +180,9 @@ impl Batch {
     }
 }
 
+/// The call has committed, so this only frames what the group has written. Nothing here can fail or take long.
 #[inline]
-fn write_reply(call: &Call, answer: &Answer<'_>, replies: &mut Replies) -> Result<()> {
+fn write_reply(call: &Call, answer: &Answer<'_>, replies: &mut Replies) {
     let described = answer.columns.zip(Some(&call.result_formats));
     let mut limit = usize::MAX;
     match &call.messages {
@@ -207,12 +201,9 @@ fn write_reply(call: &Call, answer: &Answer<'_>, replies: &mut Replies) -> Resul
             }
         }
     }
-    if let Some(columns) = answer.columns {
-        for row in answer.rows().take(limit) {
-            replies.row(answer.env, columns, &call.result_formats, row)?;
-            limit -= 1;
-        }
+    for row in answer.rows().take(limit) {
+        replies.message(b'D', |body| body.extend_from_slice(row));
+        limit -= 1;
     }
     replies.complete(if limit == 0 { &Tag::Suspended } else { &answer.tag });
-    Ok(())
 }

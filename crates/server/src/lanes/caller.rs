@@ -5,13 +5,11 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::Buf;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::group::{GroupCalls, Sent};
-use ledgerline_sql::session::{Formats, Session};
-use ledgerline_value::SqlError;
+use ledgerline_sql::session::{Formats, MayGroup, Session};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -34,8 +32,6 @@ const MAX_PAUSE: u32 = 256;
 /// One that has had nothing to group for so many requests is asked only once in so many.
 const FRUITLESS_RUN: u32 = 16;
 const BACKLOG_REQUESTS: usize = 4;
-/// A call may be in a group for a part of this before it leaves, and its timeout cannot fire meanwhile.
-const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a connection that is between requests should do.
 pub enum Next {
@@ -45,8 +41,6 @@ pub enum Next {
     Idle,
     /// Wait until it is woken.
     Wait,
-    /// End with this error.
-    Fail(SqlError),
 }
 
 #[derive(Default)]
@@ -79,6 +73,7 @@ pub struct Caller {
 type Name = SmallVec<[u8; 24]>;
 
 struct Known {
+    may_group: MayGroup,
     is_writer: bool,
     mode: GroupCalls,
     /// Named statements, each with its place in the batch's list if it can be grouped.
@@ -172,9 +167,7 @@ impl Caller {
         let batch = &mut *shared.lock();
         if batch.stage == Stage::Decided {
             assignment.counters.statements.fetch_add(batch.answered as u64, Relaxed);
-            if let Some(error) = self.collect(batch, session, client) {
-                return Next::Fail(error);
-            }
+            self.collect(batch, session, client);
             if self.pause > 0 || self.has_input_ended {
                 return Next::Ordinary;
             }
@@ -222,9 +215,11 @@ impl Caller {
             if is_new {
                 let follows = session.begin_grouped(&batch.statements[batch.calls[0].statement]);
                 (batch.stage, batch.follows) = (Stage::Queued, follows);
+                batch.deadline = session.group_timeout().map(|limit| (now + limit).into_std());
                 self.sent_at = Some(now);
             }
-            let is_pipelined = client.note_calls_out(batch.modifies) || !is_new;
+            batch.backend.set_commits_in_group(batch.modifies);
+            let is_pipelined = client.begin_calls(batch.modifies) || !is_new;
             assignment.note_requests(added as u32, added as u32 - u32::from(!is_pipelined));
             assignment.lane.submit(is_new.then(|| shared.clone()), added, now);
         }
@@ -237,14 +232,11 @@ impl Caller {
         Next::Wait
     }
 
-    /// Moves a decided batch's replies to the outbox. Gives an error if the connection must end.
-    fn collect(
-        &mut self,
-        batch: &mut Batch,
-        session: &mut Session,
-        client: &mut Client,
-    ) -> Option<SqlError> {
-        let began = self.sent_at.take().expect("the batch has calls");
+    /// Moves a decided batch's replies to the outbox.
+    fn collect(&mut self, batch: &mut Batch, session: &mut Session, client: &mut Client) {
+        let sent_at = self.sent_at.take().expect("the batch has calls");
+        // Calls that ran one by one would each have had the whole timeout, so it counts from the last that was answered.
+        let began = batch.answered_at.unwrap_or(sent_at);
         let answered = &batch.calls[..batch.answered];
         let sent = |call: &Call| match call.messages {
             Messages::Query(_) => Sent::Query,
@@ -262,7 +254,7 @@ impl Caller {
             client.input.advance(last.request_end.unwrap_or(last.request_start));
             self.has_answers = true;
         }
-        client.note_calls_out(false);
+        batch.backend.set_commits_in_group(false);
         if batch.answered == batch.calls.len() {
             self.next_pause /= 2;
         } else {
@@ -271,7 +263,7 @@ impl Caller {
             if batch.answered == 0 {
                 self.next_pause = MAX_PAUSE.min(2 * self.pause);
             }
-            session.resume_ungrouped(batch.answered_at.unwrap_or(began));
+            session.resume_ungrouped(began);
         }
         (self.sent_bytes, self.ordinary_run, self.had_backlog) = (0, 0, batch.answered > 1);
         self.was_cold = batch.was_parked && batch.answered == batch.calls.len();
@@ -281,7 +273,6 @@ impl Caller {
         {
             self.known = None;
         }
-        batch.failure.take()
     }
 
     /// Adds the input's next requests to the batch, for as long as they can be grouped.
@@ -325,11 +316,10 @@ impl Caller {
     ) -> Option<()> {
         let is_writer = batch.backend.client.engine().is_writer();
         if self.known.as_ref().is_none_or(|known| known.is_writer != is_writer) {
-            let has_time = session.group_timeout().is_none_or(|limit| limit >= MIN_TIMEOUT);
-            (batch.calls.is_empty() && has_time && session.may_group()).then_some(())?;
+            let may_group = batch.calls.is_empty().then(|| session.may_group())??;
             batch.statements.clear();
             let (mode, names) = (session.group_calls(), SmallVec::new());
-            self.known = Some(Known { is_writer, mode, names, changes_unnamed: false });
+            self.known = Some(Known { may_group, is_writer, mode, names, changes_unnamed: false });
         }
         let known = self.known.as_mut()?;
         let (mut parsed, mut modifies) = (None, false);
@@ -341,7 +331,7 @@ impl Caller {
             let statement = match messages {
                 Messages::Query(text) => {
                     let text = Fields(&input[text.clone()]).query().ok()?;
-                    let call = session.group_text(text, &[])?;
+                    let call = session.group_text(known.may_group, text, &[])?;
                     known.changes_unnamed = true;
                     keep(call)
                 }
@@ -349,7 +339,9 @@ impl Caller {
                     let name = input[bind.clone()].split(|&byte| byte == 0).nth(1)?;
                     if let Some(parse) = parse {
                         let (_, text, types) = Fields(&input[parse.clone()]).parse().ok()?;
-                        let call = session.group_text(text, &types).filter(|_| name.is_empty())?;
+                        let call = session
+                            .group_text(known.may_group, text, &types)
+                            .filter(|_| name.is_empty())?;
                         known.changes_unnamed = true;
                         parsed = Some(keep(call));
                     }
@@ -357,8 +349,9 @@ impl Caller {
                         _ if name.is_empty() && known.changes_unnamed => parsed?,
                         Some((_, statement)) => (*statement)?,
                         None => {
-                            let statement =
-                                session.group_call(str::from_utf8(name).ok()?).map(keep);
+                            let statement = session
+                                .group_call(known.may_group, str::from_utf8(name).ok()?)
+                                .map(keep);
                             known.names.push((name.into(), statement));
                             statement?
                         }

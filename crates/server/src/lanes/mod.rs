@@ -10,7 +10,6 @@ mod requests;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Poll, Waker};
@@ -22,7 +21,6 @@ use ledgerline_engine::Ticket;
 use ledgerline_host::{Counter, Metrics};
 use ledgerline_sql::group::GroupRunner;
 use ledgerline_sql::session::SharedState;
-use ledgerline_value::panics;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -214,7 +212,8 @@ impl Group {
     ) {
         let mut group = Group { runner: runners.take(), batches };
         if may_run {
-            group.add_calls(runners).await;
+            let Group { runner, batches } = &mut group;
+            runner.take_calls(|intake| batches.iter().for_each(|it| it.lock().add_to(intake)));
         }
         let ticket = group.runner.run().await;
         runners.counters.groups.inc();
@@ -233,16 +232,6 @@ impl Group {
         let calls: usize = self.batches.iter().map(|batch| batch.lock().added).sum();
         let permits = calls.clamp(LEAST_PARKED_CALLS, MAX_GROUP_CALLS) as u32;
         runners.parking.clone().try_acquire_many_owned(permits).ok()
-    }
-
-    /// If decoding a parameter panics, all the calls leave, and the one that caused it then fails by itself.
-    async fn add_calls(&mut self, runners: &Runners) {
-        let Self { runner, batches } = self;
-        let adding = async { batches.iter().for_each(|batch| batch.lock().add_to(runner)) };
-        if panics::contain(pin!(adding)).await.is_err() {
-            batches.iter().for_each(|batch| batch.lock().added = 0);
-            *runner = runners.take();
-        }
     }
 
     /// Runs the parked calls as their rows come. `_permit` counts them among those that wait.

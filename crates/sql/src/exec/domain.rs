@@ -32,11 +32,12 @@ impl Context {
         }
     }
 
-    /// Whether [`Context::test_domains`] would succeed without calling a user's function.
+    /// Whether [`Context::test_domains`] would succeed without calling a user's function or a volatile one.
     pub(crate) fn passes_domains_at_once(&mut self, value: &Value, from: Type, to: Type) -> bool {
         self.domain_tests((from, to)).is_ok_and(|tests| {
             tests.is_none_or(|it| {
-                matches!(it.eval_now(self, std::slice::from_ref(value)), Some(Ok(_)))
+                crate::group::is_repeatable(it.expr())
+                    && matches!(it.eval_now(self, std::slice::from_ref(value)), Some(Ok(_)))
             })
         })
     }

@@ -2,16 +2,27 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_value::{Value, wire};
+use ledgerline_value::Value;
 use rustc_hash::FxHashMap;
 
+use super::clock::Clock;
 use super::compile::Compiled;
+use super::limits::MAX_PASS;
 use super::machine::{Halt, MAX_BYTES, Machine, Mode, TOO_LARGE};
 use crate::group::Reason;
 use crate::monitor::GroupTally;
-use crate::session::Backend;
+use crate::session::{Backend, Formats, write_row};
+
+/// A connection's calls leave once it has so many bytes of replies in a group. By itself it would run no further request
+/// with that much unsent, and with its outbox this fits the memory that any connection has.
+const MAX_REPLY_BYTES: usize = 128 << 10;
+/// About what a column's description takes in a reply, beside its name.
+const COLUMN_BYTES: usize = 19;
+/// Larger buffers are not kept for the next group.
+const MAX_IDLE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Calls {
@@ -21,7 +32,8 @@ pub(super) struct Calls {
     /// Each connection's place in `callers`, by its pid.
     caller_of: FxHashMap<i32, usize>,
     pub params: Vec<Value>,
-    pub results: Vec<Value>,
+    /// The calls' rows, as [`super::Answer`] has them.
+    pub results: Vec<u8>,
 }
 
 pub(super) struct Call {
@@ -30,9 +42,8 @@ pub(super) struct Call {
     pub transaction: usize,
     pub params: Range<usize>,
     pub began: i64,
-    pub has_binary_result: bool,
+    pub result_formats: Formats,
     pub results: Range<usize>,
-    pub rows: usize,
     pub count: u64,
 }
 
@@ -55,10 +66,35 @@ pub(super) enum State {
 
 pub(super) struct Caller {
     pub backend: Arc<Backend>,
-    /// When its last call began.
-    pub last_time: i64,
-    /// What has become of its first transaction that has not run, in the present pass.
+    /// When the `statement_timeout` of its first call runs out.
+    deadline: Option<Instant>,
+    /// When its first call was added.
+    pub arrived: Option<i64>,
+    pub param_bytes: usize,
+    committed_reply_bytes: usize,
+    pass: Pass,
+}
+
+/// How far one connection has come in the present pass.
+#[derive(Default)]
+struct Pass {
+    /// What has become of its first transaction that has not run.
     halt: Option<Halt>,
+    /// Whether any of its calls has begun.
+    has_begun: bool,
+    /// It includes the replies of the earlier waves.
+    reply_bytes: usize,
+}
+
+impl Caller {
+    /// Nothing interrupts a pass for one call's sake, so a call leaves while there is still time for a whole one.
+    #[inline]
+    fn reason_to_leave(&self, now: Instant) -> Option<Reason> {
+        if self.backend.check_interrupt().is_err() {
+            return Some(Reason::Canceled);
+        }
+        self.deadline.is_some_and(|deadline| deadline <= now + MAX_PASS).then_some(Reason::Timeout)
+    }
 }
 
 impl Calls {
@@ -69,15 +105,24 @@ impl Calls {
         callers.clear();
         caller_of.clear();
         params.clear();
+        params.shrink_to(MAX_IDLE_BYTES / size_of::<Value>());
         results.clear();
+        results.shrink_to(MAX_IDLE_BYTES);
     }
 
     /// Returns a connection's place in `callers`.
     #[inline]
-    pub fn caller(&mut self, backend: &Arc<Backend>) -> usize {
+    pub fn caller(&mut self, backend: &Arc<Backend>, deadline: Option<Instant>) -> usize {
         let place = *self.caller_of.entry(backend.pid).or_insert(self.callers.len());
         if place == self.callers.len() {
-            self.callers.push(Caller { backend: backend.clone(), last_time: i64::MIN, halt: None });
+            self.callers.push(Caller {
+                backend: backend.clone(),
+                deadline,
+                arrived: None,
+                param_bytes: 0,
+                committed_reply_bytes: 0,
+                pass: Pass::default(),
+            });
         }
         place
     }
@@ -86,9 +131,10 @@ impl Calls {
         self.transactions.iter().any(|transaction| transaction.state == State::Waiting)
     }
 
-    pub fn has_interrupted_waiter(&self) -> bool {
-        let mut waiting = self.transactions.iter().filter(|it| it.state == State::Waiting);
-        waiting.any(|it| self.callers[it.caller].backend.check_interrupt().is_err())
+    pub fn reason_to_stop_waiting(&self) -> Option<Reason> {
+        let (now, all) = (Instant::now(), self.transactions.iter());
+        let mut waiting = all.filter(|transaction| transaction.state == State::Waiting);
+        waiting.find_map(|transaction| self.callers[transaction.caller].reason_to_leave(now))
     }
 
     pub fn replace_state(&mut self, from: State, to: State) {
@@ -104,13 +150,18 @@ impl Calls {
         statements: &'c [Arc<Compiled>],
         mode: Mode,
     ) {
+        let now = Instant::now();
         for caller in &mut self.callers {
-            let is_interrupted = caller.backend.check_interrupt().is_err();
-            caller.halt = is_interrupted.then_some(Halt::Leave(Reason::Canceled));
+            let halt = caller.reason_to_leave(now).map(Halt::Leave);
+            caller.pass =
+                Pass { halt, has_begun: false, reply_bytes: caller.committed_reply_bytes };
         }
-        let mut rows = Rows::default();
-        for (number, transaction) in self.transactions.iter_mut().enumerate() {
-            let halt = &mut self.callers[transaction.caller].halt;
+        machine.begin_pass();
+        let (mut rows, mut clock) = (Rows::default(), Clock::new());
+        for number in 0..self.transactions.len() {
+            let transaction = &mut self.transactions[number];
+            let caller = transaction.caller;
+            let halt = &mut self.callers[caller].pass.halt;
             let mode = match (transaction.state, *halt) {
                 (State::Committed, _) => continue,
                 (State::Left(why), _) => {
@@ -118,39 +169,73 @@ impl Calls {
                     continue;
                 }
                 (_, Some(Halt::Leave(why))) => {
-                    let is_own = why == Reason::Canceled;
+                    let is_own = matches!(why, Reason::Canceled | Reason::Timeout);
                     transaction.state = State::Left(if is_own { why } else { Reason::Follows });
                     continue;
                 }
                 (_, Some(Halt::Cold)) if mode == Mode::Real => Mode::Scouting,
                 _ => mode,
             };
-            let calls = &mut self.all[transaction.calls.clone()];
-            machine.begin(number, calls[0].began, mode);
-            let outcome = calls.iter_mut().try_for_each(|call| {
-                let compiled = &*statements[call.statement];
-                let given = (&self.params[call.params.clone()], call.began);
-                call.count = machine.call(compiled, given, &mut rows)?;
-                if mode != Mode::Real {
-                    return Ok(());
-                } else if !can_be_sent(compiled, &rows, call.has_binary_result) {
-                    return Err(TOO_LARGE);
-                }
-                let start = self.results.len();
-                (0..rows.len()).for_each(|row| self.results.extend(rows.take_row(row)));
-                (call.results, call.rows) = (start..self.results.len(), rows.len());
-                Ok(())
-            });
+            let before = (self.results.len(), self.callers[caller].pass.reply_bytes);
+            let outcome =
+                self.run_transaction(number, mode, machine, statements, &mut clock, &mut rows);
+            let (transaction, pass) =
+                (&mut self.transactions[number], &mut self.callers[caller].pass);
             match machine.end(outcome) {
                 Ok(has_written) => {
                     (transaction.state, transaction.has_written) = (State::Ran, has_written)
                 }
-                Err(Halt::Cold) => *halt = Some(Halt::Cold),
-                Err(Halt::Leave(why)) => {
-                    (*halt, transaction.state) = (Some(Halt::Leave(why)), State::Left(why))
+                Err(halt) => {
+                    self.results.truncate(before.0);
+                    (pass.halt, pass.reply_bytes) = (Some(halt), before.1);
+                    if let Halt::Leave(why) = halt {
+                        transaction.state = State::Left(why);
+                    }
+                }
+            }
+            // The call that has used up a rehearsal's time has left, and the others get a pass without it.
+            if mode == Mode::Rehearsal && transaction.state == State::Left(Reason::Time) {
+                break;
+            }
+        }
+    }
+
+    #[inline]
+    fn run_transaction<'c>(
+        &mut self,
+        number: usize,
+        mode: Mode,
+        machine: &mut Machine<'c>,
+        statements: &'c [Arc<Compiled>],
+        clock: &mut Clock,
+        rows: &mut Rows,
+    ) -> Result<(), Halt> {
+        let transaction = &self.transactions[number];
+        let pass = &mut self.callers[transaction.caller].pass;
+        let calls = &mut self.all[transaction.calls.clone()];
+        let is_timed = mode != Mode::Rehearsal
+            && calls.iter().any(|call| statements[call.statement].needs.reads_time);
+        for (at, call) in calls.iter_mut().enumerate() {
+            if std::mem::replace(&mut pass.has_begun, true) && is_timed {
+                call.began = clock.next();
+            }
+            if at == 0 {
+                machine.begin(number, call.began, mode);
+            }
+            let compiled = &*statements[call.statement];
+            let given = (&self.params[call.params.clone()], call.began);
+            call.count = machine.call(compiled, given, rows)?;
+            if compiled.needs.reads_clock {
+                clock.catch_up();
+            }
+            if mode == Mode::Real {
+                pass.reply_bytes += write_result(machine, compiled, call, rows, &mut self.results)?;
+                if pass.reply_bytes > MAX_REPLY_BYTES {
+                    return Err(Halt::Leave(Reason::Replies));
                 }
             }
         }
+        Ok(())
     }
 
     /// Takes the counts of a wave that has committed, and hands its draws to their sessions.
@@ -158,6 +243,9 @@ impl Calls {
         for transaction in self.transactions.iter_mut().filter(|it| it.state == State::Ran) {
             transaction.state = State::Committed;
             tally.transactions += 1;
+        }
+        for caller in &mut self.callers {
+            caller.committed_reply_bytes = caller.pass.reply_bytes;
         }
         machine.effects.counts.iter().for_each(|&(tree, event)| tally.count(tree, event));
         for draw in &machine.effects.draws {
@@ -171,16 +259,32 @@ impl Calls {
     }
 }
 
-/// Whether a result is small, and writing it out cannot fail once it is too late for its call to.
+/// Writes a call's rows as its client will get them, and says about how long its reply will be. That is done within the
+/// pass, since it can fail, panic or take long, and after the commit it would be too late for the call to leave.
 #[inline]
-fn can_be_sent(compiled: &Compiled, rows: &Rows, is_binary: bool) -> bool {
-    let is_simple = |value: &Value| matches!(value, Value::Null | Value::Bool(_) | Value::Int(_));
-    if rows.iter().flatten().all(is_simple) {
-        return true;
+fn write_result(
+    machine: &Machine<'_>,
+    compiled: &Compiled,
+    call: &mut Call,
+    rows: &Rows,
+    out: &mut Vec<u8>,
+) -> Result<usize, Halt> {
+    let (start, columns) = (out.len(), compiled.kind.columns());
+    call.results = start..start;
+    let Some(columns) = columns else { return Ok(0) };
+    if rows.bytes() > MAX_BYTES {
+        return Err(TOO_LARGE);
     }
-    let (columns, mut bytes) = (compiled.kind.columns().unwrap_or_default(), Vec::new());
-    let mut values = rows.iter().flat_map(|row| row.iter().zip(columns));
-    rows.bytes() <= MAX_BYTES
-        && (!is_binary
-            || values.all(|(value, it)| wire::write_binary(&it.ty, value, &mut bytes).is_ok()))
+    for row in rows.iter() {
+        let body = out.len() + size_of::<u32>();
+        out.resize(body, 0);
+        write_row(out, &machine.cx.env, columns, &call.result_formats, row)?;
+        if out.len() - start > MAX_BYTES {
+            return Err(TOO_LARGE);
+        }
+        let length = (out.len() - body) as u32;
+        out[body - size_of::<u32>()..body].copy_from_slice(&length.to_ne_bytes());
+    }
+    call.results.end = out.len();
+    Ok(call.results.len() + columns.iter().map(|it| COLUMN_BYTES + it.name.len()).sum::<usize>())
 }

@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use ledgerline_memory::Account;
 use ledgerline_value::interrupt::Watch;
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{ObjectNames, Oid, Result, SqlError, Type};
 
 /// A pass over a group's calls takes about a millisecond. No client can cancel one, and it may hold the
 /// turn that all groups wait for, so after this long its calls leave.
-const MAX_PASS: Duration = Duration::from_millis(250);
+pub(crate) const MAX_PASS: Duration = Duration::from_millis(250);
 
 /// The time limit of one runner's pass.
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(super) struct PassTimer {
     deadline: Mutex<Option<Instant>>,
     /// Not zero once the deadline has passed, which ends built-in functions at their checkpoints.
     flag: Arc<AtomicU8>,
+    /// Pays for what those functions allocate.
+    account: Option<Arc<Account>>,
 }
 
 impl PassTimer {
@@ -30,6 +33,9 @@ impl PassTimer {
         drop(deadline);
         // A watch that a panic passed through would stay on the thread.
         let mut watch = Watch::new(self.flag.clone());
+        if let Some(account) = &self.account {
+            watch = watch.charging(account.clone());
+        }
         let outcome = watch.during(|| std::panic::catch_unwind(std::panic::AssertUnwindSafe(pass)));
         *self.deadline.lock() = None;
         outcome.unwrap_or_else(|cause| std::panic::resume_unwind(cause))
@@ -46,8 +52,9 @@ impl PassTimer {
 pub(crate) struct PassTimers(Mutex<Vec<Weak<PassTimer>>>);
 
 impl PassTimers {
-    pub(super) fn add(&self) -> Arc<PassTimer> {
-        let (timer, mut all) = (Arc::default(), self.0.lock());
+    pub(super) fn add(&self, account: Arc<Account>) -> Arc<PassTimer> {
+        let timer = Arc::new(PassTimer { account: Some(account), ..PassTimer::default() });
+        let mut all = self.0.lock();
         all.retain(|known| known.strong_count() > 0);
         all.push(Arc::downgrade(&timer));
         timer

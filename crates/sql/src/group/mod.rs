@@ -5,7 +5,9 @@
 //! [`Group`](ledgerline_engine::Group), and `runner.rs` takes a group from its calls to its commit.
 
 mod calls;
+mod clock;
 mod compile;
+mod intake;
 mod limits;
 mod machine;
 mod reason;
@@ -22,10 +24,11 @@ use std::sync::Arc;
 use ledgerline_catalog::{DatabaseId, Oid};
 use ledgerline_planner::plan::Op;
 use ledgerline_planner::{Body, ResultColumn};
-use ledgerline_value::{self as value, Value};
+use ledgerline_value as value;
 
-pub(crate) use self::compile::{Compiled, obstacle};
-pub(crate) use self::limits::PassTimers;
+pub(crate) use self::compile::{Compiled, is_repeatable, obstacle};
+pub use self::intake::Intake;
+pub(crate) use self::limits::{MAX_PASS, PassTimers};
 pub(crate) use self::machine::MAX_WORK;
 pub(crate) use self::reason::Reason;
 pub(crate) use self::registry::{Grouping, Registry, compiled_for};
@@ -97,21 +100,25 @@ pub enum Fate<'a> {
 
 /// What a call gave in its group. It may be sent once the ticket of the wave that ran it is ready (R2).
 pub struct Answer<'a> {
-    /// For writing the values as text.
-    pub env: &'a value::Context,
     pub columns: Option<&'a [ResultColumn]>,
-    values: &'a [Value],
-    rows: usize,
+    /// Each row's length, and then its bytes.
+    rows: &'a [u8],
     pub tag: Tag,
     /// Whether its transaction has changed any row.
     pub has_written: bool,
 }
 
 impl<'a> Answer<'a> {
+    /// Gives each row as [`crate::session::write_row`] has written it.
     #[inline]
-    pub fn rows(&self) -> impl Iterator<Item = &'a [Value]> + use<'a> {
-        let (values, width) = (self.values, self.columns.map_or(0, <[_]>::len));
-        (0..self.rows).map(move |row| &values[row * width..][..width])
+    pub fn rows(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let mut rest = self.rows;
+        std::iter::from_fn(move || {
+            let (length, after) = rest.split_first_chunk()?;
+            let (row, after) = after.split_at(u32::from_ne_bytes(*length) as usize);
+            rest = after;
+            Some(row)
+        })
     }
 }
 

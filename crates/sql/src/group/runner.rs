@@ -10,27 +10,25 @@ use std::time::{Duration, Instant};
 
 use ledgerline_catalog::DatabaseId;
 use ledgerline_engine::usage::Usage;
-use ledgerline_engine::{Group, Isolation, LockName, Ticket, Wait};
-use ledgerline_value::datetime;
+use ledgerline_engine::{Group, Isolation, Ticket};
 use ledgerline_value::panics::{Panic, contain};
 
-use super::calls::{Call, Calls, State, Transaction};
+use super::calls::{Calls, State};
 use super::compile::{Compiled, Entry};
-use super::machine::{ColdCounter, Entropy, Halt, MAX_BYTES, Machine, Mode, Spare, take_settings};
+use super::machine::{ColdCounter, Entropy, Halt, Machine, Mode, Spare};
 use super::registry::contained;
 use super::turns::TurnHistory;
 use super::wave::{Wave, refresh_catalog};
-use super::{Answer, Fate, GroupCall};
+use super::{Answer, Fate, Intake};
 use crate::group::Reason;
 use crate::monitor::{GroupTally, StatementTally};
-use crate::session::requests::decode_parameter;
-use crate::session::{Backend, Formats, Session, SharedState, Tag};
+use crate::session::{Session, SharedState, Tag};
 
-/// Parked calls keep the group's table locks, so they leave after so many waves, or so long in all. A shorter
+/// Parked calls keep the group's snapshot and memory, so they leave after so many waves, or so long in all. A shorter
 /// wait would only add to the load of slow storage, since the calls then ask for their rows again.
 const MAX_WAVES: usize = 8;
 const MAX_PARKED: Duration = Duration::from_millis(400);
-/// How soon the parked calls leave if one of them is canceled.
+/// How soon the parked calls leave if one of them is canceled, or nears its timeout.
 const INTERRUPT_POLL: Duration = Duration::from_millis(20);
 
 /// Runs one group after another. Its futures must not be dropped before they are ready.
@@ -60,7 +58,7 @@ impl GroupRunner {
     pub fn new(node: &Arc<SharedState>) -> GroupRunner {
         let mut session = Session::in_background(node, DatabaseId::FIRST);
         let mut spare = Spare::default();
-        spare.timer = node.group_timers.add();
+        spare.timer = node.group_timers.add(session.cx.account().clone());
         session.cx.env.entropy = Entropy::next;
         session.cx.env.names = Some(spare.names.clone());
         GroupRunner {
@@ -94,95 +92,15 @@ impl GroupRunner {
         self.session.cx.env.holdings.forget();
     }
 
-    /// Has all the calls leave if this ticket has failed by the time that the group begins. A connection's
-    /// calls must not run in a later term than its commits that were lost (R2).
-    #[inline]
-    pub fn require(&mut self, ticket: &Ticket) {
-        if ticket.check() != Some(Ok(())) {
-            self.required.push(ticket.clone());
+    /// Has `add` put calls into the group. If it panics, all leave, and the one that caused that then fails by itself.
+    pub fn take_calls(&mut self, add: impl FnOnce(&mut Intake<'_>)) {
+        let Self { session, spare, statements, calls, required, .. } = self;
+        let names = &spare.names;
+        let intake = &mut Intake { session, names, statements, calls, required, caller: None };
+        if let Err(panic) = contained(|| spare.timer.time(|| add(intake))) {
+            log_panic(&panic);
+            self.calls.replace_state(State::Waiting, State::Left(Reason::Bug));
         }
-    }
-
-    /// Adds a call, and returns its number, which counts from zero. One connection's calls must be added in
-    /// their order. A call that `continues` is in one transaction with the call that was added last.
-    ///
-    /// A call leaves if its parameters or formats are wrong, or if the first is of another database.
-    pub fn add(
-        &mut self,
-        call: &GroupCall,
-        backend: &Arc<Backend>,
-        params: &[Option<&[u8]>],
-        [param_formats, result_formats]: [&Formats; 2],
-        continues: bool,
-    ) -> usize {
-        let GroupCall { statement, compiled } = call;
-        let calls = &mut self.calls;
-        let number = calls.all.len();
-        if number == 0 && self.session.cx.session.tally.database != compiled.database {
-            self.session.enter_database(compiled.database);
-        }
-        let cx = &mut self.session.cx;
-        let known = self.statements.iter().position(|known| Arc::ptr_eq(known, compiled));
-        let index = known.unwrap_or_else(|| {
-            self.statements.push(compiled.clone());
-            self.statements.len() - 1
-        });
-        if calls
-            .all
-            .last()
-            .is_none_or(|last| self.statements[last.statement].scope != compiled.scope)
-        {
-            take_settings(cx, compiled);
-        }
-        let caller = calls.caller(backend);
-        if !continues {
-            let (state, has_written) = (State::Waiting, false);
-            calls.transactions.push(Transaction {
-                caller,
-                calls: number..number,
-                state,
-                has_written,
-            });
-        }
-        let place = calls.transactions.len() - 1;
-        let transaction = &mut calls.transactions[place];
-        assert!(transaction.caller == caller, "a transaction is one connection's");
-        transaction.calls.end += 1;
-        // One connection's statements never begin at the same time.
-        let last_time = &mut calls.callers[caller].last_time;
-        *last_time = datetime::now().max(*last_time + 1);
-        let began = *last_time;
-        cx.env.statement_time = began;
-        cx.env.transaction_time =
-            calls.all.get(transaction.calls.start).map_or(began, |it| it.began);
-
-        let start = calls.params.len();
-        let decode = |(index, (bytes, ty)): (usize, (&Option<&[u8]>, _))| {
-            let value = decode_parameter(&cx.env, ty, *bytes, param_formats.is_binary(index));
-            value.map(|value| calls.params.push(value)).is_ok()
-        };
-        let is_valid = compiled.database == cx.session.tally.database
-            && params.len() == statement.param_types.len()
-            && param_formats.suits(params.len())
-            && call.columns().is_none_or(|columns| result_formats.suits(columns.len()))
-            && params.iter().flatten().map(|bytes| bytes.len()).sum::<usize>() <= MAX_BYTES
-            && contained(|| params.iter().zip(&statement.param_types).enumerate().all(decode))
-                .unwrap_or(false);
-        if self.spare.names.take_was_asked() || !is_valid {
-            transaction.state = State::Left(Reason::Parameter);
-        }
-        calls.params.extend_from_slice(&statement.literals);
-        calls.all.push(Call {
-            statement: index,
-            transaction: place,
-            params: start..calls.params.len(),
-            began,
-            has_binary_result: result_formats.0.contains(&true),
-            results: 0..0,
-            rows: 0,
-            count: 0,
-        });
-        number
     }
 
     /// Runs the calls whose rows are in memory, and orders their commit. It waits only for other groups'
@@ -192,7 +110,7 @@ impl GroupRunner {
             ((Instant::now(), Usage::now()), Entropy::new(), 0);
         self.session.cx.txn.restart(Isolation::ReadCommitted);
         let wave = async {
-            self.admit().await?;
+            self.admit()?;
             self.wave().await
         };
         let outcome = contain(pin!(wave)).await;
@@ -223,12 +141,9 @@ impl GroupRunner {
             State::Left(_) => return Fate::Left,
         }
         let compiled = &self.statements[call.statement];
-        let columns = compiled.kind.columns();
         Fate::Answered(Answer {
-            env: &compiled.env,
-            columns,
-            values: &self.calls.results[call.results.clone()],
-            rows: if columns.is_some() { call.rows } else { 0 },
+            columns: compiled.kind.columns(),
+            rows: &self.calls.results[call.results.clone()],
             tag: match &compiled.entry {
                 Entry::Plan(sql) => Tag::of(sql.plan.command, call.count),
                 Entry::Procedure(_) => Tag::Plain("CALL"),
@@ -237,8 +152,8 @@ impl GroupRunner {
         })
     }
 
-    /// Takes the table locks and then the snapshot, and has the calls leave that are not compiled for its catalog.
-    async fn admit(&mut self) -> Result<(), Halt> {
+    /// Takes the snapshot, and has the calls leave that are not compiled for its catalog.
+    fn admit(&mut self) -> Result<(), Halt> {
         if self.required.iter().any(|ticket| matches!(ticket.check(), Some(Err(_)))) {
             return Err(Halt::Leave(Reason::NewTerm));
         }
@@ -248,12 +163,6 @@ impl GroupRunner {
         for (compiled, refusal) in self.statements.iter().zip(&mut refusals) {
             if compiled.needs.modifies && !is_writer {
                 *refusal = Some(Reason::NotWriter);
-            }
-            for &(oid, mode) in &compiled.needs.locks {
-                let name = LockName::Object(oid.into());
-                if refusal.is_none() && cx.txn.lock(name, mode, Wait::No).await.is_err() {
-                    *refusal = Some(Reason::TableLock);
-                }
             }
         }
         let is_read_only = !is_writer || self.statements.iter().all(|it| !it.needs.modifies);
@@ -278,7 +187,7 @@ impl GroupRunner {
         let mut fetching = pin!(async {
             group.read_needed(&mut session.cx.txn).await?;
             match cold_counter.take() {
-                Some(counter) => counter.warm(&mut session.cx.txn).await,
+                Some(counter) => counter.warm(group, &mut session.cx.txn).await,
                 None => Ok(()),
             }
         });
@@ -288,8 +197,8 @@ impl GroupRunner {
             *parked_for += began.elapsed();
             match fetched {
                 Ok(outcome) => return outcome,
-                Err(_) if calls.has_interrupted_waiter() => {
-                    return Err(Halt::Leave(Reason::Canceled));
+                Err(_) if let Some(why) = calls.reason_to_stop_waiting() => {
+                    return Err(Halt::Leave(why));
                 }
                 Err(_) if *parked_for >= MAX_PARKED => {
                     return Err(Halt::Leave(Reason::SlowStorage));
@@ -320,15 +229,14 @@ impl GroupRunner {
     fn end_wave(&mut self, outcome: Result<Result<(), Halt>, Box<Panic>>) -> Ticket {
         self.waves += 1;
         match outcome {
-            Ok(Ok(())) if self.waves < MAX_WAVES && self.has_parked() => {}
+            // The calls that have committed are about to be answered, and must hold nothing by then.
+            Ok(Ok(())) if self.waves < MAX_WAVES && self.has_parked() => {
+                self.group.unlock_tables(&self.session.cx.txn)
+            }
             Ok(Ok(()) | Err(Halt::Cold)) => self.finish(Reason::Fetches),
             Ok(Err(Halt::Leave(why))) => self.finish(why),
             Err(panic) => {
-                tracing::error!(
-                    message = panic.message,
-                    location = panic.location,
-                    "a group panicked"
-                );
+                log_panic(&panic);
                 self.finish(Reason::Bug);
                 let fresh = GroupRunner::new(&self.node);
                 (self.session, self.group, self.spare) = (fresh.session, fresh.group, fresh.spare);
@@ -370,4 +278,9 @@ impl GroupRunner {
         let cost = (self.began.0.elapsed(), self.began.1.elapsed());
         self.tally.publish(&mut cx.session, &tallies, cost);
     }
+}
+
+#[cold]
+fn log_panic(panic: &Panic) {
+    tracing::error!(message = panic.message, location = panic.location, "a group panicked");
 }

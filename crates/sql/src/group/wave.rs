@@ -24,7 +24,7 @@ pub(super) struct Wave<'w, 'c> {
     pub statements: &'c [Arc<Compiled>],
     pub entropy: &'w Entropy,
     pub timer: Arc<PassTimer>,
-    /// How many results the earlier waves have left.
+    /// How many bytes of results the earlier waves have left.
     pub results: usize,
 }
 

@@ -89,6 +89,8 @@ pub struct Backend {
     pub(super) deadline: Mutex<Option<Instant>>,
     /// Interrupts are raised under this lock, which is taken after `deadline`.
     pub(crate) request: Mutex<Request>,
+    /// The engine or a group has a commit, and may already have given it its place. Only the session's task uses this.
+    pub(super) is_ordering: AtomicBool,
     /// Set when a request has run long, to make the connection check that its client is still
     /// there.
     doubts_client: AtomicBool,
@@ -315,6 +317,7 @@ impl Backend {
             interrupt: Arc::default(),
             deadline: Mutex::default(),
             request: Mutex::default(),
+            is_ordering: AtomicBool::new(false),
             doubts_client: AtomicBool::new(false),
             has_old_transaction: AtomicBool::new(false),
             wants_slow_pool: AtomicBool::new(false),

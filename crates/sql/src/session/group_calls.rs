@@ -3,17 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::Isolation;
 use ledgerline_value::{Oid, datetime};
 
-use super::{Session, Statement};
-use crate::group::{GroupCall, GroupCalls, MAX_WORK, Sent, compiled_for};
-use crate::settings::Logged;
+use super::{Block, Session, Statement};
+use crate::group::{GroupCall, GroupCalls, Sent, compiled_for};
 use crate::statement::plan_cache::statement::names_the_present;
 use crate::statement::plan_cache::template::Occurrence;
 
-/// A group logs no slow statement, so a session that wants those of less than this does not use groups.
-const LEAST_SLOW: Duration = Duration::from_millis(100);
+/// Shows that [`Session::may_group`] has said yes. It holds until the session handles a message in the ordinary way,
+/// or the node changes its role.
+#[derive(Clone, Copy)]
+pub struct MayGroup(());
 
 impl Session {
     #[inline]
@@ -21,19 +21,37 @@ impl Session {
         self.cx.session.settings.group_calls
     }
 
-    /// Gives the prepared statement `name`, if it can run in a group now. The answer holds until the
-    /// session handles a message in the ordinary way.
-    pub fn group_call(&mut self, name: &str) -> Option<GroupCall> {
-        let statement = &self.cx.session.prepared.get(name)?.statement;
-        self.can_use_groups().then(|| self.as_group_call(statement))?
+    /// The one test of whether a session may use groups: a request that begins now must do nothing but run its
+    /// statement, rest on nothing that a group would ignore, and have nothing to tell the client but its result.
+    pub fn may_group(&self) -> Option<MayGroup> {
+        let state = &self.cx.session;
+        let is_lost = |ticket: &ledgerline_engine::Ticket| matches!(ticket.check(), Some(Err(_)));
+        let may_group = state.settings.for_groups.allows_groups()
+            && self.block == Block::None
+            && !self.in_transaction()
+            && !self.cx.transaction.is_open
+            && self.reported.is_current(&self.cx)
+            && state.notices.is_empty()
+            && state.temporaries.is_none()
+            && state.listener.is_none()
+            && !state.is_subscriber
+            && !state.replication.takes_commands
+            && !is_lost(&state.handed_over)
+            && !is_lost(&state.owed.ticket)
+            && !state.backend.client.holds_advisory_lock()
+            && !state.backend.client.has_lost_session_lock()
+            && !state.backend.is_terminated();
+        may_group.then_some(MayGroup(()))
+    }
+
+    /// Gives the prepared statement `name`, if it can run in a group.
+    pub fn group_call(&self, _: MayGroup, name: &str) -> Option<GroupCall> {
+        self.as_group_call(&self.cx.session.prepared.get(name)?.statement)
     }
 
     /// Does the same for the text and the types of a Parse, or for a query string, which has no types.
     /// It finds only what this thread has compiled already, and changes nothing.
-    pub fn group_text(&mut self, text: &str, types: &[Oid]) -> Option<GroupCall> {
-        if !self.can_use_groups() {
-            return None;
-        }
+    pub fn group_text(&self, _: MayGroup, text: &str, types: &[Oid]) -> Option<GroupCall> {
         let declared = types.iter().map(|&oid| self.declared_type(oid).ok());
         let declared = declared.collect::<Option<Vec<_>>>()?;
         if let Some(statement) = Statement::cached(text, &declared) {
@@ -44,7 +62,7 @@ impl Session {
         self.as_group_call(&occurrence.instantiate(&self.cx, &*occurrence.template()?)?)
     }
 
-    /// How long a call's reply may wait for storage.
+    /// How long a call may take, in its group and then in its reply's wait for storage.
     pub fn group_timeout(&self) -> Option<Duration> {
         self.cx.session.settings.statement_timeout
     }
@@ -84,31 +102,6 @@ impl Session {
             let start = || text[..text.floor_char_boundary(super::MAX_IDLE_TEXT_BYTES)].into();
             activity.query = Some(self.text.clone().unwrap_or_else(start));
         }
-    }
-
-    /// Whether a transaction of this session's would do nothing but run its statement. A serializable one
-    /// would also check at its commit that the definitions which it has used are unchanged.
-    fn can_use_groups(&self) -> bool {
-        let (state, settings) = (&self.cx.session, &self.cx.session.settings);
-        let is_lost = |ticket: &ledgerline_engine::Ticket| matches!(ticket.check(), Some(Err(_)));
-        settings.group_calls != GroupCalls::Off
-            && !self.in_transaction()
-            && settings.default_modes.isolation.in_engine() != Isolation::Serializable
-            && settings.logging.statements <= Logged::Ddl
-            && settings.logging.min_duration >= LEAST_SLOW
-            && settings.logging.min_rows_changed > MAX_WORK as u64
-            && settings.extra_errors.is_empty()
-            && settings.extra_warnings.is_empty()
-            && !settings.restricts_views
-            && state.temporaries.is_none()
-            && state.listener.is_none()
-            && !state.is_subscriber
-            && !state.replication.takes_commands
-            && state.notices.is_empty()
-            && !is_lost(&state.handed_over)
-            && !is_lost(&state.owed.ticket)
-            && !state.backend.client.has_lost_session_lock()
-            && !state.backend.is_terminated()
     }
 
     fn as_group_call(&self, statement: &Arc<Statement>) -> Option<GroupCall> {

@@ -4,24 +4,10 @@ use ledgerline_engine::Ticket;
 use ledgerline_log::prefetch::WorkingSet;
 use tokio::time::Instant;
 
-use super::{Block, Clearance, Interrupt, Session};
+use super::{Clearance, Interrupt, Session};
 use crate::group::GroupCall;
 
 impl Session {
-    /// Whether a request that begins now would rest on nothing of the session's but its settings, and would
-    /// have nothing to tell the client but its result. The answer holds until the session handles a
-    /// message, or the node changes its role.
-    pub fn may_group(&self) -> bool {
-        let state = &self.cx.session;
-        self.block == Block::None
-            && !self.cx.transaction.is_open
-            && state.listener.is_none()
-            && state.temporaries.is_none()
-            && state.notices.is_empty()
-            && self.reported.is_current(&self.cx)
-            && !state.backend.client.holds_advisory_lock()
-    }
-
     /// Lists the little of the session that a grouped call touches, so that the connection can prefetch it.
     pub fn add_grouped_working_set(&self, set: &mut WorkingSet) {
         let state = &self.cx.session;

@@ -50,6 +50,7 @@ pub use backend::{
 };
 use clearance::Reveals;
 pub(crate) use functions::functions;
+pub use group_calls::MayGroup;
 pub(crate) use identity::StoredFor;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::panics::Panic;
@@ -57,7 +58,7 @@ use ledgerline_value::{SqlError, datetime, state as code};
 pub use moving::{Told, cannot_move};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
-pub use output::{Clearance, Formats, Output, Tag};
+pub use output::{Clearance, Formats, Output, Tag, write_row};
 pub use refusal::Message;
 pub(crate) use refusal::is_refusal;
 pub(crate) use run::run_utility;

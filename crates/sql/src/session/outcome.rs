@@ -4,13 +4,15 @@
 //! tag before that, so the error must not deny a commit. Three things follow, and only this file
 //! decides them:
 //!
-//! - Every commit for a client lies between [`Backend::begin_commit`] and [`Backend::end_commit`].
+//! - Every commit for a client lies between [`Backend::begin_commit`] and [`Backend::end_commit`], or if a group
+//!   makes it, between two calls of [`Backend::set_commits_in_group`].
 //! - A cancel or a timeout that comes too late for the commit is put off, so that a request which has
 //!   little left to do succeeds.
 //! - Every error passes through [`Backend::judge`], or if it ends the connection, [`Backend::last_error`].
 
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use ledgerline_value::{Reason, Result, SqlError, error, state};
@@ -27,8 +29,6 @@ const RETRY_CLASSES: [&str; 5] = ["40", "53", "57", "58", "72"];
 #[derive(Default)]
 pub(crate) struct Request {
     stage: Stage,
-    /// The engine has a commit, and may already have given it its place.
-    is_ordering: bool,
     /// A cancel or a timeout, and when it is to be raised. There is none unless `stage.has_grace()`.
     /// A timeout whose statement has ended has no such time, and only stops that statement's commit.
     put_off: Option<(Interrupt, Option<Instant>)>,
@@ -73,19 +73,26 @@ impl Backend {
         let mut request = self.request.lock();
         self.end_grace(&mut request);
         self.check_interrupt()?;
-        request.is_ordering = true;
+        self.is_ordering.store(true, Relaxed);
         Ok(())
     }
 
     #[inline]
     pub(super) fn end_commit(&self, is_ordered: bool) {
         let mut request = self.request.lock();
-        request.is_ordering = false;
+        self.is_ordering.store(false, Relaxed);
         if is_ordered && request.stage != Stage::NoClient {
             request.stage = Stage::Committed;
             request.put_off =
                 self.forget_cancel().map(|why| (why, Some(Instant::now() + GRACE_AFTER_COMMIT)));
         }
+    }
+
+    /// Says whether a group has calls of this session's that it may commit, or has committed, and whose replies are
+    /// not in the outbox yet. The session runs nothing else meanwhile.
+    #[inline]
+    pub fn set_commits_in_group(&self, may_commit: bool) {
+        self.is_ordering.store(may_commit, Relaxed);
     }
 
     /// Call as a query or a utility statement starts, in a routine too, or when a routine has computed
@@ -170,7 +177,7 @@ impl Backend {
     #[inline]
     pub(crate) fn has_committed(&self) -> bool {
         let request = self.request.lock();
-        request.is_ordering || request.stage >= Stage::Committed
+        self.is_ordering.load(Relaxed) || request.stage >= Stage::Committed
     }
 
     /// Gives a request's failure as the client may be told it. `has_stepped_down` says that the node

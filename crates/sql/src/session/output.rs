@@ -3,8 +3,9 @@
 use std::fmt;
 
 use ledgerline_engine::Ticket;
+use ledgerline_memory::meter::Filling;
 use ledgerline_planner::{Command, ResultColumn};
-use ledgerline_value::{self as value, Result, Value};
+use ledgerline_value::{self as value, Result, Value, error, wire};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -113,4 +114,36 @@ impl fmt::Display for Tag {
             Tag::Other(tag) => f.write_str(tag),
         }
     }
+}
+
+/// Appends a row as the body of a `DataRow` message.
+pub fn write_row(
+    body: &mut Vec<u8>,
+    env: &value::Context,
+    columns: &[ResultColumn],
+    formats: &Formats,
+    row: &[Value],
+) -> Result<()> {
+    /// A row may have this many bytes, as in PostgreSQL. The limit keeps a message's length within
+    /// its 31 bits.
+    const MAX_ROW_BYTES: usize = 1 << 30;
+    let (row_start, mut memory) = (body.len(), Filling::default());
+    body.extend((row.len() as u16).to_be_bytes());
+    for (index, (value, column)) in row.iter().zip(columns).enumerate() {
+        body.extend((-1i32).to_be_bytes());
+        let start = body.len();
+        match value {
+            Value::Null => continue,
+            _ if formats.is_binary(index) => wire::write_binary(&column.ty, value, body)?,
+            _ => wire::write_result(env, value, body)?,
+        }
+        if body.len() - row_start > MAX_ROW_BYTES {
+            return Err(error!(PROGRAM_LIMIT_EXCEEDED, "a result row exceeds 1 GB"));
+        }
+        // Columns may share one large value, so the row can be far larger written out.
+        memory.cover(body.len() - row_start)?;
+        let length = (body.len() - start) as u32;
+        body[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+    Ok(())
 }

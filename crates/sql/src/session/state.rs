@@ -110,6 +110,7 @@ pub struct Scope {
     catalog: u64,
     pub(super) naming: u64,
     written_path: u64,
+    settings: u64,
     in_immutable: bool,
 }
 
@@ -125,7 +126,8 @@ impl Context {
     pub(crate) fn scope(&self) -> Scope {
         let catalog = self.plan_generation();
         let (naming, written_path) = (self.session.naming, self.session.written_path);
-        Scope { catalog, naming, written_path, in_immutable: self.calls.in_immutable }
+        let settings = self.session.settings.for_groups.scope;
+        Scope { catalog, naming, written_path, settings, in_immutable: self.calls.in_immutable }
     }
 
     /// Makes the context of a worker, which reads with `txn` and can evaluate built-in functions.

@@ -51,6 +51,7 @@ pub struct Values {
     pub least_severity: Severity,
     pub logging: Logging,
     pub group_calls: GroupCalls,
+    pub(crate) for_groups: group_calls::ForGroups,
     pub default_modes: Modes,
     pub extra_errors: ExtraChecks,
     pub extra_warnings: ExtraChecks,
@@ -161,7 +162,10 @@ impl Values {
                 self.logging.store(name, value);
             }
         }
-        self.text.insert(name.to_owned(), value.to_owned());
+        let old = self.text.insert(name.to_owned(), value.to_owned());
+        if let Some(known) = table::find(name) {
+            self.for_groups.note_change(known, old.as_deref().unwrap_or(known.default), value);
+        }
         Ok(())
     }
 }
@@ -179,10 +183,10 @@ impl Settings {
     }
 
     pub(crate) fn new(memory: Charge) -> Settings {
-        let grouping = group_calls::FROM_ENVIRONMENT.as_deref();
-        let values = Arc::new(Values {
-            text: grouping.map(|it| (group_calls::NAME.into(), it.into())).into_iter().collect(),
-            group_calls: grouping.map(GroupCalls::parse).unwrap_or_default(),
+        let mut values = Values {
+            text: BTreeMap::new(),
+            group_calls: GroupCalls::default(),
+            for_groups: Default::default(),
             search_path: vec!["$user".to_owned(), "public".to_owned()],
             time_zone: TimeZone::UTC,
             statement_timeout: None,
@@ -203,7 +207,11 @@ impl Settings {
             set_at: BTreeMap::new(),
             reset_at: 0,
             memory,
-        });
+        };
+        if let Ok(Some(mode)) = &*group_calls::FROM_ENVIRONMENT {
+            values.store(group_calls::NAME, mode).expect("only a time zone can be refused");
+        }
+        let values = Arc::new(values);
         let now = Mark { current: values.clone(), lasting: values.clone() };
         Settings { now, before: None, at_login: values, version: 0, custom: BTreeSet::new() }
     }

@@ -1,5 +1,6 @@
 //! The settings that exist, and the values that each accepts.
 
+use super::group_calls::{self, InGroups};
 use super::modes::IsolationLevel::{ReadCommitted, ReadUncommitted, RepeatableRead, Serializable};
 use std::sync::LazyLock;
 
@@ -12,6 +13,7 @@ pub struct Definition {
     pub name: &'static str,
     pub default: &'static str,
     pub kind: Kind,
+    pub(super) in_groups: InGroups,
 }
 
 #[derive(Clone, Copy)]
@@ -58,133 +60,135 @@ const TRUE: &[&str] = &["true", "yes", "1"];
 const FALSE: &[&str] = &["false", "no", "0"];
 
 macro_rules! definitions {
-    ($($name:literal = $default:literal: $kind:expr,)*) => {
+    ($($name:literal = $default:literal: $kind:expr, $in_groups:expr;)*) => {
         pub const DEFINITIONS: &[Definition] = {
+            use InGroups::*;
             use Kind::*;
-            &[$(Definition { name: $name, default: $default, kind: $kind }),*]
+            &[$(Definition { name: $name, default: $default, kind: $kind, in_groups: $in_groups }),*]
         };
     };
 }
 
 // Planner and memory settings are accepted because tools send them; none can change an answer.
+// Each line ends with what the setting means for grouped calls.
 definitions! {
-    "application_name" = "": Text,
-    "array_nulls" = "on": Only(TRUE),
-    "bytea_output" = "hex": Only(&[]),
-    "check_function_bodies" = "on": Bool,
-    "client_encoding" = "UTF8": Choice(&["UTF8", "SQL_ASCII"]),
-    "client_min_messages" = "notice": Choice(MESSAGE_LEVELS),
-    "data_checksums" = "on": Fixed,
-    "data_directory_mode" = "0700": Fixed,
-    "DateStyle" = "ISO, MDY": DateStyle,
-    "deadlock_timeout" = "1s": Milliseconds,
-    "default_table_access_method" = "heap": Only(&[]),
-    "default_tablespace" = "": Only(&["pg_default"]),
-    "default_text_search_config" = "pg_catalog.english": TextSearchConfig,
-    "default_toast_compression" = "pglz": Choice(&["pglz", "lz4"]),
-    "default_transaction_deferrable" = "off": Bool,
-    "default_transaction_isolation" = "read committed": Choice(ISOLATION_LEVELS),
-    "default_transaction_read_only" = "off": Bool,
-    "default_with_oids" = "off": Only(FALSE),
-    "effective_cache_size" = "4GB": Kilobytes,
-    "enable_bitmapscan" = "on": Bool,
-    "enable_hashagg" = "on": Bool,
-    "enable_hashjoin" = "on": Bool,
-    "enable_indexonlyscan" = "on": Bool,
-    "enable_indexscan" = "on": Bool,
-    "enable_mergejoin" = "on": Bool,
-    "enable_nestloop" = "on": Bool,
-    "enable_seqscan" = "on": Bool,
-    "enable_sort" = "on": Bool,
-    "escape_string_warning" = "on": Bool,
-    "extra_float_digits" = "1": Only(&["2", "3"]),
-    "fsync" = "on": Fixed,
-    "idle_in_transaction_session_timeout" = "0": Milliseconds,
-    "idle_session_timeout" = "0": Milliseconds,
-    "in_hot_standby" = "off": Fixed,
-    "integer_datetimes" = "on": Fixed,
-    "IntervalStyle" = "postgres": Choice(&["postgres", "iso_8601"]),
-    "is_superuser" = "off": Fixed,
-    "jit" = "off": Bool,
-    "lc_collate" = "C": Fixed,
-    "lc_ctype" = "C": Fixed,
-    "lc_messages" = "C": Text,
-    "lc_monetary" = "C": Only(&["posix", "c.utf-8"]),
-    "lc_numeric" = "C": Only(&["posix", "c.utf-8"]),
-    "lc_time" = "C": Only(&["posix", "c.utf-8"]),
-    "ledgerline.closed_by" = "": Text,
-    "ledgerline.early_results" = "off": Bool,
-    "ledgerline.epoch" = "": Fixed,
-    "ledgerline.group_calls" = "under_load": Choice(super::group_calls::CHOICES),
+    "application_name" = "": Text, Unaffected;
+    "array_nulls" = "on": Only(TRUE), Unaffected;
+    "bytea_output" = "hex": Only(&[]), Unaffected;
+    "check_function_bodies" = "on": Bool, Unaffected;
+    "client_encoding" = "UTF8": Choice(&["UTF8", "SQL_ASCII"]), Unaffected;
+    "client_min_messages" = "notice": Choice(MESSAGE_LEVELS), Unaffected;
+    "data_checksums" = "on": Fixed, Unaffected;
+    "data_directory_mode" = "0700": Fixed, Unaffected;
+    "DateStyle" = "ISO, MDY": DateStyle, InScope;
+    "deadlock_timeout" = "1s": Milliseconds, Unaffected;
+    "default_table_access_method" = "heap": Only(&[]), Unaffected;
+    "default_tablespace" = "": Only(&["pg_default"]), Unaffected;
+    "default_text_search_config" = "pg_catalog.english": TextSearchConfig, InScope;
+    "default_toast_compression" = "pglz": Choice(&["pglz", "lz4"]), Unaffected;
+    "default_transaction_deferrable" = "off": Bool, Unaffected;
+    "default_transaction_isolation" = "read committed": Choice(ISOLATION_LEVELS), RunsIf(|level| level != Serializable.name());
+    "default_transaction_read_only" = "off": Bool, Honored;
+    "default_with_oids" = "off": Only(FALSE), Unaffected;
+    "effective_cache_size" = "4GB": Kilobytes, Unaffected;
+    "enable_bitmapscan" = "on": Bool, Unaffected;
+    "enable_hashagg" = "on": Bool, Unaffected;
+    "enable_hashjoin" = "on": Bool, Unaffected;
+    "enable_indexonlyscan" = "on": Bool, Unaffected;
+    "enable_indexscan" = "on": Bool, Unaffected;
+    "enable_mergejoin" = "on": Bool, Unaffected;
+    "enable_nestloop" = "on": Bool, Unaffected;
+    "enable_seqscan" = "on": Bool, Unaffected;
+    "enable_sort" = "on": Bool, Unaffected;
+    "escape_string_warning" = "on": Bool, Unaffected;
+    "extra_float_digits" = "1": Only(&["2", "3"]), Unaffected;
+    "fsync" = "on": Fixed, Unaffected;
+    "idle_in_transaction_session_timeout" = "0": Milliseconds, Unaffected;
+    "idle_session_timeout" = "0": Milliseconds, Honored;
+    "in_hot_standby" = "off": Fixed, Unaffected;
+    "integer_datetimes" = "on": Fixed, Unaffected;
+    "IntervalStyle" = "postgres": Choice(&["postgres", "iso_8601"]), InScope;
+    "is_superuser" = "off": Fixed, Unaffected;
+    "jit" = "off": Bool, Unaffected;
+    "lc_collate" = "C": Fixed, Unaffected;
+    "lc_ctype" = "C": Fixed, Unaffected;
+    "lc_messages" = "C": Text, Unaffected;
+    "lc_monetary" = "C": Only(&["posix", "c.utf-8"]), Unaffected;
+    "lc_numeric" = "C": Only(&["posix", "c.utf-8"]), Unaffected;
+    "lc_time" = "C": Only(&["posix", "c.utf-8"]), Unaffected;
+    "ledgerline.closed_by" = "": Text, Honored;
+    "ledgerline.early_results" = "off": Bool, Unaffected;
+    "ledgerline.epoch" = "": Fixed, Unaffected;
+    "ledgerline.group_calls" = "under_load": Choice(group_calls::CHOICES), RunsIf(|mode| mode != "off");
     // Stored with a role whose password `import` could not bring, so that a later import knows the role.
-    "ledgerline.imported_from" = "": Text,
-    "ledgerline.log_min_rows_changed" = "1000": Integer(-1, i64::MAX),
-    "ledgerline.lsn" = "0/0": Fixed,
-    "ledgerline.min_lsn" = "0/0": Text,
+    "ledgerline.imported_from" = "": Text, Unaffected;
+    "ledgerline.log_min_rows_changed" = "1000": Integer(-1, i64::MAX), RunsIf(group_calls::logs_only_larger_writes);
+    "ledgerline.lsn" = "0/0": Fixed, Unaffected;
+    "ledgerline.min_lsn" = "0/0": Text, Unaffected;
     // A query that `REFRESH MATERIALIZED VIEW` runs in place of the view's, so that `import` can bring its rows.
-    "ledgerline.refresh_query" = "": Text,
-    "lock_timeout" = "0": Milliseconds,
-    "log_connections" = "on": Bool,
+    "ledgerline.refresh_query" = "": Text, Unaffected;
+    "lock_timeout" = "0": Milliseconds, RunsIf(group_calls::is_long_timeout);
+    "log_connections" = "on": Bool, Unaffected;
     // It says how long each session lasted. It is off since it doubles the lines of a client that has
     // no pool. Turn it on for an audit (journal/seeing-sessions.md).
-    "log_disconnections" = "off": Bool,
-    "log_lock_waits" = "on": Bool,
-    "log_min_duration_statement" = "1s": MillisecondsOrNever,
-    "log_min_error_statement" = "error": Choice(LOG_LEVELS),
-    "log_min_messages" = "warning": Choice(LOG_LEVELS),
-    "log_parameter_max_length" = "0": Only(&[]),
-    "log_statement" = "ddl": Choice(&["none", "ddl", "mod", "all"]),
-    "maintenance_work_mem" = "64MB": Kilobytes,
-    "max_connections" = "0": Fixed,
-    "max_function_args" = "100": Fixed,
-    "max_identifier_length" = "63": Fixed,
-    "max_index_keys" = "32": Fixed,
-    "max_parallel_maintenance_workers" = "64": Integer(0, 1024),
-    "max_parallel_workers_per_gather" = "64": Integer(0, 1024),
-    "max_prepared_transactions" = "0": Fixed,
-    "max_replication_slots" = "64": Fixed,
-    "max_slot_wal_keep_size" = "64GB": Megabytes,
-    "max_wal_senders" = "64": Fixed,
-    "min_parallel_table_scan_size" = "4MB": Pages,
-    "password_encryption" = "scram-sha-256": Only(&[]),
-    "pg_stat_statements.max" = "5000": Fixed,
-    "pg_stat_statements.track" = "top": Only(&[]),
-    "pg_stat_statements.track_planning" = "off": Only(FALSE),
-    "plan_cache_mode" = "auto": Choice(&["auto", "force_generic_plan", "force_custom_plan"]),
-    "plpgsql.check_asserts" = "on": Bool,
-    "plpgsql.extra_errors" = "none": ExtraChecks,
-    "plpgsql.extra_warnings" = "none": ExtraChecks,
-    "plpgsql.print_strict_params" = "off": Bool,
-    "plpgsql.variable_conflict" = "error": Only(&[]),
-    "quote_all_identifiers" = "off": Only(FALSE),
-    "restrict_nonsystem_relation_kind" = "": Text,
-    "role" = "none": Text,
-    "row_security" = "on": Bool,
-    "search_path" = "\"$user\", public": Names,
-    "server_encoding" = "UTF8": Fixed,
-    "server_version" = "15.0 (Ledgerline)": Fixed,
-    "server_version_num" = "150000": Fixed,
-    "session_authorization" = "": Text,
-    "session_replication_role" = "origin": Only(&["local"]),
-    "standard_conforming_strings" = "on": Only(TRUE),
-    "statement_timeout" = "0": Milliseconds,
-    "superuser_reserved_connections" = "0": Fixed,
-    "synchronize_seqscans" = "on": Bool,
-    "synchronous_commit" = "on": Only(TRUE),
-    "TimeZone" = "UTC": TimeZone,
-    "track_activities" = "on": Only(TRUE),
-    "track_counts" = "on": Only(TRUE),
-    "track_functions" = "none": Only(&[]),
-    "track_io_timing" = "off": Only(FALSE),
-    "transaction_deferrable" = "off": Bool,
-    "transaction_isolation" = "read committed": Choice(ISOLATION_LEVELS),
-    "transaction_read_only" = "off": Bool,
-    "transaction_timeout" = "0": Only(&[]),
-    "transform_null_equals" = "off": Only(FALSE),
-    "wal_level" = "logical": Fixed,
-    "wal_sender_timeout" = "1min": Milliseconds,
-    "work_mem" = "64MB": Kilobytes,
-    "xmloption" = "content": Choice(&["content", "document"]),
+    "log_disconnections" = "off": Bool, Unaffected;
+    "log_lock_waits" = "on": Bool, Unaffected;
+    "log_min_duration_statement" = "1s": MillisecondsOrNever, RunsIf(group_calls::logs_only_slower_statements);
+    "log_min_error_statement" = "error": Choice(LOG_LEVELS), Unaffected;
+    "log_min_messages" = "warning": Choice(LOG_LEVELS), Unaffected;
+    "log_parameter_max_length" = "0": Only(&[]), Unaffected;
+    "log_statement" = "ddl": Choice(&["none", "ddl", "mod", "all"]), RunsIf(|logged| matches!(logged, "none" | "ddl"));
+    "maintenance_work_mem" = "64MB": Kilobytes, Unaffected;
+    "max_connections" = "0": Fixed, Unaffected;
+    "max_function_args" = "100": Fixed, Unaffected;
+    "max_identifier_length" = "63": Fixed, Unaffected;
+    "max_index_keys" = "32": Fixed, Unaffected;
+    "max_parallel_maintenance_workers" = "64": Integer(0, 1024), Unaffected;
+    "max_parallel_workers_per_gather" = "64": Integer(0, 1024), Unaffected;
+    "max_prepared_transactions" = "0": Fixed, Unaffected;
+    "max_replication_slots" = "64": Fixed, Unaffected;
+    "max_slot_wal_keep_size" = "64GB": Megabytes, Unaffected;
+    "max_wal_senders" = "64": Fixed, Unaffected;
+    "min_parallel_table_scan_size" = "4MB": Pages, Unaffected;
+    "password_encryption" = "scram-sha-256": Only(&[]), Unaffected;
+    "pg_stat_statements.max" = "5000": Fixed, Unaffected;
+    "pg_stat_statements.track" = "top": Only(&[]), Unaffected;
+    "pg_stat_statements.track_planning" = "off": Only(FALSE), Unaffected;
+    "plan_cache_mode" = "auto": Choice(&["auto", "force_generic_plan", "force_custom_plan"]), Unaffected;
+    "plpgsql.check_asserts" = "on": Bool, InScope;
+    "plpgsql.extra_errors" = "none": ExtraChecks, RunsIf(group_calls::names_no_check);
+    "plpgsql.extra_warnings" = "none": ExtraChecks, RunsIf(group_calls::names_no_check);
+    "plpgsql.print_strict_params" = "off": Bool, Unaffected;
+    "plpgsql.variable_conflict" = "error": Only(&[]), Unaffected;
+    "quote_all_identifiers" = "off": Only(FALSE), Unaffected;
+    "restrict_nonsystem_relation_kind" = "": Text, RunsIf(str::is_empty);
+    "role" = "none": Text, Honored;
+    "row_security" = "on": Bool, Unaffected;
+    "search_path" = "\"$user\", public": Names, Honored;
+    "server_encoding" = "UTF8": Fixed, Unaffected;
+    "server_version" = "15.0 (Ledgerline)": Fixed, Unaffected;
+    "server_version_num" = "150000": Fixed, Unaffected;
+    "session_authorization" = "": Text, Honored;
+    "session_replication_role" = "origin": Only(&["local"]), Unaffected;
+    "standard_conforming_strings" = "on": Only(TRUE), Unaffected;
+    "statement_timeout" = "0": Milliseconds, RunsIf(group_calls::is_long_timeout);
+    "superuser_reserved_connections" = "0": Fixed, Unaffected;
+    "synchronize_seqscans" = "on": Bool, Unaffected;
+    "synchronous_commit" = "on": Only(TRUE), Unaffected;
+    "TimeZone" = "UTC": TimeZone, InScope;
+    "track_activities" = "on": Only(TRUE), Unaffected;
+    "track_counts" = "on": Only(TRUE), Unaffected;
+    "track_functions" = "none": Only(&[]), Unaffected;
+    "track_io_timing" = "off": Only(FALSE), Unaffected;
+    "transaction_deferrable" = "off": Bool, Unaffected;
+    "transaction_isolation" = "read committed": Choice(ISOLATION_LEVELS), Unaffected;
+    "transaction_read_only" = "off": Bool, Unaffected;
+    "transaction_timeout" = "0": Only(&[]), Unaffected;
+    "transform_null_equals" = "off": Only(FALSE), Unaffected;
+    "wal_level" = "logical": Fixed, Unaffected;
+    "wal_sender_timeout" = "1min": Milliseconds, Unaffected;
+    "work_mem" = "64MB": Kilobytes, Unaffected;
+    "xmloption" = "content": Choice(&["content", "document"]), Unaffected;
 }
 
 /// It holds for the whole volume, so only `ALTER DATABASE` sets it.

@@ -63,7 +63,7 @@ impl Group {
     }
 
     /// Has the commit made under this lock on the row, whether or not the row exists. A write takes its
-    /// own lock. One that follows [`RowLock::Update`] counts as a key update.
+    /// own lock. One that follows the same call's [`RowLock::Update`] counts as a key update.
     #[inline]
     pub fn lock(&mut self, row: GroupRow, lock: RowLock) -> Access<()> {
         if self.is_read_only || self.rows[row.0 as usize].stage == Stage::Refused {
@@ -82,6 +82,13 @@ impl Group {
     pub fn lock_early(&mut self, row: GroupRow, lock: RowLock) -> Access<()> {
         self.lock(row, lock)?;
         self.rows[row.0 as usize].used.is_locked_early = true;
+        Ok(())
+    }
+
+    /// Takes [`RowLock::Update`] on a row that the call has just written, and makes a key update of that write.
+    pub fn upgrade_to_key_update(&mut self, row: GroupRow) -> Access<()> {
+        self.lock(row, RowLock::Update)?;
+        self.rows[row.0 as usize].used.is_key_updated = true;
         Ok(())
     }
 
@@ -280,6 +287,7 @@ impl Group {
         if let Some(lock) = lock {
             used.want_lock(lock, call);
         }
+        used.is_key_updated |= value.is_some() && used.update_locked_by == Some(call);
         Ok(used)
     }
 

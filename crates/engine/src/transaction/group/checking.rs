@@ -227,6 +227,8 @@ impl Group {
                 _ if row.stage == Stage::Refused => Checked::Stale,
                 _ if row.forecast.is_some() => Checked::Current,
                 Reliance::Nothing => Checked::Current,
+                // Even if the key has come and gone, its holder may have drawn ids after the call that inserts it.
+                _ if !old.is_some() && row.used.is_replaced => Checked::Stale,
                 _ if old.of(values) == row.committed.of(values) => Checked::Current,
                 Reliance::Presence if old.is_some() == row.committed.is_some() => {
                     // An amendment may have come before a write that replaced the row.

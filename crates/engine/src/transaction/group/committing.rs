@@ -86,6 +86,12 @@ impl Group {
 
     fn order(&mut self, txn: &Transaction) -> Result<CommitNumber> {
         let commit = Commit::of_group(self.take_writes(), self.writing_calls, self.recordings());
+        if commit.stores_rows() {
+            txn.check_room()?;
+        }
+        if !txn.writer()?.has_room_for(Need::at_worst(&commit)) {
+            return Err(Error::DiskFull);
+        }
         let mut need = Need::Upkeep(0);
         // Whatever would make a commit wait, the calls had better wait for one by one.
         let admission = txn.admit(&commit, &mut need).now_or_never().ok_or(Error::Overloaded)??;
@@ -103,13 +109,11 @@ impl Group {
 
         // Before the locks go, tell their next holders which rows were deleted or had a key update.
         let (mut departures, mut updated) = (Vec::new(), Vec::new());
-        let is_key_write =
-            |row: &&Row| row.used.is_written && row.used.lock == Some(RowLock::Update);
-        for row in self.rows.iter().filter(is_key_write) {
+        for row in &self.rows {
             if row.used.is_deleted_once {
                 departures.push(Departure::new(row.key(&self.keys), None));
             }
-            if row.used.value.is_some() {
+            if row.used.is_key_updated && row.used.value.is_some() {
                 updated.push((row.tree, row.hash));
             }
         }

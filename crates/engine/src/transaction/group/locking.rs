@@ -1,14 +1,16 @@
-//! The locks of a group's rows.
+//! The locks of a group's rows and tables.
 //!
 //! A group enters in the lock table only the rows that others are likely to want, so that it competes for
 //! those as any transaction does. It holds the rest just for the instant in which it is ordered
 //! (`lock/instant.rs`). If that fails, it enters them all the next time.
 
+use futures::FutureExt;
+
 use super::reading::AHEAD;
 use super::{Checked, Group, Row, Stage};
 use crate::lock::HeldRow;
 use crate::transaction::Transaction;
-use crate::{Result, RowLock, TreeId, Wait};
+use crate::{LockMode, LockName, Result, RowLock, TreeId, Wait};
 
 /// Calls that share a locked row wait for it so many times, and then leave.
 const MAX_LOCK_WAITS: u32 = 4;
@@ -24,6 +26,19 @@ pub(super) struct Wanted {
 }
 
 impl Group {
+    /// Locks a table that a call has come to, and says whether the call may use it. A transaction takes its snapshot
+    /// under that lock, and the group's is older. So the answer is also no if a holder has come between the two.
+    pub fn lock_table(&self, txn: &mut Transaction, name: LockName, mode: LockMode) -> bool {
+        let is_granted = txn.lock(name, mode, Wait::No).now_or_never() == Some(Ok(()));
+        let (locks, owner) = (&txn.client.engine().locks, txn.client.owner());
+        is_granted && !locks.has_strong_release_since(owner, txn.term(), name, self.strong_releases)
+    }
+
+    /// Call after a commit, if the group is to go on with other calls.
+    pub fn unlock_tables(&self, txn: &Transaction) {
+        txn.client.engine().locks.unlock_names(txn.client.owner(), 0);
+    }
+
     /// Sorts the locks that the group lacks by how it will take them.
     pub(super) fn choose_locks(&mut self, txn: &Transaction) -> Result<()> {
         let (locks, owner) = (&txn.client.engine().locks, txn.client.owner());

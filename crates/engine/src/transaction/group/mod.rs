@@ -75,6 +75,8 @@ pub struct Group {
     snapshot: Option<Snapshot>,
     /// Whether rows are read exactly as of `snapshot`, and none may be locked or written.
     is_read_only: bool,
+    /// How many strong locks on tables had been released before the first snapshot.
+    strong_releases: u64,
     keys: Vec<u8>,
     values: Vec<u8>,
     rows: Vec<Row>,
@@ -118,13 +120,13 @@ pub struct Group {
 }
 
 impl Group {
-    /// Forgets the last group, and takes a snapshot. Take table locks first. A read-only group works on
-    /// replicas too, and is never stale.
+    /// Forgets the last group, and takes a snapshot. A read-only group works on replicas too, and is never stale.
     pub fn begin(&mut self, txn: &mut Transaction, is_read_only: bool) -> Result<()> {
         self.end(txn);
         if !is_read_only {
             txn.check_writable()?;
         }
+        self.strong_releases = txn.client.engine().locks.count_strong_releases();
         self.snapshot = Some(txn.latest()?);
         self.is_read_only = is_read_only;
         Ok(())

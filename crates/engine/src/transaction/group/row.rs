@@ -89,6 +89,9 @@ pub(super) struct Use {
     /// The last call that wanted a lock on it, and whether an earlier one did too.
     pub locked_by: u32,
     pub is_shared: bool,
+    /// The last call that wanted [`RowLock::Update`], and whether any call has written the row under its own such lock.
+    pub update_locked_by: Option<u32>,
+    pub is_key_updated: bool,
     /// Whether the lock must be held from the check on, and not only as the group is ordered.
     pub is_locked_early: bool,
     /// Whether a call would have waited for another transaction's write of it, without locking it.
@@ -117,6 +120,8 @@ impl Use {
         lock: None,
         locked_by: 0,
         is_shared: false,
+        update_locked_by: None,
+        is_key_updated: false,
         is_locked_early: false,
         awaits_writers: false,
         rests_on: Reliance::Nothing,
@@ -130,6 +135,9 @@ impl Use {
     pub fn want_lock(&mut self, lock: RowLock, call: u32) {
         self.is_shared |= self.lock.is_some() && self.locked_by != call;
         (self.lock, self.locked_by) = (self.lock.max(Some(lock)), call);
+        if lock == RowLock::Update {
+            self.update_locked_by = Some(call);
+        }
     }
 }
 

@@ -1,9 +1,9 @@
 //! The expressions that a group can evaluate.
 
-use ledgerline_engine::LockMode;
 use ledgerline_planner::expr::{Expr, Kind};
 use ledgerline_planner::logical::SubqueryTest;
-use ledgerline_value::{Result, Value};
+use ledgerline_planner::plan;
+use ledgerline_value::{Result, Value, Volatility};
 
 use super::{Compiler, Rights, address_of, obstacle, require};
 
@@ -41,10 +41,12 @@ impl Compiler {
         self.expr(expr, Rights::NONE)
     }
 
+    /// It names each kind, so a new one does not compile until it is judged here.
     pub(super) fn expr(&mut self, expr: &Expr, rights: Rights) -> Result<()> {
         use Kind::*;
         require(expr.depth() <= MAX_DEPTH && expr.size() <= MAX_NODES, "so large an expression")?;
         require(!expr.returns_set(), "a function that returns a set")?;
+        self.needs.reads_time |= expr.volatility() != Volatility::Immutable;
         match &expr.kind {
             Const(_)
             | Param(_)
@@ -59,7 +61,7 @@ impl Compiler {
             | Among(_)
             | Int(..)
             | Cast(_)
-            | Fit { .. }
+            | Fit { explicit: _ }
             | Greatest
             | Least
             | Array
@@ -70,11 +72,17 @@ impl Compiler {
             | And
             | Or
             | Coalesce => {}
-            Let | Case | Trial | Guarded | Domain(_) => {
-                require(!expr.waits, "a subquery or a user's function in a CASE or a domain")?
+            Let | Case | Trial | Guarded => {
+                require(!expr.waits, "a subquery or a user's function in a CASE")?
             }
-            Distinct(function) | Quantified { operator: function, .. } | Call(function) => {
-                self.needs.reads_clock |= function.name == "clock_timestamp";
+            Domain(rules) => {
+                require(!expr.waits, "a subquery or a user's function in a domain")?;
+                rules.try_each_condition(&mut |condition| self.plain_expr(condition))?
+            }
+            Distinct(function) | Quantified { operator: function, all: _ } | Call(function) => {
+                let reads_clock = function.name == "clock_timestamp";
+                require(!reads_clock || !self.is_ahead_of_writes, "clock_timestamp in this place")?;
+                self.needs.reads_clock |= reads_clock;
                 if !is_allowed(function.name, &expr.args) {
                     return Err(obstacle(format_args!("the built-in {}", function.name)));
                 }
@@ -94,16 +102,25 @@ impl Compiler {
                 self.callees.routines.push((address_of(expr), body));
             }
             Subplan(subplan) => {
-                let is_simple = matches!(subplan.test, SubqueryTest::Exists | SubqueryTest::Scalar);
+                let plan::Subplan {
+                    node,
+                    test,
+                    volatile,
+                    params: _,
+                    id: _,
+                    first_id: _,
+                    is_repeatable: _,
+                } = &**subplan;
+                let is_simple = matches!(test, SubqueryTest::Exists | SubqueryTest::Scalar);
                 // The machine runs it each time that it is reached, and not once for the statement.
-                require(
-                    is_simple && expr.args.is_empty() && !subplan.volatile,
-                    "this kind of subquery",
-                )?;
+                require(is_simple && expr.args.is_empty() && !volatile, "this kind of subquery")?;
                 require(rights.reads, "a subquery in this place")?;
-                self.node(&subplan.node, rights.only_reads())?
+                self.node(node, rights.only_reads())?
             }
-            _ => return Err(obstacle("this kind of expression")),
+            Column(_) | Slice(_) | SetElement | SetSlice(..) | SetJsonPath | Subquery(_)
+            | Aggregate(_) | Window(_) | Grouping => {
+                return Err(obstacle("this kind of expression"));
+            }
         }
         // A call's arguments come before it, so they see none of its writes.
         let rights = if matches!(expr.kind, Routine(_)) { rights.without_writes() } else { rights };
@@ -113,10 +130,19 @@ impl Compiler {
     fn sequence(&mut self, oid: ledgerline_catalog::Oid, rights: Rights) -> Result<()> {
         require(rights.draws, "nextval in this place")?;
         self.callees.sequences.push((oid, crate::sequence::for_drawing(&self.cx, oid)?));
-        self.needs.add_lock((oid, LockMode::RowExclusive));
         self.needs.modifies = true;
         Ok(())
     }
+}
+
+/// Whether an expression gives the same wherever and however often it is run, given its call's settings and times. This
+/// judges the domains of a routine's variables, whose tests are compiled only as the routine runs.
+pub(crate) fn is_repeatable(expr: &Expr) -> bool {
+    let has_volatile_test = |part: &Expr| {
+        let Kind::Domain(rules) = &part.kind else { return false };
+        rules.try_each_condition(&mut |it| is_repeatable(it).then_some(()).ok_or(())).is_err()
+    };
+    !expr.is_volatile() && expr.find(&has_volatile_test).is_none()
 }
 
 fn is_allowed(name: &str, args: &[Expr]) -> bool {

@@ -12,10 +12,11 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use ledgerline_catalog::{DatabaseId, Function, Oid, SearchPath, Sequence};
-use ledgerline_engine::{Isolation, LockMode};
+use ledgerline_engine::Isolation;
 use ledgerline_planner::write_rules::TriggerRule;
 use ledgerline_value::{self as value, Result, SqlError, state};
 
+pub(crate) use self::expressions::is_repeatable;
 pub(super) use self::routines::{Body, Branch, Piece, Step};
 pub(super) use self::statements::{Sql, needs_operators, routine_set};
 use super::rests::Rests;
@@ -56,11 +57,12 @@ pub(super) enum Entry {
 /// What a group must provide for any call of a statement.
 #[derive(Default)]
 pub(crate) struct Needs {
-    pub(super) locks: Vec<(Oid, LockMode)>,
     /// Whether it may write, lock a row or draw from a sequence.
     pub(crate) modifies: bool,
     /// Whether it may call `clock_timestamp()`.
     pub(super) reads_clock: bool,
+    /// Whether it may depend on when it began, as anything but an immutable expression may.
+    pub(super) reads_time: bool,
 }
 
 /// What the statements of one routine, or the client's own, call. Each is compiled for that caller's role.
@@ -92,7 +94,7 @@ impl Callees {
     }
 }
 
-fn address_of<T>(call: &T) -> usize {
+pub(super) fn address_of<T>(call: &T) -> usize {
     std::ptr::from_ref(call).addr()
 }
 
@@ -134,6 +136,20 @@ struct Compiler {
     /// The routines that are being compiled, outermost first.
     callers: Vec<Arc<Function>>,
     bodies: usize,
+    /// Set within [`Compiler::ahead_of_writes`].
+    is_ahead_of_writes: bool,
+}
+
+impl Compiler {
+    /// Checks a query whose rows the machine computes all at once, while the ordinary operators give each only after the last
+    /// has led to its writes. The query's own reads have its snapshot either way. But a volatile function would see those
+    /// writes, so none may read a table here, however deep it is called, and nothing may read the clock.
+    fn ahead_of_writes<T>(&mut self, check: impl FnOnce(&mut Compiler) -> T) -> T {
+        let outer = std::mem::replace(&mut self.is_ahead_of_writes, true);
+        let checked = check(self);
+        self.is_ahead_of_writes = outer;
+        checked
+    }
 }
 
 /// Says what keeps a statement or a step out of groups.
@@ -149,6 +165,7 @@ impl Compiled {
     /// Fails with the reason if no call of the statement could stay in a group.
     pub(super) fn new(cx: &Context, statement: &Statement) -> Result<Compiled> {
         let mut fork = cx.fork(cx.session.node.engine.connect(0).begin(Isolation::ReadCommitted));
+        fork.apply_settings();
         fork.resolve_path();
         let mut compiler = Compiler {
             cx: fork,
@@ -157,6 +174,7 @@ impl Compiled {
             first_obstacle: None,
             callers: Vec::new(),
             bodies: 0,
+            is_ahead_of_writes: false,
         };
         let kind = statement.kind.clone();
         let entry = match &kind {
@@ -196,13 +214,5 @@ impl Compiled {
     #[inline]
     pub(super) fn suits(&self, catalog: &ledgerline_catalog::Catalog) -> bool {
         catalog.plan_generation(&self.path) == self.generation
-    }
-}
-
-impl Needs {
-    fn add_lock(&mut self, lock: (Oid, LockMode)) {
-        if !self.locks.contains(&lock) {
-            self.locks.push(lock);
-        }
     }
 }

@@ -116,9 +116,13 @@ impl Compiler {
         cx.calls.in_immutable |= function.volatility == Volatility::Immutable;
         let callees = std::mem::take(&mut self.callees);
         self.callers.push(function.clone());
-        let is_volatile = function.volatility == Volatility::Volatile;
-        let body =
-            self.body(function, table, if is_volatile { rights } else { rights.only_reads() });
+        self.needs.reads_time = true;
+        let rights = match function.volatility {
+            Volatility::Volatile if self.is_ahead_of_writes => Rights::NONE,
+            Volatility::Volatile => rights,
+            Volatility::Stable | Volatility::Immutable => rights.only_reads(),
+        };
+        let body = self.body(function, table, rights);
         self.callers.pop();
         self.callees = callees;
 
@@ -195,23 +199,26 @@ impl Compiler {
         })
     }
 
+    /// It names each kind of step and each field, so a new one does not compile until it is judged here.
     fn step(&mut self, op: &Op, variables: &mut Variables<'_>, rights: Rights) -> Result<Step> {
         let routine = variables.frame.routine;
         // If the step fails, its expressions are dropped, and their addresses may be used again.
         let known = self.callees.routines.len();
+        let checks_asserts = self.cx.session.settings.is_on("plpgsql.check_asserts");
         let mut piece = |fragment| self.piece(fragment, &variables.frame, rights);
         let step = match op {
             Op::End if !routine.may_fall_off => Ok(Step::Leave),
             Op::Raise(raise) if raise.severity.is_none() => Ok(Step::Leave),
             Op::Raise(_) => Err(obstacle("RAISE with a level below EXCEPTION")),
+            Op::Assert { .. } if !checks_asserts => Ok(Step::Bare),
             Op::Assign(_, None)
             | Op::Jump(_)
             | Op::Return(None)
             | Op::ReturnNext(None)
             | Op::End
-            | Op::EnterProtected { .. }
+            | Op::EnterProtected { handlers: _, state: _, message: _ }
             | Op::LeaveProtected
-            | Op::Next { .. }
+            | Op::Next { iteration: _, targets: _, done: _ }
             | Op::Finish(_)
             | Op::Diagnostics(_, Diagnostic::RowCount) => Ok(Step::Bare),
             Op::Assign(_, Some(fragment))
@@ -220,24 +227,34 @@ impl Compiler {
             | Op::ReturnFirst(fragment)
             | Op::ReturnNext(Some(fragment))
             | Op::ReturnQuery(Query::Static(fragment))
-            | Op::Assert { condition: fragment, .. }
+            | Op::Assert { condition: fragment, message: _ }
             | Op::Start(_, Source::Array(fragment))
-            | Op::Call { statement: fragment, .. }
-            | Op::Run { query: Query::Static(fragment), .. } => piece(fragment).map(Step::With),
+            | Op::Call { statement: fragment, outputs: _ }
+            | Op::Run { query: Query::Static(fragment), into: _, discard: _ } => {
+                piece(fragment).map(Step::With)
+            }
             Op::JumpUnless(condition, _) => piece(condition).map(|condition| {
                 let follows_rows = variables.are_read_by(&condition);
                 Step::Branch(Branch { condition, follows_rows, bias: AtomicU8::new(MAX_BIAS - 1) })
             }),
-            Op::Start(_, Source::Range { from, to, by, .. }) => {
+            Op::Start(_, Source::Range { from, to, by, reverse: _ }) => {
                 [from, to].into_iter().chain(by).map(piece).collect::<Result<_>>().map(Step::Range)
             }
-            // All its rows are read at the start, so nothing in it may have an effect.
-            Op::Start(_, Source::Query(Query::Static(query))) => {
-                self.piece(query, &variables.frame, rights.only_reads()).map(Step::With)
+            Op::Start(_, Source::Query(Query::Static(query))) => self
+                .ahead_of_writes(|it| it.piece(query, &variables.frame, rights.only_reads()))
+                .map(Step::With),
+            Op::Run { query: Query::Dynamic { .. }, .. }
+            | Op::ReturnQuery(Query::Dynamic { .. })
+            | Op::Start(_, Source::Query(Query::Dynamic { .. })) => Err(obstacle("EXECUTE")),
+            Op::Start(_, Source::Cursor { .. }) | Op::Fetch(..) | Op::Close(_) => {
+                Err(obstacle("a cursor"))
             }
-            Op::Run { .. } | Op::Start(_, Source::Query(_)) => Err(obstacle("EXECUTE")),
-            Op::Start(..) => Err(obstacle("a cursor")),
-            _ => Err(obstacle("this kind of statement")),
+            Op::AssignFields { .. }
+            | Op::ReturnVoid(_)
+            | Op::Reraise
+            | Op::Diagnostics(..)
+            | Op::LeaveHandler
+            | Op::EndTransaction { .. } => Err(obstacle("this kind of statement")),
         };
         let step = step.and_then(|step| self.note_assignments(op, step, variables));
         if step.is_err() {

@@ -1,4 +1,6 @@
 //! The plans that a group can run: those that reach every row by a whole key.
+//!
+//! Each part of a plan that is accepted is taken apart in full, so a new field does not compile until it is judged here.
 
 use std::sync::Arc;
 
@@ -6,9 +8,10 @@ use ledgerline_catalog::{Function, Language};
 use ledgerline_planner::Body;
 use ledgerline_planner::Command;
 use ledgerline_planner::expr::{Expr, Kind};
-use ledgerline_planner::logical::{Assignments, JoinKind, SetCall};
+use ledgerline_planner::logical::{Assignments, ConflictUpdate, JoinKind, SetCall};
 use ledgerline_planner::plan::{
-    KeyRange, KeyTerm, Op, PlanNode, Scan, Victims, WriteAction, WritePlan,
+    Aggregate, Bounds, Change, Found, Insert, Join, KeyRange, KeyTerm, Lookup, Op, PartitionScans,
+    PlanNode, Scan, Victims, WriteAction, WritePlan,
 };
 use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
 use ledgerline_value::{Result, Volatility};
@@ -28,6 +31,7 @@ const SETS: [&str; 5] = [
     "jsonb_array_elements_text",
 ];
 const AGGREGATES: [&str; 8] = ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every"];
+const NOT_BY_KEY: &str = "a read that does not give a whole primary or unique key";
 
 /// A plan that has been checked.
 pub(in crate::group) struct Sql {
@@ -39,7 +43,8 @@ pub(in crate::group) struct Sql {
 
 impl Compiler {
     pub(super) fn statement(&mut self, plan: &Arc<Plan>, rights: Rights) -> Result<Sql> {
-        let locks = plan.locks_for_group()?;
+        plan.admit_to_groups()?;
+        let locks = plan.locks();
         require(locks.len() <= MAX_TABLES, "a statement on so many tables")?;
         require(rights.reads || locks.is_empty(), "a query in a function that is called here")?;
         require(rights.writes || plan.modifies.is_none(), "a write or a lock in this place")?;
@@ -55,7 +60,6 @@ impl Compiler {
                 amendment_params = params_to_amend(write);
             }
         }
-        locks.iter().for_each(|lock| self.needs.add_lock(*lock));
         self.needs.modifies |= plan.modifies.is_some();
         Ok(Sql { plan: plan.clone(), amendment_params })
     }
@@ -94,17 +98,41 @@ impl Compiler {
             Op::Project(_, exprs) => all(exprs)?,
             Op::Filter(_, condition) => self.expr(condition, rights)?,
             Op::Scan(scan) => self.scan(scan)?,
-            Op::Limit { bounds, ties, .. } if ties.is_empty() && bounds.offset.is_none() => {
-                bounds.count.iter().try_for_each(|count| self.plain_expr(count))?
+            Op::Limit { bounds, ties, input: _ } => {
+                let Bounds { count, offset } = &**bounds;
+                require(ties.is_empty() && offset.is_none(), "OFFSET or WITH TIES")?;
+                count.iter().try_for_each(|count| self.plain_expr(count))?
             }
-            Op::Lock { follows_calls: false, .. } => {}
+            // A group runs a call again if its row has changed, and so never rechecks one.
+            Op::Lock { follows_calls, input: _, targets: _, recheck: _ } => {
+                require(!follows_calls, "a lock that follows a function's writes")?
+            }
             Op::Join(join) => {
-                let lookup = join.lookup.as_ref().filter(|_| join.kind != JoinKind::Full);
-                let lookup = lookup.ok_or_else(|| obstacle("a join that is not by a key"))?;
-                self.node(&join.left, rights)?;
-                return self.node(&lookup.right, rights);
+                // The plan for many rows gives the same ones.
+                let Join { kind, left, lookup, right_width: _, bulk: _ } = &**join;
+                let lookup = match kind {
+                    JoinKind::Inner | JoinKind::Left | JoinKind::Semi | JoinKind::Anti => lookup,
+                    JoinKind::Full => &None,
+                };
+                let Some(Lookup { right, params: _ }) = lookup else {
+                    return Err(obstacle("a join that is not by a key"));
+                };
+                self.node(left, rights)?;
+                return self.node(right, rights);
             }
-            _ => return Err(obstacle("this kind of query")),
+            Op::HashedScan(_)
+            | Op::System(_)
+            | Op::Cte(_)
+            | Op::WorkTable(_)
+            | Op::Expand { .. }
+            | Op::Call(_)
+            | Op::Aggregate(_)
+            | Op::Window(_)
+            | Op::Sort { .. }
+            | Op::FirstOfRun(..)
+            | Op::Append(_)
+            | Op::Merge { .. }
+            | Op::Recursive { .. } => return Err(obstacle("this kind of query")),
         }
         node.inputs().into_iter().try_for_each(|input| self.node(input, rights))
     }
@@ -116,16 +144,17 @@ impl Compiler {
             Op::Values(rows) => rows.iter().try_for_each(|row| all(row))?,
             Op::Project(_, exprs) => all(exprs)?,
             Op::Filter(_, condition) => self.plain_expr(condition)?,
-            Op::Sort { bound: None, .. } => {}
-            Op::Expand { calls, .. } => {
-                for SetCall { call, .. } in calls {
+            Op::Sort { bound: None, input: _, keys: _, presorted: _ } => {}
+            Op::Expand { calls, input: _, ordinality: _ } => {
+                for SetCall { call, columns: _, fields: _, on_demand: _ } in calls {
                     let is_known = matches!(call.kind, Kind::Call(it) if SETS.contains(&it.name));
                     require(is_known, "this function in FROM, or one that returns a set")?;
                     all(&call.args)?;
                 }
             }
             Op::Aggregate(aggregate) => {
-                let mut functions = aggregate.calls.iter().map(|call| &call.function);
+                let Aggregate { calls, input: _, keys: _, always: _, strategy: _ } = &**aggregate;
+                let mut functions = calls.iter().map(|call| &call.function);
                 let is_known =
                     functions.all(|it| it.user().is_none() && AGGREGATES.contains(&it.name()));
                 require(is_known, "this aggregate")?
@@ -136,21 +165,35 @@ impl Compiler {
     }
 
     fn scan(&mut self, scan: &Scan) -> Result<()> {
-        if let Some(partitions) = &scan.partitions {
-            partitions.pruning.operands.iter().try_for_each(|it| self.plain_expr(it))?;
-            return partitions.scans.iter().flatten().try_for_each(|leaf| self.scan(leaf));
+        let Scan {
+            range,
+            may_have_leftovers,
+            invariants,
+            filter,
+            partitions,
+            // The machine follows these.
+            table: _,
+            index: _,
+            tree: _,
+            direction: _,
+            decoder: _,
+        } = scan;
+        if let Some(PartitionScans { pruning, scans, order: _ }) = partitions.as_deref() {
+            pruning.operands.iter().try_for_each(|it| self.plain_expr(it))?;
+            return scans.iter().flatten().try_for_each(|leaf| self.scan(leaf));
         }
-        let is_by_key = scan.range.exact && !scan.range.is_gin() && !scan.may_have_leftovers;
-        require(is_by_key, "a read that does not give a whole primary or unique key")?;
-        self.key(&scan.range)?;
-        let invariants = scan.invariants.iter().map(|(_, expr)| expr);
-        invariants.chain(scan.filter.as_deref()).try_for_each(|expr| self.plain_expr(expr))
+        require(!may_have_leftovers, NOT_BY_KEY)?;
+        self.key(range)?;
+        let invariants = invariants.iter().map(|(_, expr)| expr);
+        invariants.chain(filter.as_deref()).try_for_each(|expr| self.plain_expr(expr))
     }
 
     fn key(&mut self, range: &KeyRange) -> Result<()> {
-        let lists = range.equal.iter().filter(|term| matches!(term, KeyTerm::Any(_)));
+        let KeyRange { equal, exact, low, high, gin, orders: _ } = range;
+        require(*exact && low.is_none() && high.is_none() && gin.is_empty(), NOT_BY_KEY)?;
+        let lists = equal.iter().filter(|term| matches!(term, KeyTerm::Any(_)));
         require(lists.count() <= 1, "a key with several lists")?;
-        range.equal.iter().try_for_each(|term| {
+        equal.iter().try_for_each(|term| {
             let (KeyTerm::Value(expr) | KeyTerm::Any(expr)) = term else {
                 return Err(obstacle("a key that is not given by = or IN"));
             };
@@ -168,24 +211,45 @@ impl Compiler {
         let mut exprs: Vec<&Expr> = Vec::new();
         match action {
             WriteAction::Insert(insert) => {
-                insert
-                    .source
-                    .iter()
-                    .try_for_each(|source| self.node(source, rights.only_reads()))?;
-                exprs.extend(insert.rows.iter().flatten());
-                if let Some(update) = &insert.update {
-                    self.target(&update.target, rights)?;
-                    exprs.extend(values_of(&update.assignments).chain(&update.condition));
+                let Insert {
+                    source,
+                    rows,
+                    update,
+                    // The machine follows these.
+                    order: _,
+                    arbiters: _,
+                    leaf_arbiters: _,
+                    // This only saves time.
+                    is_plain_load: _,
+                } = &**insert;
+                source.iter().try_for_each(|source| self.source(source, rights))?;
+                exprs.extend(rows.iter().flatten());
+                if let Some(ConflictUpdate { target, assignments, condition, excluded: _ }) = update
+                {
+                    self.target(target, rights)?;
+                    exprs.extend(values_of(assignments).chain(condition));
                 }
             }
             WriteAction::Change(change) => {
-                exprs.extend(change.assignments.iter().flat_map(values_of));
-                match &change.victims {
+                let Change {
+                    victims,
+                    recheck,
+                    assignments,
+                    // These only spare waits for other transactions, and a call that meets one leaves.
+                    increments: _,
+                    leaf_increments: _,
+                    is_alone: _,
+                } = &**change;
+                exprs.extend(assignments.iter().flat_map(values_of));
+                match victims {
                     Victims::One(key) => {
                         self.key(key)?;
-                        exprs.extend(&change.recheck);
+                        exprs.extend(recheck);
                     }
-                    Victims::Found(found) => self.node(&found.source, rights.only_reads())?,
+                    // Nothing in a source may write, whatever `follows_calls` fears.
+                    Victims::Found(Found { source, tested: _, follows_calls: _ }) => {
+                        self.source(source, rights)?
+                    }
                 }
             }
             WriteAction::Merge(_) => return Err(obstacle("MERGE")),
@@ -194,7 +258,11 @@ impl Compiler {
         returning.iter().flatten().try_for_each(|expr| self.expr(expr, Rights::NONE))
     }
 
-    /// It names each field, so a new kind of rule does not compile until it is judged here.
+    /// Checks the query that gives a write its rows.
+    fn source(&mut self, source: &PlanNode, rights: Rights) -> Result<()> {
+        self.ahead_of_writes(|compiler| compiler.node(source, rights.only_reads()))
+    }
+
     fn target(&mut self, target: &Target, rights: Rights) -> Result<()> {
         let Target {
             stores_rows,
@@ -248,24 +316,42 @@ impl Compiler {
     }
 
     fn index(&mut self, index: &IndexRule) -> Result<()> {
-        require(!index.is_gin(), "a write to a GIN index")?;
-        require(index.complete && index.takes_entries, "a write to an index that is being built")?;
-        let drifts = index.may_drift || index.predicate_may_drift;
+        let IndexRule {
+            gin_keys,
+            complete,
+            takes_entries,
+            may_drift,
+            predicate_may_drift,
+            keys,
+            predicate,
+            // The machine follows these.
+            tree: _,
+            unique: _,
+            nulls_not_distinct: _,
+            is_candidate_key: _,
+            // These concern errors.
+            name: _,
+            follows_primary_key: _,
+        } = index;
+        require(gin_keys.is_empty(), "a write to a GIN index")?;
+        require(*complete && *takes_entries, "a write to an index that is being built")?;
+        let drifts = *may_drift || *predicate_may_drift;
         require(!drifts, "a write to an index on a user's function or a cast to a domain")?;
-        let keys = index.keys.iter().map(|(key, _)| key);
-        keys.chain(&index.predicate).try_for_each(|expr| self.plain_expr(expr))
+        keys.iter().map(|(key, _)| key).chain(predicate).try_for_each(|expr| self.plain_expr(expr))
     }
 
     fn trigger(&mut self, rule: &Arc<TriggerRule>, rights: Rights) -> Result<()> {
-        let is_deferrable = rule.trigger.constraint.is_some_and(|it| it.deferrable);
+        let TriggerRule { trigger, relation, condition, row_type: _, event: _, columns: _ } =
+            &**rule;
+        let is_deferrable = trigger.constraint.is_some_and(|it| it.deferrable);
         require(!is_deferrable, "a deferrable trigger")?;
-        rule.condition.iter().try_for_each(|condition| self.plain_expr(condition))?;
-        let function = self.cx.catalog.function(rule.trigger.function).cloned();
+        condition.iter().try_for_each(|condition| self.plain_expr(condition))?;
+        let function = self.cx.catalog.function(trigger.function).cloned();
         let function = function.ok_or_else(|| obstacle("a built-in trigger"))?;
         // Any other function would read with the snapshot of the statement, which is writing.
         let is_volatile = function.volatility == Volatility::Volatile;
         let rights = if is_volatile { rights } else { Rights::NONE };
-        let body = self.routine(&function, Some(&rule.relation), rights)?;
+        let body = self.routine(&function, Some(relation), rights)?;
         self.callees.triggers.push((rule.clone(), body));
         Ok(())
     }

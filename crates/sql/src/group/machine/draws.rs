@@ -5,13 +5,18 @@ use std::cell::Cell;
 
 use futures::FutureExt;
 use ledgerline_catalog::{Oid, Sequence};
-use ledgerline_engine::{Counter, GroupRow, RowLock, StepMark, Transaction};
+use ledgerline_engine::{
+    Counter, Group, GroupRow, LockMode, LockName, RowLock, StepMark, Transaction,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::{FAILS, Halt, Machine, Mode, Outcome};
 use crate::exec::modify::{ROW_IDS, next_row_id};
+use crate::group::Reason;
 use crate::sequence::next_after;
+
+const SEQUENCE_LOCK: LockMode = LockMode::RowExclusive;
 
 /// A value from a sequence, or else the key of a row whose table has no primary key.
 #[derive(Clone, Copy)]
@@ -55,6 +60,9 @@ impl<'c> Machine<'c> {
         }
         if self.mode != Mode::Real {
             return self.foresee(draw).ok_or(Halt::Cold);
+        }
+        if let Some((oid, sequence)) = sequence {
+            self.lock_tables(sequence, &[(oid, SEQUENCE_LOCK)])?;
         }
         let drawn = match self.forecast.is_on {
             true => self.guess_draw(draw).map(Ok),
@@ -106,13 +114,12 @@ impl<'c> Machine<'c> {
         self.required_guards = self.guards.len();
     }
 
-    /// Notes a row that the ordinary path would have locked by now.
+    /// Notes a row that the ordinary path would have locked by now. Even the weakest lock counts, since whoever
+    /// takes the strongest waits for every holder, and may then rely on having seen all their ids.
     #[inline]
     pub(super) fn note_guard(&mut self, row: GroupRow, lock: RowLock) {
-        if lock != RowLock::KeyShare {
-            self.guards
-                .push((row, if lock == RowLock::Increment { RowLock::NoKeyUpdate } else { lock }));
-        }
+        let lock = if lock == RowLock::Increment { RowLock::NoKeyUpdate } else { lock };
+        self.guards.push((row, lock));
     }
 
     /// A transaction that locks an account and then draws an id gets a later one than all who locked it before,
@@ -194,8 +201,13 @@ pub(in crate::group) struct ColdCounter(Option<(Oid, Sequence)>);
 
 impl ColdCounter {
     /// Waits until it can be drawn from at once.
-    pub async fn warm(self, txn: &mut Transaction) -> Outcome<()> {
+    pub async fn warm(self, group: &Group, txn: &mut Transaction) -> Outcome<()> {
         let sequence = self.0.as_ref().map(|(oid, sequence)| (*oid, sequence));
+        if let Some((oid, _)) = sequence
+            && !group.lock_table(txn, LockName::Object(oid.into()), SEQUENCE_LOCK)
+        {
+            return Err(Halt::Leave(Reason::TableLock));
+        }
         let draw = Draw { number: 0, sequence, value: 0, mark: None };
         let step = |position| draw.step(position);
         if let Some(value) = txn.next_counter(draw.counter(), step).await? {

@@ -5,6 +5,7 @@
 
 mod draws;
 mod forecast;
+mod locks;
 mod queries;
 mod routines;
 mod rows;
@@ -19,6 +20,7 @@ use ledgerline_planner::Body;
 use ledgerline_planner::expr::{Expr, Kind, Scope};
 use ledgerline_planner::logical::SubqueryTest;
 use ledgerline_value::{SqlError, Value};
+use smallvec::SmallVec;
 
 pub(super) use self::draws::{ColdCounter, Draw, Entropy};
 use self::writes::Amendment;
@@ -133,6 +135,12 @@ pub(super) struct Machine<'c> {
     required_guards: usize,
     /// Set while a statement names the rows that it would lock, which a rehearsal does not get to.
     rehearsed_lock: Option<RowLock>,
+    /// How many rows the running routine's own queries have locked.
+    locked_rows: usize,
+    /// The addresses of the statements and sequences whose table locks the wave has taken.
+    has_locks_of: SmallVec<[usize; 16]>,
+    /// Whether storage took new rows when the pass began.
+    has_free_space: bool,
     /// The running transaction's number, and how many counts and draws there were before it.
     number: usize,
     start: (usize, usize),
@@ -164,6 +172,9 @@ impl<'c> Machine<'c> {
             guards: Vec::new(),
             required_guards: 0,
             rehearsed_lock: None,
+            locked_rows: 0,
+            has_locks_of: SmallVec::new(),
+            has_free_space: false,
             number: 0,
             start: (0, 0),
             compiled: None,
@@ -171,6 +182,10 @@ impl<'c> Machine<'c> {
             has_guessed: false,
             work: 0,
         }
+    }
+
+    pub fn begin_pass(&mut self) {
+        self.has_free_space = self.cx.txn.check_room().is_ok();
     }
 
     /// Begins one client's transaction, which has one call or several. `number` tells it from the others.
@@ -192,7 +207,7 @@ impl<'c> Machine<'c> {
         out: &mut Rows,
     ) -> Outcome<u64> {
         if self.compiled.replace(compiled).is_none_or(|last| last.scope != compiled.scope) {
-            take_settings(self.cx, compiled);
+            self.cx.env.take_settings_of(&compiled.env);
         }
         (self.cx.env.statement_time, self.work) = (time, 0);
         let site = Site { callees: &compiled.callees, params };
@@ -215,6 +230,9 @@ impl<'c> Machine<'c> {
     pub fn end(&mut self, outcome: Outcome<()>) -> Outcome<bool> {
         use TreeEvent::{Delete, Insert, Update};
         let outcome = match (self.spare.names.take_was_asked(), self.mode) {
+            (_, Mode::Rehearsal) if self.spare.timer.has_run_out() => {
+                Err(Halt::Leave(Reason::Time))
+            }
             (_, Mode::Rehearsal | Mode::Scouting) => Err(Halt::Cold),
             (true, Mode::Real) => Err(Halt::Leave(Reason::Names)),
             _ if outcome.is_err() && self.spare.timer.has_run_out() => {
@@ -254,6 +272,7 @@ impl<'c> Machine<'c> {
     /// Runs a statement, adds its rows to `out`, which is empty, and gives its count.
     #[inline]
     fn statement(&mut self, sql: &'c Sql, site: Site<'c, '_>, out: &mut Rows) -> Outcome<u64> {
+        self.lock_tables(sql, sql.plan.locks())?;
         match sql.plan.body() {
             Body::Query(node) => self.query(node, site, out).map(|()| out.len() as u64),
             Body::Write(write) => self.write((sql, write), site, out),
@@ -343,7 +362,11 @@ impl<'c> Machine<'c> {
             }
             Kind::Subplan(subplan) => {
                 let mut rows = self.take_rows();
+                let locked = self.locked_rows;
                 self.query(&subplan.node, site, &mut rows)?;
+                if matches!(subplan.test, SubqueryTest::Exists) {
+                    self.confirm_locks_were_due(locked, rows.len(), 1)?;
+                }
                 let value = match (&subplan.test, rows.len()) {
                     (SubqueryTest::Exists, count) => Value::Bool(count > 0),
                     (_, 0) => Value::Null,
@@ -397,14 +420,6 @@ impl<'c> Machine<'c> {
         }
     }
 
-    /// Locks a row that has been found.
-    #[inline]
-    fn lock_row(&mut self, row: GroupRow, lock: RowLock) -> Outcome<()> {
-        self.note_guard(row, lock);
-        let locked = self.group.lock(row, lock);
-        self.tolerate_cold(locked)
-    }
-
     #[inline]
     fn tolerate_cold(&mut self, access: Result<(), Unavailable>) -> Outcome<()> {
         if access == Err(Unavailable::Cold) {
@@ -437,13 +452,6 @@ impl<'c> Machine<'c> {
         rows.clear();
         self.spare.rows.push(rows);
     }
-}
-
-/// Gives a runner's context the settings under which a statement was compiled.
-pub(super) fn take_settings(cx: &mut Context, compiled: &Compiled) {
-    let (env, from) = (&mut cx.env, &compiled.env);
-    env.time_zone = from.time_zone.clone();
-    (env.iso_intervals, env.day_first) = (from.iso_intervals, from.day_first);
 }
 
 /// Stops a call whose values grow, as they can from step to step.

@@ -1,11 +1,11 @@
 //! Queries that read rows by their keys. Each operator gives all its rows at once.
 
 use futures::FutureExt;
-use ledgerline_catalog::row_format::{Rows, split_leaf_key};
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::Purpose;
 use ledgerline_planner::expr::{Expr, Scope};
 use ledgerline_planner::logical::JoinKind;
-use ledgerline_planner::plan::{Join, KeyRange, KeyTerm, Op, PlanNode, RowLocks, Scan};
+use ledgerline_planner::plan::{Join, KeyRange, KeyTerm, Op, PlanNode, Scan};
 use ledgerline_value::{Type, Value, key};
 
 use super::{FAILS, Found, Halt, Machine, Outcome, Site, TOO_LARGE, at_once, bounded};
@@ -35,14 +35,16 @@ impl<'c> Machine<'c> {
                 let found = self.query(input, site, out);
                 self.rehearsed_lock = None;
                 found?;
-                return out.iter().try_for_each(|row| self.lock(targets, row));
+                return out.iter().try_for_each(|row| self.lock_sources(targets, row));
             }
             Op::Limit { input, bounds, .. } => {
                 let count = bounds.count.as_ref().map(|count| self.eval(count, site, &[]));
                 let count = count.transpose()?.and_then(|count| count.as_int());
                 let count = usize::try_from(count.unwrap_or(i64::MAX)).map_err(|_| FAILS)?;
                 if count > 0 {
+                    let locked = self.locked_rows;
                     self.query(input, site, out)?;
+                    self.confirm_locks_were_due(locked, out.len(), count)?;
                     out.truncate(count.min(out.len()));
                 }
                 return Ok(());
@@ -115,7 +117,11 @@ impl<'c> Machine<'c> {
                 self.run(site.params).set_outer(id, left[at].clone());
             }
             rights.clear();
+            let locked = self.locked_rows;
             self.query(&lookup.right, site, &mut rights)?;
+            if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) {
+                self.confirm_locks_were_due(locked, rights.len(), 1)?;
+            }
             match (join.kind, rights.is_empty()) {
                 (JoinKind::Semi, false) | (JoinKind::Anti, true) => out.push(left.iter().cloned()),
                 (JoinKind::Semi | JoinKind::Anti, _) => {}
@@ -215,17 +221,6 @@ impl<'c> Machine<'c> {
             && !filter.holds(&self.scope(site.params, out.last()))?
         {
             out.pop();
-        }
-        Ok(())
-    }
-
-    fn lock(&mut self, targets: &[RowLocks], row: &[Value]) -> Outcome<()> {
-        for target in targets {
-            let Value::Bytea(key) = &row[target.key] else { continue };
-            let (leaf, key) =
-                if target.is_partitioned { split_leaf_key(key) } else { (0, &key[..]) };
-            let row = self.group.row(target.tables[leaf].1.tree, key, Purpose::Read);
-            self.lock_row(row, target.mode)?;
         }
         Ok(())
     }

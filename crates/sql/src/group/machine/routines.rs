@@ -73,9 +73,9 @@ impl<'c> Machine<'c> {
         let buffers = self.spare.frames.pop().unwrap_or_default();
         let mut frame = Frame::new(&body.routine, buffers, args, set, None);
         let mut rows = self.take_rows();
-        let outer = std::mem::take(&mut self.state.outer);
+        let (outer, locked_rows) = (std::mem::take(&mut self.state.outer), self.locked_rows);
         let result = self.steps(body, &mut frame, &mut rows);
-        self.state.outer = outer;
+        (self.state.outer, self.locked_rows) = (outer, locked_rows);
         self.put_rows(rows);
         let is_tested =
             result.is_err() || self.mode != Mode::Real || frame.passes_domains_at_once(self.cx);
@@ -93,7 +93,11 @@ impl<'c> Machine<'c> {
             next += 1;
             match (&body.routine.program.steps[at].op, &body.steps[at]) {
                 (Op::Run { into, discard, .. }, Step::With(piece)) => {
+                    let locked = self.locked_rows;
                     let count = self.run_piece(piece, body, frame, rows)?;
+                    if into.as_ref().is_some_and(|into| !into.strict) {
+                        self.confirm_locks_were_due(locked, rows.len(), 1)?;
+                    }
                     self.take_result((piece, count), (into.as_ref(), *discard), frame, rows)?;
                 }
                 (Op::Assign(target, _), Step::With(piece)) => {
@@ -160,7 +164,7 @@ impl<'c> Machine<'c> {
     ) -> Outcome<()> {
         match step {
             (Op::Raise(_) | Op::End, Step::Leave) => return Err(FAILS),
-            (Op::EnterProtected { .. } | Op::LeaveProtected, Step::Bare) => {}
+            (Op::EnterProtected { .. } | Op::LeaveProtected | Op::Assert { .. }, Step::Bare) => {}
             (Op::Assign(target, _), Step::Bare) => {
                 frame.assign(self.cx, target, Value::Null, &Type::Unknown)?
             }
@@ -339,7 +343,9 @@ impl<'c> Machine<'c> {
             return Ok(frame.lone_item(self.cx, value, ty)?);
         };
         let columns: &[ResultColumn] = sql.plan.columns.as_deref().ok_or(FAILS)?;
+        let locked = self.locked_rows;
         self.run_piece(piece, body, frame, rows)?;
+        self.confirm_locks_were_due(locked, rows.len(), 1)?;
         frame.check_shape(self.cx, columns)?;
         if rows.is_empty() {
             return Ok(Value::Null);

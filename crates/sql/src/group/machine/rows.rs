@@ -149,7 +149,9 @@ impl<'c> Machine<'c> {
                 continue;
             } else if index.is_candidate_key && old.is_some() && new.is_some() {
                 let row = self.group.row(target.layout.tree, key, Purpose::Read);
-                self.lock_row(row, RowLock::Update)?;
+                self.note_guard(row, RowLock::Update);
+                let upgraded = self.group.upgrade_to_key_update(row);
+                self.tolerate_cold(upgraded)?;
             }
             self.write_entry(index.tree, (was, old_entry), None)?;
             self.write_entry(index.tree, (is, new_entry), Some(key))?;
@@ -223,15 +225,18 @@ impl<'c> Machine<'c> {
         let Some(values) = reference(self.cx, &child.relation, key, row)? else { return Ok(()) };
         let parent = self.cx.catalog.relation(key.parent).ok_or(FAILS)?;
         let ([rows, tree], bytes) = locate_parent(&self.cx.catalog, parent, key, &values)?;
-        let Found::Present(found) = self.find(tree, &bytes, Purpose::Read)? else {
+        self.rehearsed_lock = Some(RowLock::KeyShare);
+        let found = self.find(tree, &bytes, Purpose::Read);
+        self.rehearsed_lock = None;
+        let Found::Present(found) = found? else {
             // The parent may be cold, or a row that this call could not store.
             return if self.mode == Mode::Real { Err(FAILS) } else { Ok(()) };
         };
         if tree != rows {
             let holder = self.group.get(found)?.ok_or(FAILS)?.1.to_vec();
             let row = self.group.row(rows, &holder, Purpose::Read);
-            self.group.lock(row, RowLock::KeyShare)?;
+            self.lock_row(row, RowLock::KeyShare)?;
         }
-        Ok(self.group.lock(found, RowLock::KeyShare)?)
+        self.lock_row(found, RowLock::KeyShare)
     }
 }

@@ -15,9 +15,10 @@ use ledgerline_value::Value;
 use smallvec::SmallVec;
 
 use super::queries::encode_key;
-use super::{FAILS, Found, Halt, Machine, Mode, Outcome, Site, take_settings};
+use super::{FAILS, Found, Halt, Machine, Mode, Outcome, Site};
 use crate::exec::Run;
 use crate::exec::modify::{computed_columns, encode_hidden_key, prepare_row_at_once, route};
+use crate::group::Reason;
 use crate::group::compile::{Compiled, Sql};
 use crate::session::TreeEvent;
 
@@ -97,6 +98,7 @@ impl<'c> Machine<'c> {
         new: &mut [Value],
         out: &mut Rows,
     ) -> Outcome<()> {
+        self.require_free_space()?;
         let (named, site) = (&writing.plan.target, writing.site);
         let is_rehearsal = self.mode == Mode::Rehearsal;
         let needs_only_key = is_rehearsal
@@ -265,6 +267,7 @@ impl<'c> Machine<'c> {
         // The row is locked even if a trigger then skips it.
         self.lock_row(row, target.lock)?;
         if let Some(assignments) = edit.assignments {
+            self.require_free_space()?;
             self.note_layout(&target.layout);
             let mut new = self.take_values(0);
             new.extend_from_slice(&old[..width]);
@@ -332,7 +335,7 @@ impl<'c> Machine<'c> {
             let Amendment { compiled, times, edit, slots, kept } =
                 &effects.amendments[note as usize];
             if current.replace(compiled).is_none_or(|last| last.scope != compiled.scope) {
-                take_settings(cx, compiled);
+                cx.env.take_settings_of(&compiled.env);
             }
             (cx.env.transaction_time, cx.env.statement_time) = *times;
             let (values, proposed) = effects.kept[kept.clone()].split_at(slots.len());
@@ -361,6 +364,12 @@ impl<'c> Machine<'c> {
             };
             redo().is_ok() & !spare.names.take_was_asked()
         })
+    }
+
+    /// The ordinary path refuses every insert and update while storage is nearly full, even one that would store nothing.
+    #[inline]
+    fn require_free_space(&self) -> Outcome<()> {
+        if self.has_free_space { Ok(()) } else { Err(Halt::Leave(Reason::Space)) }
     }
 
     /// Counts a written row, and computes its `RETURNING` list.

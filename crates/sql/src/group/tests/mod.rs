@@ -1,12 +1,16 @@
 //! Groups against the ordinary path, with the runner driven by hand.
 
+mod admission;
+mod crossings;
+mod locks;
 mod races;
 mod rests;
+mod times;
 mod twins;
 
 use std::sync::Arc;
 
-use ledgerline_engine::Engine;
+use ledgerline_engine::{Engine, Ticket};
 use ledgerline_planner::ResultColumn;
 use ledgerline_value::{self as value, Result, Value, wire};
 
@@ -27,6 +31,18 @@ impl Transcript {
         let text =
             |value: &Value| if value.is_null() { "null".into() } else { wire::to_text(env, value) };
         self.0.push(Vec::from_iter(row.iter().map(text)).join("|"));
+    }
+
+    /// The same for a row that a group has written as text.
+    fn add_written_row(&mut self, row: &[u8]) {
+        let (mut rest, mut fields) = (&row[2..], Vec::new());
+        while let Some((length, after)) = rest.split_first_chunk() {
+            let length = usize::try_from(i32::from_be_bytes(*length)).ok();
+            let (field, after) = after.split_at(length.unwrap_or(0));
+            fields.push(length.map_or("null", |_| str::from_utf8(field).unwrap()));
+            rest = after;
+        }
+        self.0.push(fields.join("|"));
     }
 }
 
@@ -121,9 +137,24 @@ impl Client {
         out.0
     }
 
+    /// Gives a prepared statement, if the session would send it to a group.
+    fn group_call(&mut self, text: &str) -> Option<GroupCall> {
+        self.0.become_idle(|_, _| {});
+        self.0.group_call(self.0.may_group()?, text)
+    }
+
+    async fn prepare_call(&mut self, text: &str) -> GroupCall {
+        self.prepare(text).await;
+        self.group_call(text).unwrap_or_else(|| panic!("{text} cannot be grouped"))
+    }
+
     fn add(&mut self, runner: &mut GroupRunner, call: &GroupCall, params: &Params) -> usize {
-        let text = Formats::default();
-        runner.add(call, self.0.backend(), &bytes_of(params), [&text, &text], false)
+        let (text, mut number) = (Formats::default(), 0);
+        runner.take_calls(|intake| {
+            intake.begin_connection(self.0.backend(), &Ticket::default(), None);
+            number = intake.add(call, &bytes_of(params), [&text, &text], false);
+        });
+        number
     }
 
     /// Gives a call's answer, if it has one yet.
@@ -135,7 +166,7 @@ impl Client {
     ) -> Option<Vec<String>> {
         let Fate::Answered(answer) = runner.fate(number) else { return None };
         let mut out = Transcript::default();
-        answer.rows().for_each(|row| out.add_row(answer.env, row));
+        answer.rows().for_each(|row| out.add_written_row(row));
         out.complete(&answer.tag);
         self.0.note_grouped(call, Sent::Prepared);
         Some(out.0)
@@ -145,12 +176,28 @@ impl Client {
     async fn call_in_group(&mut self, call: &GroupCall, params: &Params) -> Option<Vec<String>> {
         let mut runner = GroupRunner::new(&self.0.cx.session.node);
         self.add(&mut runner, call, params);
-        runner.run().await;
-        while runner.has_parked() {
-            runner.resume().await;
-        }
+        run_to_end(&mut runner).await;
         self.take(&runner, call, 0)
     }
+}
+
+async fn run_to_end(runner: &mut GroupRunner) {
+    runner.run().await;
+    while runner.has_parked() {
+        runner.resume().await;
+    }
+}
+
+/// Ends overdue passes, as the server's watchdog does, for as long as the node lasts.
+fn start_watchdog(node: &Arc<SharedState>) {
+    let watched = Arc::downgrade(node);
+    std::thread::spawn(move || {
+        while let Some(node) = watched.upgrade() {
+            node.time_out_overdue_statements();
+            drop(node);
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+    });
 }
 
 fn params(values: &[&dyn ToString]) -> Params {
@@ -178,7 +225,7 @@ async fn a_call_that_was_compiled_before_ddl_leaves() {
         admin.query(COUNTER).await;
         let mut teller = Client::log_in(&node, "teller").await;
         teller.prepare(BUMP).await;
-        let call = teller.0.group_call(BUMP).unwrap();
+        let call = teller.group_call(BUMP).unwrap();
         assert_eq!(teller.call_in_group(&call, &params(&[&1])).await.unwrap(), ["1", "SELECT 1"]);
         admin.query(change).await;
         assert_eq!(teller.call_in_group(&call, &params(&[&1])).await, None, "{change}");
@@ -193,7 +240,7 @@ async fn a_call_leaves_rather_than_wait_for_a_lock() {
         (Client::log_in(&node, "admin").await, Client::log_in(&node, "admin").await);
     holder.query(COUNTER).await;
     caller.prepare(BUMP).await;
-    let call = caller.0.group_call(BUMP).unwrap();
+    let call = caller.group_call(BUMP).unwrap();
     for lock in
         ["LOCK counters IN SHARE MODE", "SELECT FROM counters FOR SHARE", "DELETE FROM counters"]
     {
@@ -203,7 +250,7 @@ async fn a_call_leaves_rather_than_wait_for_a_lock() {
     }
     let insert = "INSERT INTO counters VALUES (1, 5) ON CONFLICT DO NOTHING";
     caller.prepare(insert).await;
-    let duplicate = caller.0.group_call(insert).unwrap();
+    let duplicate = caller.group_call(insert).unwrap();
     holder.query("BEGIN; DELETE FROM counters").await;
     assert_eq!(caller.call_in_group(&duplicate, &Vec::new()).await, None);
     holder.query("ROLLBACK").await;
@@ -227,11 +274,15 @@ async fn a_session_whose_settings_a_group_would_ignore_gives_no_call() {
         "log_statement = 'all'",
         "log_min_duration_statement = 0",
         "plpgsql.extra_errors = 'all'",
+        "ledgerline.log_min_rows_changed = 512",
+        "restrict_nonsystem_relation_kind = 'view'",
+        "statement_timeout = '499ms'",
+        "lock_timeout = '20ms'",
     ] {
         client.prepare(BUMP).await;
-        assert!(client.0.group_call(BUMP).is_some());
+        assert!(client.group_call(BUMP).is_some());
         client.query(&format!("SET {setting}")).await;
-        assert!(client.0.group_call(BUMP).is_none(), "{setting}");
+        assert!(client.group_call(BUMP).is_none(), "{setting}");
         client.query("RESET ALL").await;
     }
 }
@@ -248,9 +299,9 @@ async fn the_view_says_what_keeps_a_routine_out_of_groups() {
         )
         .await;
     client.prepare("SELECT reset($1)").await;
-    assert!(client.0.group_call("SELECT reset($1)").is_none());
+    assert!(client.group_call("SELECT reset($1)").is_none());
     client.prepare(BUMP).await;
-    let call = client.0.group_call(BUMP).unwrap();
+    let call = client.group_call(BUMP).unwrap();
     client.call_in_group(&call, &params(&[&1])).await.unwrap();
     assert_eq!(client.call_in_group(&call, &params(&[&"one"])).await, None);
     let view = "SELECT query, grouped_calls, left_calls, obstacle, last_left_because
@@ -275,15 +326,8 @@ async fn a_call_that_computes_for_long_leaves() {
         .query(&format!("CREATE FUNCTION slow(n numeric) RETURNS int LANGUAGE plpgsql AS '{body}'"))
         .await;
     client.prepare("SELECT slow($1)").await;
-    let call = client.0.group_call("SELECT slow($1)").unwrap();
-    let watched = Arc::downgrade(&node);
-    std::thread::spawn(move || {
-        while let Some(node) = watched.upgrade() {
-            node.time_out_overdue_statements();
-            drop(node);
-            std::thread::sleep(std::time::Duration::from_millis(5));
-        }
-    });
+    let call = client.group_call("SELECT slow($1)").unwrap();
+    start_watchdog(&node);
     let long = format!("0.{}", "3".repeat(15000));
     assert_eq!(client.call_in_group(&call, &params(&[&long])).await, None);
     let why = client.query("SELECT last_left_because FROM ledgerline_grouped_statements").await;
@@ -312,7 +356,7 @@ async fn a_definer_follows_the_search_path_of_each_caller() {
         let mut client = Client::log_in(&node, "app").await;
         client.query(&format!("SET search_path = {first}, public")).await;
         client.prepare("SELECT whose()").await;
-        let call = client.0.group_call("SELECT whose()").unwrap();
+        let call = client.group_call("SELECT whose()").unwrap();
         assert_eq!(client.call("SELECT whose()", &Vec::new()).await[0], expected);
         assert_eq!(client.call_in_group(&call, &Vec::new()).await.unwrap()[0], expected);
         clients.push(client);
@@ -326,7 +370,7 @@ async fn a_value_that_a_sequence_has_shown_is_not_drawn_afterwards() {
     client.query("CREATE TABLE events (id serial PRIMARY KEY, n int CHECK (n > 0))").await;
     let insert = "INSERT INTO events (n) VALUES ($1) RETURNING id";
     client.prepare(insert).await;
-    let call = client.0.group_call(insert).unwrap();
+    let call = client.group_call(insert).unwrap();
     assert_eq!(client.call_in_group(&call, &params(&[&0])).await, None);
     assert_eq!(client.call_in_group(&call, &params(&[&1])).await.unwrap()[0], "1");
     assert_eq!(client.call_in_group(&call, &params(&[&0])).await, None);
@@ -342,7 +386,7 @@ async fn a_call_that_is_out_in_a_group_shows_as_an_open_transaction() {
     let (text, pid) = ("SELECT now()", caller.0.backend().pid);
     caller.prepare(text).await;
     caller.0.become_idle(|_, _| {});
-    let call = caller.0.group_call(text).unwrap();
+    let call = caller.group_call(text).unwrap();
     let shown = format!("SELECT state, query, xact_start FROM pg_stat_activity WHERE pid = {pid}");
 
     caller.0.begin_grouped(&call);

@@ -49,7 +49,7 @@ async fn race(text: &'static str) -> (Client, i64) {
         let (mut client, mut runner) =
             (Client::log_in(&node, "admin").await, GroupRunner::new(&node));
         client.prepare(text).await;
-        let (call, mut rng) = (client.0.group_call(text).unwrap(), SmallRng::seed_from_u64(seed));
+        let (call, mut rng) = (client.group_call(text).unwrap(), SmallRng::seed_from_u64(seed));
         let (mut sum, mut grouped) = (0, 0);
         for _ in 0..300 {
             let mut random = || {
@@ -130,7 +130,7 @@ async fn a_call_leaves_if_its_right_is_revoked_while_its_group_waits_for_the_tur
     let mut teller = Client::log_in(&node, "teller").await;
     let text = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
     teller.prepare(text).await;
-    let call = teller.0.group_call(text).unwrap();
+    let call = teller.group_call(text).unwrap();
 
     let mut txn = node.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
     let mut ahead = ledgerline_engine::Group::default();
@@ -142,4 +142,40 @@ async fn a_call_leaves_if_its_right_is_revoked_while_its_group_waits_for_the_tur
     };
     let no_params = Vec::new();
     assert_eq!(tokio::join!(biased; teller.call_in_group(&call, &no_params), revoke).0, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_group_that_writes_nothing_sees_whole_commits() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut reader = Client::log_in(&node, "admin").await;
+    reader
+        .query(
+            "CREATE TABLE shares (id int PRIMARY KEY, n int);
+            INSERT INTO shares SELECT i, 0 FROM generate_series(0, 399) i",
+        )
+        .await;
+    let pay = |first: usize, node: Arc<SharedState>| async move {
+        let mut payer = Client::log_in(&node, "admin").await;
+        let text =
+            format!("UPDATE shares SET n = n + 1 WHERE id BETWEEN {first} AND {first} + 199");
+        payer.prepare(&text).await;
+        for _ in 0..1500 {
+            assert_eq!(payer.call(&text, &Vec::new()).await, ["UPDATE 200"]);
+        }
+    };
+    let payers = [0, 200].map(|first| tokio::spawn(pay(first, node.clone())));
+    let retry =
+        reader.prepare_call("INSERT INTO shares VALUES (400, 0) ON CONFLICT DO NOTHING").await;
+    let text = "SELECT a.n - b.n FROM shares a, shares b WHERE a.id = $1 AND b.id = $1 + 199";
+    let (look_up, mut runner) = (reader.prepare_call(text).await, GroupRunner::new(&node));
+    while !payers.iter().all(|payer| payer.is_finished()) {
+        runner.clear();
+        reader.add(&mut runner, &retry, &Vec::new());
+        let numbers = [0, 200].map(|first| reader.add(&mut runner, &look_up, &params(&[&first])));
+        run_to_end(&mut runner).await;
+        for answer in numbers.iter().filter_map(|&number| reader.take(&runner, &look_up, number)) {
+            assert_eq!(answer[0], "0");
+        }
+    }
+    futures::future::try_join_all(payers).await.unwrap();
 }

@@ -27,7 +27,7 @@ async fn bumper() -> (Client, GroupCall) {
     let mut client = Client::log_in(&node, "admin").await;
     client.query(COUNTER).await;
     client.prepare(BUMP).await;
-    let call = client.0.group_call(BUMP).unwrap();
+    let call = client.group_call(BUMP).unwrap();
     (client, call)
 }
 
@@ -93,9 +93,9 @@ async fn a_rest_that_does_not_help_is_followed_by_a_longer_one() {
         assert!(rests_at(&call, now - 1) && !rests_at(&call, now), "{seconds}");
     }
     // The last rest began about now.
-    assert!(client.0.group_call(BUMP).is_some());
+    assert!(client.group_call(BUMP).is_some());
     client.query("SET ledgerline.group_calls = under_load").await;
-    assert!(client.0.group_call(BUMP).is_none());
+    assert!(client.group_call(BUMP).is_none());
 
     spoil(now + SECOND);
     assert!(rests_at(&call, now + SECOND) && !rests_at(&call, now + 2 * SECOND));

@@ -45,10 +45,13 @@ async fn connect(node: &Arc<SharedState>) -> Vec<Client> {
 }
 
 /// With `is_cold`, the node takes over once the schema is made, and so has none of its pages.
-async fn start_with_schema([is_cold, is_captured]: [bool; 2]) -> Arc<SharedState> {
-    let volume = MemoryVolume::new();
+pub(super) async fn start_on(
+    volume: &Arc<MemoryVolume>,
+    schema: &str,
+    [is_cold, is_captured]: [bool; 2],
+) -> Arc<SharedState> {
     let node = start(volume.writer()).await;
-    Client::log_in(&node, "admin").await.query(SCHEMA).await;
+    Client::log_in(&node, "admin").await.query(schema).await;
     let slot = "SELECT FROM pg_create_logical_replication_slot('changes', 'test_decoding')";
     if is_captured {
         Client::log_in(&node, "admin").await.query(slot).await;
@@ -61,7 +64,11 @@ async fn start_with_schema([is_cold, is_captured]: [bool; 2]) -> Arc<SharedState
     SharedState::new(engine, 100)
 }
 
-async fn state_of(clients: &mut [Client]) -> Vec<String> {
+async fn start_with_schema(options: [bool; 2]) -> Arc<SharedState> {
+    start_on(&MemoryVolume::new(), SCHEMA, options).await
+}
+
+pub(super) async fn state_of(clients: &mut [Client]) -> Vec<String> {
     let counts =
         "SELECT relname, n_tup_ins, n_tup_upd, n_tup_del FROM pg_stat_user_tables ORDER BY 1";
     let mut state = clients[0].query(counts).await;
@@ -83,73 +90,85 @@ async fn state_of(clients: &mut [Client]) -> Vec<String> {
     state
 }
 
-/// Returns how many calls of each statement were grouped.
-async fn compare(seed: u64) -> Vec<usize> {
+/// One client's call of a statement that it has prepared on both nodes.
+pub(super) struct Request<'t> {
+    pub client: usize,
+    pub text: &'t str,
+    pub call: GroupCall,
+    pub params: Params,
+}
+
+/// Runs calls as one group on the first node and singly on the second, and compares their answers. Returns the texts of
+/// those that the group has answered.
+pub(super) async fn compare_group<'t>(
+    seed: u64,
+    runner: &mut GroupRunner,
+    [grouped, ordinary]: [&mut [Client]; 2],
+    calls: Vec<Request<'t>>,
+) -> Vec<&'t str> {
+    runner.clear();
+    let add =
+        |sent: Request<'t>| (grouped[sent.client].add(runner, &sent.call, &sent.params), sent);
+    let (mut waiting, mut answered) = (Vec::from_iter(calls.into_iter().map(add)), Vec::new());
+    runner.run().await;
+    loop {
+        for (number, sent) in std::mem::take(&mut waiting) {
+            let Some(answer) = grouped[sent.client].take(runner, &sent.call, number) else {
+                waiting.push((number, sent));
+                continue;
+            };
+            let Request { client, text, params, .. } = sent;
+            assert!(waiting.iter().all(|(_, it)| it.client != client), "a call overtook another");
+            let expected = ordinary[client].call(text, &params).await;
+            assert_eq!(answer, expected, "seed {seed}: {text} with {params:?}");
+            answered.push(text);
+        }
+        if !runner.has_parked() {
+            break;
+        }
+        runner.resume().await;
+    }
+    for (_, Request { client, text, params, .. }) in waiting {
+        let answer = grouped[client].call(text, &params).await;
+        let expected = ordinary[client].call(text, &params).await;
+        assert_eq!(answer, expected, "seed {seed}: {text} with {params:?}, which left");
+    }
+    answered
+}
+
+/// Returns the text of each call that was grouped.
+async fn compare(seed: u64) -> Vec<&'static str> {
     let (rng, texts) = (&mut SmallRng::seed_from_u64(seed), statements());
     let options = [seed % 2 == 1, seed % 4 >= 2];
     let node = start_with_schema(options).await;
     let mut grouped = connect(&node).await;
     let mut ordinary = connect(&start_with_schema(options).await).await;
-    let (mut runner, mut counts) = (GroupRunner::new(&node), vec![0; texts.len()]);
+    let (mut runner, mut answered) = (GroupRunner::new(&node), Vec::new());
     for _ in 0..ROUNDS {
-        runner.clear();
-        let mut waiting = Vec::new();
+        let mut calls = Vec::new();
         for _ in 0..CALLS_IN_GROUP {
             let (client, text) =
-                (rng.random_range(0..USERS.len()), rng.random_range(0..texts.len()));
-            let Some(call) = grouped[client].0.group_call(texts[text]) else { continue };
+                (rng.random_range(0..USERS.len()), texts[rng.random_range(0..texts.len())]);
+            let Some(call) = grouped[client].group_call(text) else { continue };
             let params =
                 call.statement.param_types.iter().map(|ty| random_param(rng, ty)).collect();
-            waiting.push((
-                grouped[client].add(&mut runner, &call, &params),
-                client,
-                text,
-                call,
-                params,
-            ));
+            calls.push(Request { client, text, call, params });
         }
-        runner.run().await;
-        loop {
-            for (number, client, text, call, params) in std::mem::take(&mut waiting) {
-                let Some(answer) = grouped[client].take(&runner, &call, number) else {
-                    waiting.push((number, client, text, call, params));
-                    continue;
-                };
-                assert!(
-                    waiting.iter().all(|earlier| earlier.1 != client),
-                    "a call overtook another"
-                );
-                let expected = ordinary[client].call(texts[text], &params).await;
-                assert_eq!(answer, expected, "seed {seed}: {} with {params:?}", texts[text]);
-                counts[text] += 1;
-            }
-            if !runner.has_parked() {
-                break;
-            }
-            runner.resume().await;
-        }
-        for (_, client, text, _, params) in waiting {
-            let answer = grouped[client].call(texts[text], &params).await;
-            let expected = ordinary[client].call(texts[text], &params).await;
-            assert_eq!(
-                answer, expected,
-                "seed {seed}: {} with {params:?}, which left",
-                texts[text]
-            );
-        }
+        answered
+            .extend(compare_group(seed, &mut runner, [&mut grouped, &mut ordinary], calls).await);
     }
     assert_eq!(state_of(&mut grouped).await, state_of(&mut ordinary).await, "seed {seed}");
-    counts
+    answered
 }
 
 #[tokio::test]
 async fn a_group_equals_its_calls_in_their_order() {
-    let mut counts = vec![0; statements().len()];
+    let mut answered = Vec::new();
     for seed in 0..24 {
-        counts.iter_mut().zip(compare(seed).await).for_each(|(sum, count)| *sum += count);
+        answered.extend(compare(seed).await);
     }
-    let mut never = statements().into_iter().zip(counts).filter(|(_, count)| *count == 0);
-    assert_eq!(never.next(), None, "a statement was never grouped");
+    let never = statements().into_iter().find(|text| !answered.contains(text));
+    assert_eq!(never, None, "a statement was never grouped");
 }
 
 #[tokio::test]
@@ -157,7 +176,7 @@ async fn all_of_the_schema_can_be_grouped() {
     let node = start_with_schema([false, true]).await;
     let mut client = connect(&node).await.remove(0);
     for statement in statements() {
-        client.0.group_call(statement);
+        client.group_call(statement);
     }
     let obstacles =
         "SELECT query, obstacle FROM ledgerline_grouped_statements WHERE obstacle IS NOT NULL";

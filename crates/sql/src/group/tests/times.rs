@@ -1,0 +1,50 @@
+//! The times that grouped calls are given.
+
+use super::*;
+use crate::group::clock::Clock;
+
+const HOLDS: &str =
+    "CREATE TABLE holds (id int PRIMARY KEY, since timestamptz DEFAULT clock_timestamp())";
+
+#[test]
+fn times_rise_and_are_never_ahead_of_the_clock() {
+    let (mut clock, mut last) = (Clock::new(), i64::MIN);
+    for _ in 0..20_000 {
+        let time = clock.next();
+        assert!(last < time && time <= value::datetime::now());
+        last = time;
+    }
+}
+
+#[tokio::test]
+async fn a_call_begins_after_any_time_that_its_connection_has_seen() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let (mut placer, mut taker) =
+        (Client::log_in(&node, "admin").await, Client::log_in(&node, "admin").await);
+    placer.query(HOLDS).await;
+    let place = placer.prepare_call("INSERT INTO holds (id) VALUES ($1)").await;
+    let find = taker.prepare_call("SELECT id FROM holds WHERE id = $1").await;
+    let take = taker.prepare_call("DELETE FROM holds WHERE id = $1 AND since < now()").await;
+    // One hold is placed in the group, and the other after the group's calls have arrived.
+    let mut runner = GroupRunner::new(&node);
+    placer.add(&mut runner, &place, &params(&[&1]));
+    let takes = [1, 2].map(|id| {
+        taker.add(&mut runner, &find, &params(&[&id]));
+        taker.add(&mut runner, &take, &params(&[&id]))
+    });
+    placer.query("INSERT INTO holds VALUES (2, now())").await;
+    run_to_end(&mut runner).await;
+    for number in takes {
+        assert_eq!(taker.take(&runner, &take, number).unwrap(), ["DELETE 1"]);
+    }
+}
+
+#[tokio::test]
+async fn a_call_whose_parameter_names_the_present_leaves() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let mut client = Client::log_in(&node, "admin").await;
+    let call = client.prepare_call("SELECT now() = ANY ($1)").await;
+    for (times, is_grouped) in [("{2024-01-01}", true), ("{NOW}", false), (r"{no\w}", false)] {
+        assert_eq!(client.call_in_group(&call, &params(&[&times])).await.is_some(), is_grouped);
+    }
+}
