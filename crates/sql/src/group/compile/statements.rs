@@ -322,6 +322,7 @@ impl Compiler {
             takes_entries,
             may_drift,
             predicate_may_drift,
+            may_have_leftovers,
             keys,
             predicate,
             // The machine follows these.
@@ -335,7 +336,7 @@ impl Compiler {
         } = index;
         require(gin_keys.is_empty(), "a write to a GIN index")?;
         require(*complete && *takes_entries, "a write to an index that is being built")?;
-        let drifts = *may_drift || *predicate_may_drift;
+        let drifts = *may_drift || *predicate_may_drift || *may_have_leftovers;
         require(!drifts, "a write to an index on a user's function or a cast to a domain")?;
         keys.iter().map(|(key, _)| key).chain(predicate).try_for_each(|expr| self.plain_expr(expr))
     }
