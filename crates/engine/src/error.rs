@@ -100,6 +100,9 @@ impl From<ReadError> for Error {
             ReadError::NoArchive => Self::Unavailable { group: None },
             ReadError::Abandoned => Self::Cancelled,
             ReadError::BadArchive(page) => Self::BadArchive { page: page.0 },
+            ReadError::Unbuildable(_) => {
+                Self::Corrupt(ledgerline_log::Malformed("page, which storage cannot rebuild"))
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A volume in memory, for tests of the engine and of the layers above it. Needs a tokio runtime.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
@@ -72,6 +72,10 @@ struct Store {
     holds_reads: watch::Sender<bool>,
     /// Reads before this LSN are too old.
     floor: AtomicU64,
+    /// In a clone, its parent and the batch at which it left that.
+    parent: Option<(Arc<Store>, Lsn)>,
+    /// Storage says that it cannot rebuild these, until they are formatted.
+    unbuildable: Mutex<BTreeSet<PageId>>,
 }
 
 struct SlowStore {
@@ -110,6 +114,24 @@ impl MemoryVolume {
         let store = Arc::new(Store { pages, ..Store::default() });
         let nodes = Nodes { epoch: nodes.epoch, durable: nodes.durable, ..Nodes::default() };
         Arc::new(Self { host, nodes: Mutex::new(nodes), store })
+    }
+
+    /// Returns a clone, which stores only the pages that it changes (R29).
+    pub fn new_clone(&self) -> Arc<Self> {
+        let nodes = self.nodes.lock();
+        let parent = Some((self.store.clone(), nodes.durable));
+        let store = Arc::new(Store { parent, ..Store::default() });
+        let nodes = Nodes { epoch: nodes.epoch, durable: nodes.durable, ..Nodes::default() };
+        Arc::new(Self { host: self.host.clone(), nodes: Mutex::new(nodes), store })
+    }
+
+    /// Leaves the page as release 0.3.0 could leave a clone's: readable only with its parent's help.
+    pub fn lose_image(&self, id: PageId) {
+        self.store.unbuildable.lock().insert(id);
+    }
+
+    pub fn lacks_images(&self) -> bool {
+        !self.store.unbuildable.lock().is_empty()
     }
 
     /// Leaves the map of free pages as a build that knew no marks wrote it. No engine may be running.
@@ -308,6 +330,12 @@ impl MemoryVolume {
         {
             for (page, change) in &records {
                 let mut store = self.store.pages.lock();
+                if starts_afresh(change) {
+                    self.store.unbuildable.lock().remove(page);
+                } else if !store.contains_key(page) && self.store.parent.is_some() {
+                    self.lose_image(*page);
+                    continue;
+                }
                 let new = || Stored { newest: Page::zeroed(), records: Vec::new() };
                 let stored = store.entry(*page).or_insert_with(new);
                 stored.newest.apply(lsn, change).expect("the writer's records are sound");
@@ -434,6 +462,9 @@ impl Pages for Store {
         }
         let page =
             self.pages.lock().get(&id).map_or_else(Page::zeroed, |stored| stored.at(at.lsn()));
+        if let Some((parent, upto)) = self.parent.as_ref().filter(|_| page.lsn() == Lsn::ZERO) {
+            return parent.read(id, point(*upto));
+        }
         let mut holds = self.holds_reads.subscribe();
         Box::pin(async move {
             _ = holds.wait_for(|holds| !holds).await;
@@ -441,6 +472,16 @@ impl Pages for Store {
             tokio::task::yield_now().await;
             Ok(page)
         })
+    }
+
+    fn check_stored(&self, id: PageId, _: ReadPoint) -> BoxFuture<'static, Result<(), ReadError>> {
+        let is_stored = !self.unbuildable.lock().contains(&id);
+        Box::pin(async move { is_stored.then_some(()).ok_or(ReadError::Unbuildable(id)) })
+    }
+
+    fn inherited_upto(&self, _: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
+        let upto = self.parent.as_ref().map_or(Lsn::ZERO, |&(_, upto)| upto);
+        Box::pin(async move { Ok(upto) })
     }
 }
 

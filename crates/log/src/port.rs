@@ -64,6 +64,9 @@ pub enum ReadError {
     /// Such a node cannot read that archive at all. The same read may succeed later.
     #[error("the archive cannot be read")]
     NoArchive,
+    /// Storage has the page's records, and they do not fit what it has of the page before them.
+    #[error("page {} cannot be rebuilt from its records", .0.0)]
+    Unbuildable(PageId),
 }
 
 /// A read that ends with a call, and so needs no task to wait for it.
@@ -123,6 +126,26 @@ pub trait Pages: Send + Sync {
     fn request(&self, host: &Host, request: PageRequest) {
         let read = self.read(request.page, request.at);
         host.spawn(async move { request.recipient.receive(read.await) });
+    }
+
+    /// Reads a page whose records lack an image, by applying them to `start`, its parent's page (R29).
+    fn read_from(
+        &self,
+        page: PageId,
+        _at: ReadPoint,
+        _start: &Page,
+    ) -> BoxFuture<'static, Result<Page, ReadError>> {
+        Box::pin(async move { Err(ReadError::Unbuildable(page)) })
+    }
+
+    /// Fails unless the volume's own storage can rebuild the page. A clone asks nothing of its parent for this.
+    fn check_stored(
+        &self,
+        page: PageId,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<(), ReadError>> {
+        let read = self.read(page, at);
+        Box::pin(async { read.await.map(drop) })
     }
 
     /// In a clone, a page with this LSN or an earlier one is its parent's, and storage lacks it (R29).

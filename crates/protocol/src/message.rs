@@ -117,6 +117,13 @@ pub enum RequestBody {
     /// From any database node: reads that are wanted only if their page has the key (R14). Each is answered
     /// by [`ReplyBody::Absent`], or else as a [`RequestBody::ReadPage`] is.
     Probes(Vec<(ReadPage, KeyHash)>),
+
+    /// From any database node of a clone, after [`Refusal::Unbuildable`]: apply the page's records to `start`,
+    /// which is as `Page::pack` writes it (R29). It is answered by [`ReplyBody::PageFrom`], and nothing is kept.
+    ReadPageFrom {
+        read: ReadPage,
+        start: Bytes,
+    },
 }
 
 impl RequestBody {
@@ -216,6 +223,10 @@ pub enum ReplyBody {
     },
     /// The ids of probes whose page has no key with their hash.
     Absent(Vec<u64>),
+    PageFrom {
+        id: u64,
+        page: Result<Bytes, Refusal>,
+    },
 }
 
 /// Slices to journal; with none, a heartbeat, which is sent during recovery too.
@@ -445,6 +456,8 @@ pub enum Refusal {
     TooOld,
     /// No such segment, a hole, a bad block or a full queue: ask another copy.
     TryAnother,
+    /// The page's records are sound, and one does not fit the page. Before wire 13 that is `TryAnother`.
+    Unbuildable,
 }
 
 /// Which pages do the slices in `after < lsn <= upto` change? Lets a replica that missed those

@@ -73,17 +73,35 @@ impl Sources {
         let open = || origin.map(|origin| ArchivedPages::new(&self.host, origin, locate));
         Ok(self.parent.get_or_init(open).as_ref())
     }
+
+    /// Reads a page that release 0.3.0 changed without logging its image. The changes were made to the
+    /// parent's page, so storage is lent that one to apply them to.
+    async fn read_from_parents(&self, id: PageId, at: &ReadPoint) -> Result<Page, ReadError> {
+        let parent = self.parent(at).await?.ok_or(ReadError::Unbuildable(id))?;
+        let start = parent.read(id, at.clone()).await?;
+        self.storage.read_from(id, at.clone(), &start).await
+    }
 }
 
 impl Pages for Inheriting {
     fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
         let (sources, stored) = (self.0.clone(), self.0.storage.read(id, at.clone()));
         Box::pin(async move {
+            let stored = async {
+                match stored.await {
+                    Err(ReadError::Unbuildable(_)) => sources.read_from_parents(id, &at).await,
+                    outcome => outcome,
+                }
+            };
             match futures::future::try_join(stored, sources.parent(&at)).await? {
                 (page, Some(parent)) if page.lsn() == Lsn::ZERO => parent.read(id, at).await,
                 (page, _) => Ok(page),
             }
         })
+    }
+
+    fn check_stored(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<(), ReadError>> {
+        self.0.storage.check_stored(id, at)
     }
 
     fn inherited_upto(&self, at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {

@@ -53,6 +53,14 @@ impl Pages for StandbyPages {
         self.inner.request(host, request);
     }
 
+    fn check_stored(
+        &self,
+        page: PageId,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<(), ReadError>> {
+        self.inner.check_stored(page, at)
+    }
+
     fn inherited_upto(&self, at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
         self.inner.inherited_upto(at)
     }

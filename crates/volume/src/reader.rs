@@ -5,6 +5,7 @@
 //! what has gathered (`reader/sender.rs`), and whichever thread receives the answer hands the page to
 //! its recipient.
 
+mod from_start;
 mod gathering;
 mod rounds;
 mod sender;
@@ -190,7 +191,9 @@ impl Reader {
                 self.handle_answer(from, id, page.and_then(unpack).map(Fetched::Page));
             }
             ReplyBody::Absent(ids) => self.handle_absent(from, ids),
-            ReplyBody::Changes { id, .. } | ReplyBody::Hearing { id, .. } => {
+            ReplyBody::Changes { id, .. }
+            | ReplyBody::Hearing { id, .. }
+            | ReplyBody::PageFrom { id, .. } => {
                 let waiting = self.0.state.lock().questions.get(&id).cloned();
                 if let Some(waiting) = waiting {
                     let _ = waiting.try_send((from, body));
@@ -302,6 +305,15 @@ impl Pages for Reader {
         }
         self.unlock_and_wake_sender(state);
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
+    }
+
+    fn read_from(
+        &self,
+        page: PageId,
+        at: ReadPoint,
+        start: &Page,
+    ) -> BoxFuture<'static, Result<Page, ReadError>> {
+        Box::pin(from_start::read(self.clone(), page, at, start.pack(Bytes::copy_from_slice)))
     }
 
     fn request(&self, _: &Host, request: PageRequest) {

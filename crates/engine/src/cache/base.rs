@@ -33,8 +33,14 @@ pub(crate) struct Base {
     tops: [OnceLock<(PageId, Arc<Page>)>; TOP_SLOTS],
 }
 
-/// A page that a scan will soon want.
-pub(crate) struct Ahead(oneshot::Receiver<Result<Page>>);
+/// A page that a scan will soon want, or another answer of storage's.
+pub(crate) struct Ahead<T = Page>(oneshot::Receiver<Result<T>>);
+
+impl Ahead<bool> {
+    pub async fn answer(self) -> Result<bool> {
+        WaitEvent::Page.during(self.0).await.unwrap_or(Err(Error::Deposed))
+    }
+}
 
 impl Ahead {
     pub async fn page(self) -> Result<Page> {
@@ -133,6 +139,14 @@ impl Base {
             Some(answer) => Ok(answer),
             None => Box::pin(self.read_slowly(id, read)).await,
         }
+    }
+
+    /// Says whether storage can rebuild the page, which a cached copy does not show. It begins at once.
+    pub fn check_stored(&self, id: PageId) -> Ahead<bool> {
+        let (cache, point) = (self.cache.clone(), self.point.clone());
+        let (sender, outcome) = oneshot::channel();
+        self.cache.host.spawn(async move { _ = sender.send(cache.check_stored(id, point).await) });
+        Ahead(outcome)
     }
 
     /// Starts reading a page for a scan, unless `read` will find it. A scan fills free room in the

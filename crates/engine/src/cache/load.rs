@@ -169,13 +169,25 @@ impl Cache {
         }
     }
 
-    /// Reads a page for one reader, around the cache.
-    pub(super) async fn read_at(&self, id: PageId, point: ReadPoint) -> Result<Page> {
+    async fn until_durable(&self, point: &ReadPoint) -> Result<()> {
         wait_until(&self.progress, || match self.durable() >= point.lsn() {
             true => Some(Ok(())),
             false => self.is_closed().then_some(Err(Error::Deposed)),
         })
-        .await?;
+        .await
+    }
+
+    pub(super) async fn check_stored(&self, id: PageId, point: ReadPoint) -> Result<bool> {
+        self.until_durable(&point).await?;
+        match self.pages.check_stored(id, point).await {
+            Err(ReadError::Unbuildable(_)) => Ok(false),
+            outcome => Ok(outcome.map(|()| true)?),
+        }
+    }
+
+    /// Reads a page for one reader, around the cache.
+    pub(super) async fn read_at(&self, id: PageId, point: ReadPoint) -> Result<Page> {
+        self.until_durable(&point).await?;
         self.counters.cache_misses.inc();
         usage::count_page_read();
         checked(self.wait_for_storage(self.pages.read(id, point)).await?)

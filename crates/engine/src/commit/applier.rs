@@ -25,7 +25,7 @@ use crate::cache::{Base, Cache};
 use crate::changes::Appender;
 use crate::tree::{
     CATALOG_STAMP, ChangedPages, Extent, Hint, LeafNotes, Merger, Plan, Records, Replaced, Shares,
-    Space, Staged, Watch,
+    Space, Staged, Watch, read_pinned,
 };
 use crate::{Config, Error, Result, TreeId};
 
@@ -340,6 +340,10 @@ impl Applier {
                 }
             }
             Task::Erase(pages) => self.to_erase += pages,
+            Task::LogWhole(id) => {
+                let page = read_pinned(&self.cache, id, |page| page.clone()).await?;
+                self.inherited.add_overdue(id, &page);
+            }
             Task::LogAhead { records, pages, keep_cached, .. } => {
                 // A load fills free room in the cache, and pushes no other client's pages out.
                 let is_cached = keep_cached || self.cache.has_room();
@@ -377,7 +381,7 @@ impl Applier {
         shipped: impl Fn(Lsn) -> Shipped,
     ) -> Result<()> {
         let all = || shares.plans.iter().map(|planned| &planned.plan).chain([chores]);
-        self.inherited.note_round(all().flat_map(Plan::records));
+        self.inherited.note_round(self.marks_ahead.as_ref(), all().flat_map(Plan::records));
         while let Some(images) =
             self.inherited.next_images((&self.writer, &self.cache), self.point.lsn()).await?
         {
@@ -464,6 +468,7 @@ impl Applier {
         // The workers wrote these on other cores, and the log reads them in the order of their groups.
         records.iter().for_each(|record| prefetch::start_of(record.change, 1));
         check_batch(&records)?;
+        self.inherited.check(&records)?;
         self.point = self.log.append(lsn, &records);
         let counters = &self.writer.counters;
         counters.batches.inc();

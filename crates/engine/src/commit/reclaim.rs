@@ -33,6 +33,7 @@ const ERASE_AFTER: Duration = Duration::from_secs(1);
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 /// How often the last users of a dropped tree are looked for.
 const USERS_POLL: Duration = Duration::from_millis(50);
+const NOT_FREED: &str = "a dropped tree's pages were not freed";
 
 /// The trees that must not be freed even if they are doomed. Only the task that frees trees strikes one off,
 /// before it takes its view, which therefore has the last writes to it.
@@ -71,17 +72,17 @@ pub(super) async fn run(
     cut: Arc<Base>,
     mut suspects: mpsc::UnboundedReceiver<Option<Arc<OnceLock<TreeId>>>>,
 ) {
-    let inherited = persist(&writer, || list_doomed(&cut)).await;
-    if persist(&writer, || has_marks(&cut)).await == Some(true) {
+    let inherited = persist(&writer, NOT_FREED, || list_doomed(&cut)).await;
+    if persist(&writer, NOT_FREED, || has_marks(&cut)).await == Some(true) {
         writer.unerased.add_uncounted();
     }
     drop(cut);
     for tree in inherited.unwrap_or_default() {
         let tree = OnceLock::from(tree);
-        persist(&writer, || free_if_doomed(&writer, &tree)).await;
+        persist(&writer, NOT_FREED, || free_if_doomed(&writer, &tree)).await;
     }
     while let Some(Some(tree)) = suspects.recv().await {
-        persist(&writer, || free_if_doomed(&writer, &tree)).await;
+        persist(&writer, NOT_FREED, || free_if_doomed(&writer, &tree)).await;
     }
 }
 
@@ -98,7 +99,12 @@ pub(super) async fn erase_in_background(writer: Arc<Writer>) {
     }
 }
 
-async fn persist<T, F>(writer: &Writer, mut attempt: impl FnMut() -> F) -> Option<T>
+/// Repeats background work through outages. If it fails for good, the log says what the `consequence` is.
+pub(super) async fn persist<T, F>(
+    writer: &Writer,
+    consequence: &str,
+    mut attempt: impl FnMut() -> F,
+) -> Option<T>
 where
     F: Future<Output = Result<T>>,
 {
@@ -111,7 +117,7 @@ where
             }
             Err(Error::Deposed) => break,
             Err(error) => {
-                tracing::warn!(%error, "a dropped tree's pages were not freed");
+                tracing::warn!(%error, "{consequence}");
                 break;
             }
         }

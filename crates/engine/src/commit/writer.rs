@@ -159,6 +159,8 @@ pub(crate) enum Task {
     },
     /// Empties up to so many free pages, so that storage can drop their contents.
     Erase(usize),
+    /// Logs the image of a clone's page that has been changed without one.
+    LogWhole(ledgerline_log::PageId),
     /// Adds extents of these lengths to a reservation, as far as the groups have them.
     Reserve { lengths: Vec<u32>, pages: Arc<Reservation> },
     /// Logs pages of a reservation, which a later commit will link. A record that names no page is
@@ -278,6 +280,10 @@ impl Writer {
         host.runtime.spawn_dedicated("applier", Priority::Foreground, Box::pin(applier.run()));
         host.spawn(reclaim::run(writer.clone(), cut.base.clone(), suspected));
         host.spawn(reclaim::erase_in_background(writer.clone()));
+        host.spawn(super::inherited::restore_missing_images(
+            writer.clone(),
+            cut.base.cache.clone(),
+        ));
         writer
     }
 

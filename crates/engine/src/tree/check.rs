@@ -1,6 +1,7 @@
 //! Checking that a tree's pages are in order, a stretch of keys at a time.
 //!
 //! A scan cannot do this: it trusts the order, and so passes over a misplaced key in silence.
+//! It also trusts the cache, which would hide until the next restart a page that storage cannot rebuild.
 
 use std::collections::VecDeque;
 
@@ -38,7 +39,24 @@ struct Expected {
     high: Option<Key>,
     /// The value of the page's cell in the parent, which may have a summary of it.
     value: ChildValue,
-    ahead: Option<Option<Ahead>>,
+    reading: Option<Reading>,
+}
+
+/// What has been asked of storage for a page.
+struct Reading {
+    ahead: Option<Ahead>,
+    /// Whether storage can rebuild it, if the page itself will come from the cache.
+    is_stored: Option<Ahead<bool>>,
+}
+
+impl Reading {
+    fn begin(base: &Base, id: PageId, is_ahead: bool) -> Self {
+        let is_cached = base.cache.lsn_of(id).is_some() || base.top(id).is_some();
+        Self {
+            is_stored: is_cached.then(|| base.check_stored(id)),
+            ahead: is_ahead.then(|| base.read_ahead(id)).flatten(),
+        }
+    }
 }
 
 enum Verdict {
@@ -61,7 +79,7 @@ pub(crate) async fn check_stretch(
         low: Key::new(),
         high: None,
         value: ChildValue::new(),
-        ahead: None,
+        reading: None,
     };
     let columns = base.cache.first_column;
     let mut unread = VecDeque::from([root]);
@@ -72,16 +90,28 @@ pub(crate) async fn check_stretch(
             next.parent_level == Some(1) && until.is_none_or(|until| &next.low[..] < until)
         });
         for leaf in leaves.take(READ_AHEAD_LEAVES.min(seen)) {
-            leaf.ahead.get_or_insert_with(|| base.read_ahead(leaf.id));
+            leaf.reading.get_or_insert_with(|| Reading::begin(base, leaf.id, true));
         }
-        let verdict = match expected.ahead.take().flatten() {
+        let Reading { ahead, is_stored } =
+            expected.reading.take().unwrap_or_else(|| Reading::begin(base, expected.id, false));
+        let is_stored = match is_stored {
+            Some(is_stored) => is_stored.answer().await?,
+            None => true,
+        };
+        let verdict = match ahead {
             Some(ahead) => {
                 ahead.page().await.map(|page| expected.judge(tree, &page, from, columns))
             }
             None => base.read(expected.id, |page| expected.judge(tree, page, from, columns)).await,
         };
         let verdict = match verdict.and_then(|verdict| verdict) {
+            _ if !is_stored => Verdict::Bad("storage cannot rebuild it from its records"),
             Err(Error::Corrupt(_)) => Verdict::Bad("it is malformed, or is not of this tree"),
+            Ok(Verdict::Leaf { .. } | Verdict::Inner { .. })
+                if !bitmaps.is_stored(base, expected.id).await? =>
+            {
+                Verdict::Bad("storage cannot rebuild the map of free pages that lists it")
+            }
             Ok(Verdict::Leaf { .. } | Verdict::Inner { .. })
                 if !bitmaps.is_used(base, expected.id).await? =>
             {
@@ -162,7 +192,7 @@ impl Expected {
                     self.high.clone()
                 },
                 value: ChildValue::from_slice(page.cell(slot).value),
-                ahead: None,
+                reading: None,
             });
         }
         Ok(Verdict::Inner { children })

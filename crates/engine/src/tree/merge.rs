@@ -129,7 +129,7 @@ pub(crate) struct Merger<'a> {
 
 /// Reads a page for the applier, which cannot go on without it.
 #[inline]
-pub(super) async fn read_pinned<R>(
+pub(crate) async fn read_pinned<R>(
     cache: &Arc<Cache>,
     id: PageId,
     mut read: impl FnMut(&Page) -> R,

@@ -47,7 +47,7 @@ pub(crate) use lookup::{
     Found, Need, find_leaf_to_probe, first_uncached_page, lookup, lookup_for, lookup_locked,
     lookup_near, lookup_short,
 };
-pub(crate) use merge::{AsRow, Merger, Row, Work};
+pub(crate) use merge::{AsRow, Merger, Row, Work, read_pinned};
 pub(crate) use parents::Lifts;
 pub(crate) use plan::{Plan, Records, check_new_page};
 pub(crate) use prebuilt::{Anchored, PrebuiltRun, Reservation};
@@ -58,7 +58,7 @@ pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
 pub(crate) use shadow::{ChangedPages, Relinks, Replaced, Shadow, Shadower};
 pub(crate) use shares::Shares;
-pub(crate) use space::{Extent, Space, count_region, has_marks, open_regions};
+pub(crate) use space::{Extent, Space, bitmaps_below, count_region, has_marks, open_regions};
 pub(crate) use staging::{
     Candidate, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Sorted, Staged, Stager, Watch,
     leaves_from,

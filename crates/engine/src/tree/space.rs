@@ -112,18 +112,37 @@ pub(crate) async fn count_region(base: &Base, index: usize, vacancy: &Vacancy) -
     Ok(())
 }
 
+/// The pages that have the bitmaps for the volume's first `end`.
+pub(crate) fn bitmaps_below(end: u64) -> impl Iterator<Item = PageId> {
+    (0..regions_below(end)).map(|index| PageId((index * REGION_PAGES) as u64))
+}
+
 /// Reads the bitmaps as of one snapshot, and keeps the last.
 #[derive(Default)]
-pub(super) struct BitmapReader(Option<(usize, Vec<u8>)>);
+pub(super) struct BitmapReader {
+    last: Option<(usize, Vec<u8>)>,
+    stored: BTreeSet<usize>,
+}
 
 impl BitmapReader {
+    /// Says whether storage can rebuild the bitmap that has this page. It is asked once for each.
+    pub async fn is_stored(&mut self, base: &Base, page: PageId) -> Result<bool> {
+        let index = locate(page).0;
+        if self.stored.contains(&index) {
+            return Ok(true);
+        }
+        let is_stored = base.check_stored(PageId((index * REGION_PAGES) as u64)).answer().await?;
+        self.stored.extend(is_stored.then_some(index));
+        Ok(is_stored)
+    }
+
     pub async fn is_used(&mut self, base: &Base, page: PageId) -> Result<bool> {
         let (index, place) = locate(page);
-        if self.0.as_ref().is_none_or(|(kept, _)| *kept != index) {
+        if self.last.as_ref().is_none_or(|(kept, _)| *kept != index) {
             let bitmap = PageId((index * REGION_PAGES) as u64);
-            self.0 = Some((index, base.read(bitmap, |it| Region::read(index, it)).await??.bits));
+            self.last = Some((index, base.read(bitmap, |it| Region::read(index, it)).await??.bits));
         }
-        Ok(self.0.as_ref().is_some_and(|(_, bits)| is_set(bits, place)))
+        Ok(self.last.as_ref().is_some_and(|(_, bits)| is_set(bits, place)))
     }
 }
 

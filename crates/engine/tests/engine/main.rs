@@ -3,6 +3,7 @@
 mod batches;
 mod blind;
 mod cache;
+mod clones;
 mod concurrency;
 mod damage;
 mod durability;

@@ -186,6 +186,8 @@ struct Read {
     is_late: bool,
     /// Some copy has folded past the read point.
     too_old: bool,
+    /// How many of the copies in `asked` have said that the page cannot be rebuilt.
+    unbuildable: u8,
 }
 
 /// Where a read can go now.
@@ -310,6 +312,7 @@ impl Reads {
             backoffs: 0,
             is_late: false,
             too_old: false,
+            unbuildable: 0,
         };
         self.reads.insert(self.last_id, read);
     }
@@ -337,6 +340,9 @@ impl Reads {
                 return self.finish(now, id, Ok(fetched));
             }
             Err(Refusal::TooOld) => read.too_old = true,
+            Err(Refusal::Unbuildable) => {
+                read.unbuildable = read.unbuildable.saturating_add(sent.is_some().into());
+            }
             Ok(_) | Err(Refusal::TryAnother) => source.note_refusal(now),
         }
         if sent.is_some_and(|sent| sent.is_watched) {
@@ -503,11 +509,13 @@ impl Reads {
                 return true;
             }
             Choice::AllAsked if read.too_old => Err(ReadError::TooOld),
+            // All copies have the same records, so only the word of one alone could be its own fault.
+            Choice::AllAsked if read.unbuildable > 1 => Err(ReadError::Unbuildable(page)),
             Choice::AllAsked => {
                 let pause = FIRST_BACKOFF * (1 << read.backoffs.min(MOST_BACKOFF_DOUBLINGS));
                 let random = scramble(NodeId(id), read.backoffs.into());
                 self.backing_off.insert((now + jitter(pause, random), id));
-                read.asked = 0;
+                (read.asked, read.unbuildable) = (0, 0);
                 read.backoffs += 1;
                 return true;
             }

@@ -259,6 +259,19 @@ fn a_read_is_too_old_only_once_every_copy_has_been_asked() {
     assert_eq!(errors, [Some(&ReadError::TooOld), None]);
 }
 
+#[test]
+fn a_page_is_given_up_as_unbuildable_only_if_no_copy_can_build_it() {
+    let mut fleet = Fleet::new(STEP);
+    fleet.refuse_all(Refusal::Unbuildable);
+    let (page, _) = fleet.begin(false);
+    fleet.run(0, 10 * MILLISECOND);
+    fleet.nodes.get_mut(&NodeId(5)).unwrap().refusal = None;
+    fleet.begin(false);
+    fleet.run(0, 10 * MILLISECOND);
+    let errors: Vec<_> = fleet.finished.iter().map(|read| read.outcome.as_ref().err()).collect();
+    assert_eq!(errors, [Some(&ReadError::Unbuildable(page)), None]);
+}
+
 /// Gives the node that each group's probe goes to.
 fn probe_each_group(fleet: &mut Fleet) -> Vec<NodeId> {
     fleet.sent.clear();

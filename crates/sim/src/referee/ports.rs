@@ -123,6 +123,10 @@ impl WatchedRead {
             Err(ReadError::TooOld) => "page read: too old",
             Err(ReadError::Unavailable(_)) => "page read: unavailable",
             Err(ReadError::Abandoned) => "page read: abandoned",
+            Err(ReadError::Unbuildable(id)) => {
+                ensure!(false, PageBytes, "storage cannot rebuild page {}", id.0);
+                "page read: cannot be rebuilt"
+            }
             Err(ReadError::BadArchive(_) | ReadError::NoArchive) => {
                 unreachable!("a volume reads from its storage nodes")
             }

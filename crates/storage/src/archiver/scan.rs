@@ -92,9 +92,11 @@ pub async fn write_images(
     while let Some(page) = scan.page() {
         let mut version = Some(Version::unwritten());
         while let Some(piece) = scan.take(page).await? {
-            version = piece.advance(version, upto).map_err(|_| ScanError::Unreadable)?;
+            // A record that does not fit is of no account if a later one formats the page.
+            version = piece.advance(version, upto).unwrap_or(None);
         }
-        if let Some(version) = version.filter(|it| it.lsn > Lsn::ZERO) {
+        let version = version.ok_or(ScanError::Unreadable)?;
+        if version.lsn > Lsn::ZERO {
             writer.add_image(page, &version.page);
             writer.spill().await?;
         }

@@ -112,6 +112,9 @@ impl StorageNode {
                     );
                 }
             }
+            RequestBody::ReadPageFrom { read, start } => {
+                read::enqueue(&self.store, &self.queues.queries, Query::PageFrom(link, read, start))
+            }
             RequestBody::ListChanges(list) => {
                 read::enqueue(&self.store, &self.queues.queries, Query::Changes(link, list))
             }

@@ -1,6 +1,7 @@
 //! Page reads (R6) and probes (R14). A few threads serve them, each with many in flight.
 
 mod listing;
+mod misfit;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,7 +22,8 @@ use crate::layer::Key;
 use crate::layer::changes::{Changes, Version};
 use crate::queue::Queue;
 use crate::segment::bloom::Filter;
-use crate::segment::rebuild::{Rebuilt, Source, rebuild};
+use crate::segment::rebuild::{Rebuilt, Source, Unreadable, rebuild};
+use crate::segment::stack::Stack;
 use crate::segment::{Contents, Segment};
 use crate::store::{Store, UnfilteredLeaf};
 
@@ -49,6 +51,8 @@ const MAX_SLICES_AT_ONCE: usize = 64;
 
 pub enum Query {
     Page(Link, ReadPage),
+    /// Brings the packed page that the records are to be applied to.
+    PageFrom(Link, ReadPage, Bytes),
     /// Wants the page only if it has the key.
     Probe(Link, ReadPage, KeyHash),
     Changes(Link, ListChanges),
@@ -63,6 +67,7 @@ pub fn enqueue(store: &Store, queries: &Queries, query: Query) {
     // page read. So those go first, and have room of their own.
     let offered = match &query {
         Query::Page(..) => queries.offer_ahead((query, now), 1, MAX_QUERIES),
+        Query::PageFrom(..) => queries.offer_ahead((query, now), 1, MAX_QUERIES),
         Query::Probe(..) => queries.offer((query, now), 1, MAX_QUERIES / 2),
         Query::Changes(_, list) => {
             let weight = 1 + list.groups.len();
@@ -74,7 +79,7 @@ pub fn enqueue(store: &Store, queries: &Queries, query: Query) {
         Err((Query::Page(link, read) | Query::Probe(link, read, _), _)) => {
             (link, ReplyBody::Page { id: read.id, page: Err(busy) })
         }
-        Ok(()) | Err((Query::Changes(..), _)) => return,
+        Ok(()) | Err((Query::Changes(..) | Query::PageFrom(..), _)) => return,
     };
     store.metrics.reads_refused.inc();
     store.metrics.reads_shed.inc();
@@ -217,6 +222,10 @@ async fn answer(
             let page = serve_read(store, remembered, (&link, arrived), read, pack).await;
             (link, store.encode_reply(ReplyBody::Page { id: read.id, page }))
         }
+        Query::PageFrom(link, read, start) => {
+            let page = Box::pin(misfit::read_from(store, read, &start)).await;
+            (link, store.encode_reply(ReplyBody::PageFrom { id: read.id, page }))
+        }
         Query::Probe(link, read, key) => {
             let reply =
                 match serve_probe(store, remembered, (&link, arrived), read, key).await.transpose()
@@ -310,26 +319,17 @@ async fn read_page<T>(
     let ReadPage { group, page, upto, .. } = read;
     let segment = store.segment(group).ok_or(Refusal::TryAnother)?;
     let known = remembered.get(page, upto);
-    // Under the segment's lock, copy the page's records from the tail, and note the layers.
-    let mut recent = Changes::default();
-    let stack = {
-        let mut contents = segment.lock_after(|it| it.tail.index_step(upto));
-        if contents.tail.end() < upto {
-            return Err(Refusal::TryAnother);
-        }
-        let after = known.as_ref().map_or(Lsn::ZERO, |known| known.lsn);
-        contents.tail.read(page, after, upto, &mut recent);
-        contents.stack.clone()
-    };
-    if !stack.is_readable_at(upto) {
-        return Err(Refusal::TooOld);
-    }
+    let (recent, stack) = gather(&segment, read, known.as_ref().map_or(Lsn::ZERO, |it| it.lsn))?;
 
     // Build the page from the layers, which may read the disk.
     let access = store.page_access();
-    let Ok(rebuilt) = rebuild(access, stack.layers(), Key { page, lsn: upto }, known).await else {
-        store.check_for_damage(&segment);
-        return Err(Refusal::TryAnother);
+    let rebuilt = match rebuild(access, stack.layers(), Key { page, lsn: upto }, known).await {
+        Ok(rebuilt) => rebuilt,
+        Err(Unreadable::Misfit) => return take(&segment, &misfit::recover(store, &recent)?),
+        Err(Unreadable::BadBlock) => {
+            store.check_for_damage(&segment);
+            return Err(Refusal::TryAnother);
+        }
     };
     if let Some(delta) = rebuilt.delta(group, page) {
         store.cache.keep_delta(page, delta);
@@ -342,13 +342,28 @@ async fn read_page<T>(
 
     // Apply the tail's records, and remember the result if it was costly to make.
     let Rebuilt { mut version, applied, .. } = rebuilt;
-    let applied =
-        applied + version.advance(&recent, recent.len()).map_err(|_| Refusal::TryAnother)?;
+    let Ok(recent_bytes) = version.advance(&recent, recent.len()) else {
+        return take(&segment, &misfit::recover(store, &recent)?);
+    };
     let taken = take(&segment, &version.page);
-    if applied >= COSTLY_FOLDS * store.limits.fold_bytes {
+    if applied + recent_bytes >= COSTLY_FOLDS * store.limits.fold_bytes {
         *remembered.slot(page).lock() = Some((page, version));
     }
     taken
+}
+
+/// Under the segment's lock, copies from the tail the page's records that follow `after`, and notes the layers.
+fn gather(segment: &Segment, read: ReadPage, after: Lsn) -> Result<(Changes, Arc<Stack>), Refusal> {
+    let mut recent = Changes::default();
+    let stack = {
+        let mut contents = segment.lock_after(|it| it.tail.index_step(read.upto));
+        if contents.tail.end() < read.upto {
+            return Err(Refusal::TryAnother);
+        }
+        contents.tail.read(read.page, after, read.upto, &mut recent);
+        contents.stack.clone()
+    };
+    if stack.is_readable_at(read.upto) { Ok((recent, stack)) } else { Err(Refusal::TooOld) }
 }
 
 /// Adds to the read debt of the layers that a page was read from. A page takes one block in any

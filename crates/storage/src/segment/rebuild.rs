@@ -17,13 +17,16 @@ use crate::layer::{Access, BadBlock, Delta, Form, Key, Layer, Run};
 /// Bounds the memory of a read. Only a page with a long history above the horizon needs more runs.
 const RUNS_AT_ONCE: usize = 64;
 
-/// A block is bad, or a record does not fit its page.
 #[derive(Clone, Copy, Debug)]
-pub struct Unreadable;
+pub enum Unreadable {
+    BadBlock,
+    /// A record does not fit its page.
+    Misfit,
+}
 
 impl From<BadBlock> for Unreadable {
     fn from(_: BadBlock) -> Self {
-        Self
+        Self::BadBlock
     }
 }
 
@@ -188,7 +191,7 @@ fn assemble(
     {
         version.lsn = changes.get(last_needless).0;
     }
-    let applied = version.advance(changes, changes.len()).map_err(|_| Unreadable)?;
+    let applied = version.advance(changes, changes.len()).map_err(|_| Unreadable::Misfit)?;
     Ok((version, applied))
 }
 

@@ -17,6 +17,8 @@ pub struct Model {
     pub batches: Vec<Batch>,
     /// Each new cell gets a random key, in place of a random value.
     pub has_keys: bool,
+    /// While this is set, the hot page's records fit only [`inherited_page`], which the log does not have.
+    pub lacks_image: bool,
     next: Lsn,
     pages: BTreeMap<PageId, Page>,
 }
@@ -40,9 +42,23 @@ pub fn group_of(page: PageId) -> GroupId {
     GroupId((page.0 % u64::from(GROUPS)) as u32)
 }
 
+/// What a clone's parent has for the hot page.
+pub fn inherited_page() -> Page {
+    let mut page = Page::zeroed();
+    page.apply(Lsn(1), &sample_change(true, &[7; 4096])).unwrap();
+    page
+}
+
 impl Model {
     pub fn new(rng: Rng) -> Self {
-        Self { rng, batches: Vec::new(), has_keys: false, next: Lsn::ZERO, pages: BTreeMap::new() }
+        Self {
+            rng,
+            batches: Vec::new(),
+            has_keys: false,
+            lacks_image: false,
+            next: Lsn::ZERO,
+            pages: BTreeMap::new(),
+        }
     }
 
     pub fn head(&self) -> Lsn {
@@ -60,7 +76,10 @@ impl Model {
     }
 
     pub fn page(&self, id: PageId, lsn: Lsn) -> Page {
-        let mut page = Page::zeroed();
+        self.page_from(Page::zeroed(), id, lsn)
+    }
+
+    pub fn page_from(&self, mut page: Page, id: PageId, lsn: Lsn) -> Page {
         for batch in self.upto(lsn) {
             if let Some(change) = batch.changes.get(&id) {
                 page.apply(batch.lsn(), change).unwrap();
@@ -97,6 +116,13 @@ impl Model {
                 let removes = page.used() <= 7000 && !page.is_empty() && self.rng.chance(0.2);
                 Change(&mut change).remove(0..1 + usize::from(removes));
                 Change(&mut change).insert(0, [Cell::new(&payload, &[])].into_iter());
+            }
+            if id == HOT_PAGE && self.lacks_image {
+                let at = self.rng.below(4000);
+                change.clear();
+                Change(&mut change).splice(0, at..at + payload.len(), &payload);
+                // The page is then so full that its next ordinary record formats it.
+                page.apply(lsn, &sample_change(true, &[0; 7500])).unwrap();
             }
             page.apply(lsn, &change).unwrap();
             changes.insert(id, change);

@@ -1,10 +1,10 @@
 //! Page reads through flushes, merges and folding (R4, R6).
 
-use ledgerline_log::{Lsn, PageId};
-use ledgerline_protocol::message::{ListChanges, Refusal, ReplyBody, RequestBody};
+use ledgerline_log::{Lsn, Page, PageId};
+use ledgerline_protocol::message::{ListChanges, ReadPage, Refusal, ReplyBody, RequestBody};
 
-use crate::fleet::simulate;
-use crate::model::{HOT_PAGE, groups};
+use crate::fleet::{Fleet, simulate};
+use crate::model::{HOT_PAGE, group_of, groups, inherited_page};
 
 #[test]
 fn pages_are_the_writers_byte_for_byte_before_and_after_a_restart() {
@@ -48,6 +48,39 @@ fn a_segment_that_lacks_the_slice_refuses_the_read() {
         fleet.commit(1, &[0]).await;
         let head = fleet.durable;
         assert_eq!(fleet.read(1, HOT_PAGE, head).await, Err(Refusal::TryAnother));
+    });
+}
+
+#[test]
+fn records_that_lack_an_image_outlast_merges_and_give_the_page_from_its_parents() {
+    async fn ask(fleet: &mut Fleet, start: Option<&Page>) -> Result<Page, Refusal> {
+        let (id, group) = (fleet.durable.0 + u64::from(start.is_some()), group_of(HOT_PAGE));
+        let read = ReadPage { id, group, page: HOT_PAGE, upto: fleet.durable };
+        let body = start.map_or(RequestBody::ReadPage(read), |start| RequestBody::ReadPageFrom {
+            read,
+            start: start.pack(bytes::Bytes::copy_from_slice),
+        });
+        let pick = |answer: &ReplyBody| match answer {
+            ReplyBody::Page { id, page } if start.is_none() && *id == read.id => Some(page.clone()),
+            ReplyBody::PageFrom { id, page } if *id == read.id => Some(page.clone()),
+            _ => None,
+        };
+        Ok(Page::unpack(&fleet.call(0, fleet.request(0, body), pick).await?).unwrap())
+    }
+    simulate(5, 1, async |fleet| {
+        let right =
+            |fleet: &Fleet| Ok(fleet.model.page_from(inherited_page(), HOT_PAGE, fleet.durable));
+        fleet.model.lacks_image = true;
+        for batches in [2, 300, 900] {
+            fleet.churn(batches, &[0]).await;
+            assert!(ask(fleet, Some(&inherited_page())).await == right(fleet));
+            assert_eq!(ask(fleet, None).await.err(), Some(Refusal::Unbuildable));
+        }
+        fleet.model.lacks_image = false;
+        for batches in [2, 20, 300, 900] {
+            fleet.churn(batches, &[0]).await;
+            assert!(ask(fleet, None).await == right(fleet));
+        }
     });
 }
 
