@@ -3,7 +3,8 @@
 //! The `object_store` crate leaves out a file that it cannot examine, and takes any XML document for
 //! the last page of a bucket. An archive would then seem to end sooner than it does.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use object_store::ClientOptions;
@@ -17,22 +18,41 @@ use crate::{Listed, ObjectError, ObjectResult};
 
 /// Lists the files at any depth under a folder of `root`.
 pub fn list_files(root: &Path, folder: &str) -> ObjectResult<Vec<Listed>> {
+    list_examining(root, folder, |path| fs::metadata(path))
+}
+
+fn list_examining(
+    root: &Path,
+    folder: &str,
+    examine: impl Fn(&Path) -> io::Result<fs::Metadata>,
+) -> ObjectResult<Vec<Listed>> {
     let (mut files, mut folders) = (Vec::new(), vec![root.join(folder)]);
     while let Some(folder) = folders.pop() {
-        let Some(entries) = unless_absent(&folder, fs::read_dir(&folder))? else { continue };
-        for entry in entries {
-            let path = entry.map_err(|error| failure(&folder, &error))?.path();
+        let mut vanished = Vec::new();
+        for path in entries(&folder)? {
             // A file that is still being put has `#` and a number after its name.
             let name = path.strip_prefix(root).ok().and_then(Path::to_str);
             let Some(name) = name.filter(|name| !name.contains('#')) else { continue };
-            match unless_absent(&path, fs::metadata(&path))? {
+            match unless_absent(&path, examine(&path))? {
                 Some(found) if found.is_dir() => folders.push(path),
                 Some(found) => files.push(Listed { name: name.to_owned(), bytes: found.len() }),
-                None => {}
+                None => vanished.push(path),
+            }
+        }
+        // A file that was deleted is not listed again. An NFS client may call one absent that it lists.
+        if !vanished.is_empty() {
+            let again = BTreeSet::from_iter(entries(&folder)?);
+            if let Some(path) = vanished.iter().find(|path| again.contains(*path)) {
+                return Err(failure(path, &io::Error::other("it is listed, but cannot be found")));
             }
         }
     }
     Ok(files)
+}
+
+fn entries(folder: &Path) -> ObjectResult<Vec<PathBuf>> {
+    let entries = unless_absent(folder, fs::read_dir(folder))?.into_iter().flatten();
+    entries.map(|entry| Ok(entry.map_err(|error| failure(folder, &error))?.path())).collect()
 }
 
 /// Gives `None` for a path that was never made, or has just been deleted. A link that leads nowhere is neither.
@@ -104,6 +124,16 @@ fn check_page(body: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_found_is_left_out_only_if_it_is_gone() {
+        let root = tempfile::tempdir().unwrap();
+        fs::write(root.path().join("manifest"), "").unwrap();
+        let absent = |_: &Path| Err(io::ErrorKind::NotFound.into());
+        assert!(list_examining(root.path(), "", absent).is_err());
+        let deleted = |path: &Path| fs::remove_file(path).and_then(|()| fs::metadata(path));
+        assert!(list_examining(root.path(), "", deleted).unwrap().is_empty());
+    }
 
     #[test]
     fn a_page_must_say_that_it_is_the_last_or_name_the_next() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -116,14 +116,27 @@ pub fn object_store(url: &str) -> ObjectResult<Arc<dyn ObjectStore>> {
 }
 
 fn s3(bucket: &str, settings: &[(&str, &str)]) -> Result<AmazonS3, Error> {
+    s3_over(AmazonS3Builder::from_env(), bucket, settings)
+}
+
+fn s3_over(
+    environment: AmazonS3Builder,
+    bucket: &str,
+    settings: &[(&str, &str)],
+) -> Result<AmazonS3, Error> {
     // The HTTP client takes its TLS from the process's default, which an earlier call may have set.
     super::crypto_provider().install_default().ok();
     // The caller retries, so that it knows of every failure.
     let once = RetryConfig { max_retries: 0, retry_timeout: Duration::ZERO, ..Default::default() };
     // An endpoint is plain HTTP only if the operator has spelled it so.
-    let mut builder = AmazonS3Builder::from_env().with_allow_http(true).with_retry(once);
+    let mut builder = environment.with_allow_http(true).with_retry(once);
     for (key, value) in settings {
-        builder = builder.with_config(key.parse()?, *value);
+        let key = key.parse()?;
+        builder = builder.with_config(key, *value);
+        // The library prefers this key, which `AWS_ENDPOINT_URL_S3` may have set.
+        if key == AmazonS3ConfigKey::Endpoint {
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, *value);
+        }
     }
     // A bucket with an Object Lock retention refuses a put that has no checksum.
     let builder = builder.with_checksum_algorithm(Checksum::SHA256);
@@ -329,6 +342,25 @@ mod tests {
         let outcome =
             tokio::time::timeout(Duration::from_secs(33), bucket.put(&path, "x".into())).await;
         assert!(outcome.is_err(), "{outcome:?}");
+    }
+
+    #[tokio::test]
+    async fn the_urls_endpoint_wins_over_both_variables() {
+        let bind = || tokio::net::TcpListener::bind("127.0.0.1:0");
+        let (named, other) = (bind().await.unwrap(), bind().await.unwrap());
+        let [endpoint, elsewhere] =
+            [&named, &other].map(|it| format!("http://{}", it.local_addr().unwrap()));
+        let environment = AmazonS3Builder::new()
+            .with_config(AmazonS3ConfigKey::Endpoint, &elsewhere)
+            .with_config(AmazonS3ConfigKey::S3Endpoint, &elsewhere);
+        let settings =
+            [("endpoint", &*endpoint), ("access_key_id", "a"), ("secret_access_key", "b")];
+        let (bucket, path) = (s3_over(environment, "b", &settings).unwrap(), Path::from("piece"));
+        tokio::select! {
+            _ = named.accept() => {}
+            _ = other.accept() => panic!("the put went to the environment's store"),
+            outcome = bucket.put(&path, "x".into()) => panic!("{outcome:?}"),
+        }
     }
 
     #[tokio::test]
