@@ -1,11 +1,14 @@
 //! Pages that are read from an archive as they are asked for, by a read-only node or by a clone.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::Shared;
 use ledgerline_archive::{Ancestry, Error, Location};
-use ledgerline_host::{BoxFuture, Host};
+use ledgerline_host::{Backoff, BoxFuture, Host};
 use ledgerline_log::port::{Pages, ReadError};
 use ledgerline_log::{Page, PageId, ReadPoint};
 use ledgerline_protocol::origin::Origin;
@@ -14,6 +17,8 @@ use tokio::sync::Semaphore;
 
 /// Bounds the pages that are being read. Each takes a request to every layer that it may be in.
 const MAX_READS: usize = 128;
+/// A read that failed is made again so often, or the problem would be reported until a client read a page.
+const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(5));
 
 type Locator = dyn Fn(&Origin) -> Result<Location, String> + Send + Sync;
 type Opening = Shared<BoxFuture<'static, Result<Arc<Ancestry>, Error>>>;
@@ -30,7 +35,8 @@ struct Reader {
     opening: Mutex<Option<Opening>>,
     turns: Semaphore,
     /// A scan meets one bad object many times over, and the log says so once.
-    last_error: Mutex<Option<Error>>,
+    last_error: Mutex<Option<(PageId, Error)>>,
+    is_retrying: AtomicBool,
 }
 
 impl ArchivedPages {
@@ -43,6 +49,7 @@ impl ArchivedPages {
             opening: Mutex::default(),
             turns: Semaphore::new(MAX_READS),
             last_error: Mutex::default(),
+            is_retrying: AtomicBool::new(false),
         }))
     }
 
@@ -52,7 +59,7 @@ impl ArchivedPages {
 
     /// Returns why the last read failed, unless one has succeeded since.
     pub fn problem(&self) -> Option<String> {
-        self.0.last_error.lock().as_ref().map(Error::to_string)
+        self.0.last_error.lock().as_ref().map(|(_, error)| error.to_string())
     }
 
     /// Lists the archives, unless that has been done.
@@ -86,22 +93,43 @@ impl ArchivedPages {
             }
         }
     }
+
+    async fn read_noting_errors(&self, id: PageId) -> Result<Page, ReadError> {
+        let outcome = self.page(id).await;
+        let error = outcome.as_ref().err().map(|(error, _)| (id, error.clone()));
+        let before = std::mem::replace(&mut *self.0.last_error.lock(), error);
+        outcome.map_err(|(error, for_engine)| {
+            if before.is_none_or(|(_, before)| before != error) {
+                tracing::error!("cannot read page {} from {}: {error}", id.0, self.origin().url);
+            }
+            for_engine
+        })
+    }
+}
+
+/// Repeats the last read whenever that has failed, for as long as the reader lives.
+async fn retry(host: Host, reader: Weak<Reader>) {
+    let mut retries = RETRIES;
+    loop {
+        host.sleep(retries.pause(host.random())).await;
+        let Some(pages) = reader.upgrade().map(ArchivedPages) else { return };
+        let failed = pages.0.last_error.lock().as_ref().map(|&(id, _)| id);
+        match failed {
+            Some(id) => _ = pages.read_noting_errors(id).await,
+            None => retries.reset(),
+        }
+    }
 }
 
 impl Pages for ArchivedPages {
     fn read(&self, id: PageId, _at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
         let pages = self.clone();
         Box::pin(async move {
-            let outcome = pages.page(id).await;
-            let error = outcome.as_ref().err().map(|(error, _)| error.clone());
-            let before = std::mem::replace(&mut *pages.0.last_error.lock(), error);
-            outcome.map_err(|(error, for_engine)| {
-                if before.as_ref() != Some(&error) {
-                    let url = &pages.origin().url;
-                    tracing::error!("cannot read page {} from {url}: {error}", id.0);
-                }
-                for_engine
-            })
+            let outcome = pages.read_noting_errors(id).await;
+            if outcome.is_err() && !pages.0.is_retrying.swap(true, SeqCst) {
+                pages.0.host.spawn(retry(pages.0.host.clone(), Arc::downgrade(&pages.0)));
+            }
+            outcome
         })
     }
 }
