@@ -6,10 +6,11 @@
 use ledgerline_host::Host;
 use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
 use ledgerline_log::page::{Cell, Change};
-use ledgerline_log::{GroupId, Lsn, Malformed, Page, PageId};
+use ledgerline_log::{GroupId, Malformed, Page, PageId};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::origin::Origin;
 
+use crate::stored::Stored;
 use crate::{Archive, Error, GroupPages, Location, Snapshot};
 
 /// One of the engine's reserved pages. It is in a clone's first layer, and never in any log.
@@ -92,10 +93,19 @@ impl Ancestry {
         self.0.iter().map(|(_, snapshot)| snapshot)
     }
 
-    /// Holds the volume's own batch for as long as this is polled. Snapshots keep those of its ancestors.
+    /// Holds each generation's batch for as long as this is polled, since their snapshots may be dropped meanwhile.
     pub fn keep_holding(&self) -> impl Future<Output = ()> + use<> {
-        let (origin, snapshot) = &self.0[0];
-        snapshot.archive().clone().keep_holding(origin.lsn)
+        let holding =
+            futures::future::join_all(self.snapshots().cloned().map(Snapshot::keep_holding));
+        async { _ = holding.await }
+    }
+
+    /// Fails if some generation's nodes would delete what a clone needs.
+    pub async fn check_snapshots_are_kept(&self) -> Result<(), Error> {
+        for snapshot in self.snapshots() {
+            snapshot.archive().check_holds_are_kept().await?;
+        }
+        Ok(())
     }
 
     /// Keeps each generation's batch in its archive, so that a new clone outlives the clones that it is from.
@@ -126,13 +136,14 @@ impl Ancestry {
 
     /// Returns a page. One that no generation has written is all zeros.
     pub async fn page(&self, id: PageId) -> Result<Page, Error> {
+        let mut found = Vec::new();
         for snapshot in self.snapshots() {
-            let page = snapshot.page(id).await?;
-            if page.lsn() != Lsn::ZERO {
-                return Ok(page);
+            found.push(snapshot.stored(id).await?);
+            if matches!(found.last(), Some(Stored::Whole(_))) {
+                break;
             }
         }
-        Ok(Page::zeroed())
+        found.into_iter().try_rfold(Page::zeroed(), |start, stored| stored.over(start))
     }
 
     /// Returns the pages that the group would have if the volume were no clone.
@@ -159,7 +170,7 @@ struct Scan {
 
 enum Next {
     Unread,
-    Page(PageId, Page),
+    Page(PageId, Stored),
     End,
 }
 
@@ -173,8 +184,10 @@ impl WholePages {
     pub async fn next(&mut self) -> Result<Option<(PageId, Page)>, Error> {
         for scan in &mut self.0 {
             while matches!(scan.next, Next::Unread) {
-                scan.next = match scan.pages.next().await? {
-                    Some((PARENT_PAGE, page)) if parent_of(&page) != Ok(None) => Next::Unread,
+                scan.next = match scan.pages.next_stored().await? {
+                    Some((PARENT_PAGE, Stored::Whole(page))) if parent_of(&page) != Ok(None) => {
+                        Next::Unread
+                    }
                     Some((id, page)) => Next::Page(id, page),
                     None => Next::End,
                 };
@@ -183,13 +196,13 @@ impl WholePages {
         let Some(lowest) = self.0.iter().filter_map(|scan| scan.next.id()).min() else {
             return Ok(None);
         };
-        let mut latest = None;
+        let mut page = Page::zeroed();
         for scan in self.0.iter_mut().rev().filter(|scan| scan.next.id() == Some(lowest)) {
-            if let Next::Page(id, page) = std::mem::replace(&mut scan.next, Next::Unread) {
-                latest = Some((id, page));
+            if let Next::Page(_, stored) = std::mem::replace(&mut scan.next, Next::Unread) {
+                page = stored.over(page)?;
             }
         }
-        Ok(latest)
+        Ok(Some((lowest, page)))
     }
 
     pub fn fetched_bytes(&self) -> u64 {

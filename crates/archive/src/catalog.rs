@@ -38,6 +38,10 @@ impl Catalog {
         self.manifests.newest().map(|it| Batch { lsn: it.id.lsn, time: Some(it.time) })
     }
 
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
     pub fn manifests(&self) -> &Manifests {
         &self.manifests
     }

@@ -52,7 +52,7 @@ impl Catalog {
         // Whoever makes a snapshot after this listing will find that horizon. A batch that passes from one
         // name to another may be missed by one listing, but not by both (R29).
         if horizon > Lsn::ZERO || self.groups.iter().any(|group| !group.kept_notes.is_empty()) {
-            named.extend(self.archive.named_snapshots().await?.into_iter().map(|it| it.lsn));
+            named.extend(self.archive.kept_batches().await?);
         }
         self.archive.collect_terms().await?;
         self.collect_manifests(horizon).await?;
@@ -151,16 +151,8 @@ impl Catalog {
 
     /// Returns the newest manifest of the line up to which no part is needed any more.
     fn last_settled_manifest(&self) -> Option<ManifestId> {
-        let is_needed = |id: LayerId| {
-            let Some(group) = self.groups.get(id.stretch.group.index()) else { return true };
-            let is_lost = |it: LayerId| it.kind == Kind::Lost && it.stretch == id.stretch;
-            !group.supersedes(id) && !group.listed.iter().any(|layer| is_lost(layer.id))
-        };
-        let settled = self.manifests.line.iter().take_while(|manifest| {
-            let mut parts = manifest.parts.iter();
-            !parts.any(|it| is_needed(LayerId { stretch: it.stretch, kind: Kind::Part, nonce: 0 }))
-        });
-        settled.last().map(|manifest| manifest.id)
+        let line = &self.manifests.line;
+        line[..line.len() - self.unmerged_rounds()].last().map(|manifest| manifest.id)
     }
 
     /// Deletes a group's needless layers. Heads go first, so that no layer is ever seen with only

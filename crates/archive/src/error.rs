@@ -42,6 +42,11 @@ pub enum Error {
     /// The timeline's last term or manifest is not the writer's, so the writer has to resume again.
     #[error("the archive {0} has another writer, or has been emptied, put back or unmounted")]
     Displaced(VolumeId),
+    /// Maintenance has to catch up before more log is published.
+    #[error(
+        "the archive's last {0} rounds have yet to be merged, and it takes no more until they are"
+    )]
+    Unmerged(usize),
     /// Nothing after this LSN can be trusted.
     #[error(
         "two histories of the volume have been written to this timeline, so nothing after LSN {0} \

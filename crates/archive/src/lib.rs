@@ -5,6 +5,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod ancestry;
+mod backlog;
 mod cache;
 mod catalog;
 mod chain;
@@ -25,11 +26,13 @@ mod objects;
 mod pack;
 mod pause;
 mod plan;
+mod present;
 mod replay;
 mod scrub;
 mod seal;
 mod settings;
 mod snapshot;
+mod stored;
 mod successors;
 mod term;
 mod timeline;

@@ -8,17 +8,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_log::{GroupId, Lsn};
-use ledgerline_protocol::archiving::{Manifest, ManifestId, Part};
+use ledgerline_protocol::archiving::{Manifest, ManifestId, Part, Stretch};
 
+use crate::layer::Kind;
 use crate::objects::side_by_side;
 use crate::{Archive, Error, names};
 
 /// The listing is made again this many times if its newest manifest is gone before it is read.
 const LISTINGS: usize = 3;
-/// Only so many of the newest are read, which bounds a node's memory. That is an hour's worth, where a
-/// few minutes' is usual. A part that no run has taken in by then becomes a gap, so a node that cannot
-/// see to merges soon stops packing.
-const MOST_MANIFESTS: usize = 3600;
+/// So many of the newest are read: an hour's worth, where a few minutes' is usual. Older ones are read only while
+/// they may name a part that no run has, so a store that refuses to delete does not fill a reader's memory.
+const USUAL_MANIFESTS: usize = 3600;
 
 #[derive(Default)]
 pub struct Manifests {
@@ -44,6 +44,13 @@ impl Manifests {
         })
     }
 
+    /// Names those to read for the newest `rounds` LSNs. Of those with one LSN, the first has the parts and the
+    /// last has the latest time.
+    fn newest_names(&self, rounds: usize) -> Vec<ManifestId> {
+        let by_lsn = self.listed.chunk_by(|one, next| one.lsn == next.lsn);
+        by_lsn.rev().take(rounds).flat_map(|same| [same[0], same[same.len() - 1]]).collect()
+    }
+
     fn has_tried(&self, id: ManifestId) -> bool {
         self.read.contains_key(&id) || self.damaged.contains_key(&id)
     }
@@ -61,11 +68,7 @@ impl Archive {
         let mut found = Manifests::default();
         for _ in 0..LISTINGS {
             found.listed = self.list_manifests().await?;
-            let by_lsn = found.listed.chunk_by(|one, next| one.lsn == next.lsn);
-            // Of those with one LSN, the first has the parts and the last has the latest time.
-            let newest = by_lsn.rev().take(MOST_MANIFESTS);
-            let wanted = newest.flat_map(|same| [same[0], same[same.len() - 1]]).collect();
-            self.fetch(wanted, &mut found).await?;
+            self.fetch(found.newest_names(USUAL_MANIFESTS), &mut found).await?;
             if found.listed.last().is_none_or(|id| found.has_tried(*id)) {
                 break;
             }
@@ -75,15 +78,40 @@ impl Archive {
             return Err(Error::Unavailable(format!("{name} is listed, but cannot be found")));
         }
         let mut next = found.read.last_key_value().map(|(&id, _)| id);
-        while let Some(id) = next.filter(|_| found.line.len() < MOST_MANIFESTS) {
+        while let Some(id) = next {
             self.fetch(vec![id], &mut found).await?;
-            let Some(manifest) = found.read.get(&id) else { break };
+            let Some(manifest) = found.read.get(&id).cloned() else { break };
+            let depth = found.line.len();
+            if depth > 0 && depth.is_multiple_of(USUAL_MANIFESTS) {
+                if self.has_runs_for(&manifest).await? {
+                    break;
+                }
+                self.fetch(found.newest_names(depth + USUAL_MANIFESTS), &mut found).await?;
+            }
             next = manifest.previous.filter(|&previous| previous < id);
-            found.line.push(manifest.clone());
+            found.line.push(manifest);
         }
         found.line.reverse();
         *self.0.manifests.lock() = found.read.clone();
         Ok(found)
+    }
+
+    /// Says whether each group's last slice at this manifest has been merged. Parts are merged oldest first, so
+    /// nobody then needs the parts of this manifest or of an earlier one.
+    async fn has_runs_for(&self, manifest: &Manifest) -> Result<bool, Error> {
+        let listed = self.0.objects.list(&self.id().all_layers()).await?;
+        let heads = listed.iter().filter_map(|it| names::parse_head(&it.name, it.bytes));
+        let mut unmerged = manifest.tails.clone();
+        for head in heads.filter(|head| matches!(head.id.kind, Kind::Run { .. } | Kind::Lost)) {
+            let Stretch { group, after, upto } = head.id.stretch;
+            if let Some(tail) = unmerged.get_mut(group.index())
+                && after < *tail
+                && *tail <= upto
+            {
+                *tail = Lsn::ZERO;
+            }
+        }
+        Ok(unmerged.iter().all(|&tail| tail == Lsn::ZERO))
     }
 
     /// Returns the manifests' names, oldest first.

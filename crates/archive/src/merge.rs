@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline_log::{Lsn, Page, PageId};
+use ledgerline_log::{Lsn, PageId};
 use ledgerline_protocol::archiving::Stretch;
 
 use crate::chain::Link;
 use crate::layer::{Cursor, Entry, Kind, Layer, LayerId};
 use crate::objects::{REQUESTS_AT_ONCE, side_by_side};
+use crate::stored::Stored;
 use crate::{Archive, Error, LayerWriter, Merge, Tuning, cache};
 
 /// The packs of one merge share this much of the cache. The rest is for those that are put meanwhile.
@@ -93,12 +94,11 @@ impl Merged {
     }
 
     /// Makes the next page. The links must begin with a base, or with the group's first slice.
-    pub async fn next_page(&mut self) -> Result<Option<(PageId, Page)>, Error> {
+    pub async fn next_page(&mut self) -> Result<Option<(PageId, Stored)>, Error> {
         let Some(id) = self.page() else { return Ok(None) };
-        let (mut page, mut from) = (Page::zeroed(), 0);
+        let (mut page, mut from) = (Stored::unwritten(), 0);
         while let Some(entry) = self.take(id, &mut from).await? {
-            let object = &self.cursors[from].layer.object;
-            entry.apply_to(&mut page).map_err(|why| self.archive.damaged(object, why))?;
+            page.add(&self.archive, &self.cursors[from].layer.object, entry)?;
         }
         Ok(Some((id, page)))
     }

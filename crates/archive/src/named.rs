@@ -1,7 +1,9 @@
 //! Named snapshots: batches that stay readable until they are dropped, without the log since (R29).
 //!
 //! A snapshot's record lies among the holds, so the collector learns of it from a listing that it makes anyway.
-//! Its name there is that of a hold which never lapses, and an earlier release's collector takes it for one.
+//! Its name there is that of a hold which never lapses.
+
+use std::collections::BTreeSet;
 
 use ledgerline_log::{GroupId, Lsn};
 use serde::{Deserialize, Serialize};
@@ -9,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::Kept;
 use crate::layer::{Kind, LayerId};
 use crate::objects::BLANK;
+use crate::term::has_a_term;
 use crate::volume::{read_value, seal_value};
 use crate::{Archive, Batch, Error, GroupLayers, Snapshot, Target, names};
 
@@ -16,7 +19,7 @@ use crate::{Archive, Batch, Error, GroupLayers, Snapshot, Target, names};
 const MOST_SNAPSHOTS: usize = 1000;
 const MOST_NAME_BYTES: usize = 63;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct NamedSnapshot {
     pub name: String,
     pub lsn: Lsn,
@@ -47,22 +50,34 @@ pub fn check_snapshot_name(name: &str) -> Result<(), String> {
 }
 
 impl Archive {
-    /// Lists the snapshots, by name.
+    /// Lists the snapshots, by name. One that has lost its record is among them, so it keeps its layers and
+    /// is reported.
     pub async fn named_snapshots(&self) -> Result<Vec<NamedSnapshot>, Error> {
-        Ok(self.snapshots_and_confirmed().await?.0)
+        let (recorded, confirmed) = self.snapshots_and_confirmed().await?;
+        Ok(BTreeSet::from_iter(recorded.into_iter().chain(confirmed)).into_iter().collect())
     }
 
-    /// Returns all the snapshots, and those of them whose makers have found that they came in time.
+    /// Returns the snapshots that have records, and those whose makers have found that they came in time.
     async fn snapshots_and_confirmed(
         &self,
     ) -> Result<(Vec<NamedSnapshot>, Vec<NamedSnapshot>), Error> {
         let listed = self.0.objects.list(&self.id().holds()).await?;
-        let all =
-            Vec::from_iter(listed.iter().filter_map(|it| names::parse_named_snapshot(&it.name)));
-        let is_listed = |name: String| listed.binary_search_by(|it| it.name.cmp(&name)).is_ok();
-        let confirmed = all.iter().filter(|it| is_listed(self.id().confirmation(it)));
-        let confirmed = confirmed.cloned().collect();
-        Ok((all, confirmed))
+        let names = || listed.iter().map(|it| it.name.as_str());
+        let recorded = names().filter_map(names::parse_named_snapshot).collect();
+        Ok((recorded, names().filter_map(names::parse_confirmation).collect()))
+    }
+
+    /// Fails if the volume's nodes would delete what a hold or a snapshot is to keep. The releases that
+    /// know of neither are those that begin no terms.
+    pub async fn check_holds_are_kept(&self) -> Result<(), Error> {
+        if has_a_term(&self.0.objects, self.id()).await? {
+            return Ok(());
+        }
+        Err(Error::NotRestorable(format!(
+            "volume {} is archived by a release before 0.3.0, which lets every moment expire; upgrade \
+             its cluster for snapshots and clones",
+            self.id()
+        )))
     }
 
     pub async fn snapshot_record(&self, named: &NamedSnapshot) -> Result<SnapshotRecord, Error> {
@@ -75,44 +90,57 @@ impl Archive {
         self.0.objects.delete_all(vec![self.id().named_snapshot(named)]).await
     }
 
-    /// Returns the volume as of a batch that a named snapshot keeps, or that is in a window.
+    /// Returns the volume as of a batch that a named snapshot or a hold keeps, or that is in a window.
     pub async fn snapshot_at(&self, lsn: Lsn) -> Result<Snapshot, Error> {
         // A batch in a window can be read without the holds.
         let listed = self.named_snapshots().await;
         let mut trouble = listed.as_ref().err().cloned();
         for named in listed.unwrap_or_default().iter().filter(|it| it.lsn == lsn) {
             match self.snapshot_record(named).await {
-                Ok(record) => return self.snapshot_of(named, &record).await,
-                Err(Error::Missing(_)) => {}
-                Err(error @ Error::Damaged(..)) => trouble = Some(error),
-                Err(error) => return Err(error),
+                Ok(record) => {
+                    return self
+                        .snapshot_of(lsn, &record, &format!("snapshot {}", named.name))
+                        .await;
+                }
+                // Another name, or a window, may have the batch too.
+                Err(error) => trouble = Some(error),
             }
         }
-        let in_window = self.catalog().await?.snapshot(Target::Lsn(lsn)).await;
-        in_window.map_err(|error| trouble.unwrap_or(error))
+        let error = match self.catalog().await?.snapshot(Target::Lsn(lsn)).await {
+            Ok(snapshot) => return Ok(snapshot),
+            Err(error) => trouble.unwrap_or(error),
+        };
+        match self.held_record(lsn).await {
+            Some(record) => self.snapshot_of(lsn, &record, &format!("LSN {lsn}")).await,
+            None => Err(error),
+        }
     }
 
     async fn snapshot_of(
         &self,
-        named: &NamedSnapshot,
+        lsn: Lsn,
         record: &SnapshotRecord,
+        what: &str,
     ) -> Result<Snapshot, Error> {
         let groups = Vec::from_iter((0..record.groups.len() as u32).map(GroupId));
         let listed = self.list_layers(&groups, &self.manifests().await?, Kept::Included).await?;
         let links = |(layers, &end): (&GroupLayers, &Lsn)| {
             let chain = layers.chain_at(end).ok_or_else(|| {
-                Error::Missing(format!("with group {} of snapshot {}", layers.group.0, named.name))
+                Error::Missing(format!("with group {} of {what}", layers.group.0))
             })?;
             Ok(layers.links(chain, end))
         };
         let groups: Result<Vec<_>, Error> = listed.iter().zip(&record.groups).map(links).collect();
-        Ok(Snapshot::of_links(self, Batch { lsn: named.lsn, time: record.time }, groups?))
+        Ok(Snapshot::of_links(self, Batch { lsn, time: record.time }, groups?))
     }
 
     /// Fails unless a snapshot may be made under this name, or has been.
     async fn check_keepable(&self, new: &NamedSnapshot, is_put: bool) -> Result<(), Error> {
         let refuse = |why: String| Err(Error::NotRestorable(why));
         let (mut others, confirmed) = self.snapshots_and_confirmed().await?;
+        if confirmed.contains(new) {
+            return Ok(());
+        }
         others.retain(|it| !(is_put && it == new));
         if others.iter().any(|it| it.name == new.name && it.lsn != new.lsn) {
             return refuse(format!("volume {} has a snapshot named {}", self.id(), new.name));
@@ -130,30 +158,37 @@ impl Archive {
 }
 
 impl Snapshot {
+    pub(crate) fn record(&self, note: &str) -> SnapshotRecord {
+        SnapshotRecord { time: self.batch().time, note: note.to_owned(), groups: self.group_ends() }
+    }
+
     /// Keeps the batch under a name until that is dropped. It may be called again with the same name.
     ///
     /// A collector records its horizon and then lists the snapshots, and this puts the snapshot and then
     /// lists the horizons. So the collector spares the batch, or this fails, however they are timed.
     pub async fn keep_as(&self, name: &str, note: &str) -> Result<(), Error> {
         check_snapshot_name(name).map_err(Error::NotRestorable)?;
-        let (archive, Batch { lsn, time }) = (self.archive(), self.batch());
+        let (archive, lsn) = (self.archive(), self.batch().lsn);
+        archive.check_holds_are_kept().await?;
         let named = NamedSnapshot { name: name.to_owned(), lsn };
         let (all, confirmed) = archive.snapshots_and_confirmed().await?;
-        if confirmed.contains(&named) {
+        if confirmed.contains(&named) && all.contains(&named) {
             return archive.snapshot_at(lsn).await.map(drop);
         }
         // An earlier call may have been killed before it could check its record.
         if !all.contains(&named) {
             archive.check_keepable(&named, false).await?;
-            let record = SnapshotRecord { time, note: note.to_owned(), groups: self.group_ends() };
+            let record = self.record(note);
             let object = archive.id().named_snapshot(&named);
             let sealed = seal_value(archive.host(), archive.0.key.as_ref(), &object, &record);
             archive.0.objects.put(&object, sealed).await?;
         }
-        if let Err(error) = archive.check_keepable(&named, true).await {
+        let outcome = archive.check_keepable(&named, true).await;
+        // Another call for the same snapshot may have succeeded, so a failed listing is no reason to drop it.
+        if matches!(outcome, Err(Error::NotRestorable(_))) {
             archive.drop_snapshot(&named).await?;
-            return Err(error);
         }
+        outcome?;
         archive.0.objects.put(&archive.id().confirmation(&named), BLANK).await
     }
 }

@@ -291,6 +291,11 @@ pub fn parse_named_snapshot(object: &str) -> Option<NamedSnapshot> {
     Some(NamedSnapshot { name: object.rsplit('/').nth(1)?.to_owned(), lsn: Lsn(lsn) })
 }
 
+pub fn parse_confirmation(object: &str) -> Option<NamedSnapshot> {
+    let [lsn] = numbers(object.strip_suffix("-confirmed")?)?;
+    Some(NamedSnapshot { name: object.rsplit('/').nth(1)?.to_owned(), lsn: Lsn(lsn) })
+}
+
 pub fn parse_feed_object(name: &str) -> Option<FeedId> {
     numbers(name).map(|[first, last, lineage]| FeedId {
         first: Lsn(first),

@@ -33,7 +33,7 @@ impl Merge {
     }
 
     /// Says whether the merge is paced, and waits its turn among bases. That can take hours, so one of
-    /// parts never is: it has to keep up with the log, or the manifests outgrow what is read of them.
+    /// parts never is: it has to keep up with the log, or the archive stops taking more.
     pub fn is_long(&self, tuning: &Tuning) -> bool {
         let bytes: u64 = self.links.iter().map(|link| link.layer.bytes).sum();
         self.links[0].layer.id.kind != Kind::Part && bytes > tuning.long_merge_bytes

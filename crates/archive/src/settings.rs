@@ -60,6 +60,9 @@ pub struct Tuning {
     /// Parts are merged this often, and needless objects deleted half as often. Each merge costs
     /// its group four requests in all, and each part that waits for one costs a reader a request.
     pub upkeep_period: Duration,
+    /// No more log is published while a part has waited for so many rounds. This bounds a reader's memory, and
+    /// is less than the 3,600 manifests that release 0.3.0 reads.
+    pub most_unmerged_rounds: usize,
     /// A group gets a new base when its log since the last has outgrown both that and this.
     pub least_base_log_bytes: u64,
     /// A merge of runs with more than this is a long one, which holds up no short ones.
@@ -78,6 +81,7 @@ impl Default for Tuning {
             run_piece_factor: 3,
             records_per_image_bytes: 64 << 10,
             upkeep_period: Duration::from_secs(160),
+            most_unmerged_rounds: 2400,
             least_base_log_bytes: 16 << 20,
             long_merge_bytes: 32 << 20,
             largest_run_bytes: 1 << 30,
@@ -95,6 +99,7 @@ impl Tuning {
             run_piece_factor: 1,
             records_per_image_bytes: 4 << 10,
             upkeep_period: Duration::from_millis(1200),
+            most_unmerged_rounds: 90,
             least_base_log_bytes: 16 << 10,
             long_merge_bytes: 32 << 10,
             largest_run_bytes: 4 << 20,

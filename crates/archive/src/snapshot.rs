@@ -12,6 +12,7 @@ use crate::chain::{Kept, Link, RELISTINGS};
 use crate::layer::Entry;
 use crate::merge::Merged;
 use crate::objects::REQUESTS_AT_ONCE;
+use crate::stored::Stored;
 use crate::{Archive, Batch, Catalog, Error};
 
 #[derive(Clone)]
@@ -74,6 +75,10 @@ impl Snapshot {
 
     /// Returns a page. One that was never written is all zeros.
     pub async fn page(&self, page: PageId) -> Result<Page, Error> {
+        self.stored(page).await?.over(Page::zeroed())
+    }
+
+    pub(crate) async fn stored(&self, page: PageId) -> Result<Stored, Error> {
         let group = self.archive.geometry().group_of(page);
         let mut relistings = 0;
         loop {
@@ -134,7 +139,7 @@ pub(crate) async fn read_page(
     links: &[Link],
     id: PageId,
     at_once: usize,
-) -> Result<Page, Error> {
+) -> Result<Stored, Error> {
     let mut searches = Vec::new();
     for link in links.iter().rev() {
         let search = link.layer.find(archive, link.after, Key { page: id, lsn: link.upto });
@@ -147,9 +152,9 @@ pub(crate) async fn read_page(
     {
         found.extend(entries?.into_iter().map(|entry| (link, entry)));
     }
-    let mut page = Page::zeroed();
-    for (link, entry) in found.iter().rev() {
-        entry.apply_to(&mut page).map_err(|why| archive.damaged(&link.layer.object, why))?;
+    let mut page = Stored::unwritten();
+    for (link, entry) in found.into_iter().rev() {
+        page.add(archive, &link.layer.object, entry)?;
     }
     Ok(page)
 }
@@ -166,6 +171,11 @@ pub struct GroupPages {
 
 impl GroupPages {
     pub async fn next(&mut self) -> Result<Option<(PageId, Page)>, Error> {
+        let Some((id, stored)) = self.next_stored().await? else { return Ok(None) };
+        Ok(Some((id, stored.over(Page::zeroed())?)))
+    }
+
+    pub(crate) async fn next_stored(&mut self) -> Result<Option<(PageId, Stored)>, Error> {
         let mut relistings = 0;
         loop {
             let links = match &self.open {
@@ -183,7 +193,7 @@ impl GroupPages {
         }
     }
 
-    async fn advance(&mut self, links: &Arc<[Link]>) -> Result<Option<(PageId, Page)>, Error> {
+    async fn advance(&mut self, links: &Arc<[Link]>) -> Result<Option<(PageId, Stored)>, Error> {
         let merged = match &mut self.open {
             Some(merged) => merged,
             unopened => unopened.insert(Merged::open(&self.snapshot.archive, links.clone()).await?),

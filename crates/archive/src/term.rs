@@ -63,6 +63,10 @@ pub(crate) async fn last_term(
     }
 }
 
+pub(crate) async fn has_a_term(objects: &Objects, id: VolumeId) -> Result<bool, Error> {
+    Ok(last_listed(objects, id).await?.is_some())
+}
+
 async fn last_listed(objects: &Objects, id: VolumeId) -> Result<Option<(u64, Option<u64>)>, Error> {
     let listed = objects.list(&id.terms()).await?;
     Ok(listed.iter().filter_map(|it| names::parse_term(&it.name)).max())

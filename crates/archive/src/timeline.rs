@@ -5,7 +5,7 @@ use ledgerline_protocol::archiving::{ArchiveProgress, Manifest};
 use ledgerline_protocol::{Geometry, History};
 
 use crate::objects::Objects;
-use crate::term::last_term;
+use crate::term::{has_a_term, last_term};
 use crate::volume::read_manifest;
 use crate::{Archive, Error, Location, SiteId, Term, VolumeId, names, volumes};
 
@@ -216,10 +216,6 @@ impl Archive {
         }
         Err(outraced())
     }
-}
-
-async fn has_a_term(objects: &Objects, id: VolumeId) -> Result<bool, Error> {
-    Ok(objects.list(&id.terms()).await?.iter().any(|it| names::parse_term(&it.name).is_some()))
 }
 
 /// Says whether the recorded timeline has the recorded manifest, or a later one.

@@ -67,7 +67,7 @@ impl Catalog {
                 }
                 let snapshot = archive.snapshot_at(named.lsn).await?;
                 let rebuild = |mut pages: GroupPages| async move {
-                    while pages.next().await?.is_some() {}
+                    while pages.next_stored().await?.is_some() {}
                     Ok(())
                 };
                 let groups = (0..snapshot.groups()).map(|it| rebuild(snapshot.pages(GroupId(it))));

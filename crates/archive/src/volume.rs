@@ -150,11 +150,24 @@ impl Archive {
 
     /// Makes a round count. All the parts that the manifest names must be in the store (R19).
     pub async fn publish(&self, manifest: &Manifest) -> Result<(), Error> {
+        self.publish_unless_behind(manifest, usize::MAX).await
+    }
+
+    /// Publishes, unless the manifest has parts and others have waited `most_unmerged_rounds` for a merge.
+    pub async fn publish_unless_behind(
+        &self,
+        manifest: &Manifest,
+        most_unmerged_rounds: usize,
+    ) -> Result<(), Error> {
         if let Some(previous) = manifest.previous.filter(|_| self.term().is_some()) {
             // A store that has failed over to an older copy has the term too. Collection may have replaced
             // the previous manifest by an idle round's, so only the LSNs are compared.
-            if self.list_manifests().await?.last().is_none_or(|last| last.lsn < previous.lsn) {
+            let listed = self.list_manifests().await?;
+            if listed.last().is_none_or(|last| last.lsn < previous.lsn) {
                 return Err(Error::Displaced(self.id()));
+            }
+            if !manifest.parts.is_empty() {
+                Box::pin(self.check_backlog(&listed, most_unmerged_rounds)).await?;
             }
         }
         let name = self.id().manifest(manifest.id);

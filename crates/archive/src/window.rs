@@ -193,7 +193,7 @@ impl Catalog {
                         None => Error::Unavailable(why),
                     });
                 }
-                outcome => return outcome,
+                outcome => return outcome?.over(Page::zeroed()),
             }
             let newer = self.archive.relist(group, Kept::Apart).await?;
             *self.relisted_clock.lock() = Some(newer);

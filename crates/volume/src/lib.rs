@@ -207,24 +207,44 @@ impl Volume {
         }
     }
 
-    /// Waits until every moment up to this one can be restored from the archive, or says why that has
-    /// not come about within `limit`. It returns at once unless this is the leader of an archived volume.
-    pub async fn flush_archive(&self, limit: Duration) -> Result<(), String> {
+    /// For a former writer that is stopping: waits until its last commits are some open writer's to archive.
+    /// A successor may itself stop as soon as it has claimed the epoch, and this node then takes over again.
+    pub async fn await_writer(&self, limit: Duration) -> Result<(), String> {
+        let (host, began) = (&self.0.host, self.0.host.now());
+        loop {
+            let status = self.status();
+            match status.role {
+                status::Role::Writer => return Ok(()),
+                status::Role::Replica if status.lag.is_some() => return Ok(()),
+                _ if host.now().since(began) >= limit => {
+                    return Err("no writer has taken over, to archive them".to_owned());
+                }
+                _ => host.sleep(FLUSH_POLL).await,
+            }
+        }
+    }
+
+    /// Waits until the batch `last` can be restored from the archive, or says why that has not come about
+    /// within `limit`. It returns at once unless this is the leader of an archived volume.
+    pub async fn flush_archive(&self, last: Lsn, limit: Duration) -> Result<(), String> {
         let host = &self.0.host;
-        let (began, wanted) = (host.now(), host.runtime.wall_micros());
+        let (began, stopped_at) = (host.now(), host.runtime.wall_micros());
         let archive = || self.status().fleet?.archive;
         if archive().is_none() {
             return Ok(());
         }
         loop {
             let status = archive().ok_or("the writer has been replaced")?;
-            let shortfall = match (status.published_as_of >= Some(wanted), status.has_open_gap) {
+            let is_late = host.now().since(began) >= limit;
+            // A restore to this very time needs a round from after it. No commit does, and the clock may step.
+            let reaches_now = status.published_as_of >= Some(stopped_at) || is_late;
+            let shortfall = match (status.archived >= last && reaches_now, status.has_open_gap) {
                 (true, false) if status.survey.is_some() => return Ok(()),
                 (true, false) => "it has yet to be checked for gaps".to_owned(),
                 (true, true) => "it has a gap, which new bases have yet to close".to_owned(),
                 (false, _) => status.problem.unwrap_or_else(|| "it is slow".to_owned()),
             };
-            if host.now().since(began) >= limit {
+            if is_late {
                 return Err(shortfall);
             }
             host.sleep(FLUSH_POLL).await;

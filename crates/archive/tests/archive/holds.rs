@@ -39,7 +39,7 @@ impl Model {
 fn a_batch_stays_while_it_is_read_and_for_most_of_a_day_after() {
     run(0, None, async |model| {
         model.run_for(1).await;
-        let reader = Box::pin(model.archive().await.keep_holding(lsn(3)));
+        let reader = Box::pin(model.open_batch(3).await.keep_holding());
         futures::future::select(reader, Box::pin(model.run_for(30))).await;
         model.run_for(20).await;
         model.check([3]).await;

@@ -1,5 +1,7 @@
 //! The archive by itself, written round by round without a cluster. The simulator tests it with one.
 
+mod backlog;
+mod clones;
 mod costs;
 mod expiry;
 mod formats;

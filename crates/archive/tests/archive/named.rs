@@ -10,7 +10,7 @@ use ledgerline_simhost::BucketConditions;
 use crate::model::{GROUPS, Model, lsn, pages_at, run};
 
 impl Model {
-    async fn open_batch(&self, batch: u64) -> Snapshot {
+    pub async fn open_batch(&self, batch: u64) -> Snapshot {
         self.archive().await.snapshot_at(lsn(batch)).await.unwrap()
     }
 
@@ -166,5 +166,54 @@ fn verifying_finds_a_lost_object_that_only_a_snapshot_needs() {
         model.bucket.with_objects(|all| all.retain(|name, _| !name.contains(&base)));
         let errors = verify().await;
         assert!(matches!(&errors[..], [Error::Missing(what)] if what.contains("snapshot old")));
+    });
+}
+
+#[test]
+fn a_hold_keeps_a_dropped_snapshots_batch_for_its_reader_and_for_one_that_is_run_again() {
+    run(0, Some(Key::new([1; 32])), async |model| {
+        model.run_for(1).await;
+        model.open_batch(3).await.keep_as("old", "").await.unwrap();
+        model.run_for(5).await;
+        let reader = model.open_batch(3).await;
+        reader.hold().await.unwrap();
+        model.drop_snapshot("old", 3).await;
+        model.run_for(20).await;
+        check(&reader, 3).await;
+        check(&model.open_batch(3).await, 3).await;
+        model.run_for(8).await;
+        assert!(model.archive().await.snapshot_at(lsn(3)).await.is_err());
+        assert_eq!(model.count("/kept-"), 0);
+    });
+}
+
+#[test]
+fn a_snapshot_that_has_lost_its_record_is_reported_and_keeps_its_layers() {
+    run(0, None, async |model| {
+        model.run_for(1).await;
+        model.open_batch(3).await.keep_as("old", "").await.unwrap();
+        let is_record = |name: &String, _: &mut _| name.ends_with("-7fffffffffffffff");
+        let lost = model.bucket.with_objects(|all| Vec::from_iter(all.extract_if(.., is_record)));
+        for _ in 0..2 {
+            let catalog = model.archive().await.catalog().await.unwrap();
+            let errors = catalog.verify_named_snapshots().await.unwrap();
+            assert!(matches!(&errors[..], [Error::Missing(what)] if what.contains("/old/")));
+            model.run_for(5).await;
+        }
+        model.bucket.with_objects(|all| all.extend(lost));
+        check(&model.open_batch(3).await, 3).await;
+    });
+}
+
+#[test]
+fn nothing_is_said_to_be_kept_by_a_release_that_knows_no_holds() {
+    run(0, None, async |model| {
+        model.rounds(1).await;
+        let snapshot = model.open_batch(3).await;
+        model.bucket.with_objects(|all| all.retain(|name, _| !name.contains("/terms/")));
+        for outcome in [snapshot.keep_as("early", "").await, snapshot.hold().await] {
+            assert!(outcome.unwrap_err().to_string().contains("before 0.3.0"));
+        }
+        assert_eq!(model.count("/holds/early"), 0);
     });
 }

@@ -265,6 +265,7 @@ impl Db {
 
     /// Hands over if this is the writer, and then closes. Clients get the replies they have earned.
     pub async fn retire(&self) {
+        let was_archiving = self.is_archiving();
         if let Ok(Ok(_)) = timeout(RETIRE_STEP_LIMIT, self.hand_over(None)).await {
             // The successor may not have heard yet that it may fence, and nobody else can
             // tell it. It surely has once it feeds this node.
@@ -275,17 +276,36 @@ impl Db {
             };
             timeout(RELEASE_LIMIT, followed).await.ok();
         }
-        self.close().await.ok();
+        self.close_after(was_archiving).await.ok();
+    }
+
+    fn is_archiving(&self) -> bool {
+        let NodeStatus { role, fleet, .. } = self.volume.status();
+        role == Role::Writer && fleet.is_some_and(|fleet| fleet.archive.is_some())
     }
 
     /// Spares the sequences a gap, if this is still the writer and storage answers promptly.
     pub async fn return_unused_values(&self) {
         timeout(RETURN_LIMIT, self.engine.return_unused_steps()).await.ok();
     }
+
     /// Lets clients go. A writer then waits for the archive, since no successor will see to that.
     pub async fn close(&self) -> Result<(), String> {
+        self.close_after(self.is_archiving()).await
+    }
+
+    /// A node that `was_archiving` as it began to stop answers for its commits until another writer has opened.
+    async fn close_after(&self, was_archiving: bool) -> Result<(), String> {
         timeout(RETIRE_STEP_LIMIT, self.server.shutdown()).await.ok();
-        let flushed = self.volume.flush_archive(FLUSH_LIMIT).await;
+        let flush = async {
+            let began = std::time::Instant::now();
+            if was_archiving {
+                self.volume.await_writer(FLUSH_LIMIT).await?;
+            }
+            let left = FLUSH_LIMIT.saturating_sub(began.elapsed());
+            self.volume.flush_archive(self.engine.position(), left).await
+        };
+        let flushed = flush.await;
         flushed.inspect_err(|why| tracing::warn!("the archive may lack the last commits: {why}"))
     }
 

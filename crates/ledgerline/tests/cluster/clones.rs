@@ -151,6 +151,7 @@ async fn snapshots_of_an_encrypted_archive_are_cloned_restored_listed_and_droppe
     assert_eq!(snapshots(&from).await, [name]);
     ask(&clone, "DELETE FROM keys WHERE n < 100").await;
     let changed = ask(&clone, DIGEST).await;
+    let end = ask(&clone, "SHOW ledgerline.lsn").await;
     clone.run("down").await;
     // An earlier release refuses a marker with this field, and must still read the parent's.
     assert!(is_marked_as_clone(&clone.site.path("archive")) && !is_marked_as_clone(&folder));
@@ -161,7 +162,7 @@ async fn snapshots_of_an_encrypted_archive_are_cloned_restored_listed_and_droppe
         assert!(!restored.run("status --json").await.contains("\"parent\""));
         restored.run("down").await;
     }
-    let second = parent.annex(3).clone_from(&format!("--from {own} {SHAPE}")).await;
+    let second = parent.annex(3).clone_from(&format!("--from {own} --to-lsn {end} {SHAPE}")).await;
     let dropping = format!("snapshot drop {name}");
     assert!(complaint(&mut parent.command(&dropping)).await.contains("--force"));
     parent.run(&format!("{dropping} --force")).await;
@@ -177,6 +178,57 @@ async fn snapshots_of_an_encrypted_archive_are_cloned_restored_listed_and_droppe
     assert_eq!(refusal(&second, DIGEST).await, SqlState::IO_ERROR);
     assert!(second.run("status").await.contains("could not read from the clone's parent"));
     std::fs::rename(folder.with_extension("away"), &folder).unwrap();
-    assert_eq!(ask(&second, DIGEST).await, changed);
+    // No statement has to read from it for the problem to end.
     second.until_healthy().await;
+    assert_eq!(ask(&second, DIGEST).await, changed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshots_name_means_the_named_clusters_and_todays() {
+    let (production, url, _) = archived(PARENT).await;
+    ask(&production, "CREATE TABLE nights AS SELECT 'monday' AS night").await;
+    production.run("snapshot create nightly").await;
+    let flags = format!("--from {url} --snapshot nightly");
+    let past = production.annex(1).restore_from(&format!("{flags} --read-only")).await;
+    past.run("down").await;
+    let staging = format!("{flags} --archive {url} --storage-nodes 6 --replicas 0");
+    let staging = production.annex(2).clone_from(&staging).await;
+    staging.until_healthy().await;
+
+    let refusal = complaint(&mut staging.command("snapshot drop nightly")).await;
+    assert!(refusal.contains("this cluster has no snapshot named nightly"), "{refusal}");
+    staging.run("down").await;
+    assert!(complaint(&mut staging.command("snapshot drop nightly")).await.contains("--volume"));
+    ask(&production, "UPDATE nights SET night = 'tuesday'").await;
+    production.run("snapshot drop nightly").await;
+    production.run("snapshot create nightly").await;
+
+    let listed: Value =
+        serde_json::from_str(&production.run("snapshot list --json").await).unwrap();
+    let volume = listed["snapshots"][0]["volume"].as_str().unwrap();
+    let again = format!("restore {flags} --volume {volume} --read-only");
+    let refusal = complaint(&mut past.command(&again)).await;
+    assert!(refusal.contains("has been dropped since"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_restore_takes_the_end_of_a_silent_archive_for_the_present_and_it_warns() {
+    let (parent, url, _) = archived(PARENT).await;
+    ask(&parent, "CREATE TABLE t AS SELECT 1 AS n").await;
+    parent.run("down").await;
+    let (clone, past) = (parent.annex(1), parent.annex(2));
+    let mut cloning = clone.command(&format!("clone --from {url} {SHAPE}"));
+    let mut keeping = ledgerline(&format!("snapshot create now --from {url}"));
+    let mut restoring = past.command(&format!("restore --from {url} --read-only"));
+    let (cloned, kept, restored) =
+        tokio::join!(complaint(&mut cloning), complaint(&mut keeping), restoring.output());
+    let restored = restored.unwrap();
+    assert!(restored.status.success());
+    for said in [&cloned, &kept, &String::from_utf8(restored.stderr).unwrap()] {
+        assert!(said.contains("may lack the last commits"), "{said}");
+    }
+    succeed(&mut past.command("down")).await;
+
+    let end = kept.split_once("--to-lsn ").unwrap().1.split(' ').next().unwrap();
+    succeed(&mut ledgerline(&format!("snapshot create now --from {url} --to-lsn {end}"))).await;
 }

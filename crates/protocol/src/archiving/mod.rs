@@ -32,7 +32,7 @@ use crate::{BootNumber, DurablePoint, Layout, NodeId};
 /// Rounds begin this far apart. Each costs a request of the store from every node that archives.
 const ROUND: Duration = Duration::from_secs(1);
 /// A round with no new slices only says that there were none, which is less pressing. It costs two
-/// requests, and a clone or an orderly stop waits for one.
+/// requests, and an orderly stop waits for one, and a clone for two.
 const IDLE_ROUND: Duration = Duration::from_secs(4);
 /// While a standby region follows, its lag and the wait for its claim rest on the rounds (R27). These double
 /// the requests and the parts that wait for a merge, and so are no shorter (`journal/standby-region.md`).
@@ -377,6 +377,8 @@ impl Archiving {
             (ArchiveOutcome::Displaced(why), _) => {
                 self.problem = Some(why);
                 self.calls.suspect(now, from);
+                // Readers take round N + 1 to have begun after round N landed, which this one may yet.
+                self.calls.begin_round();
                 self.enter(now, Step::Resuming);
             }
             _ => self.calls.suspect(now, from),

@@ -1,13 +1,14 @@
 //! Whichever copies pack a group, some node merges its parts and gives it a base after a gap.
 //!
-//! A part that is never merged ends as a gap, since readers follow only so many manifests.
+//! While a part is not merged, every reader has to read its manifest and all the later ones.
 
 use std::time::Duration;
 
-use ledgerline_archive::Target;
+use ledgerline_archive::{Target, Tuning};
 use ledgerline_protocol::archiving::ArchiveTask;
 use ledgerline_protocol::message::RequestBody;
 use ledgerline_sim::archive::FAIR_WEATHER;
+use ledgerline_sim::cluster::Kind;
 use ledgerline_sim::plan::{ArchivePlan, Plan};
 use ledgerline_simhost::BucketConditions;
 
@@ -95,6 +96,96 @@ fn parts_are_merged_though_each_leader_lasts_only_a_round_or_two() {
             }
         };
         stage.demand_merges(15 * SECOND, failing_over).await;
+    });
+}
+
+/// Group 1 is written, and the others never are. Each run of the cluster is far shorter than the period of upkeep.
+#[test]
+fn parts_are_merged_at_each_start_though_some_groups_are_unwritten() {
+    let full_size = |plan: &mut Plan| {
+        plan.archive = Some(ArchivePlan { is_full_size: true, ..ArchivePlan::LASTING });
+    };
+    play_times(2, full_size, async |stage| {
+        for _ in 0..4 {
+            stage.restart(&stage.all());
+            stage.await_writer().await;
+            let runs = stage.site().count("/layers/");
+            for _ in 0..8 {
+                stage.append([1]);
+                stage.wait(SECOND / 2).await;
+            }
+            assert!(stage.site().count("/layers/") > runs, "nothing was merged");
+        }
+    });
+}
+
+/// No storage node lives to pack twice, or to begin its upkeep after it has published.
+#[test]
+fn the_backlog_is_bounded_though_storage_restarts_after_every_round() {
+    play_times(1, archived, async |stage| {
+        let most = Tuning::tiny().most_unmerged_rounds;
+        let mut batches = Vec::new();
+        for _ in 0..most + 20 {
+            batches.push(stage.commit().await);
+            stage.until_archived(batches[batches.len() - 1]).await;
+            stage.restart(&stage.of_kind(Kind::Storage));
+            let rounds = stage.catalog().await.unwrap().unmerged_rounds();
+            assert!(rounds <= most, "{rounds} rounds are not merged");
+        }
+        for lsn in batches.into_iter().step_by(13) {
+            assert_eq!(stage.restore(Target::Lsn(lsn)).await, Ok(lsn));
+        }
+    });
+}
+
+#[test]
+fn the_present_has_every_commit_from_before_the_call_however_slow_the_store() {
+    play_times(3, archived, async |stage| {
+        let archive = stage.catalog().await.unwrap().archive().clone();
+        let mut rng = stage.sim.rng();
+        for _ in 0..12 {
+            let longest_delay = rng.any_scale(SECOND / 2);
+            stage.site().bucket.set_conditions(BucketConditions { longest_delay, ..FAIR_WEATHER });
+            stage.commit().await;
+            stage.wait(rng.any_scale(6 * SECOND)).await;
+            let last = stage.commit().await;
+            assert!(archive.await_present(60 * SECOND).await.unwrap() >= Some(last));
+        }
+        stage.power_off(&stage.all());
+        assert_eq!(archive.await_present(20 * SECOND).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_flush_waits_for_the_last_batch_whatever_the_clock_says() {
+    play_times(2, archived, async |stage| {
+        let writer = stage.await_writer().await;
+        for step_seconds in [-60, 60] {
+            stage.until_archived(stage.commit().await).await;
+            stage.wait(5 * SECOND).await;
+            writer.jump_wall_clock(step_seconds * 1_000_000);
+            let last = stage.commit().await;
+            let volume = writer.database().unwrap().volume;
+            assert_eq!(volume.flush_archive(last, 8 * SECOND).await, Ok(()));
+            assert!(stage.archive_status().unwrap().archived >= last);
+        }
+    });
+}
+
+#[test]
+fn a_writer_whose_successor_goes_as_soon_as_it_has_claimed_takes_over_again_for_the_archive() {
+    play_times(3, archived, async |stage| {
+        let (writer, replicas) = (stage.await_writer().await, stage.replicas());
+        let (last, volume) = (stage.commit().await, writer.database().unwrap().volume);
+        let successors = Vec::from_iter(replicas.iter().map(|replica| replica.id()));
+        stage.lose(move |sent| {
+            matches!(sent.ask(), Some(RequestBody::Fence(_))) && successors.contains(&sent.from)
+        });
+        volume.hand_over(None).await.unwrap();
+        stage.power_off(&replicas);
+        assert_eq!(volume.await_writer(8 * SECOND).await, Ok(()));
+        assert_eq!(volume.flush_archive(last, 8 * SECOND).await, Ok(()));
+        assert_eq!(stage.restore(Target::Latest).await, Ok(last));
     });
 }
 

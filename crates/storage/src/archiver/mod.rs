@@ -30,7 +30,7 @@ use crate::store::Store;
 /// A duty lapses if no order has named it for this long, since another node will have it by then.
 const DUTY_LAPSES_AFTER: Duration = Duration::from_secs(10);
 /// A node that has packed a group in so many rounds, and never twice running, maintains it all the same.
-/// Otherwise six copies that take turns would leave its parts unmerged, and those end as a gap.
+/// Otherwise six copies that take turns would leave its parts unmerged until they were overdue.
 const MOST_LONE_PACKS: u32 = 8;
 
 /// What the archiver's tasks share.

@@ -159,9 +159,10 @@ impl Archiver {
 
         let now = store.host.now();
         let mut duties = self.duties.lock();
-        let was_idle = duties.groups.is_empty();
+        let kept_before = duties.groups.len();
         duties.handle_packed(now, stretches);
-        if was_idle && !duties.groups.is_empty() || !folded.is_empty() {
+        // Nothing says when a group that is new to this node was last seen to.
+        if duties.groups.len() > kept_before || !folded.is_empty() {
             self.upkeep_wanted.notify_one();
         }
         Ok(ArchiveOutcome::Packed { parts, folded })
@@ -176,7 +177,15 @@ impl Archiver {
         if self.duties.lock().noted_site != Some(site) {
             archive.note_site(site).await?;
         }
-        archive.publish(manifest).await?;
+        let most_unmerged = self.settings.tuning.most_unmerged_rounds;
+        let outcome = archive.publish_unless_behind(manifest, most_unmerged).await;
+        if matches!(outcome, Err(Error::Unmerged(_))) {
+            // The survey makes the merges that this round waits for.
+            let mut duties = self.duties.lock();
+            (duties.published, duties.survey) = (Some(self.store.host.now()), None);
+            self.survey_wanted.notify_one();
+        }
+        outcome?;
         self.record_progress(&archive, manifest).await;
         let mut duties = self.duties.lock();
         duties.noted_site = Some(site);

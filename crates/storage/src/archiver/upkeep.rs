@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use ledgerline_archive::{Archive, Error, GroupLayers, LayerId, Manifests, Merge, MergeError};
+use ledgerline_archive::{
+    Archive, Catalog, Error, GroupLayers, LayerId, Manifests, Merge, MergeError,
+};
 use ledgerline_host::{Backoff, Instant, jitter};
 use ledgerline_log::{GroupId, Lsn};
 use ledgerline_protocol::archiving::Manifest;
@@ -30,7 +32,7 @@ const FAILURES_BEFORE_LOST: u32 = 3;
 const PERIODS_PER_IDLE_LOOK: u32 = 64;
 const IDLE_LOOKS_PER_RETENTION: u32 = 4;
 const PERIODS_PER_SURVEY: u32 = 2;
-/// All six copies of a group, one after another, then pack for less time than manifests are read for.
+/// All six copies of a group, one after another, then pack for only so long without a merge.
 const MOST_UNREAD_PERIODS: u32 = 3;
 
 /// What a task remembers of a group from one pass to the next. All of it may be forgotten.
@@ -47,10 +49,11 @@ type Notebook = Mutex<BTreeMap<GroupId, Notes>>;
 impl Archiver {
     pub(super) async fn keep_up(self: Arc<Self>) {
         let period = self.settings.tuning.upkeep_period;
-        let notebook = Notebook::default();
+        let (notebook, surveyors) = (Notebook::default(), Notebook::default());
         futures::join!(
             self.repeat(period, &self.upkeep_wanted, || self.tend_groups(&notebook)),
-            self.repeat(period * PERIODS_PER_SURVEY, &self.survey_wanted, || self.survey()),
+            self.repeat(period * PERIODS_PER_SURVEY, &self.survey_wanted, || self
+                .survey(&surveyors)),
         );
     }
 
@@ -138,8 +141,8 @@ impl Archiver {
         Ok(manifests)
     }
 
-    /// Fails if this node has long been packing what it could not read back. Parts that are never
-    /// merged would end as a gap. This way another copy takes over, or storage keeps the log.
+    /// Fails if this node has long been packing what it could not read back. It could not merge
+    /// those parts. This way another copy takes over, or storage keeps the log.
     pub(super) async fn check_upkeep(&self, archive: &Archive) -> Result<(), Error> {
         let now = self.store.host.now();
         let since = *self.duties.lock().unread_since.get_or_insert(now);
@@ -167,17 +170,14 @@ impl Archiver {
         notebook.lock().entry(group).or_default().settled =
             (!has_long_job && short.is_empty()).then(|| (tail, host.now()));
         for merge in &short {
-            self.merge(archive, group, merge, notebook).await?;
+            self.merge(archive, merge, notebook).await?;
         }
         Ok(!layers.lacks_base(newest.id.lsn))
     }
 
-    /// Makes a merge. An input that stays unreadable would keep every later manifest from being
-    /// collected, so it is declared lost, and the gap that this shows calls for a new base.
     async fn merge(
         &self,
         archive: &Archive,
-        group: GroupId,
         merge: &Merge,
         notebook: &Notebook,
     ) -> Result<(), Error> {
@@ -186,8 +186,21 @@ impl Archiver {
             self.store.metrics.archive_merges.inc();
             return Ok(());
         };
-        let Some(input) = input else { return Err(error) };
-        let now = self.store.host.now();
+        if let Some(input) = input {
+            self.note_bad_input(archive, (input, &error), notebook).await?;
+        }
+        Err(error)
+    }
+
+    /// An input that stays unreadable would keep every later manifest from being collected. So it is
+    /// declared lost in the end, and the gap that this shows calls for a new base.
+    async fn note_bad_input(
+        &self,
+        archive: &Archive,
+        (input, error): (LayerId, &Error),
+        notebook: &Notebook,
+    ) -> Result<(), Error> {
+        let (now, group) = (self.store.host.now(), input.stretch.group);
         let (_, failures, since) = {
             let mut notebook = notebook.lock();
             let bad_input = &mut notebook.entry(group).or_default().bad_input;
@@ -202,7 +215,7 @@ impl Archiver {
             archive.declare_lost(input, self.settings.tuning).await?;
             self.store.metrics.archive_gaps.inc();
         }
-        Err(error)
+        Ok(())
     }
 
     fn queue_long_job(&self, group: GroupId) {
@@ -264,14 +277,14 @@ impl Archiver {
         }
         drop(snapshot);
         match layers.merges(&self.settings).iter().find(|it| it.is_long(&self.settings.tuning)) {
-            Some(merge) => self.merge(archive, group, merge, notebook).await,
+            Some(merge) => self.merge(archive, merge, notebook).await,
             None => Ok(()),
         }
     }
 
     /// Sums up the archive and collects it, if this is the node that publishes. Says whether all of
     /// the volume can be restored.
-    async fn survey(&self) -> Result<bool, Error> {
+    async fn survey(&self, notebook: &Notebook) -> Result<bool, Error> {
         let Some(archive) = self.published_archive() else { return Ok(true) };
         if archive.mend_marker().await? {
             tracing::error!(
@@ -289,6 +302,52 @@ impl Archiver {
         }
         self.duties.lock().survey = Some(survey);
         catalog.collect(self.settings.retention).await?;
-        Ok(survey.groups_without_base == 0)
+        let has_merged = self.merge_overdue(&archive, &catalog, notebook).await?;
+        Ok(survey.groups_without_base == 0 && !has_merged)
+    }
+
+    /// Merges the parts that their groups' own archivers have neglected, and says whether there were any.
+    async fn merge_overdue(
+        &self,
+        archive: &Archive,
+        catalog: &Catalog,
+        notebook: &Notebook,
+    ) -> Result<bool, Error> {
+        let mut overdue = catalog.overdue_merges(&self.settings);
+        if overdue.is_empty() {
+            return Ok(false);
+        }
+        let rounds = catalog.unmerged_rounds();
+        tracing::warn!(
+            "the archive's last {rounds} rounds have yet to be merged, so this node does that"
+        );
+        // While the backlog is at its limit, the leader asks one node after another.
+        let first = self.store.host.random() as usize % overdue.len();
+        overdue.rotate_left(first);
+        let is_at_limit = rounds >= self.settings.tuning.most_unmerged_rounds;
+        let merge_all = |merges: Vec<Merge>| async move {
+            for merge in &merges {
+                let outcome = self.merge(archive, merge, notebook).await;
+                // One pack that the store withholds must not end the backups for good.
+                if is_at_limit
+                    && let Err(error @ Error::Unavailable(_)) = &outcome
+                    && let Some(input) = archive.withheld_input(merge).await?
+                {
+                    self.note_bad_input(archive, (input, error), notebook).await?;
+                }
+                outcome?;
+            }
+            Ok(())
+        };
+        let passes = Vec::from_iter(overdue.into_iter().map(merge_all));
+        let mut outcomes = stream::iter(passes).buffer_unordered(GROUPS_AT_ONCE);
+        while let Some(outcome) = outcomes.next().await {
+            if let Err(error) = outcome {
+                self.report(&error);
+                // In an outage the other groups would fail too, each after many attempts.
+                archive.check_term().await?;
+            }
+        }
+        Ok(true)
     }
 }

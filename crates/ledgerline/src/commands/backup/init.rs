@@ -2,19 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ledgerline_archive::volumes;
 use ledgerline_meta as meta;
 use ledgerline_protocol::metadata::ARCHIVE_PROGRESS_PREFIX;
 
+use super::METADATA_PATIENCE;
 use crate::status::Observer;
 
 /// A local cluster's directory has the URL of its archive in this file, once that has been initialized.
 const INITIALIZED_FILE: &str = "archive-initialized";
-/// A metadata store that has not answered within this time is taken to be stopped.
-const METADATA_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Without `is_new` it needs no running node, and refuses an empty directory, as a bare mount point mostly is.
 pub async fn run(observer: &Observer, is_new: bool) -> anyhow::Result<()> {

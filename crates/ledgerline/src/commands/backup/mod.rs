@@ -9,6 +9,7 @@ mod rollout;
 pub mod snapshots;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_archive::{Location, VolumeId};
@@ -16,6 +17,10 @@ use ledgerline_host::Host;
 
 use crate::config::archive::{absolute, checked_url, location};
 use crate::config::{Cluster, LOCAL_FILE};
+use crate::status::Observer;
+
+/// A metadata store that has not answered within this time is taken to be stopped.
+const METADATA_PATIENCE: Duration = Duration::from_secs(5);
 
 /// An archive, by its URL or by the cluster that writes it.
 #[derive(clap::Args)]
@@ -35,9 +40,40 @@ struct WhichArchive {
 }
 
 impl WhichArchive {
-    fn location(&self) -> anyhow::Result<Location> {
+    fn cluster(&self) -> anyhow::Result<Option<Cluster>> {
         let file = self.dir.as_ref().map(|dir| dir.join(LOCAL_FILE)).or(self.config.clone());
-        let cluster = file.as_deref().map(Cluster::read).transpose()?.unwrap_or_default();
+        file.as_deref().map(Cluster::read).transpose()
+    }
+
+    /// Returns the volumes that a command may change. Clusters can share a URL, so if one was named, and no
+    /// volume was, those are its own timelines.
+    async fn own_volumes(&self, host: &Host, location: &Location) -> anyhow::Result<Vec<VolumeId>> {
+        let mut volumes = self.source.volumes(host, location).await?;
+        let is_its = |cluster: &Cluster| self.from.is_none() || self.from == cluster.archive;
+        let Some(cluster) = self.cluster()?.filter(|it| is_its(it) && self.source.volume.is_none())
+        else {
+            return Ok(volumes);
+        };
+        let ask = async {
+            let observer = Observer::connect(cluster, self.dir.as_deref()).ok()?;
+            ledgerline_meta::cluster_id(&*observer.meta).await.ok()?
+        };
+        let Some(own) = host.timeout(METADATA_PATIENCE, ask).await.flatten() else {
+            // While the cluster is stopped, nothing says which volume is its own.
+            return Ok(vec![the_only(&location.url, &volumes)?]);
+        };
+        let all = list(&volumes);
+        volumes.retain(|volume| volume.cluster == own);
+        ensure!(
+            !volumes.is_empty(),
+            "{} has no backup of this cluster yet; for another's, add --volume and one of {all}",
+            location.url
+        );
+        Ok(volumes)
+    }
+
+    fn location(&self) -> anyhow::Result<Location> {
+        let cluster = self.cluster()?.unwrap_or_default();
         let url = self.from.clone().or(cluster.archive);
         let url =
             url.context("this cluster has no archive; give it one with `up --archive URL`")?;

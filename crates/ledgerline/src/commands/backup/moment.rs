@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
-use ledgerline_archive::{Archive, Catalog, Error, NamedSnapshot, Snapshot, Target};
+use anyhow::{bail, ensure};
+use ledgerline_archive::{Archive, Catalog, Error, Snapshot, Target};
 use ledgerline_log::Lsn;
 use tokio::time::sleep;
 
@@ -12,16 +12,28 @@ use crate::config::archive::Moment;
 /// A target that was a moment ago may still be on its way to the archive, for this long.
 const ARCHIVE_LAG: Duration = Duration::from_secs(10);
 /// A running cluster adds to its archive at least this often, unless the store holds it up.
-const NEXT_ROUND: Duration = Duration::from_secs(5);
+const NEXT_ROUND: Duration = Duration::from_secs(6);
+/// A command that would otherwise be refused also outlasts a failover, or a slow store.
+const LATE_ROUND: Duration = Duration::from_secs(15);
 const ARCHIVE_POLL: Duration = Duration::from_millis(100);
 
 /// A live archive may merge an object away just after it has been listed, so one is missed for this long.
 const MISSING_PATIENCE: Duration = Duration::from_secs(1);
 
+/// What a command does if no moment is named, and nothing shows that the archive has every commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfBehind {
+    Refuse,
+    /// The source of a restore may be dead, and the archive all that there is.
+    Warn,
+    /// A standby will apply whatever comes later.
+    Follow,
+}
+
 #[derive(clap::Args)]
 pub struct MomentFlags {
     /// Keep every commit that was acknowledged by this time, and none that began later. Without an
-    /// offset it is UTC [default: the end of the archive]
+    /// offset it is UTC [default: the present]
     #[arg(long, value_name = "TIMESTAMP", conflicts_with = "to_lsn")]
     to_time: Option<Moment>,
     /// Keep the log up to this position, as `SHOW ledgerline.lsn` gives it
@@ -42,6 +54,10 @@ impl MomentFlags {
         self.snapshot.is_none() && self.target() == Target::Latest
     }
 
+    pub fn is_lsn(&self, lsn: Lsn) -> bool {
+        self.to_lsn == Some(lsn)
+    }
+
     /// Names the moment in the operator's terms.
     pub fn asked(&self) -> String {
         match (&self.snapshot, self.target()) {
@@ -52,47 +68,86 @@ impl MomentFlags {
         }
     }
 
-    /// Opens the batch that is meant, or else the one that an `earlier` run chose.
-    pub async fn open(&self, archive: &Archive, earlier: Option<Lsn>) -> anyhow::Result<Snapshot> {
-        let Some(name) = self.snapshot.as_ref() else {
-            return match earlier {
-                Some(lsn) => Ok(archive.snapshot_at(lsn).await?),
-                None => find(archive, self.target()).await,
+    pub async fn open(&self, archive: &Archive, if_behind: IfBehind) -> anyhow::Result<Snapshot> {
+        let Some(name) = &self.snapshot else {
+            return match self.target() {
+                Target::Latest => find_present(archive, if_behind).await,
+                target => find(archive, target).await,
             };
         };
-        let mut named = archive.named_snapshots().await?;
-        named.retain(|it| it.name == *name);
-        match (earlier, &named[..]) {
-            (Some(lsn), _) | (_, &[NamedSnapshot { lsn, .. }]) => {
-                Ok(archive.snapshot_at(lsn).await?)
-            }
-            (_, []) => bail!("volume {} has no snapshot named {name}", archive.id()),
+        match batches_named(archive, name).await?[..] {
+            [lsn] => Ok(archive.snapshot_at(lsn).await?),
+            [] => bail!("volume {} has no snapshot named {name}", archive.id()),
             _ => bail!(
                 "two snapshots are named {name}, as the making of one was interrupted; drop it"
             ),
         }
     }
+
+    /// Opens the batch that an earlier run chose, unless the snapshot's name has come to mean another. A run that
+    /// `is_unfinished` may also go on if the name means none.
+    pub async fn reopen(
+        &self,
+        archive: &Archive,
+        lsn: Lsn,
+        is_unfinished: bool,
+    ) -> anyhow::Result<Snapshot> {
+        if let Some(name) = &self.snapshot {
+            let batches = batches_named(archive, name).await?;
+            ensure!(
+                batches.contains(&lsn) || (batches.is_empty() && is_unfinished),
+                "the snapshot {name} that was opened here has been dropped since; restore into a new \
+                 cluster, or give --to-lsn {lsn} instead to go on with the old moment"
+            );
+        }
+        Ok(archive.snapshot_at(lsn).await?)
+    }
+}
+
+async fn batches_named(archive: &Archive, name: &str) -> anyhow::Result<Vec<Lsn>> {
+    let all = archive.named_snapshots().await?;
+    Ok(all.iter().filter(|named| named.name == name).map(|named| named.lsn).collect())
+}
+
+/// Finds a batch with every commit that was acknowledged before the call, or else the archive's end.
+async fn find_present(archive: &Archive, if_behind: IfBehind) -> anyhow::Result<Snapshot> {
+    let silence = if if_behind == IfBehind::Refuse { LATE_ROUND } else { NEXT_ROUND };
+    let present = archive.await_present(silence).await?;
+    let snapshot = find(archive, Target::Latest).await?;
+    let end = snapshot.batch();
+    if present.is_some_and(|present| present <= end.lsn) || if_behind == IfBehind::Follow {
+        return Ok(snapshot);
+    }
+    let time = end.time.map(|time| format!(", logged at {}", Moment(time))).unwrap_or_default();
+    let doubt = format!(
+        "the archive may lack the last commits, as nothing is adding to it: its cluster is down, or cannot \
+         reach it. It ends at LSN {}{time}",
+        end.lsn
+    );
+    ensure!(
+        if_behind == IfBehind::Warn,
+        "{doubt}. Try again once `status` shows a current archive, or add --to-lsn {} to take that end",
+        end.lsn
+    );
+    eprintln!("warning: {doubt}, and the new volume will have no later commit");
+    Ok(snapshot)
 }
 
 /// Finds the target, and waits for it if a live archive may be about to reach it.
 async fn find(archive: &Archive, target: Target) -> anyhow::Result<Snapshot> {
-    let (began, asked_at) = (Instant::now(), jiff::Timestamp::now().as_microsecond());
+    let began = Instant::now();
+    let mut first_end = None;
     loop {
         let catalog = archive.catalog().await?;
+        let has_moved = *first_end.get_or_insert(catalog.newest()) != catalog.newest();
+        let patience = if has_moved { ARCHIVE_LAG } else { NEXT_ROUND };
         match catalog.snapshot(target).await {
-            Ok(_)
-                if target == Target::Latest
-                    && may_yet_reach(&catalog, asked_at)
-                    && began.elapsed() < NEXT_ROUND =>
-            {
-                sleep(ARCHIVE_POLL).await;
-            }
             Ok(snapshot) => {
                 catalog.check_one_history(snapshot.batch().lsn).await?;
                 return Ok(snapshot);
             }
             Err(Error::NotRestorable(_))
-                if is_on_its_way(&catalog, target) && began.elapsed() < ARCHIVE_LAG =>
+                if is_after_the_end(&catalog, target) && began.elapsed() < patience =>
             {
                 sleep(ARCHIVE_POLL).await;
             }
@@ -103,23 +158,12 @@ async fn find(archive: &Archive, target: Target) -> anyhow::Result<Snapshot> {
     }
 }
 
-/// Says whether the archive ends before `time`, and so recently that its cluster may be running. A
-/// clone waits for that, so that it has every commit that was acknowledged before it was asked for.
-fn may_yet_reach(catalog: &Catalog, time: i64) -> bool {
-    let heard = catalog.newest().and_then(|newest| newest.time).unwrap_or_default();
-    let silence = jiff::Timestamp::now().as_microsecond().saturating_sub(heard);
-    heard < time && silence < NEXT_ROUND.as_micros() as i64
-}
-
-fn is_on_its_way(catalog: &Catalog, target: Target) -> bool {
+fn is_after_the_end(catalog: &Catalog, target: Target) -> bool {
     let Some(newest) = catalog.newest() else { return true };
-    let now = jiff::Timestamp::now().as_microsecond();
-    let heard = newest.time.unwrap_or_default();
-    let is_live = now.saturating_sub(heard) < ARCHIVE_LAG.as_micros() as i64;
     match target {
         Target::Latest => false,
-        Target::Time(time) => is_live && (heard..=now).contains(&time),
-        Target::Lsn(lsn) => is_live && lsn > newest.lsn,
+        Target::Time(time) => Some(time) >= newest.time,
+        Target::Lsn(lsn) => lsn > newest.lsn,
     }
 }
 

@@ -10,7 +10,7 @@ use ledgerline_region::MOST_SOURCE_BYTES;
 use ledgerline_storage::Origins;
 use ledgerline_volume::origin::Error::HasVolume;
 
-use super::moment::MomentFlags;
+use super::moment::{IfBehind, MomentFlags};
 use super::rollout::Rollout;
 use super::snapshots::OF_A_CLONE;
 use super::{SourceFlags, the_only};
@@ -158,7 +158,7 @@ impl NewVolumeFlags {
         earlier: Option<Origin>,
         key: Option<&Path>,
     ) -> anyhow::Result<(Origin, Ancestry)> {
-        let asked = match kind {
+        let mut asked = match kind {
             Kind::Standby => self.moment.asked() + ", with --follow,",
             Kind::Clone => self.moment.asked() + ", by `clone`,",
             Kind::Copy | Kind::ReadOnly => self.moment.asked(),
@@ -171,6 +171,11 @@ impl NewVolumeFlags {
         let mut volumes = self.source.volumes(&host, &location).await?;
         if let Some(earlier) = &earlier {
             volumes.retain(|id| id.to_string() == earlier.volume);
+            let is_of_kind = (earlier.follows, earlier.clone.is_some())
+                == (kind == Kind::Standby, kind == Kind::Clone);
+            if is_of_kind && self.moment.is_lsn(earlier.lsn) {
+                asked.clone_from(&earlier.asked);
+            }
             ensure!(
                 earlier.url == self.from && earlier.asked == asked && !volumes.is_empty(),
                 "a restore from {} to {} was begun here; run that again to finish it, or restore into a new cluster",
@@ -180,10 +185,15 @@ impl NewVolumeFlags {
         }
         let volume = the_only(&self.from, &volumes)?;
         let archive = Archive::open(&host, &location, volume).await?;
-        let snapshot = self.moment.open(&archive, earlier.as_ref().map(|it| it.lsn)).await?;
+        let snapshot = match (&earlier, kind) {
+            (Some(it), _) => self.moment.reopen(&archive, it.lsn, kind != Kind::ReadOnly).await?,
+            (_, Kind::Clone) => self.moment.open(&archive, IfBehind::Refuse).await?,
+            (_, Kind::Standby) => self.moment.open(&archive, IfBehind::Follow).await?,
+            (_, Kind::Copy | Kind::ReadOnly) => self.moment.open(&archive, IfBehind::Warn).await?,
+        };
         let batch = snapshot.batch();
         if kind != Kind::Clone
-            && let Err(error) = archive.hold(batch.lsn).await
+            && let Err(error) = snapshot.hold().await
         {
             eprintln!("warning: cannot keep that moment from expiring meanwhile, since {error}");
         }
@@ -212,6 +222,9 @@ impl NewVolumeFlags {
         };
         let locate = |origin: &Origin| RealOrigins.locate(origin);
         let ancestry = Ancestry::above(&host, &locate, origin.clone(), snapshot).await?;
+        if kind == Kind::Clone {
+            ancestry.check_snapshots_are_kept().await?;
+        }
         for (ancestor, _) in &ancestry.generations()[1..] {
             println!("It has pages of volume {}, at {}.", ancestor.volume, ancestor.url);
         }

@@ -7,7 +7,7 @@ use ledgerline_archive::{Archive, Error, NamedSnapshot, check_snapshot_name};
 use ledgerline_host::real;
 use serde::Serialize;
 
-use super::moment::MomentFlags;
+use super::moment::{IfBehind, MomentFlags};
 use super::{WhichArchive, the_only};
 use crate::config::archive::Moment;
 
@@ -80,8 +80,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 
 async fn create(CreateArgs { name, which, moment }: CreateArgs) -> anyhow::Result<()> {
     let (host, location) = (real::host(None), which.location()?);
-    let volume = the_only(&location.url, &which.source.volumes(&host, &location).await?)?;
-    let snapshot = moment.open(&Archive::open(&host, &location, volume).await?, None).await?;
+    let volume = the_only(&location.url, &which.own_volumes(&host, &location).await?)?;
+    let archive = Archive::open(&host, &location, volume).await?;
+    let snapshot = moment.open(&archive, IfBehind::Refuse).await?;
     snapshot.keep_as(&name, "").await?;
     let batch = snapshot.batch();
     let time = batch.time.map(|time| format!(", logged at {}", Moment(time))).unwrap_or_default();
@@ -105,8 +106,10 @@ async fn list(ListArgs { which, json }: ListArgs) -> anyhow::Result<()> {
     for (archive, named) in find_all(&which).await? {
         let (time, note) = match archive.snapshot_record(&named).await {
             Ok(record) => (record.time.map(Moment), record.note),
-            Err(Error::Missing(_)) => continue,
-            Err(error @ Error::Damaged(..)) => (None, error.to_string()),
+            Err(Error::Missing(_)) if !archive.named_snapshots().await?.contains(&named) => {
+                continue;
+            }
+            Err(error @ (Error::Damaged(..) | Error::Missing(_))) => (None, error.to_string()),
             Err(error) => return Err(error.into()),
         };
         let (volume, lsn) = (archive.id().to_string(), named.lsn.to_string());
@@ -133,8 +136,18 @@ async fn drop_one(DropArgs { name, which, force }: DropArgs) -> anyhow::Result<(
     let mut volumes = Vec::from_iter(found.iter().map(|(archive, _)| archive.id()));
     volumes.dedup();
     ensure!(!volumes.is_empty(), "there is no snapshot named {name}");
+    // A clone's snapshots are in its ancestors' volumes, under a name that nothing else has.
     if !name.starts_with(OF_A_CLONE) {
-        the_only(&which.location()?.url, &volumes)?;
+        let (host, location) = (real::host(None), which.location()?);
+        let own = which.own_volumes(&host, &location).await?;
+        found.retain(|(archive, _)| own.contains(&archive.id()));
+        ensure!(
+            !found.is_empty(),
+            "this cluster has no snapshot named {name}; to drop another's, add --volume and one of {}",
+            super::list(&volumes)
+        );
+        volumes.retain(|volume| own.contains(volume));
+        the_only(&location.url, &volumes)?;
     } else if !force {
         bail!(
             "{name} keeps a clone's pages. Without it that clone, its backups and its snapshots \
