@@ -27,7 +27,7 @@ pub use self::successor::Successor;
 use crate::metadata::Registration;
 use crate::recovery::Facts;
 use crate::status::ArchiveStatus;
-use crate::{BootNumber, DurablePoint, Layout, NodeId};
+use crate::{DurablePoint, Layout, NodeId};
 
 /// Rounds begin this far apart. Each costs a request of the store from every node that archives.
 const ROUND: Duration = Duration::from_secs(1);
@@ -44,9 +44,6 @@ const LEAST_PAUSE_MICROS: i64 = 10_000_000;
 const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 /// An archive that is less far behind is not what fills the disks, and a gap would gain nothing.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(60);
-/// A node of the last release begins no term. The leader asks again this often, and whenever a node
-/// has restarted, so that it has one as an upgrade ends.
-const ASK_FOR_TERM_EVERY: Duration = Duration::from_secs(60);
 /// Resuming and publishing go to the archiver of this group.
 const FIRST_GROUP: GroupId = GroupId(0);
 
@@ -79,10 +76,6 @@ pub struct Archiving {
     calls: Calls,
     timeline: u32,
     term: Option<u64>,
-    resumed_at: Instant,
-    /// The storage nodes' latest starts, and those as of which the leader last asked for a term.
-    boots: Vec<BootNumber>,
-    asked_boots: Vec<BootNumber>,
     round_began: Option<Instant>,
     /// The tails of the newest manifest, and its name.
     archived: Tails,
@@ -114,14 +107,13 @@ impl Archiving {
         registrations: &BTreeMap<String, Registration>,
     ) {
         let chosen = choose_archive(layout, registrations);
-        let boots = Vec::from_iter(registrations.values().map(|entry| entry.boot));
         *archiving = chosen.map(|(archive, nodes)| match archiving.take() {
-            Some(same) if same.archive == archive => Self { nodes, boots, ..same },
-            _ => Self::new(now, archive, nodes, boots),
+            Some(same) if same.archive == archive => Self { nodes, ..same },
+            _ => Self::new(now, archive, nodes),
         });
     }
 
-    fn new(now: Instant, archive: u64, nodes: BTreeSet<NodeId>, boots: Vec<BootNumber>) -> Self {
+    fn new(now: Instant, archive: u64, nodes: BTreeSet<NodeId>) -> Self {
         Self {
             archive,
             nodes,
@@ -130,9 +122,6 @@ impl Archiving {
             calls: Calls::new(now),
             timeline: 0,
             term: None,
-            resumed_at: now,
-            asked_boots: boots.clone(),
-            boots,
             round_began: None,
             archived: Tails::default(),
             previous: None,
@@ -193,12 +182,6 @@ impl Archiving {
         let is_idle = moment.durable.lsn == self.archived.lsn;
         if is_idle {
             self.set_current_at(now);
-        }
-        let may_get_term =
-            self.boots != self.asked_boots || now.since(self.resumed_at) >= ASK_FOR_TERM_EVERY;
-        if matches!(self.step, Step::Resting) && self.term.is_none() && may_get_term {
-            self.asked_boots.clone_from(&self.boots);
-            self.enter(now, Step::Resuming);
         }
         // A survey comes with a round's answer.
         let period = match (is_idle && self.survey.is_some(), self.is_followed) {
@@ -323,7 +306,7 @@ impl Archiving {
                 if (timeline, term) != (self.timeline, self.term) || end < self.archived.lsn {
                     (self.survey, self.published_as_of) = (None, None);
                 }
-                (self.timeline, self.term, self.resumed_at) = (timeline, term, now);
+                (self.timeline, self.term) = (timeline, term);
                 (self.archived, self.previous) = (Tails::default(), None);
                 self.newest_time = newest.as_ref().map(|it| it.time);
                 if let Some(manifest) = newest {
