@@ -21,3 +21,11 @@ A cluster that gets new keys and moves, with no start of the worker in between, 
 
 ## Test
 `disks_with_both_new_keys_and_a_new_address_leave_the_originals_slot_alone` in `crates/ledgerline/tests/cluster/restored.rs`.
+
+## Weighed again after 0.3.0
+A copy that keeps the original's keys still passes for the original. The cure that was proposed is to count a cluster as a copy once its directories' fingerprints have changed. We read the code for it, and did not build it.
+- The fingerprint belongs to each storage node, and the site to the cluster. Recovery would have to decide that a whole cluster has been copied, and record that, since one moved node is routine.
+- On some file systems a directory's fingerprint changes with every mount. There a power cut of the site would stop every subscription until an operator came, and begin a new timeline.
+- A snapshot of a block device keeps its fingerprints, and that is how disks are most often copied.
+
+The second point would need a rule of its own, such as trusting only a time of birth. So a cure for copies of files looks possible, and this bug stays open.

@@ -110,6 +110,8 @@ impl Catalog {
             windows: spans.len() as u32,
             window_start,
             stored_bytes: self.stored_bytes(),
+            // An archive whose holds cannot be listed can still be restored, and collection reports that.
+            broken_snapshots: self.broken_snapshots().await.map_or(0, |all| all.len() as u32),
         })
     }
 }

@@ -23,6 +23,15 @@ impl Location {
         if !self.is_folder() {
             return Ok(());
         }
+        if let Some(point) = self.store.missing_mount().await {
+            return Err(Error::Unavailable(format!(
+                "{point} is in /etc/fstab, and is not mounted"
+            )));
+        }
+        self.put_identity(host, cluster).await
+    }
+
+    async fn put_identity(&self, host: &Host, cluster: u64) -> Result<(), Error> {
         Objects::new(host, self.store.clone()).put(&names::identity(cluster), BLANK).await
     }
 
@@ -48,7 +57,7 @@ impl Location {
             return Err(refusal);
         }
         tracing::info!(url = self.url, "the archive of an earlier release is adopted");
-        self.initialize(host, cluster).await
+        self.put_identity(host, cluster).await
     }
 
     /// Fails if this is a directory that has not been made the cluster's archive.

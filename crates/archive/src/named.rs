@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::Kept;
 use crate::layer::{Kind, LayerId};
-use crate::objects::BLANK;
+use crate::objects::{BLANK, side_by_side};
 use crate::term::has_a_term;
 use crate::volume::{read_value, seal_value};
-use crate::{Archive, Batch, Error, GroupLayers, Snapshot, Target, names};
+use crate::{Archive, Batch, Catalog, Error, GroupLayers, Snapshot, Target, names};
 
 /// Bounds what each collection lists and compares.
 const MOST_SNAPSHOTS: usize = 1000;
@@ -154,6 +154,41 @@ impl Archive {
             return refuse(format!("{} has passed the retention, and is being deleted", new.lsn));
         }
         Ok(())
+    }
+}
+
+impl Catalog {
+    /// Returns the snapshots that listings, and the scrubber's notes, show cannot be read whole.
+    pub(crate) async fn broken_snapshots(&self) -> Result<Vec<NamedSnapshot>, Error> {
+        let (archive, spans) = (&self.archive, self.sound_spans());
+        let (recorded, confirmed) = archive.snapshots_and_confirmed().await?;
+        let (mut old, mut broken): (Vec<_>, Vec<_>) =
+            confirmed.into_iter().partition(|named| recorded.contains(named));
+        // One that is later than the catalog has been made since.
+        let end = self.newest().map_or(Lsn::ZERO, |newest| newest.lsn);
+        old.retain(|named| named.lsn <= end && !spans.iter().any(|it| it.contains(&named.lsn)));
+        if !old.is_empty() {
+            let groups = Vec::from_iter(self.groups.iter().map(|layers| layers.group));
+            let layers = archive.list_layers(&groups, &self.manifests, Kept::Included).await?;
+            let is_whole = |record: SnapshotRecord| {
+                layers.iter().zip(record.groups).all(|(it, end)| it.sound_chain_at(end).is_some())
+            };
+            let check = |named: NamedSnapshot| async move {
+                match archive.snapshot_record(&named).await {
+                    Err(error) if !error.is_of_an_object() => Err(error),
+                    record => Ok((!record.is_ok_and(is_whole)).then_some(named)),
+                }
+            };
+            broken.extend(
+                side_by_side(old.into_iter().map(check).collect()).await?.into_iter().flatten(),
+            );
+        }
+        if !broken.is_empty() {
+            // Some may have been dropped meanwhile.
+            let (_, confirmed) = archive.snapshots_and_confirmed().await?;
+            broken.retain(|named| confirmed.contains(named));
+        }
+        Ok(broken)
     }
 }
 

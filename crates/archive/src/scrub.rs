@@ -45,7 +45,8 @@ impl Scrubber {
         let known = std::mem::take(&mut self.layers);
         for group in &catalog.groups {
             let bases = group.chains.iter().filter_map(|chain| chain.base.as_ref());
-            for layer in bases.chain(&group.log).filter(|layer| layer.id.kind != Kind::Part) {
+            let all = bases.chain(&group.log).chain(&group.kept);
+            for layer in all.filter(|layer| layer.id.kind != Kind::Part) {
                 let known = known.get(&layer.object).map(|it| (it.due, it.withheld_turns));
                 let (due, withheld_turns) = known.unwrap_or_default();
                 let is_noted = group.is_damaged(layer);

@@ -34,6 +34,10 @@ pub trait ObjectStore: Send + Sync {
     ) -> BoxFuture<'a, ObjectResult<Listing>>;
     /// Succeeds if the object is absent already.
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ObjectResult<()>>;
+    /// Returns the mount point that the store's directory is under, if that should be mounted and is not.
+    fn missing_mount(&self) -> BoxFuture<'_, Option<String>> {
+        Box::pin(async { None })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{FusedFuture, join};
-use ledgerline_archive::{Error, Key, NamedSnapshot, Snapshot, Target};
+use ledgerline_archive::{Error, Key, NamedSnapshot, Scrubber, Snapshot, Target};
 use ledgerline_simhost::BucketConditions;
 
 use crate::model::{GROUPS, Model, lsn, pages_at, run};
@@ -216,4 +216,37 @@ fn nothing_is_said_to_be_kept_by_a_release_that_knows_no_holds() {
         }
         assert_eq!(model.count("/holds/early"), 0);
     });
+}
+
+#[test]
+fn the_survey_counts_an_old_snapshot_whose_object_is_lost_or_found_damaged() {
+    for is_lost in [false, true] {
+        run(0, None, async |model| {
+            model.run_for(1).await;
+            model.open_batch(5).await.keep_as("old", "").await.unwrap();
+            model.run_for(5).await;
+            let scrub = async || {
+                let (archive, mut scrubber) = (model.archive().await, Scrubber::default());
+                scrubber.handle_catalog(&archive.catalog().await.unwrap());
+                for _ in 0..40 {
+                    scrubber.step(&archive, &model.settings, true).await.unwrap();
+                }
+                archive.catalog().await.unwrap().survey().await.unwrap()
+            };
+            assert_eq!(scrub().await.broken_snapshots, 0);
+            let base = format!("/layers/00000/{:016x}-", lsn(5).0);
+            model.bucket.with_objects(|all| {
+                all.retain(|name, bytes| {
+                    if name.contains(&base) {
+                        *bytes = vec![0; bytes.len()].into();
+                    }
+                    !(is_lost && name.contains(&base))
+                })
+            });
+            let survey = scrub().await;
+            assert_eq!((survey.broken_snapshots, survey.groups_without_base), (1, 0));
+            model.drop_snapshot("old", 5).await;
+            assert_eq!(scrub().await.broken_snapshots, 0);
+        });
+    }
 }

@@ -10,6 +10,7 @@ mod lazy_runtime;
 mod link;
 mod listings;
 mod memo;
+mod mounts;
 mod network;
 mod objects;
 mod pending;

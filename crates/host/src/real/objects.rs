@@ -160,6 +160,12 @@ impl Store {
 }
 
 impl ObjectStore for Store {
+    fn missing_mount(&self) -> BoxFuture<'_, Option<String>> {
+        let folder = self.folder.clone();
+        let look = self.threads.spawn_blocking(|| super::mounts::missing_above(&folder?));
+        Box::pin(async { Some(look.await.ok()??.display().to_string()) })
+    }
+
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, ObjectResult<()>> {
         let (path, file) = (Path::from(name), self.folder.as_ref().map(|root| root.join(name)));
         let root = self.folder.clone();

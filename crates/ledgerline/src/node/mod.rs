@@ -1,5 +1,6 @@
 //! Running one node: what every role shares, and the two roles that need little else.
 
+mod archive_directory;
 mod cache_shortage;
 pub mod console;
 mod db;
@@ -17,6 +18,7 @@ mod traffic;
 mod upgrade;
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -82,6 +84,7 @@ struct Controls {
     damaged_groups: Option<Gauge>,
     set_aside_disks: Option<Gauge>,
     disks_cluster: OnceLock<u64>,
+    lacks_archive: Arc<AtomicBool>,
     db: OnceLock<Arc<Db>>,
     read_only: OnceLock<ReadOnly>,
     stop: Notify,
@@ -100,6 +103,7 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         set_aside_disks: (node.role == Role::Storage)
             .then(|| ledgerline_storage::set_aside_disks(&host.metrics)),
         disks_cluster: OnceLock::new(),
+        lacks_archive: Arc::default(),
         db: OnceLock::new(),
         read_only: OnceLock::new(),
         stop: Notify::new(),
@@ -196,6 +200,10 @@ async fn start(
             )
             .await?;
             controls.disks_cluster.get_or_init(|| id);
+            if let Some(location) = cluster.archive_location()?.filter(|it| it.is_folder()) {
+                let lacks = controls.lacks_archive.clone();
+                tokio::spawn(archive_directory::watch(host.clone(), location, id, lacks));
+            }
         }
     }
     tracing::info!(listen = %node.listen, version = %RELEASE, commit = COMMIT, "started");
@@ -283,6 +291,7 @@ impl Controls {
                         .as_ref()
                         .map_or(0, |it| it.get() as usize),
                     disks_cluster: self.disks_cluster.get().copied(),
+                    lacks_archive: self.lacks_archive.load(Ordering::Relaxed),
                 }))
             }
             (ControlRequest::HandOver { to }, Some(db)) => match db.hand_over(to).await {

@@ -111,6 +111,20 @@ pub(super) fn partly_set() -> Problem {
     )
 }
 
+/// Names the storage nodes that have the archive's URL, and see another directory there than those that archive.
+pub(super) fn unshared(records: &Records, seen: &[Observation]) -> Option<Problem> {
+    let (archive, _) = in_use(records)?;
+    let has_url = |name| records.storage.get(name).is_some_and(|it| it.archive == Some(archive));
+    let reports = seen.iter().filter_map(|it| it.report.as_ref());
+    let lacking = reports.filter(|report| report.lacks_archive && has_url(&report.name));
+    let names = super::diagnose::name_some(lacking.map(|report| report.name.clone()).collect())?;
+    Some(super::diagnose::problem(
+        format!("Some storage nodes do not see the directory that the backup goes to: {names}."),
+        "Mount it on every storage machine. If it was not mounted when it was initialized, the backup is \
+         on one machine's own disk; see ArchiveBehind in the runbook.",
+    ))
+}
+
 fn unsurveyed() -> Problem {
     super::diagnose::problem(
         "It is not yet known whether the archive can be restored.",
@@ -149,6 +163,13 @@ pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
             remedy:
                 "Storage is writing the bases. `ledgerline backups` shows what can be restored."
                     .to_owned(),
+        });
+    }
+    if let Some(broken @ 1..) = status.survey.map(|survey| survey.broken_snapshots) {
+        problems.push(Problem {
+            what: format!("The archive has lost objects of {}.", count(broken as usize, "snapshot")),
+            remedy: "`ledgerline backups --verify` names them. Restore the objects, or drop the snapshots."
+                .to_owned(),
         });
     }
     // A new writer knows nothing of a gap that its predecessor showed.

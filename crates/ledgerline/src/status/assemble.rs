@@ -163,6 +163,9 @@ pub(super) fn status(
         }
         _ => archive.map(super::archive::problems).unwrap_or_default(),
     };
+    if archive.is_some() && of_archive.is_empty() {
+        of_archive.extend(records.iter().flat_map(|it| super::archive::unshared(it, &seen)));
+    }
     if !records.as_ref().is_ok_and(|it| super::archive::is_being_changed(it, &seen)) {
         status.problems.append(&mut of_archive);
     }
@@ -527,6 +530,7 @@ mod tests {
             damaged_groups: 0,
             set_aside_disks: 0,
             disks_cluster: None,
+            lacks_archive: false,
         };
         let role = Role::Storage;
         let known =

@@ -74,6 +74,9 @@ pub struct Report {
     /// On a storage node that has started: the id of the cluster that its disk belongs to.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disks_cluster: Option<u64>,
+    /// On a storage node: the directory at its archive's path is not the cluster's archive.
+    #[serde(default, skip_serializing_if = "ledgerline_protocol::codec::is_default")]
+    pub lacks_archive: bool,
 }
 
 impl Report {

@@ -52,6 +52,25 @@ async fn an_archive_of_an_earlier_release_goes_on_once_initialized_and_its_mount
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_does_not_see_the_archives_directory_is_named_though_others_back_up() {
+    let site = Site::reserve().await;
+    let (archive, away) = (site.path("archive"), site.path("unseen"));
+    let flags =
+        format!("--storage-nodes 6 --groups 2 --replicas 0 --archive file://{}", archive.display());
+    let cluster = Cluster::up_at(site, &flags).await;
+    cluster.until_healthy().await;
+    // A node that is archiving has looked for this already, and one that starts now does not find it.
+    fs::rename(archive.join("identities"), &away).unwrap();
+    cluster.kill(&["store-c2"]).await;
+    cluster.start(&["store-c2"]).await;
+    let is_named =
+        |said: String| said.contains("do not see the directory") || said.contains("init-archive");
+    cluster.until_status("the lack shows", |status| is_named(status.complaints())).await;
+    fs::rename(&away, archive.join("identities")).unwrap();
+    cluster.until_healthy().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_local_cluster_adopts_the_archive_of_an_earlier_release_with_no_new_command() {
     let site = Site::reserve().await;
     let archive = site.path("archive");

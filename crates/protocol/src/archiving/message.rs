@@ -63,7 +63,7 @@ pub enum ArchiveOutcome {
     End(Option<(u32, Manifest)>),
     Resumed {
         timeline: u32,
-        /// The nonce of the leader's term, which later orders repeat. The last release begins none.
+        /// The nonce of the leader's term, which later orders repeat. Only release 0.2.0 began none.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         term: Option<u64>,
         /// The newest manifest, without its parts.
@@ -168,4 +168,7 @@ pub struct Survey {
     /// When the newest window begins, in microseconds since 1970.
     pub window_start: Option<i64>,
     pub stored_bytes: u64,
+    /// The named snapshots that lack an object, or need one that is noted as damaged.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub broken_snapshots: u32,
 }
