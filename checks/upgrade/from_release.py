@@ -1,7 +1,7 @@
 """Moves a loaded cluster from the last release to this build, a node at a time, with faults while the two are mixed.
 
-Storage and metadata nodes are upgraded, put back and upgraded again. So are the replicas, but without faults, since a failover
-would raise the catalog's version. The writer goes last, and the old release must then refuse the volume.
+Storage and metadata nodes are upgraded, put back and upgraded again. So are all database nodes but one, among which the
+faults move the writer's role. That one goes last, and the old release must then refuse the volume. No node may get a message that it cannot read.
 Meanwhile clients transfer money, read every node and run DDL,
 a program reads a slot, and PostgreSQL both subscribes and publishes. At the end all of those, and restores from the encrypted archive,
 must agree with what the clients were told. It ends with PASS, or lists what failed and keeps its folder.
@@ -30,7 +30,7 @@ import psycopg
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
 import cluster_rig
-from cluster_rig import Failure, LocalCluster, Postgres
+from cluster_rig import Failure, LocalCluster, Postgres, series
 
 Link = psycopg.Connection[tuple[Any, ...]]
 ACCOUNTS = 200
@@ -93,7 +93,6 @@ class Cluster(Site):
         self.nodes = {node["name"]: node for node in self.members()}
         self.binaries = dict.fromkeys(self.nodes, old)
         self.dsn: str = self.status()["dsn"]
-        self.is_moving_writer = False
 
     def writer(self) -> str:
         return next((node["name"] for node in self.members("writer")), "db-1")
@@ -109,6 +108,8 @@ class Cluster(Site):
     def settle(self) -> None:
         """An operator's own copy of the program may be of either release."""
         self.run("status", "--wait", PATIENCE_SECONDS, binary=self.draw.choice(sorted(set(self.binaries.values()))))
+        for name, node in self.nodes.items():
+            require(not series(node["http"]).get("undecodable_frames_total"), f"{name} was sent a message that it cannot read")
 
     def move(self, name: str, binary: str) -> None:
         say(name, "goes to the", "new" if binary == self.new else "old", "release")
@@ -171,9 +172,7 @@ class Load:
                 code = error.sqlstate or "lost"
                 self.errors[code] += 1
                 is_demoted = code == "0A000" and "in recovery" in str(error)
-                # The old writer refuses the volume between its switchover and its end.
-                is_shut_out = code == "55000" and "the volume's catalog has format" in str(error) and self.cluster.is_moving_writer
-                require(is_demoted or is_shut_out or EXPECTED_ERRORS.fullmatch(code), f"{step.__name__} got {code}: {error}")
+                require(is_demoted or EXPECTED_ERRORS.fullmatch(code), f"{step.__name__} got {code}: {error}")
 
     def end(self) -> None:
         self.ending.set()
@@ -191,8 +190,7 @@ class Load:
         try:
             link.execute("COMMIT")
         except psycopg.Error as error:
-            # Release 0.2.0 could give 57P01 for a commit that took effect.
-            if error.sqlstate in (None, "08007", "57P01"):
+            if error.sqlstate in (None, "08007"):
                 self.unknown.add(key)
             raise
         self.acknowledged[key] = time.time()
@@ -291,13 +289,10 @@ def upgrade(load: Load, fault_share: float) -> list[float]:
         for name in databases:
             if name != writer:
                 move(name, binary)
+                if cluster.draw.random() < fault_share:
+                    cluster.strike()
                 load.await_streams()
-    cluster.is_moving_writer = True
     move(writer, cluster.new)
-    cluster.is_moving_writer = False
-    with connect(cluster.dsn) as link:
-        # A subscription of 0.2.0 waits for this.
-        link.execute("ALTER SUBSCRIPTION inward ENABLE")
     for _ in databases:
         if cluster.draw.random() < fault_share:
             cluster.strike()
