@@ -181,7 +181,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         pace: Arc::default(),
         batch_bytes: Arc::default(),
         room: Arc::default(),
-        growth: Arc::new(SharedGrowth::new(&node)),
+        growth: Arc::new(SharedGrowth::new(node)),
         publisher: None,
         in_flight: VecDeque::new(),
         first_reply: None,
