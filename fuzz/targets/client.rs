@@ -52,7 +52,7 @@ impl Node {
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.unwrap();
         let _inside = runtime.enter();
-        let superuser = Superuser { name: USER.into(), password: USER.into() };
+        let superuser = Superuser { name: USER.into(), password: USER.to_owned().into() };
         let config = Config { threads: 1, ..Config::new(([127, 0, 0, 1], 0).into(), superuser) };
         let server = Server::start(database::writer(), config).unwrap();
         Node { server, inputs: 0, _engine_tasks: runtime }

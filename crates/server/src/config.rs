@@ -46,11 +46,11 @@ pub struct Certificate {
     pub pem: Vec<u8>,
 }
 
-/// The role that a new volume is given. Once the volume has it, this is not looked at again.
+/// The role that a new volume is given. After that its password counts only while the data is another cluster's.
 #[derive(Clone)]
 pub struct Superuser {
     pub name: String,
-    pub password: String,
+    pub password: Current<String>,
 }
 
 impl Config {

@@ -25,6 +25,7 @@ mod loops;
 mod naps;
 mod outbox;
 mod overload;
+mod own_verifier;
 mod prefetch;
 mod read_waiters;
 mod replies;
@@ -221,7 +222,7 @@ impl Server {
     /// Gives the superuser of a restored volume the password of this node's configuration.
     pub async fn adopt_superuser(&self) -> ledgerline_value::Result<()> {
         let Superuser { name, password } = &self.shared.config.superuser;
-        catalog::adopt_superuser(&self.shared.node.engine, name, password).await
+        catalog::adopt_superuser(&self.shared.node.engine, name, &password.get()).await
     }
 
     /// Stops accepting, sends the replies already earned, and closes every connection.
@@ -315,7 +316,7 @@ impl Shared {
             return;
         }
         let Superuser { name, password } = &self.config.superuser;
-        match catalog::bootstrap(engine, name, password).await {
+        match catalog::bootstrap(engine, name, &password.get()).await {
             Ok(()) => self.has_catalog.store(true, Ordering::Release),
             Err(error) => tracing::debug!(%error, "the catalog could not be made yet"),
         }

@@ -26,6 +26,7 @@ use crate::links::{self, Arrival, SMALL_STATE_BYTES};
 use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::loops::Loop;
+use crate::own_verifier::OwnVerifier;
 use crate::replies::Replies;
 use crate::requests::{Fields, MAX_SMALL_MESSAGE_BYTES, take_frame, violation};
 use crate::socket::Stream;
@@ -40,7 +41,7 @@ pub struct Authenticator {
     /// Makes up a steady salt for each name that is no role's, until the volume has a key for that.
     decoy_key: RandomState,
     /// The verifier to use in place of the superuser's own, while the data is another cluster's.
-    overridden: (ledgerline_sql::session::Provenance, ScramVerifier),
+    overridden: (ledgerline_sql::session::Provenance, OwnVerifier),
 }
 
 /// A client that has not logged in yet.
@@ -76,8 +77,7 @@ struct Startup {
 impl Authenticator {
     pub fn new(config: &Config) -> Authenticator {
         let (tls, Superuser { password, .. }) = (config.tls.as_ref(), &config.superuser);
-        let verifier = ScramVerifier::from_password(password, rand::random());
-        let overridden = (config.provenance(), verifier);
+        let overridden = (config.provenance(), OwnVerifier::new(password.clone()));
         // Some signature algorithms, such as Ed25519, name no hash for channel binding to use.
         if let Some(tls) = tls
             && let Err(error) =
@@ -102,7 +102,7 @@ impl Authenticator {
         let decoy_salt = session.decoy_salt(user).map_or_else(own_salt, Vec::from);
         let (provenance, own) = &self.overridden;
         let overrides = provenance.superuser == user && provenance.is_foreign();
-        let verifier = if overrides { Some(own.clone()) } else { verifier };
+        let verifier = if overrides { Some(own.get()) } else { verifier };
         let ScramVerifier { iterations, salt, stored_key, server_key } =
             verifier.unwrap_or_else(|| ScramVerifier {
                 iterations: SCRAM_ITERATIONS as u32,

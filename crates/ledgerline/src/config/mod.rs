@@ -9,6 +9,7 @@ mod file;
 mod flags;
 pub mod gateway;
 pub mod metadata;
+mod password;
 pub mod secrets;
 
 use std::path::PathBuf;

@@ -81,8 +81,8 @@ impl Db {
         let mut server_config = server_config(cluster, node)?;
         let store = metadata::connect(cluster, host)?;
         let volume = Volume::new(host.clone(), store.clone(), volume_config(cluster, node, url));
-        let surroundings =
-            Arc::new(RealSurroundings { password: cluster.password()?, cluster: cluster.clone() });
+        let password = server_config.superuser.password.clone();
+        let surroundings = Arc::new(RealSurroundings { password, cluster: cluster.clone() });
         let region =
             Region::new((host.clone(), store.clone()), volume.clone(), surroundings, |pages| {
                 new_engine(cluster, node, host, pages)
@@ -435,7 +435,7 @@ pub fn new_engine(
 pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::Config> {
     let address = node.sql_listen();
     let resolved = address.to_string().to_socket_addrs().ok().and_then(|mut all| all.next());
-    let superuser = Superuser { name: SUPERUSER.to_owned(), password: cluster.password()? };
+    let superuser = Superuser { name: SUPERUSER.to_owned(), password: cluster.watch_password()? };
     let mut config =
         server::Config::new(resolved.context(format!("cannot resolve {address}"))?, superuser);
     config.site = cluster.site()?;

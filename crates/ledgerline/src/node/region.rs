@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_archive::Location;
 use ledgerline_engine::Engine;
+use ledgerline_host::real::Current;
 use ledgerline_host::{BoxFuture, Metrics};
 use ledgerline_region::{Duty, Region, Source, Status, Surroundings};
 
@@ -16,7 +17,7 @@ use crate::config::secrets::SUPERUSER;
 const PRIVATE_CACHE_BYTES: usize = 64 << 20;
 
 pub struct RealSurroundings {
-    pub password: String,
+    pub password: Current<String>,
     pub cluster: Cluster,
 }
 
@@ -39,7 +40,7 @@ impl Surroundings for RealSurroundings {
         engine: Arc<Engine>,
         is_lossless: bool,
     ) -> BoxFuture<'static, Result<(), String>> {
-        let password = self.password.clone();
+        let password = self.password.get();
         let steps = async move {
             ledgerline_catalog::adopt_superuser(&engine, SUPERUSER, &password).await?;
             if is_lossless { Ok(()) } else { ledgerline_server::skip_sequences(&engine).await }

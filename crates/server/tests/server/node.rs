@@ -48,7 +48,7 @@ impl Node {
         volume: Arc<MemoryVolume>,
         configure: impl FnOnce(&mut Config),
     ) -> Node {
-        let superuser = Superuser { name: USER.into(), password: PASSWORD.into() };
+        let superuser = Superuser { name: USER.into(), password: PASSWORD.to_owned().into() };
         // With one loop, a reply on one connection shows that the others have had their turn.
         let mut config =
             Config { threads: 1, ..Config::new(([127, 0, 0, 1], 0).into(), superuser) };
