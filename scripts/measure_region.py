@@ -157,7 +157,7 @@ def measure(west: Cluster, east: Cluster, clone: Cluster, args: argparse.Namespa
     west.timed(f"rejoin --from {east.archive}")
     west.run("status", "--wait", 60)
     east.down()
-    west.timed("promote")
+    west.timed("promote --accept-loss")
 
 
 def main() -> None:

@@ -56,7 +56,7 @@ pub use scrub::Scrubber;
 pub use seal::{ARCHIVE_VERSION, Key};
 pub use settings::{DEFAULT_RETENTION, Location, Settings, Tuning};
 pub use snapshot::{GroupPages, Snapshot};
-pub use successors::{claim, successors};
+pub use successors::{Handover, Handovers, claim, successors};
 pub use term::Term;
 pub use timeline::Owner;
 pub use volume::{Archive, Marker, volumes};

@@ -8,6 +8,8 @@
 //! VOLUME/terms/NONCE-KEYS-METADATA
 //! VOLUME/terms/successor-CLUSTER-SINCE-TAKEN
 //! VOLUME/terms/follower-TIME
+//! VOLUME/terms/handover-NUMBER
+//! VOLUME/terms/unsealed
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
 //! VOLUME/horizons/LSN
@@ -96,13 +98,22 @@ impl VolumeId {
         format!("{}/{nonce:016x}-{keys:016x}-{metadata:016x}", self.terms())
     }
 
-    /// Returns the name of a blank object, which is a standby region's claim (R27).
+    /// Returns the name of a standby region's claim (R27).
     pub(crate) fn successor(self, Successor { cluster, since, taken }: Successor) -> String {
         let taken = taken.unwrap_or_default();
         format!("{}/successor-{cluster:016x}-{:016x}-{:016x}", self.terms(), since.0, taken.0)
     }
 
-    /// Returns the name of a blank object, which says that a standby region followed at this time.
+    pub(crate) fn handover(self, number: u64) -> String {
+        format!("{}/handover-{number:016x}", self.terms())
+    }
+
+    /// Returns the name of the list of those claims that count although they are blank.
+    pub(crate) fn unsealed_claims(self) -> String {
+        format!("{}/unsealed", self.terms())
+    }
+
+    /// Returns the name of an object which says that a standby region followed at this time.
     pub(crate) fn follower(self, time: i64) -> String {
         format!("{}/follower-{time:016x}", self.terms())
     }
@@ -264,6 +275,14 @@ pub fn parse_term_site(name: &str) -> Option<(u64, SiteId)> {
 pub fn parse_successor(name: &str) -> Option<Successor> {
     let [cluster, since, taken] = numbers(name.rsplit_once("/successor-")?.1)?;
     Some(Successor { cluster, since: Lsn(since), taken: (taken > 0).then_some(Lsn(taken)) })
+}
+
+pub fn parse_handover(name: &str) -> Option<u64> {
+    numbers(name.rsplit_once("/handover-")?.1).map(|[number]| number)
+}
+
+pub fn is_unsealed_claims(name: &str) -> bool {
+    name.ends_with("/terms/unsealed")
 }
 
 pub fn parse_follower(name: &str) -> Option<i64> {

@@ -26,7 +26,7 @@ const STEP_BYTES: u64 = 4 << 20;
 const PACKED_SHARE: usize = 4;
 
 /// A batch of a volume's log, and of which history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Position {
     pub lsn: Lsn,

@@ -8,11 +8,12 @@
 //! manifest, and goes on only if its own log has all of it, or nobody makes runs or bases from it.
 
 use bytes::Bytes;
+use ledgerline_host::Listed;
 use ledgerline_protocol::History;
 use serde::{Deserialize, Serialize};
 
 use crate::objects::{BLANK, Objects};
-use crate::successors::Standbys;
+use crate::successors::{FOLLOWED_FOR_MICROS, Standbys, is_blank};
 use crate::volume::{read_value, seal_value};
 use crate::{Archive, Error, Key, SiteId, VolumeId, names};
 
@@ -90,8 +91,9 @@ impl Archive {
     pub async fn check_term(&self) -> Result<(), Error> {
         let Some(own) = self.term() else { return Ok(()) };
         let listed = self.0.objects.list(&self.id().terms()).await?;
-        *self.0.standbys.lock() = Standbys::among(listed.iter().map(|it| &it.name));
-        match listed.iter().filter_map(|it| names::parse_term(&it.name)).max() {
+        let last = listed.iter().filter_map(|it| names::parse_term(&it.name)).max();
+        self.0.standbys.lock().listed = listed;
+        match last {
             Some((_, Some(nonce))) if nonce == own => Ok(()),
             _ => Err(Error::Displaced(self.id())),
         }
@@ -112,15 +114,19 @@ impl Archive {
         let listed = self.0.objects.list(&self.id().terms()).await?;
         let (last, nonce) =
             listed.iter().filter_map(|it| names::parse_term(&it.name)).max().unwrap_or_default();
-        let followed_at = Standbys::among(listed.iter().map(|it| &it.name)).followed_at;
-        let has_ended = |name: &String| {
+        let followed_at = Standbys::followed_at(&listed);
+        let has_ended = |object: &Listed| {
+            // A blank word is that of a standby whose claims are blank too, so no other's replaces it at once.
+            let (name, lasts) =
+                (&object.name, if is_blank(object) { FOLLOWED_FOR_MICROS } else { 0 });
             names::parse_term(name).is_some_and(|(number, _)| number < last)
-                || names::parse_follower(name).is_some_and(|time| Some(time) < followed_at)
+                || names::parse_follower(name)
+                    .is_some_and(|time| Some(time.saturating_add(lasts)) < followed_at)
                 || names::parse_term_site(name)
                     .zip(nonce)
                     .is_some_and(|((its, _), last)| its != last)
         };
-        let ended = listed.into_iter().map(|it| it.name).filter(has_ended).collect();
+        let ended = listed.into_iter().filter(has_ended).map(|it| it.name).collect();
         self.0.objects.delete_all(ended).await
     }
 }

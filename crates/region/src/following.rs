@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::orders::Request;
+use crate::promoting::Attempt;
 use crate::term::{Ended, Leader, RETRY_AFTER};
-use crate::{Answer, Duty, Manner, Order, Promotion, STANDING_PAGE, Standing, Upstream};
+use crate::{Duty, Manner, Order, Promotion, STANDING_PAGE, Standing, Upstream};
 
 /// The archive is listed this often while the standby has all of it.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -34,31 +35,47 @@ const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// second, and a standby that catches up needs several times that rate.
 const MAX_BATCHES_IN_FLIGHT: usize = 512;
 const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
-/// A source that runs sees a claim in one round of its archive, and has archived its stop in the next.
-const STOP_GRACE: Duration = Duration::from_millis(2800);
 /// A source that runs adds to its archive well within this time.
-const SILENT_AFTER: Duration = Duration::from_secs(10);
-/// A promotion waits this long for the store to take its claim, and for any further log.
-const STORE_PATIENCE: Duration = Duration::from_millis(1500);
-const ORDER_POLL: Duration = Duration::from_millis(10);
+pub(crate) const SILENT_AFTER: Duration = Duration::from_secs(10);
 
-struct Follower<'a> {
-    leader: &'a Leader,
+pub(crate) struct Follower<'a> {
+    pub leader: &'a Leader,
     before: &'a Standing,
-    reached: Mutex<Reached>,
+    pub reached: Mutex<Reached>,
+    pub attempt: Mutex<Attempt>,
 }
 
-struct Reached {
+pub(crate) struct Reached {
     /// As of the last batch that was appended, which may not be durable yet.
-    upstream: Upstream,
-    advanced_at: Instant,
+    pub upstream: Upstream,
+    pub advanced_at: Instant,
     /// The standby has all that the archive had at this time.
-    caught_up_at: Option<Instant>,
+    pub caught_up_at: Option<Instant>,
+    /// The source's time of the archive's end, as it was then.
+    pub archive_time: Option<i64>,
+    /// Its last batch is the archive's, and not one that only the feed has.
+    pub is_archived: bool,
     /// When it last caught up with an end that was later than the one before.
-    heard_at: Option<Instant>,
+    pub heard_at: Option<Instant>,
+    /// When it last found the end before the present one to be the newest.
+    pub former_end_at: Option<Instant>,
+    /// The round that made the archive's present end began after this time, so the source still ran then.
+    pub source_ran_at: Option<Instant>,
 }
 
-enum Failure {
+impl Reached {
+    /// Notes that the standby has all of an archive whose end, when it was listed, had this time.
+    fn note_end(&mut self, listed_at: Instant, time: i64) {
+        if self.archive_time.replace(time).is_some_and(|before| before != time) {
+            // The next round may have been under way when an end was listed. The one after it was not.
+            self.source_ran_at = std::mem::replace(&mut self.former_end_at, self.caught_up_at);
+            self.heard_at = Some(listed_at);
+        }
+        self.caught_up_at = Some(listed_at);
+    }
+}
+
+pub(crate) enum Failure {
     Ended,
     /// The standby stays where it is, and tries again.
     Problem(String),
@@ -90,36 +107,53 @@ impl Leader {
             upstream,
             advanced_at: self.switch.host.now(),
             caught_up_at: None,
+            archive_time: None,
+            is_archived: false,
             heard_at: None,
+            former_end_at: None,
+            source_ran_at: None,
         };
-        let follower = Follower { leader: self, before, reached: Mutex::new(reached) };
-        // Each of these may be dropped wherever it waits, as a batch and its position are noted in one step.
-        tokio::select! {
-            biased;
-            outcome = follower.keep_up() => outcome?,
-            outcome = follower.await_promotion(orders) => outcome?,
-            never = follower.keep_holding() => match never {},
-        }
+        let (reached, attempt) = (Mutex::new(reached), Mutex::default());
+        let follower = Follower { leader: self, before, reached, attempt };
+        let is_lossless = loop {
+            // Each of these may be dropped wherever it waits, as a batch and its position are noted in one step.
+            let (manner, reply) = tokio::select! {
+                biased;
+                outcome = follower.keep_up() => outcome.map(|()| (Manner::Planned, None))?,
+                order = follower.await_takeover(orders) => order.map(|(manner, reply)| (manner, Some(reply)))?,
+                never = follower.keep_holding() => match never {},
+            };
+            match (follower.take_over(manner).await, reply) {
+                (Ok(is_lossless), _) => break is_lossless,
+                (Err(answer), Some(reply)) => _ = reply.send(answer),
+                (Err(answer), None) => {
+                    // The next order would otherwise be cut short by the next attempt, and never learn why.
+                    if let Ok((Order::Promote(_), reply)) = orders.try_recv() {
+                        _ = reply.send(answer);
+                    }
+                    self.switch.host.sleep(RETRY_AFTER).await;
+                }
+            }
+        };
         self.set_problem(None);
         let upstream = follower.reached.into_inner().upstream;
-        let is_lossless = upstream.is_handed_to(self.cluster);
         tracing::info!("promoted at LSN {} of the source", upstream.position.lsn);
         Ok(Promotion { upstream, at: self.with_term(|term| term.next)?, is_lossless })
     }
 }
 
 impl Follower<'_> {
-    fn upstream(&self) -> Upstream {
+    pub fn upstream(&self) -> Upstream {
         self.reached.lock().upstream.clone()
     }
 
-    async fn open(&self) -> Result<Archive, Failure> {
+    pub async fn open(&self) -> Result<Archive, Failure> {
         let (location, id) =
             self.leader.locate(&self.upstream().source).map_err(Failure::Problem)?;
         Ok(Archive::open(&self.leader.switch.host, &location, id).await?)
     }
 
-    /// Returns once the source has stopped for this standby, and has logged nothing since.
+    /// Returns once the standby is to take over with every commit.
     async fn keep_up(&self) -> Result<(), Ended> {
         loop {
             match self.read_on().await {
@@ -161,15 +195,16 @@ impl Follower<'_> {
                     self.check_timeline(archive.id()).await?;
                 }
                 leader.settle().await?;
-                let before = leader.with_term(|term| term.progress.as_of.replace(time))?;
-                let mut reached = self.reached.lock();
-                if before.is_some_and(|before| before != time) {
-                    reached.heard_at = Some(listed_at);
+                leader.with_term(|term| term.progress.as_of = Some(time))?;
+                {
+                    let mut reached = self.reached.lock();
+                    reached.note_end(listed_at, time);
+                    reached.upstream.as_of = reached.upstream.as_of.max(Some(time));
+                    // A promotion that is lossless rests on the archive, as the old region's recovery does (R22).
+                    reached.is_archived = !replay.is_ahead() && !is_fed;
                 }
-                reached.upstream.as_of = reached.upstream.as_of.max(Some(time));
-                reached.caught_up_at = Some(listed_at);
-                // A promotion that is lossless rests on the archive, as the old region's recovery does (R22).
-                if reached.upstream.is_handed_to(leader.cluster) && !replay.is_ahead() && !is_fed {
+                if self.is_due() {
+                    leader.set_problem(None);
                     return Ok(());
                 }
             }
@@ -240,6 +275,7 @@ impl Follower<'_> {
         self.leader.append(records, &standing)?;
         let mut reached = self.reached.lock();
         (reached.upstream, reached.advanced_at) = (upstream, self.leader.switch.host.now());
+        reached.is_archived = false;
         Ok(())
     }
 
@@ -296,95 +332,10 @@ impl Follower<'_> {
         }
     }
 
-    /// Answers orders, and returns once one has the standby go on without its source's stop.
-    async fn await_promotion(&self, orders: &mut mpsc::Receiver<Request>) -> Result<(), Ended> {
-        loop {
-            let (order, reply) = orders.recv().await.ok_or(Ended)?;
-            let answer = match order {
-                Order::Rejoin { url, .. } if url == self.upstream().source.url => Answer::Follows,
-                Order::Rejoin { .. } => Answer::Refused("this cluster follows another URL".into()),
-                Order::Promote(manner) => match self.weigh(manner).await {
-                    Some(answer) => answer,
-                    None => return Ok(()),
-                },
-            };
-            _ = reply.send(answer);
-        }
-    }
-
-    /// Claims the source, and returns `None` once the standby may be promoted without its stop.
-    async fn weigh(&self, manner: Manner) -> Option<Answer> {
-        let (leader, host) = (self.leader, &self.leader.switch.host);
-        // A claim stops the source, so none is made by a standby that could not take over.
-        if let Some(refusal) = self.objection(manner) {
-            return Some(refusal);
-        }
-        let upstream = self.upstream();
-        // The source's clock may be behind ours, and a new leader has yet to hear it twice.
-        let is_silent = upstream.as_of.is_none_or(|it| leader.switch.age_of(it) > SILENT_AFTER)
-            && self.reached.lock().heard_at.is_none_or(|at| host.now().since(at) > SILENT_AFTER);
-        if manner == Manner::Planned && is_silent {
-            return Some(Answer::Wait(
-                "the standby is behind, or the source is not running".into(),
-            ));
-        }
-        let claim = leader.claim(&upstream.source, upstream.claim(leader.cluster));
-        let claimed = host.timeout(STORE_PATIENCE, claim).await;
-        let claimed = claimed.unwrap_or_else(|| Err("the archive does not answer".into()));
-        if manner == Manner::Planned {
-            return Some(Answer::Wait(match claimed {
-                Ok(()) => "the source has been asked to stop".into(),
-                Err(why) => format!("the source cannot be asked to stop: {why}"),
-            }));
-        }
-        // If the source stops meanwhile, this is dropped, and the promotion loses nothing.
-        if claimed.is_ok() && !is_silent {
-            host.sleep(STOP_GRACE).await;
-        }
-        let from = host.now();
-        loop {
-            if let Some(refusal) = self.objection(manner) {
-                return Some(refusal);
-            }
-            let (advanced_at, caught_up_at) = {
-                let reached = self.reached.lock();
-                (reached.advanced_at, reached.caught_up_at)
-            };
-            if caught_up_at.is_some_and(|at| at >= from) {
-                return None;
-            }
-            if host.now().since(advanced_at.max(from)) > STORE_PATIENCE {
-                let why = "the standby has yet to read to the end of the source's archive; if that is \
-                           lost, add --force";
-                return (manner != Manner::Forced).then(|| Answer::Wait(why.into()));
-            }
-            host.sleep(ORDER_POLL).await;
-        }
-    }
-
-    fn objection(&self, manner: Manner) -> Option<Answer> {
-        if manner == Manner::Forced {
-            return None;
-        }
-        let other = self.upstream().stopped_for.filter(|it| it.cluster != self.leader.cluster);
-        if let Some(other) = other {
-            return Some(Answer::Refused(format!(
-                "the source has stopped for cluster {:016x}, which may be taking commits. If that is \
-                 gone for good, add --force",
-                other.cluster
-            )));
-        }
-        if self.upstream().source_follows {
-            return Some(Answer::Refused(
-                "the source is a standby itself, and nothing would stop the region that takes commits. \
-                 Promote the source first. If both are gone for good, add --force"
-                    .into(),
-            ));
-        }
-        let problem = self.leader.with_term(|term| term.progress.problem.clone()).ok()??;
-        Some(Answer::Refused(format!(
-            "{problem}. With --force it is promoted as it is, without any later commit of the source"
-        )))
+    /// Logs the position again, in a batch that has nothing of the source's.
+    pub fn record_position(&self) -> Result<(), Ended> {
+        let standing = Standing { duty: Duty::Follows(self.upstream()), ..self.before.clone() };
+        self.leader.append(Vec::new(), &standing)
     }
 }
 

@@ -7,9 +7,12 @@
 mod archived;
 mod feeding;
 mod following;
+mod handover;
 mod inheriting;
 mod orders;
 mod ports;
+mod promoting;
+mod reigning;
 mod rejoining;
 mod standing;
 mod switch;
@@ -19,6 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 pub use archived::ArchivedPages;
+pub use handover::{Objection, Title, must_outwait};
 use ledgerline_archive::Location;
 use ledgerline_engine::Engine;
 use ledgerline_host::{BoxFuture, Host};

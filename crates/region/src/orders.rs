@@ -20,10 +20,12 @@ pub enum Order {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Manner {
     /// Only once the source has stopped, and so with every commit.
     Planned,
+    /// As [`Self::Planned`], but it refuses, and leaves no claim, unless the source shows that it runs.
+    Cautious,
     /// With all that the source's archive has, whether or not the source stops.
     Disaster,
     /// With what the standby has, even if the archive has more or cannot be read.

@@ -51,9 +51,7 @@ impl Leader {
         for id in volumes.into_iter().filter(|id| id.cluster != self.cluster) {
             match self.read_promotion(&location, id).await {
                 Ok((_, Some(Promotion { upstream, .. }))) => {
-                    let taken = Some(upstream.position.lsn);
-                    let claim = Successor { taken, ..upstream.claim(id.cluster) };
-                    if let Some(claim) = own.unanswered(&[claim]) {
+                    if let Some(claim) = own.unanswered(&[upstream.takeover(id.cluster)]) {
                         return Ok(claim);
                     }
                 }
@@ -64,12 +62,19 @@ impl Leader {
         Err(answer)
     }
 
-    /// Returns the successor's volume, and its batch as of which its pages were this volume's.
+    /// Returns the successor's volume, and its promotion.
     pub async fn find_successor(
         &self,
         stop: Stop,
         source: Source,
-    ) -> Result<(Source, Lsn), Answer> {
+    ) -> Result<(Source, Promotion), Answer> {
+        if stop.successor.is_outsider() {
+            return Err(Answer::Refused(format!(
+                "the histories have parted: cluster {:016x} was forced to take commits without those \
+                 of this region. Save what only this one has, and then restore a new standby",
+                stop.successor.cluster
+            )));
+        }
         // The successor's records assume whole pages, which a clone's storage does not have.
         let at = self.switch.state.lock().point.clone().ok_or_else(changing)?;
         let inherited = self.switch.pages.inner.inherited_upto(at).await;
@@ -85,12 +90,13 @@ impl Leader {
         })?;
         let (archive, promotion) = self.read_promotion(&location, id).await?;
         let promotion = promotion.filter(|it| it.upstream.since == stop.successor.since);
-        let Some(Promotion { upstream, at, .. }) = promotion else {
+        let Some(promotion) = promotion else {
             return Err(Answer::Wait("the successor's archive does not show its promotion".into()));
         };
-        // Nothing but the record of the stop comes after the last commit.
-        let (taken, end) = (upstream.position.lsn, self.switch.engine.position());
-        if taken != stop.last && taken != end {
+        // No batch after the last commit changes anything but the standing.
+        let (taken, at) = (promotion.upstream.position.lsn, promotion.at);
+        let is_own = taken <= self.switch.engine.position() && !self.log.is_annulled(taken);
+        if taken < stop.last || !is_own {
             return Err(Answer::Refused(format!(
                 "the histories have parted: the successor has this log up to LSN {taken}, and here it \
                  goes on to {}. This region has stopped. Save what only it has, and then restore a new \
@@ -101,7 +107,7 @@ impl Leader {
         // The hold comes first, so that what is found is still there when it is read.
         archive.hold(at).await.ok();
         archive.check_log_after(Position { lsn: at, lineage: None }).await.map_err(refuse)?;
-        Ok((Source { volume: id.to_string(), ..source }, at))
+        Ok((Source { volume: id.to_string(), ..source }, promotion))
     }
 
     async fn list(&self, source: &Source) -> Result<(Location, Vec<VolumeId>), Answer> {

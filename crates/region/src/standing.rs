@@ -17,7 +17,7 @@ const KEY: &[u8] = b"region";
 /// A source's URL and the path of its key may take this much together, so that the record fits its page.
 pub const MOST_SOURCE_BYTES: usize = 2000;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Standing {
     pub cluster: u64,
@@ -26,7 +26,7 @@ pub struct Standing {
     pub answered: Vec<Successor>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Duty {
     /// It takes commits, as does a volume without a record.
     Writes(Option<Promotion>),
@@ -39,7 +39,7 @@ pub enum Duty {
 }
 
 /// An archive that is followed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
     pub url: String,
@@ -48,7 +48,7 @@ pub struct Source {
     pub volume: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Upstream {
     pub source: Source,
@@ -64,7 +64,7 @@ pub struct Upstream {
     pub source_follows: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Promotion {
     pub upstream: Upstream,
@@ -74,7 +74,7 @@ pub struct Promotion {
     pub is_lossless: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Stop {
     pub successor: Successor,
@@ -99,7 +99,7 @@ impl Upstream {
     }
 
     /// Takes note of the source's own record, as of the position.
-    pub(crate) fn note_source(&mut self, cluster: u64, theirs: Option<&Standing>) {
+    pub fn note_source(&mut self, cluster: u64, theirs: Option<&Standing>) {
         let source = self.source.volume.parse::<VolumeId>().ok().map(|id| id.cluster);
         let theirs = theirs.filter(|it| Some(it.cluster) == source);
         (self.stopped_for, self.source_follows) = match theirs.map(|it| &it.duty) {
@@ -138,10 +138,5 @@ impl Standing {
             return Ok(None);
         }
         codec::read_tagged(page.cell(0).value).map(Some).map_err(|_| Malformed("region's record"))
-    }
-
-    /// Returns a claim that obliges the volume to stop writing.
-    pub fn unanswered(&self, claims: &[Successor]) -> Option<Successor> {
-        claims.iter().copied().find(|&claim| !self.answered.iter().any(|it| it.covers(claim)))
     }
 }

@@ -54,6 +54,8 @@ pub(crate) struct State {
     /// The record on the volume's page. It may be out of date, unless `is_known`.
     pub standing: Option<Standing>,
     pub is_known: bool,
+    /// This process has followed a leader, promoted the volume or written. Otherwise the whole region may have been down.
+    pub has_served: bool,
     /// The last word of freshness that came while the record was unknown. The engine is told it only once
     /// that is known, so that no request is served by a node that may not know it is in a standby.
     withheld_freshness: Option<Instant>,
@@ -209,7 +211,7 @@ impl Switch {
         *self.pages.relay.write() = None;
         self.engine_leads.store(true, SeqCst);
         self.engine.lead(term.log.clone(), term.next);
-        state.point = None;
+        (state.point, state.has_served) = (None, true);
     }
 
     /// Tells whichever engine has just been given its role of the lease.
@@ -260,6 +262,7 @@ impl Compute for Switch {
 
     fn fresh(&self, as_of: Instant) {
         let mut state = self.state.lock();
+        state.has_served = true;
         match state.is_known {
             true => self.engine.fresh(as_of),
             false => state.withheld_freshness = state.withheld_freshness.max(Some(as_of)),

@@ -30,7 +30,6 @@ use crate::{
 /// A writer looks this often whether its storage nodes have found a claim.
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(200);
-const TELL_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const REJOIN_WITHIN: Duration = Duration::from_secs(24 * 60 * 60);
 /// A standby's epoch is raised this far above its source's, so that few of the source's failovers cost it one.
@@ -58,7 +57,7 @@ impl Leader {
         let standing = self.own_standing(state);
         (state.is_known || is_empty)
             && !self.is_just_restored(state)
-            && matches!(standing.duty, Duty::Writes(_))
+            && matches!(&standing.duty, Duty::Writes(promotion) if promotion.is_none() || state.has_served)
             && standing.unanswered(&self.switch.volume.successors()).is_none()
     }
 
@@ -93,24 +92,22 @@ impl Leader {
                 Duty::Writes(promotion) => {
                     let stop = self.write(&standing, promotion, &mut orders, &mut has_led).await?;
                     let claims = self.switch.volume.successors().into_iter();
-                    Successor::merge(&mut standing.answered, claims.chain([stop.successor]));
+                    standing.answer(claims.chain([stop.successor]));
                     Duty::Stopped(stop)
                 }
                 Duty::Follows(upstream) => {
                     let promotion = self.follow(&standing, upstream, &mut orders).await?;
+                    self.with_state(|state| state.has_served = true)?;
                     // A claim on a standby was made by mistake, unless its maker has been forced to write.
                     let claims = self.switch.volume.successors().into_iter();
-                    Successor::merge(
-                        &mut standing.answered,
-                        claims.filter(|it| it.taken.is_none()),
-                    );
+                    standing.answer(claims.filter(|it| it.taken.is_none()));
                     Duty::Promotes(Some(promotion))
                 }
                 Duty::Promotes(promotion) => {
                     self.prepare(promotion.as_ref().is_some_and(|it| it.is_lossless)).await?;
                     Duty::Writes(promotion)
                 }
-                Duty::Stopped(stop) => self.stand_by(stop, &mut orders).await?,
+                Duty::Stopped(stop) => self.stand_by(&mut standing, stop, &mut orders).await?,
             };
             standing.duty = duty;
             self.record(&standing).await?;
@@ -167,7 +164,11 @@ impl Leader {
         has_led: &mut bool,
     ) -> Result<Stop, Ended> {
         let Switch { host, volume, engine, engine_leads, .. } = &*self.switch;
-        let claim = || standing.unanswered(&volume.successors());
+        let mut replacement = None;
+        if !engine_leads.load(SeqCst) && !self.with_state(|state| state.has_served)? {
+            replacement = self.find_replacement(promotion.as_ref()).await;
+        }
+        let claim = || standing.unanswered(&volume.successors()).or(replacement);
         if !engine_leads.load(SeqCst) && claim().is_none() {
             // What the layers above remember of a term, they tell apart by its epoch.
             if std::mem::replace(has_led, true) {
@@ -188,7 +189,8 @@ impl Leader {
             biased;
             successor = watch => successor,
             successor = self.await_successor(standing, orders) => successor.ok_or(Ended)?,
-            never = self.tell_source(promotion.as_ref()) => match never {},
+            successor = self.await_replacement(promotion.as_ref()) => successor,
+            never = self.record_return(standing) => match never {},
             never = self.hold_promotion(promotion.as_ref()) => match never {},
         };
         let name = successor.cluster;
@@ -212,19 +214,6 @@ impl Leader {
             term.next = point.lsn().next();
         }
         true
-    }
-
-    /// Notes in the former source's archive how much of its log this volume has, however long that takes.
-    async fn tell_source(&self, promotion: Option<&Promotion>) -> Infallible {
-        if let Some(Promotion { upstream, .. }) = promotion {
-            let taken = Some(upstream.position.lsn);
-            let claim = Successor { taken, ..upstream.claim(self.cluster) };
-            while let Err(why) = self.claim(&upstream.source, claim).await {
-                tracing::debug!("the former source cannot be told of the promotion: {why}");
-                self.switch.host.sleep(TELL_AGAIN_AFTER).await;
-            }
-        }
-        std::future::pending().await
     }
 
     /// Keeps this volume's log since its promotion for a day at least, since the former source rejoins from there.
@@ -259,7 +248,8 @@ impl Leader {
         Archive::open(host, &location, id).await.map_err(|error| error.to_string())
     }
 
-    pub async fn claim(&self, source: &Source, claim: Successor) -> Result<(), String> {
+    /// Says whether the claim is new.
+    pub async fn claim(&self, source: &Source, claim: Successor) -> Result<bool, String> {
         let (location, id) = self.locate(source)?;
         let put = ledgerline_archive::claim(&self.switch.host, &location, id, claim);
         put.await.map_err(|error| error.to_string())
@@ -307,14 +297,30 @@ impl Leader {
     /// Serves reads in a region that has stopped, until an operator gives it another duty.
     async fn stand_by(
         &self,
+        standing: &mut Standing,
         stop: Stop,
         orders: &mut mpsc::Receiver<Request>,
     ) -> Result<Duty, Ended> {
         self.begin_relay()?;
         loop {
-            let (order, reply) = orders.recv().await.ok_or(Ended)?;
+            // Another standby than the one that asked may have taken over.
+            let mut claims = self.switch.volume.successors();
+            claims.retain(|claim| claim.taken.is_some() && !stop.successor.covers(*claim));
+            if let Some(successor) = standing.unanswered(&claims) {
+                standing.answer([successor]);
+                return Ok(Duty::Stopped(Stop { successor, ..stop }));
+            }
+            let Some(order) = self.switch.host.timeout(RETRY_AFTER, orders.recv()).await else {
+                continue;
+            };
+            let (order, reply) = order.ok_or(Ended)?;
             let answer = match order {
-                Order::Promote(Manner::Forced) => return Ok(Duty::Promotes(None)),
+                Order::Promote(Manner::Forced) => {
+                    match self.call_off(standing, self.switch.engine.position()).await {
+                        Ok(()) => return Ok(Duty::Promotes(None)),
+                        Err(answer) => answer,
+                    }
+                }
                 Order::Promote(_) => Answer::Refused(format!(
                     "this region has stopped for cluster {:016x}; run `rejoin` to follow that. If it \
                      is gone for good, --force makes this one write again, without its commits",
@@ -323,7 +329,10 @@ impl Leader {
                 Order::Rejoin { url, key_file } => {
                     let source = Source { url, key_file, volume: String::new() };
                     match self.find_successor(stop, source).await {
-                        Ok((source, at)) => return Ok(Duty::Follows(self.upstream(source, at)?)),
+                        Ok((source, Promotion { upstream, at, .. })) => {
+                            standing.answer([upstream.takeover(stop.successor.cluster)]);
+                            return Ok(Duty::Follows(self.upstream(source, at)?));
+                        }
                         Err(answer) => answer,
                     }
                 }

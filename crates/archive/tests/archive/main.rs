@@ -3,6 +3,7 @@
 mod costs;
 mod expiry;
 mod formats;
+mod handovers;
 mod holds;
 mod model;
 mod mount_points;

@@ -11,7 +11,7 @@ use ledgerline_simhost::BucketConditions;
 
 use crate::model::{GEOMETRY, Model, lsn, run};
 
-const UNEVEN: BucketConditions = BucketConditions {
+pub const UNEVEN: BucketConditions = BucketConditions {
     longest_delay: Duration::from_millis(500),
     fail_chance: 0.02,
     loss_chance: 0.0,
@@ -45,7 +45,7 @@ impl Model {
     }
 
     /// Archives the first epoch up to its fifth batch, and returns what the volume then records.
-    async fn begin(&self) -> (Archive, Owner) {
+    pub async fn begin(&self) -> (Archive, Owner) {
         let archive = self.resume(self.owner(), &first_epoch()).await.unwrap();
         archive.publish(&manifest(&first_epoch(), lsn(5))).await.unwrap();
         (archive, Owner { timeline: Some(1), ..self.owner() })

@@ -21,14 +21,18 @@ const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct PromoteArgs {
-    /// Wait for the source to stop, so that no commit can be lost
+    /// Wait for the source to stop, even if it does not seem to be running now
     #[arg(long)]
     planned: bool,
-    /// Go on with what this cluster has, even if the source's archive has more or cannot be read, or
-    /// another region was promoted. Commits that it lacks are lost
+    /// Take over from a source that does not stop. Its commits that have not reached its archive are lost,
+    /// and it goes on taking commits for as long as it cannot reach that archive
+    #[arg(long, conflicts_with = "planned")]
+    accept_loss: bool,
+    /// As --accept-loss, and even if the source's archive has more or cannot be read, or another region
+    /// has taken over. That region then stops, and its commits are lost
     #[arg(long, conflicts_with = "planned")]
     force: bool,
-    /// Give up waiting after this long. A request to the source to stop still stands
+    /// Give up waiting after this long. A request to the source to stop still stands, and the standby then takes over only if the command is run again
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
     #[command(flatten)]
@@ -54,17 +58,18 @@ pub struct RejoinArgs {
 }
 
 pub async fn promote(args: PromoteArgs) -> anyhow::Result<()> {
-    let manner = match (args.planned, args.force) {
-        (true, _) => Manner::Planned,
-        (_, true) => Manner::Forced,
-        _ => Manner::Disaster,
+    let manner = match args {
+        PromoteArgs { planned: true, .. } => Manner::Planned,
+        PromoteArgs { force: true, .. } => Manner::Forced,
+        PromoteArgs { accept_loss: true, .. } => Manner::Disaster,
+        _ => Manner::Cautious,
     };
     let observer = super::observe(args.cluster).await?;
     let Answer::Writes(Some(promotion)) =
         insist(&observer, Order::Promote(manner), args.wait).await?
     else {
         println!(
-            "This region takes commits again, and its sequences have skipped ahead. Nothing stops the region that it had stopped for."
+            "This region takes commits again, and its sequences have skipped ahead. The region that it had stopped for stops only once it reads that in this one's archive, so keep clients away from it."
         );
         return Ok(());
     };

@@ -181,7 +181,8 @@ async fn after_a_disaster_sequences_skip_and_the_old_region_stops_and_says_what_
     until("receipts arrive", async || (receipts(&new).await > 20).then_some(())).await;
     old.kill(&old.names(|_| true).await).await;
     let acknowledged = payer.await.unwrap().len() as u64;
-    let said = new.run("promote").await;
+    assert!(complaint(&mut new.command("promote")).await.contains("--accept-loss"));
+    let said = new.run("promote --accept-loss").await;
     assert!(
         said.contains("with the source's commits up to 20") && said.contains("skipped"),
         "{said}"
@@ -321,4 +322,50 @@ async fn promote_leaves_a_leader_that_hangs_for_its_successor() {
     let (said, ()) = tokio::join!(new.run("promote --planned --wait 14"), hang);
     new.signal(&leader, Signal::CONT);
     assert!(said.contains("with every commit"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_region_whose_metadata_was_rebuilt_takes_no_commit() {
+    let (old, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
+    ask(&old.writer().await, RECEIPTS).await;
+    let (new, new_url) = standby_of(&old, &url).await;
+    old.kill(&old.names(|_| true).await).await;
+    new.run("promote --accept-loss").await;
+    std::fs::remove_dir_all(old.dir.join("data/meta")).unwrap();
+    old.run("rebuild-metadata").await;
+
+    let dsn = old.dsn.clone();
+    let payer = tokio::spawn(async move {
+        let pay = async || {
+            query(&connect(&dsn).await.ok()?, "INSERT INTO receipts VALUES (1, 1)").await.ok()
+        };
+        while pay().await.is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    });
+    old.run("up --detach").await;
+    until("the old region stops", async || (region(&old).await["role"] == "stopped").then_some(()))
+        .await;
+    assert!(!payer.is_finished(), "the old region took a commit");
+    payer.abort();
+    old.run(&format!("rejoin --from {new_url}")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotated_password_holds_through_a_move_there_and_back() {
+    let (old, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
+    let (new, new_url) = standby_of(&old, &url).await;
+    let file = old.dir.join("secrets/password");
+    let former = std::fs::read_to_string(&file).unwrap();
+    ask(&old.writer().await, "ALTER ROLE ledgerline PASSWORD 'rotated'").await;
+    std::fs::write(&file, "rotated").unwrap();
+
+    let dsn = old.dsn.replace("=read-write", "=any");
+    for (from, to, url) in [(&old, &new, &new_url), (&new, &old, &url)] {
+        to.run("promote").await;
+        from.run(&format!("rejoin --from {url}")).await;
+        let rotated = dsn.replace(former.trim(), "rotated");
+        until("the new password works", async || connect(&rotated).await.ok()).await;
+        assert!(connect(&dsn).await.is_err());
+    }
 }

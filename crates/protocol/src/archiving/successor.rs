@@ -14,11 +14,33 @@ pub struct Successor {
     pub cluster: u64,
     /// The standby's own LSN at which it began to follow. It tells two claims of one cluster apart.
     pub since: Lsn,
-    /// The last batch that it has of the volume's log, once it has been promoted.
+    /// The last batch that it has of the volume's log, once it has been promoted. In a volume's list of the claims
+    /// that it has answered, zero says that the standby had taken none by then.
     pub taken: Option<Lsn>,
 }
 
 impl Successor {
+    /// Names a region that takes commits in a volume's place, although it has never followed that volume.
+    pub fn outsider(cluster: u64) -> Self {
+        Self { cluster, since: Lsn::ZERO, taken: None }
+    }
+
+    pub fn is_outsider(self) -> bool {
+        self.since == Lsn::ZERO
+    }
+
+    /// Returns what a volume records once it has answered this claim.
+    pub fn as_answer(self) -> Self {
+        Self { taken: Some(self.taken.unwrap_or(Lsn::ZERO)), ..self }
+    }
+
+    /// Whether this answer settles `claim`. The answer to a request does not settle the news that its maker has taken over.
+    pub fn answers(self, claim: Self) -> bool {
+        let is_news =
+            self.since == claim.since && self.taken == Some(Lsn::ZERO) && claim.taken.is_some();
+        self.covers(claim) && !is_news
+    }
+
     /// Whether this is the same claim as `other`, or a later one of the same cluster.
     pub fn covers(self, other: Self) -> bool {
         self.cluster == other.cluster && self.since >= other.since

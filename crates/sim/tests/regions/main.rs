@@ -6,6 +6,7 @@
 
 mod clones;
 mod feed;
+mod handovers;
 mod keys;
 mod ledger;
 mod site;

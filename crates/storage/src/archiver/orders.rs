@@ -178,6 +178,8 @@ impl Archiver {
         }
         archive.publish(manifest).await?;
         self.record_progress(&archive, manifest).await;
+        // The round counts all the same, and the next looks again.
+        let successors = archive.seen_successors(manifest.time).await.unwrap_or_default();
         let mut duties = self.duties.lock();
         duties.noted_site = Some(site);
         let last = duties.published.replace(self.store.host.now());
@@ -192,7 +194,7 @@ impl Archiver {
         }
         Ok(ArchiveOutcome::Published {
             survey: duties.survey,
-            successors: archive.seen_successors(),
+            successors,
             is_followed: archive.is_followed(manifest.time),
         })
     }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use ledgerline_archive::{Archive, Error, Owner, VolumeId};
 use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
-use ledgerline_protocol::archiving::{ArchiveOutcome, ArchiveProgress, Manifest, ManifestId};
+use ledgerline_protocol::archiving::{
+    ArchiveOutcome, ArchiveProgress, Manifest, ManifestId, Successor,
+};
 use ledgerline_protocol::metadata::{
     ARCHIVE_PROGRESS_PREFIX, TIMELINE_PREFIX, VOLUME_KEY, VolumeState,
 };
@@ -60,14 +62,17 @@ impl Archiver {
     pub(super) async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
         let (host, owner) = (&self.store.host, self.owner().await?);
         let location = &self.settings.location;
-        let claims = async {
-            let Some(timeline) = owner.timeline else { return Ok(Vec::new()) };
-            let id = ledgerline_archive::VolumeId { cluster: owner.cluster, timeline };
-            ledgerline_archive::successors(host, location, id).await
-        };
-        let (newest, successors) =
+        let claims =
+            ledgerline_archive::successors(host, location, (owner.cluster, owner.timeline));
+        let (newest, claims) =
             futures::future::try_join(Archive::find_end(host, location, owner), claims).await?;
         let newest = newest.map(|(id, it)| (id.timeline, without_parts(it)));
+        // A later timeline than the volume's own is that of a copy, whose standbys are its own affair.
+        let own = owner.timeline.max(newest.as_ref().map(|(timeline, _)| *timeline));
+        let claims =
+            claims.into_iter().filter(|(timeline, _)| own.is_none_or(|own| *timeline <= own));
+        let mut successors = Vec::new();
+        Successor::merge(&mut successors, claims.flat_map(|(_, claims)| claims));
         Ok(match successors.is_empty() {
             true => ArchiveOutcome::End(newest),
             false => ArchiveOutcome::ClaimedEnd { newest, successors },

@@ -1,0 +1,126 @@
+//! The rules by which at most one region takes commits (R27). They do no I/O, and `tests/handovers.rs` checks them on a model.
+//!
+//! Suppose that west is lost, and east and north both follow it. Each is told to take over, and each offers the next
+//! [`Handover`] of west's archive. East's is created, so north reads it and stays a standby. West, when it returns,
+//! reads the same record and stops. If an operator later forces west to write, west adds a record, and east stops.
+//!
+//! So a region begins to take commits only once the last record names it, and it stops once it sees a later one.
+//! `--force` may go on while the archive is out of reach. That region then offers its record later, and yields to any
+//! takeover that the operator could not have known of.
+
+use ledgerline_archive::Handover;
+use ledgerline_log::Lsn;
+use ledgerline_protocol::archiving::Successor;
+
+use crate::{Manner, Promotion, Standing, Upstream};
+
+/// Why a standby may not take over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Objection {
+    /// The source has stopped for this other cluster, or that has taken over.
+    Rival(u64),
+    /// The source takes no commits, so a claim on it would stop no writer.
+    SourceFollows,
+    /// The source has been told to write again, since the stop that the standby has.
+    CalledOff,
+}
+
+/// What a promoted region makes of its former source's handovers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Title {
+    Holds,
+    /// It was promoted without a record, which it is now to offer.
+    Unrecorded,
+    /// It is to stop, since this cluster takes commits in its place.
+    Lost(u64),
+}
+
+/// Whether a source that is forced to write must first wait for the standbys' lease on its stop to end, given the
+/// handovers in its archive, if it could add its own. A standby whose record came first may be just about to take over.
+pub fn must_outwait(before: Option<&[Handover]>) -> bool {
+    before.is_none_or(|decided| decided.iter().any(|handover| handover.successor().is_some()))
+}
+
+impl Upstream {
+    /// Returns what forbids this standby to take over, given the handovers in its source's archive.
+    pub fn objection(
+        &self,
+        cluster: u64,
+        manner: Manner,
+        decided: &[Handover],
+    ) -> Option<Objection> {
+        let rival = |successor: Successor| (successor.cluster != cluster).then_some(successor);
+        if manner == Manner::Forced {
+            return None;
+        } else if let Some(other) = self.stopped_for.and_then(rival) {
+            return Some(Objection::Rival(other.cluster));
+        } else if self.source_follows {
+            return Some(Objection::SourceFollows);
+        }
+        if let Some(other) = decided.last().and_then(|last| last.successor()).and_then(rival) {
+            return Some(Objection::Rival(other.cluster));
+        }
+        let is_called_off = manner != Manner::Disaster && self.is_called_off(cluster, decided);
+        is_called_off.then_some(Objection::CalledOff)
+    }
+
+    /// Whether the source has gone back on the stop that this standby has.
+    pub fn is_called_off(&self, cluster: u64, decided: &[Handover]) -> bool {
+        let is_later =
+            |it: &Handover| matches!(it, Handover::Kept { after } if *after >= self.position.lsn);
+        self.is_handed_to(cluster) && decided.iter().any(is_later)
+    }
+
+    /// Whether the source stopped because of the standby's request, and so after that was made. It also stops for a record.
+    pub fn has_stopped_on_request(&self) -> bool {
+        self.stopped_for.is_some_and(|claim| claim.taken.is_none())
+    }
+
+    /// Returns the claim of a standby that takes over with the log that it has now.
+    pub fn takeover(&self, cluster: u64) -> Successor {
+        Successor { taken: Some(self.position.lsn), ..self.claim(cluster) }
+    }
+}
+
+impl Promotion {
+    /// Says whether the region may go on taking commits, given all the handovers in its former source's archive.
+    pub fn title(&self, (cluster, source): (u64, u64), decided: &[Handover]) -> Title {
+        let own = Handover::Taken(self.upstream.takeover(cluster));
+        match decided.last() {
+            Some(&last) if last == own => Title::Holds,
+            Some(Handover::Taken(other)) if other.cluster != cluster => Title::Lost(other.cluster),
+            Some(Handover::Kept { .. }) if decided.contains(&own) => Title::Lost(source),
+            _ => Title::Unrecorded,
+        }
+    }
+}
+
+impl Standing {
+    fn has_answered(&self, claim: Successor) -> bool {
+        self.answered.iter().any(|answer| answer.answers(claim))
+    }
+
+    /// Returns a claim that obliges the volume to stop writing. One whose maker has taken over comes first.
+    pub fn unanswered(&self, claims: &[Successor]) -> Option<Successor> {
+        let open = claims.iter().copied().filter(|&claim| !self.has_answered(claim));
+        open.min_by_key(|claim| claim.taken.is_none())
+    }
+
+    /// Notes that these claims, as far as they have come, are to stop the volume no more.
+    pub fn answer(&mut self, claims: impl IntoIterator<Item = Successor>) {
+        let open = Vec::from_iter(claims.into_iter().filter(|&claim| !self.has_answered(claim)));
+        Successor::merge(&mut self.answered, open.into_iter().map(Successor::as_answer));
+    }
+
+    /// Notes that an operator has the volume write again, in spite of the claims and the handovers that it knows of.
+    pub fn overrule(&mut self, claims: &[Successor], decided: &[Handover]) {
+        self.answer(claims.iter().copied());
+        self.answer(decided.iter().filter_map(|handover| handover.successor()));
+    }
+
+    /// Returns the record that a volume which takes commits, at this batch, owes its archive.
+    pub fn owed(&self, position: Lsn, last: Option<Handover>) -> Option<Handover> {
+        let is_over = matches!(last, Some(Handover::Taken(former)) if self.has_answered(former));
+        is_over.then_some(Handover::Kept { after: position })
+    }
+}

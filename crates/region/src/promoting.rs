@@ -1,0 +1,269 @@
+//! A standby's way to its promotion: its claim, the wait for the source's stop, and the record of the handover (R27).
+//!
+//! An archive that ends at a stop does not show that the source is still stopped: it may have been forced to write while
+//! it could not reach that archive. So a promotion counts as lossless only within [`STOP_LEASE`] of a moment at which the
+//! source was surely not writing again, and a source that cannot record its resumption waits for longer than that.
+
+use std::time::Duration;
+
+use ledgerline_archive::Handover;
+use ledgerline_host::Instant;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::following::{Failure, Follower, SILENT_AFTER};
+use crate::orders::Request;
+use crate::term::Ended;
+use crate::{Answer, Manner, Objection, Order};
+
+pub(crate) const STOP_LEASE: Duration = Duration::from_secs(5);
+/// A command that was killed is still carried out for this long. After that an operator may have decided otherwise.
+const ORDER_LASTS: Duration = Duration::from_secs(10);
+/// A source that runs sees a claim in one round of its archive, and has archived its stop in the next.
+const STOP_GRACE: Duration = Duration::from_millis(2800);
+/// A promotion waits this long for each step in the store, and for any further log.
+const STORE_PATIENCE: Duration = Duration::from_millis(1500);
+/// The record of a handover takes several requests in a row.
+const RECORD_PATIENCE: Duration = Duration::from_secs(3);
+/// A source that runs ends a round of its archive in this time, even if it is idle.
+const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_secs(6);
+const ORDER_POLL: Duration = Duration::from_millis(10);
+
+/// How far this leader has come with a promotion. None of it outlasts the term, so no old claim promotes a standby.
+#[derive(Default)]
+pub(crate) struct Attempt {
+    /// When an order last had the claim made.
+    ordered_at: Option<Instant>,
+    /// Just before this leader created the claim. The source can have stopped for it, and resumed, only since.
+    claimed_at: Option<Instant>,
+}
+
+/// An order that has the standby go on without its source's stop.
+pub(crate) type Takeover = (Manner, oneshot::Sender<Answer>);
+
+impl Follower<'_> {
+    /// Whether the source has stopped for this standby, and cannot have taken a commit since.
+    fn has_fresh_stop(&self) -> bool {
+        let (reached, now) = (self.reached.lock(), self.leader.switch.host.now());
+        let claimed_at = self.attempt.lock().claimed_at;
+        let claimed_at = claimed_at.filter(|_| reached.upstream.has_stopped_on_request());
+        let known_at = claimed_at.max(reached.source_ran_at);
+        reached.upstream.is_handed_to(self.leader.cluster)
+            && reached.is_archived
+            && known_at.is_some_and(|at| now.since(at) < STOP_LEASE)
+    }
+
+    /// Whether the standby has been told to take over, and can do so with every commit.
+    pub fn is_due(&self) -> bool {
+        self.is_ordered() && self.has_fresh_stop()
+    }
+
+    fn is_ordered(&self) -> bool {
+        let (ordered_at, now) = (self.attempt.lock().ordered_at, self.leader.switch.host.now());
+        ordered_at.is_some_and(|at| now.since(at) < ORDER_LASTS)
+    }
+
+    /// Answers orders, and returns once one has the standby go on without its source's stop.
+    pub async fn await_takeover(
+        &self,
+        orders: &mut mpsc::Receiver<Request>,
+    ) -> Result<Takeover, Ended> {
+        loop {
+            let (order, reply) = orders.recv().await.ok_or(Ended)?;
+            let answer = match order {
+                Order::Rejoin { url, .. } if url == self.upstream().source.url => Answer::Follows,
+                Order::Rejoin { .. } => Answer::Refused("this cluster follows another URL".into()),
+                Order::Promote(manner) => match self.weigh(manner).await {
+                    Ok(()) => return Ok((manner, reply)),
+                    Err(answer) => answer,
+                },
+            };
+            _ = reply.send(answer);
+        }
+    }
+
+    /// Claims the source, and returns once the standby may be promoted without its stop.
+    async fn weigh(&self, manner: Manner) -> Result<(), Answer> {
+        let host = &self.leader.switch.host;
+        // A claim stops the source, so none is made by a standby that could not take over.
+        self.check(manner, &[])?;
+        if manner != Manner::Forced {
+            let read = async { Ok(self.open().await?.handovers().await?) };
+            let seen = self.within(RECORD_PATIENCE, read).await.map_err(unreadable)?;
+            self.check(manner, &seen.decided)?;
+        }
+        let is_silent = self.is_source_silent();
+        match manner {
+            Manner::Cautious => self.await_sign_of_life().await?,
+            Manner::Planned if is_silent => {
+                return Err(Answer::Wait(
+                    "the standby is behind, or the source is not running".into(),
+                ));
+            }
+            Manner::Planned | Manner::Disaster | Manner::Forced => {}
+        }
+        let claimed = self.claim(manner).await;
+        if matches!(manner, Manner::Cautious | Manner::Planned) {
+            return Err(Answer::Wait(match claimed {
+                Ok(()) if self.upstream().is_handed_to(self.leader.cluster) => {
+                    "the source had stopped, and has yet to show that it has not resumed".into()
+                }
+                Ok(()) => "the source has been asked to stop".into(),
+                Err(why) => format!("the source cannot be asked to stop: {why}"),
+            }));
+        }
+        // If the source stops meanwhile, this is dropped, and the promotion loses nothing.
+        if claimed.is_ok() && !is_silent {
+            host.sleep(STOP_GRACE).await;
+        }
+        self.await_end_of_archive(manner).await
+    }
+
+    fn is_source_silent(&self) -> bool {
+        let (switch, reached) = (&self.leader.switch, self.reached.lock());
+        // The source's clock may be behind ours, and a new leader has yet to hear it twice.
+        reached.archive_time.is_none_or(|time| switch.age_of(time) > SILENT_AFTER)
+            && reached.heard_at.is_none_or(|at| switch.host.now().since(at) > SILENT_AFTER)
+    }
+
+    /// Refuses unless the source reaches its archive now. A claim that it found later would stop it with nobody to take over.
+    async fn await_sign_of_life(&self) -> Result<(), Answer> {
+        let host = &self.leader.switch.host;
+        let asked_at = host.now();
+        let mut aftermath = "";
+        if self.is_ordered() {
+            if !self.is_source_silent() {
+                return Ok(());
+            }
+            aftermath = ". It has been asked to stop, so if it returns instead, run this again";
+        } else {
+            while host.now().since(asked_at) < SIGN_OF_LIFE_WITHIN {
+                if self.reached.lock().former_end_at.is_some_and(|at| at >= asked_at) {
+                    return Ok(());
+                }
+                host.sleep(ORDER_POLL).await;
+            }
+            if self.reached.lock().advanced_at > asked_at + SIGN_OF_LIFE_WITHIN / 2 {
+                return Err(Answer::Wait("the standby is catching up".into()));
+            }
+        }
+        Err(Answer::Refused(format!(
+            "the source adds nothing to its archive, so it cannot show that it has stopped, and may \
+             still be taking commits. If it is lost, keep clients away from it and add --accept-loss, \
+             which gives up the commits that this region lacks{aftermath}"
+        )))
+    }
+
+    async fn claim(&self, manner: Manner) -> Result<(), String> {
+        let (leader, upstream) = (self.leader, self.upstream());
+        if manner != Manner::Forced && !self.is_ordered() {
+            // An idle source gives a standby no other chance to find that it has lost its own quorum.
+            self.record_position().map_err(|Ended| "the leader is changing")?;
+            let durable = leader.switch.host.timeout(STORE_PATIENCE, leader.settle()).await;
+            durable.and_then(Result::ok).ok_or("this region's storage takes no writes")?;
+        }
+        let began = leader.switch.host.now();
+        self.attempt.lock().ordered_at = Some(began);
+        let put = leader.claim(&upstream.source, upstream.claim(leader.cluster));
+        let put = async { put.await.map_err(Failure::Problem) };
+        if self.within(STORE_PATIENCE, put).await? {
+            self.attempt.lock().claimed_at = Some(began);
+        }
+        Ok(())
+    }
+
+    async fn await_end_of_archive(&self, manner: Manner) -> Result<(), Answer> {
+        let host = &self.leader.switch.host;
+        let from = host.now();
+        loop {
+            self.check(manner, &[])?;
+            let (advanced_at, caught_up_at) = {
+                let reached = self.reached.lock();
+                (reached.advanced_at, reached.caught_up_at)
+            };
+            if caught_up_at.is_some_and(|at| at >= from) {
+                return Ok(());
+            }
+            if host.now().since(advanced_at.max(from)) > STORE_PATIENCE {
+                let why = "the standby has yet to read to the end of the source's archive; if that is \
+                           lost, add --force";
+                return if manner == Manner::Forced {
+                    Ok(())
+                } else {
+                    Err(Answer::Wait(why.into()))
+                };
+            }
+            host.sleep(ORDER_POLL).await;
+        }
+    }
+
+    /// Records that this standby takes over, and says whether it has every commit. It applies no log meanwhile.
+    pub async fn take_over(&self, manner: Manner) -> Result<bool, Answer> {
+        let (cluster, upstream) = (self.leader.cluster, self.upstream());
+        let record = async {
+            let archive = self.open().await?;
+            let seen = archive.handovers().await?;
+            if let Err(refusal) = self.check(manner, &seen.decided) {
+                self.attempt.lock().ordered_at = None;
+                return Ok(Err(refusal));
+            }
+            let own = Handover::Taken(upstream.takeover(cluster));
+            if seen.decided.last() != Some(&own) && !archive.decide(&seen, own).await? {
+                return Ok(Err(Answer::Wait("another region has just decided otherwise".into())));
+            }
+            Ok(Ok(!upstream.is_called_off(cluster, &seen.decided)))
+        };
+        let is_stop_in_force = match self.within(RECORD_PATIENCE, record).await {
+            Ok(outcome) => outcome?,
+            Err(_) if manner == Manner::Forced => false,
+            Err(why) => return Err(unreadable(why)),
+        };
+        let is_lossless = is_stop_in_force && self.has_fresh_stop();
+        if manner == Manner::Planned && !is_lossless {
+            return Err(Answer::Wait("the source has yet to show that it has not resumed".into()));
+        }
+        Ok(is_lossless)
+    }
+
+    async fn within<T>(
+        &self,
+        patience: Duration,
+        step: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, String> {
+        match self.leader.switch.host.timeout(patience, step).await {
+            Some(Ok(outcome)) => Ok(outcome),
+            Some(Err(Failure::Problem(why))) => Err(why),
+            Some(Err(Failure::Ended)) | None => Err("the archive does not answer".into()),
+        }
+    }
+
+    fn check(&self, manner: Manner, decided: &[Handover]) -> Result<(), Answer> {
+        let problem = self.leader.with_term(|term| term.progress.problem.clone()).ok().flatten();
+        let why = match (self.upstream().objection(self.leader.cluster, manner, decided), problem) {
+            (Some(Objection::Rival(other)), _) => format!(
+                "the source has stopped for cluster {other:016x}, or been replaced by it, so that may \
+                 be taking commits. If it is gone for good, add --force"
+            ),
+            (Some(Objection::SourceFollows), _) => {
+                "the source is a standby itself, and nothing would stop the region that takes commits. \
+                 Promote the source first. If both are gone for good, add --force"
+                    .into()
+            }
+            (Some(Objection::CalledOff), _) => {
+                "the move was called off by `promote --force` on the source. Run this again once the \
+                 source takes commits. If it is lost, add --accept-loss"
+                    .into()
+            }
+            (None, Some(problem)) if manner != Manner::Forced => format!(
+                "{problem}. With --force it is promoted as it is, without any later commit of the source"
+            ),
+            (None, _) => return Ok(()),
+        };
+        Err(Answer::Refused(why))
+    }
+}
+
+fn unreadable(why: String) -> Answer {
+    Answer::Wait(format!(
+        "the handover cannot be recorded in the source's archive: {why}; if that is lost, add --force"
+    ))
+}

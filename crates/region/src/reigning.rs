@@ -1,0 +1,141 @@
+//! What a region that takes commits, or is forced to again, does about the records of handovers (R27).
+//!
+//! A promoted region watches its former source's archive, where a later record would replace it. A region that writes
+//! again after a stop says so in its own archive. No commit waits for either. `handover.rs` has the rules.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use ledgerline_archive::{Archive, Handover};
+use ledgerline_log::Lsn;
+use ledgerline_protocol::archiving::Successor;
+
+use crate::promoting::STOP_LEASE;
+use crate::term::{Leader, RETRY_AFTER};
+use crate::{Answer, Promotion, Standing, Title, must_outwait};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The former source's archive may be gone for good, so a look that failed is repeated less often.
+const AFTER_FAILURE: Duration = Duration::from_secs(3);
+/// A region that has been down waits this long for its first look, before it takes commits.
+const FIRST_LOOK_PATIENCE: Duration = Duration::from_secs(3);
+/// In this time a standby's lease on a stop ends, and one that has taken over, and still runs, looks again.
+const OUTWAIT: Duration = STOP_LEASE.saturating_add(Duration::from_secs(1));
+
+impl Leader {
+    /// Returns the region that has replaced this one while it was down, if the former source's archive says so in time.
+    pub async fn find_replacement(&self, promotion: Option<&Promotion>) -> Option<Successor> {
+        let promotion = promotion?;
+        let look = async { self.check_title(&self.open_former(promotion).await?, promotion).await };
+        self.switch.host.timeout(FIRST_LOOK_PATIENCE, look).await?.ok()?
+    }
+
+    /// Keeps the promotion on record in the former source's archive, and returns once a later record replaces it.
+    pub async fn await_replacement(&self, promotion: Option<&Promotion>) -> Successor {
+        let Some(promotion) = promotion else { return std::future::pending().await };
+        loop {
+            match self.watch_title(promotion).await {
+                Ok(replacement) => return replacement,
+                Err(why) => tracing::debug!("the former source's archive cannot be read: {why}"),
+            }
+            self.switch.host.sleep(AFTER_FAILURE).await;
+        }
+    }
+
+    async fn watch_title(&self, promotion: &Promotion) -> Result<Successor, String> {
+        let (archive, mut has_told) = (self.open_former(promotion).await?, false);
+        loop {
+            if let Some(replacement) = self.check_title(&archive, promotion).await? {
+                return Ok(replacement);
+            }
+            // The claim also reaches the source's later timelines, and a source that reads no handovers.
+            let Promotion { upstream, .. } = promotion;
+            has_told = has_told
+                || self.claim(&upstream.source, upstream.takeover(self.cluster)).await.is_ok();
+            self.switch.host.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn open_former(&self, promotion: &Promotion) -> Result<Archive, String> {
+        let (location, id) = self.locate(&promotion.upstream.source)?;
+        Archive::open(&self.switch.host, &location, id).await.map_err(|error| error.to_string())
+    }
+
+    async fn check_title(
+        &self,
+        archive: &Archive,
+        promotion: &Promotion,
+    ) -> Result<Option<Successor>, String> {
+        loop {
+            let seen = archive.handovers().await.map_err(|error| error.to_string())?;
+            match promotion.title((self.cluster, archive.id().cluster), &seen.decided) {
+                Title::Holds => return Ok(None),
+                Title::Lost(cluster) => return Ok(Some(Successor::outsider(cluster))),
+                Title::Unrecorded => {
+                    let own = Handover::Taken(promotion.upstream.takeover(self.cluster));
+                    if !archive.decide(&seen, own).await.map_err(|error| error.to_string())? {
+                        self.switch.host.sleep(RETRY_AFTER).await;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Records that the volume takes commits, if its archive still names a region that it has since replaced.
+    pub async fn record_return(&self, standing: &Standing) -> Infallible {
+        let position = self.switch.engine.position();
+        while !standing.answered.is_empty() && self.switch.surroundings.own_archive().is_some() {
+            let record = async {
+                let archive = self.open_own_archive().await.ok()?;
+                let seen = archive.handovers().await.ok()?;
+                match standing.owed(position, seen.decided.last().copied()) {
+                    Some(owed) => archive.decide(&seen, owed).await.ok(),
+                    None => Some(true),
+                }
+            };
+            if record.await == Some(true) {
+                break;
+            }
+            self.switch.host.sleep(AFTER_FAILURE).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Calls the handover off, for a stopped volume that is forced to write again.
+    pub async fn call_off(&self, standing: &mut Standing, position: Lsn) -> Result<(), Answer> {
+        let host = &self.switch.host;
+        let record = async {
+            loop {
+                if let Ok(archive) = self.open_own_archive().await
+                    && let Ok(seen) = archive.handovers().await
+                    && let Ok(is_last) =
+                        archive.decide(&seen, Handover::Kept { after: position }).await
+                    && let Ok(now) = archive.handovers().await
+                {
+                    return (now.decided, is_last);
+                }
+                host.sleep(RETRY_AFTER).await;
+            }
+        };
+        let began = host.now();
+        let before = match host.timeout(OUTWAIT, record).await {
+            Some((before, true)) => Some(before),
+            Some((_, false)) => {
+                return Err(Answer::Refused(
+                    "a standby has taken over just now, so it is not gone; run `rejoin` to follow it"
+                        .into(),
+                ));
+            }
+            None => {
+                tracing::warn!("the archive cannot be told yet that this region takes commits");
+                None
+            }
+        };
+        if must_outwait(before.as_deref()) {
+            let recorded_at = if before.is_some() { host.now() } else { began };
+            host.runtime.sleep_until(recorded_at + OUTWAIT).await;
+        }
+        standing.overrule(&self.switch.volume.successors(), &before.unwrap_or_default());
+        Ok(())
+    }
+}
