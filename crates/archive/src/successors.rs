@@ -243,6 +243,12 @@ impl Archive {
         Ok(found.claims())
     }
 
+    /// Lists the claims on the timeline.
+    pub async fn list_successors(&self) -> Result<Vec<Successor>, Error> {
+        let listed = self.0.objects.list(&self.id().terms()).await?;
+        Ok(self.read_standbys(listed).await?.claims())
+    }
+
     /// Lists the timeline's handovers.
     pub async fn handovers(&self) -> Result<Handovers, Error> {
         let listed = self.0.objects.list(&self.id().terms()).await?;

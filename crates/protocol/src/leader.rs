@@ -28,7 +28,7 @@ use recipients::Recipients;
 use repeats::Repeats;
 use slow_links::LinkState;
 
-use crate::archiving::{Archiving, Successor};
+use crate::archiving::{ArchiveOutcome, Archiving, Successor};
 use crate::commit::batching::Batch;
 use crate::commit::quorum::Quorum;
 use crate::commit::relay::{FanOut, Relays};
@@ -521,7 +521,9 @@ impl Leader {
             }
             ReplyBody::Archived { call, mut outcome } => {
                 Successor::merge(&mut self.successors, outcome.take_successors());
-                if let Phase::Recovering(recovery) = &mut self.phase {
+                if matches!(*outcome, ArchiveOutcome::ClaimsSoFar(_)) {
+                    // It ends no call.
+                } else if let Phase::Recovering(recovery) = &mut self.phase {
                     recovery.veto.handle_outcome(from, *outcome);
                 } else if let Some(archiving) = &mut self.archiving {
                     archiving.handle_outcome((now, self.wall_micros), (from, call), *outcome);

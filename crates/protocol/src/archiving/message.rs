@@ -93,6 +93,8 @@ pub enum ArchiveOutcome {
         newest: Option<(u32, Manifest)>,
         successors: Vec<Successor>,
     },
+    /// The node has found these claims while it packs a long round (R27). The call goes on, and this is safe to lose.
+    ClaimsSoFar(Vec<Successor>),
 }
 
 /// Names a manifest. Later ones compare greater.

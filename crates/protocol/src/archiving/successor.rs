@@ -62,7 +62,9 @@ impl ArchiveOutcome {
     /// Takes the claims out, and leaves the outcome as it would have been without any.
     pub fn take_successors(&mut self) -> Vec<Successor> {
         match self {
-            Self::Published { successors, .. } => std::mem::take(successors),
+            Self::Published { successors, .. } | Self::ClaimsSoFar(successors) => {
+                std::mem::take(successors)
+            }
             Self::ClaimedEnd { newest, successors } => {
                 let successors = std::mem::take(successors);
                 *self = Self::End(newest.take());

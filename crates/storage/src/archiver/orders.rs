@@ -1,6 +1,7 @@
 //! Carries out the leader's orders: to find the archive's end, to pack slices, or to publish a manifest.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::queue::Queue;
 /// A durable slice may be on only four copies, so this one is given a moment to get it.
 const SLICE_PATIENCE: Duration = Duration::from_millis(400);
 const SLICE_POLL: Duration = Duration::from_millis(5);
+const LOOK_FOR_CLAIMS_EVERY: Duration = Duration::from_secs(1);
 /// Bounds the calls under way. One that is left out is taken up when the leader repeats it.
 const MOST_CALLS: usize = 8;
 
@@ -103,7 +105,11 @@ impl Archiver {
             ArchiveTask::Pack { timeline, term, durable, stretches, has_gap } => {
                 self.hear_of_gap(*has_gap);
                 let archive = self.archive(order.epoch, *timeline, *term).await?;
-                self.pack(archive, durable.lsn, stretches).await
+                tokio::select! {
+                    biased;
+                    outcome = self.pack(archive.clone(), durable.lsn, stretches) => outcome,
+                    never = self.keep_reporting_claims(&archive, order) => match never {},
+                }
             }
             ArchiveTask::Publish { timeline, term, manifest, paused_since } => {
                 let archive = self.archive(order.epoch, *timeline, *term).await?;
@@ -111,6 +117,20 @@ impl Archiver {
                     archive.record_pause(since, manifest.time).await?;
                 }
                 self.publish(archive, manifest).await
+            }
+        }
+    }
+
+    /// A round that packs a backlog can take hours, and the leader must not wait for its end to hear of a claim.
+    async fn keep_reporting_claims(&self, archive: &Archive, order: &Order) -> Infallible {
+        loop {
+            self.store.host.sleep(LOOK_FOR_CLAIMS_EVERY).await;
+            if let Ok(claims) = archive.list_successors().await
+                && !claims.is_empty()
+            {
+                let outcome = Box::new(ArchiveOutcome::ClaimsSoFar(claims));
+                self.store
+                    .reply(&order.link, ReplyBody::Archived { call: order.order.call, outcome });
             }
         }
     }

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, DEFAULT_RETENTION, Location, Settings, Target, Tuning, volumes};
+use ledgerline_archive::{
+    Archive, DEFAULT_RETENTION, Location, Settings, Target, Tuning, claim, volumes,
+};
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::{
-    ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest, ManifestId, Stretch,
+    ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest, ManifestId, Stretch, Successor,
 };
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
+use ledgerline_simhost::{Bucket, BucketConditions};
 
 use crate::fleet::{Fleet, simulate};
 use crate::hot_pages::{MOST_BYTES, rewrite};
@@ -16,7 +19,11 @@ use crate::largest_allocation;
 use crate::model::{HOT_PAGE, groups};
 
 async fn start_with_archive(fleet: &mut Fleet) -> Location {
-    let store = Arc::new(fleet.sim.bucket());
+    start_with_bucket(fleet, fleet.sim.bucket()).await
+}
+
+async fn start_with_bucket(fleet: &mut Fleet, bucket: Bucket) -> Location {
+    let store = Arc::new(bucket);
     let location = Location { url: "sim://bucket".to_owned(), store, key: None };
     let (retention, tuning) = (DEFAULT_RETENTION, Tuning::tiny());
     fleet.archive =
@@ -38,8 +45,8 @@ async fn carry_out(fleet: &Fleet, call: u64, task: ArchiveTask) -> ArchiveOutcom
     fleet.call(0, fleet.request(0, order(call, task)), pick).await
 }
 
-/// Makes one round, of the whole log.
-async fn archive_all(fleet: &Fleet) {
+/// Begins the archive, and returns the order that packs the whole log.
+async fn order_to_pack_all(fleet: &Fleet) -> ArchiveTask {
     let ArchiveOutcome::Resumed { timeline, term, .. } =
         carry_out(fleet, 1, ArchiveTask::Resume).await
     else {
@@ -49,8 +56,16 @@ async fn archive_all(fleet: &Fleet) {
     let stretch =
         |group| Stretch { group, after: Lsn::ZERO, upto: fleet.model.tail(group, durable.lsn) };
     let stretches = Vec::from_iter(groups().map(stretch));
+    ArchiveTask::Pack { timeline, term, durable, stretches, has_gap: false }
+}
+
+/// Makes one round, of the whole log.
+async fn archive_all(fleet: &Fleet) {
+    let pack = order_to_pack_all(fleet).await;
+    let ArchiveTask::Pack { timeline, term, durable, stretches, .. } = pack.clone() else {
+        unreachable!()
+    };
     let tails = stretches.iter().map(|it| it.upto).collect();
-    let pack = ArchiveTask::Pack { timeline, term, durable, stretches, has_gap: false };
     let ArchiveOutcome::Packed { parts, folded } = carry_out(fleet, 2, pack).await else {
         panic!("nothing was packed")
     };
@@ -121,5 +136,26 @@ fn a_durable_point_that_is_first_heard_in_an_order_has_its_digest() {
         archive_all(fleet).await;
         fleet.claim().await;
         assert_eq!(fleet.fence(0).await.durable_point(), fleet.durable_point());
+    });
+}
+
+#[test]
+fn a_claim_is_reported_while_a_long_round_is_still_being_packed() {
+    simulate(1, 1, async |fleet| {
+        let bucket = fleet.sim.bucket();
+        let location = start_with_bucket(fleet, bucket.clone()).await;
+        rewrite(fleet).await;
+        let pack = order_to_pack_all(fleet).await;
+        let id = volumes(&fleet.host, &location).await.unwrap()[0];
+        let standby = Successor { cluster: 7, since: Lsn(1), taken: None };
+        claim(&fleet.host, &location, id, standby).await.unwrap();
+        let longest_delay = Duration::from_millis(300);
+        bucket.set_conditions(BucketConditions {
+            longest_delay,
+            fail_chance: 0.0,
+            loss_chance: 0.0,
+            down: false,
+        });
+        assert_eq!(carry_out(fleet, 2, pack).await, ArchiveOutcome::ClaimsSoFar(vec![standby]));
     });
 }
