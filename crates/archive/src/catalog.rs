@@ -53,7 +53,7 @@ impl Catalog {
     }
 
     /// Returns the ranges of LSNs as of which every group can be given, in order (R19).
-    pub(crate) fn spans(&self) -> Vec<RangeInclusive<Lsn>> {
+    pub fn spans(&self) -> Vec<RangeInclusive<Lsn>> {
         self.common_spans(Chain::span)
     }
 

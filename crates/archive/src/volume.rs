@@ -161,7 +161,8 @@ impl Archive {
         self.put(&name, seal_value(self.host(), self.0.key.as_ref(), &name, manifest)).await?;
         let is_idle = manifest.previous.is_some_and(|previous| previous.lsn == manifest.id.lsn);
         let is_due = manifest.id.round.is_multiple_of(IDLE_ROUNDS_PER_CHECK);
-        if is_idle && !is_due && !self.is_followed(manifest.time) {
+        // A standby's word may have aged only because the volume was down, and then its claim must not wait.
+        if is_idle && !is_due && !self.was_ever_followed() {
             return Ok(());
         }
         // Whoever begins a later term will now find the manifest.

@@ -87,6 +87,12 @@ impl Catalog {
         Ok(Snapshot::new(self, batch))
     }
 
+    /// Returns the volume as of its last batch at or before `lsn`.
+    pub async fn snapshot_upto(&self, lsn: Lsn) -> Result<Snapshot, Error> {
+        self.check_restorable(lsn)?;
+        Ok(Snapshot::new(self, self.batch_at(lsn).await?))
+    }
+
     async fn batch_by(&self, time: i64, newest: Batch) -> Result<Batch, Error> {
         let Some(batch) = self.last_restorable_by(time).await? else {
             return Err(self.refuse("that time is before all that the archive holds"));

@@ -222,6 +222,14 @@ impl Engine {
         }
     }
 
+    /// Drains the writer as for a handover, but logs nothing of its own: the counters' unused steps stay spent.
+    pub fn drain_as_is(&self) -> ledgerline_host::BoxFuture<'static, ()> {
+        match &self.views.current().state {
+            State::Writer(writer) => Box::pin(writer.clone().drain()),
+            State::Starting | State::Replica => Box::pin(async {}),
+        }
+    }
+
     /// Whether a read would be answered now.
     pub fn check_readable(&self) -> Result<()> {
         match self.role() {

@@ -85,7 +85,10 @@ impl Compute for Engine {
 
     fn drain(&self) -> BoxFuture<'static, ()> {
         match &self.views.current().state {
-            State::Writer(writer) => Box::pin(writer.clone().drain()),
+            State::Writer(writer) => {
+                writer.return_unused_steps();
+                Box::pin(writer.clone().drain())
+            }
             _ => Box::pin(async {}),
         }
     }

@@ -28,6 +28,9 @@ const FEED_REST: Duration = Duration::from_secs(3);
 /// The feed takes the standby at most this far beyond the archive's end, by the source's clock. So an archive
 /// that is further behind is an older copy, and a source that has stopped archiving, and sees no claim, shows as lag.
 const MOST_AHEAD_MICROS: i64 = 5_000_000;
+/// Replicas, and standbys of this one, learn its lag from its log. So it logs that this often while its source is idle.
+const CONFIRM_EVERY_MICROS: i64 = 2_000_000;
+const LOOK_FOR_RIVALS_EVERY: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 const HOLD_EVERY: Duration = Duration::from_secs(60 * 60);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -49,6 +52,11 @@ pub(crate) struct Reached {
     /// As of the last batch that was appended, which may not be durable yet.
     pub upstream: Upstream,
     pub advanced_at: Instant,
+    /// The time on the clock page, and the `as_of` on the standing's, as of the last batch.
+    dated: i64,
+    logged_as_of: Option<i64>,
+    /// Another standby has taken over from the source, which may not have logged its stop yet.
+    is_source_replaced: bool,
     /// The standby has all that the archive had at this time.
     pub caught_up_at: Option<Instant>,
     /// The source's time of the archive's end, as it was then.
@@ -101,9 +109,12 @@ impl Leader {
         upstream: Upstream,
         orders: &mut mpsc::Receiver<Request>,
     ) -> Result<Promotion, Ended> {
-        self.stay_ahead_of(upstream.position.lsn).await?;
         self.begin_relay()?;
+        self.stay_ahead_of(upstream.position.lsn).await?;
         let reached = Reached {
+            dated: self.last_date().await?,
+            logged_as_of: upstream.as_of,
+            is_source_replaced: false,
             upstream,
             advanced_at: self.switch.host.now(),
             caught_up_at: None,
@@ -170,10 +181,16 @@ impl Follower<'_> {
     async fn read_on(&self) -> Result<(), Failure> {
         let (leader, archive) = (self.leader, self.open().await?);
         let (host, most_bytes) = (&leader.switch.host, leader.switch.surroundings.replay_bytes());
-        let mut feed_rests_until = host.now();
+        let (mut feed_rests_until, mut rivals_due) = (host.now(), host.now());
         loop {
             let (listed_at, from) = (host.now(), self.upstream().position);
-            let mut replay = archive.replay(from, most_bytes).await?;
+            let replay = archive.replay(from, most_bytes);
+            let mut replay = if listed_at < rivals_due {
+                replay.await?
+            } else {
+                rivals_due = listed_at + LOOK_FOR_RIVALS_EVERY;
+                futures::future::join(replay, self.look_for_rivals(&archive)).await.0?
+            };
             while let Some((position, records)) = replay.next_batch()? {
                 self.append(position, &records).await?;
             }
@@ -195,13 +212,20 @@ impl Follower<'_> {
                     self.check_timeline(archive.id()).await?;
                 }
                 leader.settle().await?;
-                leader.with_term(|term| term.progress.as_of = Some(time))?;
-                {
+                let (as_of, logged) = {
                     let mut reached = self.reached.lock();
                     reached.note_end(listed_at, time);
-                    reached.upstream.as_of = reached.upstream.as_of.max(Some(time));
+                    if reached.upstream.source_writes() && !reached.is_source_replaced {
+                        reached.upstream.as_of = reached.upstream.as_of.max(Some(time));
+                    }
                     // A promotion that is lossless rests on the archive, as the old region's recovery does (R22).
                     reached.is_archived = !replay.is_ahead() && !is_fed;
+                    (reached.upstream.as_of, reached.logged_as_of)
+                };
+                leader.with_term(|term| term.progress.as_of = as_of)?;
+                if as_of > logged.map(|logged| logged.saturating_add(CONFIRM_EVERY_MICROS)) {
+                    self.await_room(&[], 0).await?;
+                    self.record_position()?;
                 }
                 if self.is_due() {
                     leader.set_problem(None);
@@ -217,6 +241,16 @@ impl Follower<'_> {
                 is_fed = self.read_feed(&archive, limit).await?.is_some();
             }
             host.runtime.sleep_until(listed_at + POLL_EVERY).await;
+        }
+    }
+
+    /// Notes whether another standby has taken over. After a failure the last answer stands.
+    async fn look_for_rivals(&self, archive: &Archive) {
+        let look = self.leader.switch.host.timeout(FEED_PATIENCE, archive.handovers());
+        if let Some(Ok(seen)) = look.await {
+            let last = seen.decided.last().and_then(|last| last.successor());
+            self.reached.lock().is_source_replaced =
+                last.is_some_and(|it| it.cluster != self.leader.cluster);
         }
     }
 
@@ -257,11 +291,11 @@ impl Follower<'_> {
     /// Appends one batch of the source's, with the position that it leads to.
     async fn append(&self, at: Position, encoded: &[u8]) -> Result<(), Failure> {
         let mut upstream = Upstream { position: at, ..self.upstream() };
-        let mut records = Vec::new();
+        let (mut records, mut clock) = (Vec::new(), None);
         for record in Records(encoded) {
             // These two pages are each volume's own.
             match record? {
-                Record { page: CLOCK_PAGE, change } => upstream.as_of = time_in(change)?,
+                Record { page: CLOCK_PAGE, change } => clock = time_in(change)?,
                 Record { page: STANDING_PAGE, change } => {
                     upstream
                         .note_source(self.leader.cluster, Standing::of_change(change)?.as_ref());
@@ -269,14 +303,29 @@ impl Follower<'_> {
                 record => records.push(record),
             }
         }
-        self.leader.stay_ahead_of(at.lsn).await?;
+        if at.lsn.epoch() != self.upstream().position.lsn.epoch() {
+            self.leader.stay_ahead_of(at.lsn).await?;
+        }
         self.await_room(&records, encoded.len()).await?;
-        let standing = Standing { duty: Duty::Follows(upstream.clone()), ..self.before.clone() };
-        self.leader.append(records, &standing)?;
         let mut reached = self.reached.lock();
-        (reached.upstream, reached.advanced_at) = (upstream, self.leader.switch.host.now());
-        reached.is_archived = false;
-        Ok(())
+        // A batch keeps the time at which its commits were taken, since a restore goes by that.
+        if let Some(time) = clock.filter(|_| upstream.source_writes()) {
+            reached.dated = time;
+            if !reached.is_source_replaced {
+                upstream.as_of = clock;
+            }
+        }
+        (reached.upstream, reached.is_archived) = (upstream, false);
+        reached.advanced_at = self.leader.switch.host.now();
+        Ok(self.log(&mut reached, records)?)
+    }
+
+    fn log(&self, reached: &mut Reached, records: Vec<Record<'_>>) -> Result<(), Ended> {
+        reached.logged_as_of = reached.upstream.as_of;
+        reached.dated = reached.dated.max(reached.logged_as_of.unwrap_or(i64::MIN));
+        let standing =
+            Standing { duty: Duty::Follows(reached.upstream.clone()), ..self.before.clone() };
+        self.leader.append(records, &standing, reached.dated)
     }
 
     /// Waits until storage can take a batch. One that it could not would hold up all that follow.
@@ -328,14 +377,21 @@ impl Follower<'_> {
                 Err(Failure::Ended) => (None, HOLD_AGAIN_AFTER),
             };
             _ = self.leader.with_term(|term| term.progress.hold_problem = problem);
-            switch.host.sleep(pause).await;
+            // Both are dated by the source's archive, whose time leaps when the source returns from an outage.
+            let archive_time = || self.reached.lock().archive_time;
+            let (due, mut dated) = (switch.host.now() + pause, archive_time());
+            let has_aged =
+                |(then, now): (i64, i64)| now.saturating_sub(then) > HOLD_EVERY.as_micros() as i64;
+            while switch.host.now() < due && !dated.zip(archive_time()).is_some_and(has_aged) {
+                dated = dated.or(archive_time());
+                switch.host.sleep(RETRY_AFTER).await;
+            }
         }
     }
 
     /// Logs the position again, in a batch that has nothing of the source's.
     pub fn record_position(&self) -> Result<(), Ended> {
-        let standing = Standing { duty: Duty::Follows(self.upstream()), ..self.before.clone() };
-        self.leader.append(Vec::new(), &standing)
+        self.log(&mut self.reached.lock(), Vec::new())
     }
 }
 

@@ -41,6 +41,20 @@ pub fn must_outwait(before: Option<&[Handover]>) -> bool {
     before.is_none_or(|decided| decided.iter().any(|handover| handover.successor().is_some()))
 }
 
+/// Returns how many margins the sequences must skip, in a standby that takes over from a batch, or else in its source.
+///
+/// Every other region that went on from the same history, as `decided` shows, has skipped margins and drawn values beyond
+/// them. A source that resumes allows for one such region even if it knows of none.
+pub(crate) fn margins(standby: Option<(u64, Lsn)>, decided: &[Handover]) -> usize {
+    let maker = |handover: &Handover| handover.successor().map(|it| it.cluster);
+    let own = standby.map(|(cluster, _)| cluster);
+    let others = decided.iter().rposition(|it| maker(it) != own).map_or(0, |last| last + 1);
+    let is_in_history = |handover: &Handover| matches!(handover, Handover::Kept { after } if standby.is_none_or(|(_, from)| *after < from));
+    let rivals = decided[..others].rsplit(is_in_history).next().unwrap_or_default();
+    let beyond = |most: usize, maker: Option<u64>| most.max(maker.is_none().into()) + 1;
+    beyond(rivals.iter().map(maker).fold(0, beyond), own)
+}
+
 impl Upstream {
     /// Returns what forbids this standby to take over, given the handovers in its source's archive.
     pub fn objection(
@@ -122,5 +136,23 @@ impl Standing {
     pub fn owed(&self, position: Lsn, last: Option<Handover>) -> Option<Handover> {
         let is_over = matches!(last, Some(Handover::Taken(former)) if self.has_answered(former));
         is_over.then_some(Handover::Kept { after: position })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_region_skips_beyond_all_that_went_on_from_the_same_history() {
+        let taken =
+            |cluster| Handover::Taken(Successor { cluster, since: Lsn(1), taken: Some(Lsn(5)) });
+        let (east, north, kept) = (taken(1), taken(2), Handover::Kept { after: Lsn(6) });
+        assert_eq!(margins(Some((1, Lsn(5))), &[east, east]), 1);
+        assert_eq!(margins(Some((2, Lsn(5))), &[east, north]), 2);
+        assert_eq!(margins(None, &[]), 2);
+        assert_eq!(margins(None, &[east, north, kept]), 3);
+        assert_eq!(margins(Some((1, Lsn(5))), &[kept, east]), 3);
+        assert_eq!(margins(Some((2, Lsn(9))), &[east, kept, north]), 1);
     }
 }

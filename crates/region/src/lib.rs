@@ -10,6 +10,7 @@ mod following;
 mod handover;
 mod inheriting;
 mod orders;
+mod past;
 mod ports;
 mod promoting;
 mod reigning;
@@ -19,7 +20,7 @@ mod switch;
 mod term;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 
 pub use archived::ArchivedPages;
 pub use handover::{Objection, Title, must_outwait};
@@ -29,7 +30,8 @@ use ledgerline_host::{BoxFuture, Host};
 use ledgerline_log::port::{Compute, Pages};
 use ledgerline_meta::Store;
 use ledgerline_volume::Volume;
-pub use orders::{Answer, Manner, Order, Status};
+pub use orders::{Answer, MOST_LAG, Manner, Order, Status};
+pub use past::snapshot;
 pub use standing::{
     Duty, MOST_SOURCE_BYTES, Promotion, STANDING_PAGE, Source, Standing, Stop, Upstream,
 };
@@ -47,7 +49,7 @@ pub trait Surroundings: Send + Sync {
     /// Returns the settings of the engine that [`Self::prepare`] is given.
     fn private_engine(&self) -> ledgerline_engine::Config;
     /// Makes a promoted volume ready for clients, through a writer that none of them can reach. It may be
-    /// interrupted, and is then called again.
+    /// interrupted, and is then called again. It is also repeated for each margin that sequences must skip.
     fn prepare(
         &self,
         engine: Arc<Engine>,
@@ -91,6 +93,16 @@ impl Region {
     /// Returns a flag that is set while the volume has another region's roles and slots.
     pub fn follows(&self) -> Arc<AtomicBool> {
         self.0.follows.clone()
+    }
+
+    /// Returns the time up to which a standby has the commits of the region that takes them, or `i64::MIN`.
+    pub fn as_of(&self) -> Arc<AtomicI64> {
+        self.0.as_of.clone()
+    }
+
+    /// Returns a flag that is set while the region has stopped, from before any read can show that state.
+    pub fn has_stopped(&self) -> Arc<AtomicBool> {
+        self.0.has_stopped.clone()
     }
 
     /// Returns the pages that the volume has inherited, once it is known to be a clone.

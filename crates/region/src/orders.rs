@@ -10,6 +10,9 @@ use tokio::sync::oneshot;
 use crate::switch::Switch;
 use crate::{Duty, Promotion};
 
+/// A standby that is further behind takes no readers. This outlasts a failover of the source.
+pub const MOST_LAG: Duration = Duration::from_secs(15);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     Promote(Manner),
@@ -48,8 +51,11 @@ pub(crate) type Request = (Order, oneshot::Sender<Answer>);
 pub struct Status {
     /// As of the node's last durable batch.
     pub duty: Duty,
-    /// On a standby's leader: the time since the moment up to which it has the source's commits.
+    /// On a standby's leader: the time since the moment up to which it has every commit.
     pub lag: Option<Duration>,
+    /// This node of a standby is over [`MOST_LAG`] behind, or cannot tell, so by default it refuses reads.
+    #[serde(default)]
+    pub is_too_old: bool,
     /// Why the leader cannot go on.
     pub problem: Option<String>,
     /// Why the source's archive may not keep what the standby needs.
@@ -66,7 +72,10 @@ impl Switch {
             (state.standing.clone(), progress)
         };
         let duty = duty.take_if(|it| Some(it.cluster) == self.volume.cluster())?.duty;
-        let mut status = Status { duty, lag: None, problem: None, hold_problem: None, taken: None };
+        let age = self.host.runtime.wall_micros().abs_diff(self.as_of.load(SeqCst));
+        let is_too_old = self.follows.load(SeqCst) && Duration::from_micros(age) > MOST_LAG;
+        let mut status =
+            Status { duty, lag: None, is_too_old, problem: None, hold_problem: None, taken: None };
         let Some(progress) = progress else { return Some(status) };
         match &mut status.duty {
             Duty::Follows(upstream) => {

@@ -10,6 +10,7 @@ use ledgerline_archive::{Archive, Handover};
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::Successor;
 
+use crate::handover::margins;
 use crate::promoting::STOP_LEASE;
 use crate::term::{Leader, RETRY_AFTER};
 use crate::{Answer, Promotion, Standing, Title, must_outwait};
@@ -19,6 +20,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(3);
 /// A region that has been down waits this long for its first look, before it takes commits.
 const FIRST_LOOK_PATIENCE: Duration = Duration::from_secs(3);
+const COUNT_PATIENCE: Duration = Duration::from_secs(3);
 /// In this time a standby's lease on a stop ends, and one that has taken over, and still runs, looks again.
 const OUTWAIT: Duration = STOP_LEASE.saturating_add(Duration::from_secs(1));
 
@@ -99,6 +101,23 @@ impl Leader {
             self.switch.host.sleep(AFTER_FAILURE).await;
         }
         std::future::pending().await
+    }
+
+    /// Returns how many margins the sequences must skip, for a promotion or else for a forced resumption.
+    pub async fn count_margins(&self, promotion: Option<&Promotion>) -> usize {
+        let read = async {
+            let archive = match promotion {
+                Some(promotion) => self.open_former(promotion).await,
+                None => self.open_own_archive().await,
+            };
+            Some(archive.ok()?.handovers().await.ok()?.decided)
+        };
+        if promotion.is_some_and(|promotion| promotion.is_lossless) {
+            return 0;
+        }
+        let decided = self.switch.host.timeout(COUNT_PATIENCE, read).await.flatten();
+        let standby = promotion.map(|promotion| (self.cluster, promotion.upstream.position.lsn));
+        margins(standby, &decided.unwrap_or_default())
     }
 
     /// Calls the handover off, for a stopped volume that is forced to write again.

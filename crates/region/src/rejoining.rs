@@ -1,15 +1,14 @@
 //! The old region's look into its successor's archive: whether it has been succeeded, and where to follow from.
 
-use ledgerline_archive::{Archive, Error, Location, Position, Target, VolumeId};
+use ledgerline_archive::{Archive, Error, Location, Position, VolumeId};
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::Successor;
 use tokio::sync::mpsc;
 
 use crate::orders::Request;
+use crate::past::last_promotion;
 use crate::term::Leader;
-use crate::{
-    Answer, Duty, MOST_SOURCE_BYTES, Order, Promotion, STANDING_PAGE, Source, Standing, Stop,
-};
+use crate::{Answer, MOST_SOURCE_BYTES, Order, Promotion, Source, Standing, Stop, Upstream};
 
 fn refuse(error: Error) -> Answer {
     Answer::Refused(error.to_string())
@@ -49,7 +48,7 @@ impl Leader {
             source.url
         ));
         for id in volumes.into_iter().filter(|id| id.cluster != self.cluster) {
-            match self.read_promotion(&location, id).await {
+            match self.read_promotion((&location, id), None).await {
                 Ok((_, Some(Promotion { upstream, .. }))) => {
                     if let Some(claim) = own.unanswered(&[upstream.takeover(id.cluster)]) {
                         return Ok(claim);
@@ -88,10 +87,13 @@ impl Leader {
         let id = volumes.into_iter().rfind(|id| id.cluster == cluster).ok_or_else(|| {
             Answer::Refused(format!("{} has no archive of cluster {cluster:016x}", source.url))
         })?;
-        let (archive, promotion) = self.read_promotion(&location, id).await?;
-        let promotion = promotion.filter(|it| it.upstream.since == stop.successor.since);
+        let (archive, promotion) =
+            self.read_promotion((&location, id), Some(stop.successor.since)).await?;
         let Some(promotion) = promotion else {
-            return Err(Answer::Wait("the successor's archive does not show its promotion".into()));
+            return Err(Answer::Wait(
+                "the successor's archive does not show its promotion yet, or that has expired"
+                    .into(),
+            ));
         };
         // No batch after the last commit changes anything but the standing.
         let (taken, at) = (promotion.upstream.position.lsn, promotion.at);
@@ -119,25 +121,19 @@ impl Leader {
         Ok((location, volumes.map_err(wait)?))
     }
 
-    /// Opens another volume's archive. It has a promotion if that volume takes commits as this one's successor.
+    /// Opens another volume's archive, and finds its last promotion as this one's successor, by the claim `since` if given.
     async fn read_promotion(
         &self,
-        location: &Location,
-        id: VolumeId,
+        (location, id): (&Location, VolumeId),
+        since: Option<Lsn>,
     ) -> Result<(Archive, Option<Promotion>), Answer> {
         let archive = Archive::open(&self.switch.host, location, id).await.map_err(refuse)?;
-        let read = async {
-            archive.catalog().await?.snapshot(Target::Latest).await?.page(STANDING_PAGE).await
-        };
-        let theirs = Standing::of_page(&read.await.map_err(wait)?).ok().flatten();
-        let promotion = match theirs.filter(|it| it.cluster == id.cluster).map(|it| it.duty) {
-            Some(Duty::Writes(promotion)) => promotion,
-            _ => None,
-        };
-        let is_from_here = |promotion: &Promotion| {
-            let former = promotion.upstream.source.volume.parse::<VolumeId>();
+        let is_wanted = |upstream: &Upstream| {
+            let former = upstream.source.volume.parse::<VolumeId>();
             former.is_ok_and(|former| former.cluster == self.cluster)
+                && since.is_none_or(|since| since == upstream.since)
         };
-        Ok((archive, promotion.filter(is_from_here)))
+        let catalog = archive.catalog().await.map_err(wait)?;
+        Ok((archive, last_promotion(&catalog, is_wanted).await.map_err(wait)?))
     }
 }

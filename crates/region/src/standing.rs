@@ -56,7 +56,7 @@ pub struct Upstream {
     pub since: Lsn,
     /// The source's last batch that this volume has.
     pub position: Position,
-    /// It has every commit that the source had acknowledged by this time, in microseconds since 1970.
+    /// It has every commit that was acknowledged by this time, in whichever region took it, in microseconds since 1970.
     pub as_of: Option<i64>,
     /// Set if the source, as of the position, has stopped writing in favour of this claim.
     pub stopped_for: Option<Successor>,
@@ -82,6 +82,19 @@ pub struct Stop {
     pub last: Lsn,
 }
 
+impl Duty {
+    /// Returns the source that the volume follows, or that it has last left.
+    pub fn upstream(&self) -> Option<&Upstream> {
+        match self {
+            Self::Follows(upstream) => Some(upstream),
+            Self::Promotes(promotion) | Self::Writes(promotion) => {
+                Some(&promotion.as_ref()?.upstream)
+            }
+            Self::Stopped(_) => None,
+        }
+    }
+}
+
 impl Source {
     pub(crate) fn of(Origin { url, key_file, volume, .. }: &Origin) -> Self {
         Self { url: url.clone(), key_file: key_file.clone(), volume: volume.clone() }
@@ -98,6 +111,11 @@ impl Upstream {
         self.stopped_for.is_some_and(|it| it.covers(self.claim(cluster)))
     }
 
+    /// Whether the source, as of the position, takes commits. Otherwise its clock says nothing of what the standby lacks.
+    pub fn source_writes(&self) -> bool {
+        !self.source_follows && self.stopped_for.is_none()
+    }
+
     /// Takes note of the source's own record, as of the position.
     pub fn note_source(&mut self, cluster: u64, theirs: Option<&Standing>) {
         let source = self.source.volume.parse::<VolumeId>().ok().map(|id| id.cluster);
@@ -106,6 +124,9 @@ impl Upstream {
             Some(Duty::Stopped(stop)) => (Some(stop.successor), false),
             duty => (None, matches!(duty, Some(Duty::Follows(_)))),
         };
+        if let Some(Duty::Follows(further)) = theirs.map(|it| &it.duty) {
+            self.as_of = further.as_of.or(self.as_of);
+        }
         // A claim stops the source only once. The next is named from the log alone, so that every leader
         // of this volume gives it the same name.
         let claim = self.claim(cluster);

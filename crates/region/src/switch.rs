@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub(crate) struct Switch {
     pub engine: Arc<Engine>,
     pub pages: Arc<StandbyPages>,
     pub follows: Arc<AtomicBool>,
+    pub as_of: Arc<AtomicI64>,
+    pub has_stopped: Arc<AtomicBool>,
     /// Set while the engine is the writer, so that the commit path takes no lock here.
     pub engine_leads: AtomicBool,
     /// The end of this term's lease, in nanoseconds.
@@ -85,7 +87,7 @@ pub(crate) struct Term {
 /// What the leader knows beyond the volume's record.
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
-    /// The source had acknowledged nothing more by this time than the standby durably has.
+    /// The region that takes commits had acknowledged nothing more by this time than the standby durably has.
     pub as_of: Option<i64>,
     pub problem: Option<String>,
     pub hold_problem: Option<String>,
@@ -114,6 +116,8 @@ impl Switch {
             engine,
             pages,
             follows: Arc::default(),
+            as_of: Arc::new(AtomicI64::new(i64::MIN)),
+            has_stopped: Arc::default(),
             engine_leads: AtomicBool::new(false),
             lease_end: AtomicU64::new(0),
             state: Mutex::default(),
@@ -178,7 +182,12 @@ impl Switch {
     fn learn(&self, state: &mut State, standing: Option<Standing>) {
         let own = standing.as_ref().filter(|it| Some(it.cluster) == self.volume.cluster());
         let follows = own.is_some_and(|it| matches!(it.duty, Duty::Follows(_) | Duty::Promotes(_)));
+        if follows {
+            let as_of = own.and_then(|it| it.duty.upstream()?.as_of);
+            self.as_of.store(as_of.unwrap_or(i64::MIN), SeqCst);
+        }
         self.follows.store(follows, SeqCst);
+        self.has_stopped.store(own.is_some_and(|it| matches!(it.duty, Duty::Stopped(_))), SeqCst);
         (state.standing, state.is_known) = (standing, true);
         state.version += 1;
         if let Some(as_of) = state.withheld_freshness.take() {

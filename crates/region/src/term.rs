@@ -13,10 +13,11 @@ use std::time::Duration;
 
 use ledgerline_archive::{Archive, Location, Position, VolumeId};
 use ledgerline_engine::Engine;
-use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
-use ledgerline_log::port::{Compute, Log};
+use ledgerline_log::clock::{CLOCK_PAGE, clock_change, time_of};
+use ledgerline_log::port::{Compute, Log, Pages};
 use ledgerline_log::{Epoch, Lsn, Record};
 use ledgerline_protocol::archiving::Successor;
+use ledgerline_protocol::metadata::VOLUME_KEY;
 use ledgerline_volume::origin;
 use tokio::sync::mpsc;
 
@@ -30,6 +31,7 @@ use crate::{
 /// A writer looks this often whether its storage nodes have found a claim.
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(200);
+const STORE_PATIENCE: Duration = Duration::from_secs(1);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const REJOIN_WITHIN: Duration = Duration::from_secs(24 * 60 * 60);
 /// A standby's epoch is raised this far above its source's, so that few of the source's failovers cost it one.
@@ -104,7 +106,7 @@ impl Leader {
                     Duty::Promotes(Some(promotion))
                 }
                 Duty::Promotes(promotion) => {
-                    self.prepare(promotion.as_ref().is_some_and(|it| it.is_lossless)).await?;
+                    self.prepare(self.count_margins(promotion.as_ref()).await).await?;
                     Duty::Writes(promotion)
                 }
                 Duty::Stopped(stop) => self.stand_by(&mut standing, stop, &mut orders).await?,
@@ -136,6 +138,9 @@ impl Leader {
             let mut upstream = self.upstream(Source::of(&origin), origin.lsn)?;
             // The page still has the source's record, and an idle source may never write it again.
             self.with_state(|state| upstream.note_source(self.cluster, state.standing.as_ref()))?;
+            if upstream.stopped_for.is_some() {
+                upstream.as_of = Some(self.last_date().await?);
+            }
             standing.duty = Duty::Follows(upstream);
             self.record(&standing).await?;
         }
@@ -172,6 +177,7 @@ impl Leader {
         if !engine_leads.load(SeqCst) && claim().is_none() {
             // What the layers above remember of a term, they tell apart by its epoch.
             if std::mem::replace(has_led, true) {
+                self.await_store().await;
                 return self.resign(self.epoch.next()).await;
             }
             self.with_state(|state| self.switch.let_engine_lead(state))?;
@@ -196,7 +202,12 @@ impl Leader {
         let name = successor.cluster;
         tracing::warn!("cluster {name:016x} has claimed this volume, which takes no more commits");
         if engine_leads.load(SeqCst) {
-            self.with_state(|_| engine.drain())?.await;
+            // Values that are given back would only part this history from that of a region that has taken over.
+            let has_taken_over = successor.taken.is_some() || successor.is_outsider();
+            self.with_state(
+                |_| if has_taken_over { engine.drain_as_is() } else { engine.drain() },
+            )?
+            .await;
             if !self.with_state(|state| self.take_log_back(state))? {
                 return self.resign(self.epoch.next()).await;
             }
@@ -261,7 +272,7 @@ impl Leader {
     }
 
     /// Has a private writer make the volume ready, while clients still find a replica here.
-    async fn prepare(&self, is_lossless: bool) -> Result<(), Ended> {
+    async fn prepare(&self, margins: usize) -> Result<(), Ended> {
         let Switch { host, surroundings, pages, .. } = &*self.switch;
         let private = Engine::new(host.clone(), surroundings.private_engine(), pages.clone());
         let log = PrivateLog {
@@ -279,9 +290,11 @@ impl Leader {
         })?
         .ok_or(Ended)?;
         self.switch.repeat_lease();
-        while let Err(why) = surroundings.prepare(private.clone(), is_lossless).await {
-            self.set_problem(Some(format!("the promotion cannot be finished yet: {why}")));
-            host.sleep(RETRY_AFTER).await;
+        for _ in 0..margins.max(1) {
+            while let Err(why) = surroundings.prepare(private.clone(), margins == 0).await {
+                self.set_problem(Some(format!("the promotion cannot be finished yet: {why}")));
+                host.sleep(RETRY_AFTER).await;
+            }
         }
         self.set_problem(None);
         private.drain().await;
@@ -331,7 +344,11 @@ impl Leader {
                     match self.find_successor(stop, source).await {
                         Ok((source, Promotion { upstream, at, .. })) => {
                             standing.answer([upstream.takeover(stop.successor.cluster)]);
-                            return Ok(Duty::Follows(self.upstream(source, at)?));
+                            let as_of = upstream.as_of;
+                            return Ok(Duty::Follows(Upstream {
+                                as_of,
+                                ..self.upstream(source, at)?
+                            }));
                         }
                         Err(answer) => answer,
                     }
@@ -341,13 +358,33 @@ impl Leader {
         }
     }
 
-    /// Gives the epoch up unless it is later than the source's. Positions that pages hold, such as those of the
-    /// change log, are made of LSNs, and must go on rising after a promotion (R23).
+    /// Returns only in a later epoch than the source's. Positions that pages hold, such as those of the change log, are
+    /// made of LSNs, and must go on rising after a promotion (R23).
+    ///
+    /// Nobody can claim an epoch without the metadata store. So the lead is renewed early, and only while that answers.
     pub async fn stay_ahead_of(&self, source: Lsn) -> Result<(), Ended> {
-        if self.epoch > source.epoch() {
+        let lead = self.epoch.0.saturating_sub(source.epoch().0);
+        if lead == 0 {
+            self.await_store().await;
+        } else if lead >= EPOCHS_AHEAD / 2 || !self.does_store_answer().await {
             return Ok(());
         }
         self.resign(Epoch(source.epoch().0 + EPOCHS_AHEAD)).await
+    }
+
+    async fn does_store_answer(&self) -> bool {
+        let read = self.switch.host.timeout(STORE_PATIENCE, self.switch.store.get(VOLUME_KEY));
+        matches!(read.await, Some(Ok(_)))
+    }
+
+    /// Goes on serving reads until a new epoch could be claimed.
+    async fn await_store(&self) {
+        while !self.does_store_answer().await {
+            self.set_problem(Some(
+                "this region needs a new epoch, and so its metadata store".into(),
+            ));
+            self.switch.host.sleep(RETRY_AFTER).await;
+        }
     }
 
     async fn resign<T>(&self, least: Epoch) -> Result<T, Ended> {
@@ -367,14 +404,36 @@ impl Leader {
 
     /// Logs a batch with nothing but the standing, and waits until it is durable.
     async fn record(&self, standing: &Standing) -> Result<(), Ended> {
+        // Another region may have taken commits since the last batch, so only one that takes them moves the clock.
+        let time = match standing.duty {
+            Duty::Follows(_) | Duty::Stopped(_) => self.last_date().await?,
+            Duty::Promotes(_) | Duty::Writes(_) => self.switch.host.runtime.wall_micros(),
+        };
+        self.append(Vec::new(), standing, time)?;
         self.begin_relay()?;
-        self.append(Vec::new(), standing)?;
         self.settle().await
     }
 
+    /// Returns the time of the last batch that is durable.
+    pub async fn last_date(&self) -> Result<i64, Ended> {
+        let Switch { host, pages, .. } = &*self.switch;
+        loop {
+            let at = self.with_state(|state| state.point.clone())?.ok_or(Ended)?;
+            match pages.read(CLOCK_PAGE, at).await {
+                Ok(page) => return Ok(time_of(&page).unwrap_or_else(|| host.runtime.wall_micros())),
+                Err(_) => host.sleep(RETRY_AFTER).await,
+            }
+        }
+    }
+
     /// Appends the records as one batch, together with the standing that they lead to.
-    pub fn append(&self, records: Vec<Record<'_>>, standing: &Standing) -> Result<(), Ended> {
-        let time = clock_change(self.switch.host.runtime.wall_micros());
+    pub fn append(
+        &self,
+        records: Vec<Record<'_>>,
+        standing: &Standing,
+        time: i64,
+    ) -> Result<(), Ended> {
+        let time = clock_change(time);
         let (standing, mut records) = (standing.to_change(), records);
         records.push(Record { page: CLOCK_PAGE, change: &time });
         records.push(Record { page: STANDING_PAGE, change: &standing });

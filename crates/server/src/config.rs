@@ -21,6 +21,10 @@ pub struct Config {
     pub superuser_password_overrides: bool,
     /// While this is set the node is in a standby region, and the password overrides in the same way.
     pub follows_region: std::sync::Arc<std::sync::atomic::AtomicBool>,
+    /// The time up to which such a node has every commit.
+    pub region_as_of: Arc<std::sync::atomic::AtomicI64>,
+    /// While this is set the region has stopped for another, and gateways send it no readers.
+    pub has_region_stopped: Arc<std::sync::atomic::AtomicBool>,
     /// At most this many connections may be logged in. Beyond it, new ones get 53300. The last few
     /// are for superusers.
     pub max_connections: usize,
@@ -59,6 +63,7 @@ impl Config {
             superuser: self.superuser.name.clone(),
             is_archive: self.superuser_password_overrides,
             follows_region: self.follows_region.clone(),
+            region_as_of: self.region_as_of.clone(),
         }
     }
 
@@ -72,6 +77,8 @@ impl Config {
             site: Default::default(),
             superuser_password_overrides: false,
             follows_region: Default::default(),
+            region_as_of: Arc::new(i64::MIN.into()),
+            has_region_stopped: Default::default(),
             max_connections: 10_000 + SUPERUSER_RESERVED_CONNECTIONS,
             max_sockets: usize::MAX,
             login_timeout: Duration::from_secs(10),

@@ -49,7 +49,7 @@ use tokio::task::JoinHandle;
 
 pub use config::{Certificate, Config, Superuser, Tls};
 pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
-pub use ledgerline_sql::{PROMOTION_MARGIN, skip_sequences};
+pub use ledgerline_sql::{PROMOTION_MARGIN, skip_sequences, suspend_subscriptions};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use links::Yield;
 pub use login_record::LOGIN_LOG;

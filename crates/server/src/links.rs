@@ -146,7 +146,13 @@ impl Shared {
                 None => Standing::Unavailable,
             },
             Role::Replica if links.is_sick.load(Ordering::Relaxed) => Standing::Unavailable,
-            Role::Replica if engine.check_readable().is_ok() => Standing::Replica,
+            // The flag is set before the engine becomes readable, so it is read second.
+            Role::Replica
+                if engine.check_readable().is_ok()
+                    && !self.config.has_region_stopped.load(Ordering::SeqCst) =>
+            {
+                Standing::Replica
+            }
             Role::Replica | Role::Starting => Standing::Unavailable,
         };
         if links.standing.send_if_modified(|old| std::mem::replace(old, standing) != standing) {

@@ -107,6 +107,14 @@ impl Context {
         self.txn.outwait_failover(self.session.settings.statement_timeout).await.sql()
     }
 
+    /// Refuses to read tables in a standby region that is further behind than the session accepts.
+    #[inline]
+    pub(crate) fn check_region_lag(&self) -> Result<()> {
+        let (node, limit) = (&self.session.node, self.session.settings.max_region_lag);
+        let now = || node.engine.host().runtime.wall_micros();
+        node.provenance.get().map_or(Ok(()), |it| it.check_region_lag(limit, now))
+    }
+
     /// Takes a statement's snapshot, and brings `catalog` and `path` into line with it.
     pub(crate) async fn snapshot_with_catalog(&mut self) -> Result<Snapshot> {
         let generation = self.catalog.generation();

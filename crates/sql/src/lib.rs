@@ -26,6 +26,6 @@ mod verify;
 pub use crate::ddl::upgrades::migrate;
 pub use ledgerline_planner::ResultColumn;
 pub use pg_catalog::catalog as system_catalog;
-pub use promotion::{PROMOTION_MARGIN, skip_sequences};
+pub use promotion::{PROMOTION_MARGIN, skip_sequences, suspend_subscriptions};
 
 use context::Context;

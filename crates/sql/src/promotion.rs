@@ -1,4 +1,4 @@
-//! What a promoted standby does about the values that its source may have handed out since its last batch.
+//! What a promoted standby does about its subscriptions, and the values that its source may have handed out since its last batch.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use ledgerline_catalog::{CatalogCache, EngineResult, Sequence};
 use ledgerline_engine::{Counter, Engine, Isolation};
 use ledgerline_value::Result;
 
+use crate::replication::subscriber::progress::Progress;
 use crate::sequence::first_position;
 use crate::session::TRANSACTION_IDS;
 
@@ -33,6 +34,21 @@ pub async fn skip_sequences(engine: &Arc<Engine>) -> Result<()> {
     let last = txn.read_counter(TRANSACTION_IDS).await.sql()?.map_or(0, |it| it.last);
     let ahead = Counter { last: last + PROMOTION_MARGIN, called: true };
     txn.set_counter(TRANSACTION_IDS, ahead).await.sql()?;
+    txn.commit().await.sql()?.wait().await.sql()
+}
+
+/// Makes every subscription wait to be enabled, even one that this region ran before another took the commits.
+pub async fn suspend_subscriptions(engine: &Arc<Engine>) -> Result<()> {
+    let client = engine.connect(0);
+    let mut txn = client.begin(Isolation::ReadCommitted);
+    let first = CatalogCache::new(crate::system_catalog());
+    let shared = first.newest(&mut txn).await?;
+    for database in shared.databases() {
+        let catalog = first.sibling(database.id).newest(&mut txn).await?;
+        for subscription in Vec::from_iter(catalog.subscriptions().map(|it| it.oid)) {
+            Progress { subscription, table: None }.erase_site(&mut txn).await?;
+        }
+    }
     txn.commit().await.sql()?.wait().await.sql()
 }
 

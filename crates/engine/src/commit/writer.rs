@@ -483,7 +483,6 @@ impl Writer {
 
     /// Refuses new commits, and waits for the others to be durable and in the pages.
     pub fn drain(self: Arc<Self>) -> impl Future<Output = ()> {
-        self.return_unused_steps();
         let seen = Seen { commit: self.refuse(), lsn: Lsn::ZERO };
         async move {
             self.progress.settled(seen, 0).await;

@@ -76,7 +76,7 @@ pub async fn promote(args: PromoteArgs) -> anyhow::Result<()> {
     println!("This region takes commits, {}.", region::extent(&promotion));
     if !promotion.is_lossless {
         println!(
-            "Any later commit of the source is not here. Each sequence has skipped {PROMOTION_MARGIN} \
+            "Any later commit of the source is not here. Each sequence has skipped at least {PROMOTION_MARGIN} \
              values, or a tenth of those that it had left.\nThe source stops writing only once it \
              reads the claim in its archive, so keep clients away from it."
         );

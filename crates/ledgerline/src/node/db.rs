@@ -35,7 +35,7 @@ use super::traffic::{self, History, Stages};
 use crate::config::metadata;
 use crate::config::secrets::SUPERUSER;
 use crate::config::{Cluster, DEFAULT_GROUPS, FanOut, Node, Standbys};
-use crate::status::{DbReport, Observer, clone, region};
+use crate::status::{DbReport, Observer, clone};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
@@ -89,6 +89,8 @@ impl Db {
             });
         let engine = region.engine();
         server_config.follows_region = region.follows();
+        server_config.region_as_of = region.as_of();
+        server_config.has_region_stopped = region.has_stopped();
         let server = Server::start(engine.clone(), server_config)
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;
         volume.start(region.compute())?;
@@ -152,11 +154,8 @@ impl Db {
                 last_served = Instant::now();
             }
             self.server.set_stranded(last_served.elapsed() >= STRANDED_AFTER);
-            let is_unfit = || {
-                self.volume.status().sickness.is_some()
-                    || region::has_stopped(self.region.status().as_ref())
-            };
-            self.server.set_sick(!self.engine.is_writer() && is_unfit());
+            self.server
+                .set_sick(!self.engine.is_writer() && self.volume.status().sickness.is_some());
             let stats = self.engine.stats();
             let (ordered, in_flight) = (stats.commits_ordered, stats.commits_in_flight);
             self.commit_ages.lock().sample(Instant::now(), ordered, in_flight);

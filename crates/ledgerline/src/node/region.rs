@@ -43,6 +43,7 @@ impl Surroundings for RealSurroundings {
         let password = self.password.get();
         let steps = async move {
             ledgerline_catalog::adopt_superuser(&engine, SUPERUSER, &password).await?;
+            ledgerline_server::suspend_subscriptions(&engine).await?;
             if is_lossless { Ok(()) } else { ledgerline_server::skip_sequences(&engine).await }
         };
         Box::pin(async move { steps.await.map_err(|error| error.to_string()) })

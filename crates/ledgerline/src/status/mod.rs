@@ -164,7 +164,7 @@ impl DbReport {
 
     /// Whether a load balancer should send reads here. A sick replica still serves those who come.
     pub fn takes_reads(&self) -> bool {
-        if region::has_stopped(self.region.as_ref()) {
+        if region::is_out_of_date(self.region.as_ref()) {
             return false;
         }
         (self.is_fresh_replica() || self.leads_read_only && self.leads())

@@ -1,16 +1,11 @@
 //! The status of a cluster that follows another region, has been promoted, or has stopped for another.
 
-use std::time::Duration;
-
 use ledgerline_log::Lsn;
-use ledgerline_region::{self as region, Duty};
+use ledgerline_region::{self as region, Duty, MOST_LAG};
 use serde::Serialize;
 
 use super::{Health, NodeRole, Problem, Status};
 use crate::config::archive::Moment;
-
-/// This outlasts a failover of the source. The alert has the same limit.
-const BEHIND_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -29,7 +24,7 @@ pub struct Region {
     pub source: Option<String>,
     /// The source's last batch that it has.
     pub source_lsn: Option<String>,
-    /// It has every commit that the source had acknowledged by then, by the source's clock.
+    /// It has every commit that had been acknowledged by then, by the clock of the region that took them.
     pub as_of: Option<Moment>,
     pub lag_ms: Option<u64>,
     /// After a promotion: whether the source had stopped first.
@@ -120,13 +115,25 @@ fn problems(status: &region::Status, region: &Region) -> Vec<Problem> {
     let problem = |what: String, remedy: &str| Problem { what, remedy: remedy.to_owned() };
     let mut found = Vec::new();
     if let Some(why) = &status.problem {
-        let remedy = "It keeps trying, and serves what it has. See RegionStuck in the runbook.";
+        let remedy = "It keeps trying. See RegionStuck in the runbook.";
         found.push(problem(format!("{}{}.", why[..1].to_uppercase(), &why[1..]), remedy));
-    } else if let Some(lag) = status.lag.filter(|lag| *lag > BEHIND_AFTER) {
-        found.push(problem(
-            format!("The standby is {} behind its source.", super::span(lag.as_secs())),
-            "It is catching up, or the source or its backup has stopped. See RegionBehind in the runbook.",
-        ));
+    } else if let Duty::Follows(upstream) = &status.duty {
+        let behind = status.lag.filter(|lag| *lag > MOST_LAG).map(|lag| super::span(lag.as_secs()));
+        if let Some(stop) = upstream.stopped_for {
+            found.push(problem(
+                format!("The source has stopped for cluster {:016x}, so the standby gets no commits.", stop.cluster),
+                "If that is this cluster, run `ledgerline promote`. Otherwise run `ledgerline rejoin` on the source.",
+            ));
+        }
+        if behind.is_some() || status.is_too_old {
+            found.push(problem(
+                match behind {
+                    Some(span) => format!("The standby is {span} behind, and refuses reads."),
+                    None => "The standby cannot show that it is up to date, and refuses reads.".to_owned(),
+                },
+                "It is catching up, or the source or its backup has stopped. See RegionBehind in the runbook.",
+            ));
+        }
     }
     if let Some(why) = status.hold_problem.as_ref().filter(|_| status.problem.is_none()) {
         found.push(problem(
@@ -154,7 +161,7 @@ fn problems(status: &region::Status, region: &Region) -> Vec<Problem> {
     found
 }
 
-/// Whether the region would show its last state for ever, so that no reader should be sent there.
-pub fn has_stopped(status: Option<&region::Status>) -> bool {
-    status.is_some_and(|it| matches!(it.duty, Duty::Stopped(_)))
+/// Whether the region has stopped, or is too far behind, so that no reader should be sent there.
+pub fn is_out_of_date(status: Option<&region::Status>) -> bool {
+    status.is_some_and(|it| it.is_too_old || matches!(it.duty, Duty::Stopped(_)))
 }

@@ -1,6 +1,8 @@
 //! A standby region on real processes: following under load, planned moves, and disasters.
 
-use ledgerline_testbed::{Cluster, Signal, complaint, connect, metric, query, until, workload};
+use ledgerline_testbed::{
+    Cluster, Signal, complaint, connect, http, metric, query, until, workload,
+};
 use serde_json::Value;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -295,6 +297,18 @@ async fn a_gateway_sends_no_reader_to_a_region_that_has_stopped() {
     })
     .await;
 
+    // A node that starts knows that the region has stopped before it is offered a reader.
+    let waiting = readers.clone();
+    let held = tokio::spawn(async move { while connect(&waiting).await.is_err() {} });
+    let replica = old.status().await.with_role("replica")[0].name.clone();
+    for _ in 0..6 {
+        old.kill(&[&replica]).await;
+        old.start(&[&replica]).await;
+        old.until_status("the replica is back", |it| it.with_role("replica").len() == 1).await;
+    }
+    assert!(!held.is_finished(), "a reader was let in");
+    held.abort();
+
     old.run(&format!("rejoin --from {new_url}")).await;
     until("the session reads again", async || query(&reader, "TABLE later").await.ok()).await;
 }
@@ -367,5 +381,41 @@ async fn a_rotated_password_holds_through_a_move_there_and_back() {
         let rotated = dsn.replace(former.trim(), "rotated");
         until("the new password works", async || connect(&rotated).await.ok()).await;
         assert!(connect(&dsn).await.is_err());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_waits_after_a_move_back_to_the_region_that_made_it() {
+    let (old, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
+    let subscribe = "CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 port=1' PUBLICATION p WITH (connect = false)";
+    let waits = "SELECT restored FROM pg_stat_subscription_stats";
+    ask(&old.writer().await, subscribe).await;
+    assert_eq!(read(&old, waits).await, "f");
+    let (new, new_url) = standby_of(&old, &url).await;
+    for (from, to, url) in [(&old, &new, &new_url), (&new, &old, &url)] {
+        to.run("promote").await;
+        from.run(&format!("rejoin --from {url}")).await;
+        assert_eq!(read(to, waits).await, "t");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_refuses_readers_once_its_source_has_long_been_silent() {
+    let (old, url, _) = archived(&format!("{SHAPE} --groups 4")).await;
+    ask(&old.writer().await, RECEIPTS).await;
+    let (new, _) = standby_of(&old, &url).await;
+    assert_eq!(receipts(&new).await, 0);
+    let status = new.until_healthy().await;
+    old.kill(&old.names(|_| true).await).await;
+    for node in status.nodes.iter().filter(|node| node.dsn.is_some()) {
+        let client = new.session(node).await;
+        let is_refused = async || {
+            let refusal = query(&client, "TABLE receipts").await.err()?;
+            refusal.as_db_error()?.message().contains("this standby region is").then_some(())
+        };
+        until("reads are refused", is_refused).await;
+        assert_eq!(http(&format!("{}replica", node.http), &[]).await.0, 503);
+        ask(&client, "SET ledgerline.max_region_lag = 0").await;
+        assert_eq!(ask(&client, "SELECT count(*) FROM receipts").await, "0");
     }
 }

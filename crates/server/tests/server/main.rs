@@ -67,6 +67,7 @@ mod passed_over_rows;
 mod purges;
 mod raw;
 mod refusals;
+mod region_lag;
 mod repeated_statements;
 mod replaced_functions;
 mod replication;

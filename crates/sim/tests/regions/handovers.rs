@@ -185,3 +185,18 @@ fn a_standby_that_cannot_write_does_not_stop_its_source() {
         assert_eq!(old.duty(), None);
     });
 }
+
+#[test]
+fn a_source_that_returns_from_a_long_outage_is_as_quick_to_stop_as_before() {
+    for_seeds(false, async |world| {
+        world.sim.sleep(3 * SECOND).await;
+        world.record.lock().is_resting = true;
+        world.sites[0].power_off();
+        for machine in world.sites.iter().flat_map(|site| &site.machines) {
+            machine.jump_wall_clock(3 * 60 * 60 * 1_000_000);
+        }
+        world.sites[0].boot_all();
+        world.sim.sleep(world.sim.rng().duration(15 * SECOND..30 * SECOND)).await;
+        assert!(world.promote(1, Manner::Disaster).await.is_lossless);
+    });
+}

@@ -10,6 +10,7 @@ mod handovers;
 mod keys;
 mod ledger;
 mod site;
+mod times;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -109,6 +109,7 @@ impl Session {
             && !is_lost(&state.owed.ticket)
             && !state.backend.client.has_lost_session_lock()
             && !state.backend.is_terminated()
+            && self.cx.check_region_lag().is_ok()
     }
 
     fn as_group_call(&self, statement: &Arc<Statement>) -> Option<GroupCall> {

@@ -46,6 +46,7 @@ pub struct Values {
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub idle_session_timeout: Option<Duration>,
+    pub max_region_lag: Option<Duration>,
     pub work_mem_bytes: usize,
     pub parallel: parallel::Parallel,
     pub least_severity: Severity,
@@ -134,6 +135,7 @@ impl Values {
             "statement_timeout" => self.statement_timeout = timeout(),
             "lock_timeout" => self.lock_timeout = timeout(),
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout(),
+            "ledgerline.max_region_lag" => self.max_region_lag = timeout(),
             "idle_session_timeout" => self.idle_session_timeout = timeout(),
             "work_mem" => {
                 self.work_mem_bytes = table::kilobytes(value).unwrap_or(0) as usize * 1024
@@ -189,6 +191,7 @@ impl Settings {
             lock_timeout: None,
             idle_in_transaction_timeout: None,
             idle_session_timeout: None,
+            max_region_lag: Some(Duration::from_secs(15)),
             work_mem_bytes: 64 << 20,
             parallel: Default::default(),
             least_severity: Severity::Notice,

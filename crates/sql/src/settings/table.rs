@@ -120,6 +120,7 @@ definitions! {
     "ledgerline.imported_from" = "": Text,
     "ledgerline.log_min_rows_changed" = "1000": Integer(-1, i64::MAX),
     "ledgerline.lsn" = "0/0": Fixed,
+    "ledgerline.max_region_lag" = "15s": Milliseconds,
     "ledgerline.min_lsn" = "0/0": Text,
     // A query that `REFRESH MATERIALIZED VIEW` runs in place of the view's, so that `import` can bring its rows.
     "ledgerline.refresh_query" = "": Text,

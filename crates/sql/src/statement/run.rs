@@ -178,6 +178,7 @@ impl Plan {
             }
             if state.snapshot.is_none() {
                 cx.outwait_failover().await?;
+                cx.check_region_lag()?;
                 let snapshot = cx.txn.statement().sql()?;
                 state.snapshot = Some(match cx.catalog.is_current(&snapshot) {
                     true => snapshot,

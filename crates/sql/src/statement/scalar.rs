@@ -234,6 +234,7 @@ impl Scalar {
     fn start(cx: &mut Context, needs_snapshot: bool) -> Result<RunState> {
         let mut state = RunState::default();
         if needs_snapshot && cx.calls.pinned.is_none() {
+            cx.check_region_lag()?;
             state.snapshot = Some(cx.txn.statement().sql()?);
             state.open = Some(cx.session.open_statement());
         }

@@ -79,7 +79,7 @@ async fn find(archive: &Archive, target: Target) -> anyhow::Result<Snapshot> {
     let (began, asked_at) = (Instant::now(), jiff::Timestamp::now().as_microsecond());
     loop {
         let catalog = archive.catalog().await?;
-        match catalog.snapshot(target).await {
+        match ledgerline_region::snapshot(&catalog, target).await {
             Ok(_)
                 if target == Target::Latest
                     && may_yet_reach(&catalog, asked_at)

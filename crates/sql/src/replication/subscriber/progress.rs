@@ -55,6 +55,13 @@ impl Progress {
         txn.put(TreeId::SLOTS, &self.site_key(), &encode(&site)).await.sql()
     }
 
+    pub async fn erase_site(self, txn: &mut Transaction) -> Result<()> {
+        if self.read_site(txn).await?.is_some() {
+            txn.delete(TreeId::SLOTS, &self.site_key()).await.sql()?;
+        }
+        Ok(())
+    }
+
     fn error_key(self) -> Vec<u8> {
         [self.key(), vec![ERROR_SUFFIX]].concat()
     }
@@ -106,9 +113,7 @@ impl Progress {
         if self.read_history(txn).await?.is_some() {
             txn.delete(TreeId::SLOTS, &self.history_key()).await.sql()?;
         }
-        if self.read_site(txn).await?.is_some() {
-            txn.delete(TreeId::SLOTS, &self.site_key()).await.sql()?;
-        }
+        self.erase_site(txn).await?;
         match self.read(txn).await? {
             Some(_) => txn.delete(TreeId::SLOTS, &self.key()).await.sql(),
             None => Ok(()),

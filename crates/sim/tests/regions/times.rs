@@ -1,0 +1,171 @@
+//! A region's lag, and the times in its archive, are those of the region that took the commits.
+
+use ledgerline_archive::{Error, Target};
+use ledgerline_region::{Answer, Duty, MOST_LAG, Manner, Order};
+use ledgerline_sim::archive::FAIR_WEATHER;
+use ledgerline_simhost::WALL_START;
+
+use crate::site::Making;
+use crate::{OUTAGE, SECOND, World, for_seeds, until};
+
+impl World {
+    fn wall_micros(&self) -> i64 {
+        WALL_START + self.sim.now().as_micros() as i64
+    }
+
+    /// Returns the page with the ledger's head, as a restore to `time` from a region's archive has it, or its refusal.
+    async fn restored_head(&self, region: usize, time: i64) -> Result<Vec<u8>, String> {
+        let restore = async || {
+            let catalog =
+                self.sites[region].open_archive(&self.operator).await?.catalog().await.ok()?;
+            catalog.newest()?.time.filter(|&newest| newest > time)?;
+            match ledgerline_region::snapshot(&catalog, Target::Time(time)).await {
+                Ok(snapshot) => {
+                    let root = ledgerline_log::PageId(ledgerline_engine::TreeId::CATALOG.0);
+                    Some(Ok(snapshot.page(root).await.ok()?.as_bytes()[8..].to_vec()))
+                }
+                Err(Error::NotRestorable(why)) => Some(Err(why)),
+                Err(_) => None,
+            }
+        };
+        until(&self.sim, "the archive has passed that time", restore).await
+    }
+
+    async fn are_all_too_old(&self, region: usize) -> [Option<bool>; 2] {
+        let ask = async |at| {
+            self.sites[region]
+                .on_node(at, |_, region| async move { Some(region.status()?.is_too_old) })
+                .await?
+        };
+        [ask(0).await, ask(1).await]
+    }
+}
+
+#[test]
+fn a_restore_to_a_time_has_the_other_regions_commits_or_is_refused() {
+    for_seeds(false, async |world| {
+        if world.shape.retention < 100 * SECOND {
+            return;
+        }
+        world.promote(1, Manner::Planned).await;
+        world.until_commits_in(1).await;
+        let time = world.wall_micros();
+        let wanted = world.restored_head(1, time).await.unwrap();
+        assert!(
+            world.restored_head(0, time).await.unwrap_err().contains("the region that took them")
+        );
+        assert_eq!(world.rejoin(0).await, Answer::Follows);
+        world.check_converges(1).await;
+        assert_eq!(world.restored_head(0, time).await, Ok(wanted));
+    });
+}
+
+#[test]
+fn a_second_standbys_lag_is_that_behind_the_region_that_takes_commits() {
+    for_seeds(false, async |world| {
+        world.add_second_standby().await;
+        until(&world.sim, "the second standby knows its lag", async || {
+            world.sites[2].status()?.lag
+        })
+        .await;
+        let is_disaster = world.sim.rng().chance(0.5);
+        if is_disaster {
+            world.sites[0].power_off();
+        }
+        world.promote(1, if is_disaster { Manner::Disaster } else { Manner::Planned }).await;
+        let moved_at = world.wall_micros();
+        world.sim.sleep(MOST_LAG).await;
+        if is_disaster {
+            world.sites[0].boot_all();
+        }
+        world.sim.sleep(5 * SECOND).await;
+        assert!(world.sites[2].duty().unwrap().upstream().unwrap().as_of < Some(moved_at));
+        assert!(world.sites[2].status().unwrap().lag > Some(MOST_LAG));
+        assert_eq!(world.are_all_too_old(2).await, [Some(true); 2]);
+
+        // Through a source that follows, it is up to date again, and its replica knows that while nothing is committed.
+        if world.rejoin(0).await == Answer::Follows {
+            world.record.lock().is_resting = true;
+            world.sim.sleep(MOST_LAG + 5 * SECOND).await;
+            assert_eq!(world.are_all_too_old(2).await, [Some(false); 2]);
+        }
+    });
+}
+
+#[test]
+fn an_old_region_rejoins_a_successor_that_has_moved_on() {
+    for_seeds(false, async |world| {
+        world.promote(1, Manner::Planned).await;
+        world.until_commits_in(1).await;
+        let [_, second, third] = &world.sites;
+        let position = second.position().await;
+        third.restore(&world.operator, second, Making::Standby, position).await;
+        world.promote(2, Manner::Planned).await;
+        let order = Order::Rejoin { url: third.archive.url.clone(), key_file: None };
+        assert_eq!(second.insist(order).await, Answer::Follows);
+        world.until_commits_in(2).await;
+        let length = third.head().await.length;
+        assert_eq!(world.rejoin(0).await, Answer::Follows);
+        let has_all = async || (world.sites[0].head().await.length >= length).then_some(());
+        until(&world.sim, "the first region has the third's commits", has_all).await;
+    });
+}
+
+#[test]
+fn an_old_region_that_took_no_further_commit_rejoins_although_it_had_drawn_values() {
+    for_seeds(false, async |world| {
+        if world.sites[0].archive.url == world.sites[1].archive.url {
+            return;
+        }
+        world.record.lock().is_resting = true;
+        world.sim.sleep(8 * SECOND).await;
+        world.buckets[0].set_conditions(OUTAGE);
+        world.promote(1, Manner::Forced).await;
+        world.sim.sleep(3 * SECOND).await;
+        assert_eq!(world.rejoin(0).await, Answer::Follows);
+        world.buckets[0].set_conditions(FAIR_WEATHER);
+    });
+}
+
+#[test]
+fn a_region_that_is_forced_draws_no_value_of_the_one_that_it_replaces() {
+    for_seeds(false, async |world| {
+        let forced = *world.sim.rng().pick(&[0, 2]);
+        if forced == 2 {
+            world.add_second_standby().await;
+        }
+        world.sites[0].power_off();
+        world.promote(1, Manner::Disaster).await;
+        world.until_commits_in(1).await;
+        world.sites[1].power_off();
+        if forced == 0 {
+            world.sites[0].boot_all();
+            world.until_stopped(0).await;
+        }
+        let earlier = world.record.lock().told.len();
+        world.sites[forced].insist(Order::Promote(Manner::Forced)).await;
+        world.until_commits_in(forced).await;
+        let told = world.record.lock().told.clone();
+        let most = told[..earlier].iter().filter_map(|it| it.drawn).max();
+        let least = told[earlier..].iter().filter_map(|it| it.drawn).min();
+        assert!(least.unwrap() > most.unwrap() + 500_000, "{least:?} follows {most:?}");
+    });
+}
+
+#[test]
+fn a_standby_outlasts_its_sources_failovers_without_its_metadata_store() {
+    for_seeds(false, async |world| {
+        let [source, standby, _] = &world.sites;
+        world.sim.sleep(5 * SECOND).await;
+        standby.machines[2].power_off();
+        for _ in 0..4 {
+            source.on_leader(|volume, _| async move { volume.hand_over(None).await }).await;
+            world.until_commits_in(0).await;
+        }
+        let length = source.head().await.length;
+        let has_all = async || (standby.head().await.length >= length).then_some(());
+        until(&world.sim, "the standby has gone on", has_all).await;
+        assert!(matches!(standby.duty(), Some(Duty::Follows(_))));
+        assert!(world.promote(1, Manner::Planned).await.is_lossless);
+    });
+}
