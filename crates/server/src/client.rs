@@ -136,6 +136,16 @@ impl<'a> Client<'a> {
         self.input.len() + self.socket.lock().bytes_read_ahead()
     }
 
+    /// Says whether the client is known to have closed the connection. If not, the task is woken when it does.
+    pub fn has_left(&self, task: &mut Context) -> bool {
+        self.socket.lock().has_ended(task, || false)
+    }
+
+    /// Says whether the outbox has dropped replies, and so the session is ending for a reason that is not its own.
+    pub fn is_cut_off(&self) -> bool {
+        self.socket.lock().outbox.is_sealed()
+    }
+
     /// Takes those of them that the socket does not hold.
     pub fn take_input(&mut self) -> BytesMut {
         std::mem::take(&mut self.input)
@@ -176,12 +186,10 @@ impl<'a> Client<'a> {
         !outbox.is_empty()
     }
 
-    /// Tells the outbox whether a group has calls of this client's that it may commit. Gives what
-    /// [`Self::begin_request`] does.
+    /// Call as calls go to a group. Gives what [`Self::begin_request`] does.
     #[inline]
-    pub fn note_calls_out(&mut self, may_commit: bool) -> bool {
+    pub fn begin_calls(&mut self, may_commit: bool) -> bool {
         let outbox = &mut self.socket.lock().outbox;
-        outbox.has_calls_out = may_commit;
         if may_commit {
             outbox.timed_request = crate::stages::sample_request();
         }

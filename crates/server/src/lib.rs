@@ -30,9 +30,11 @@ mod prefetch;
 mod read_waiters;
 mod replies;
 mod requests;
+mod resuming;
 mod socket;
 mod stages;
 mod stats;
+mod tickets;
 mod vanished;
 mod watchdog;
 
@@ -43,6 +45,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_catalog as catalog;
+use ledgerline_catalog::migrations::{MIGRATIONS, SHUTS_OUT_LAST_RELEASE};
 use ledgerline_engine::{Engine, Role};
 use ledgerline_sql::session::{HorizonUpkeep, Interrupt, Launcher, SharedState, SlotUpkeep};
 use tokio::task::JoinHandle;
@@ -54,6 +57,7 @@ pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use links::Yield;
 pub use login_record::LOGIN_LOG;
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
+pub use tickets::Register as SessionRegister;
 /// Returns the settings for an engine whose keys are SQL's.
 pub fn engine_config(cache_bytes: usize) -> ledgerline_engine::Config {
     let first_column = ledgerline_value::key::first_column;
@@ -82,6 +86,7 @@ struct Shared {
     authenticator: login::Authenticator,
     logins: listener::Logins,
     links: links::Links,
+    tickets: tickets::Tickets,
     sockets: vanished::ClientSockets,
     gate: gate::Gate,
     catalog_reader: Arc<catalog_reader::CatalogReader>,
@@ -96,6 +101,7 @@ struct Shared {
 impl Server {
     /// Binds and starts to serve. Fails at once if the address is taken.
     pub fn start(engine: Arc<Engine>, config: Config) -> io::Result<Self> {
+        ledgerline_sql::group::GroupCalls::check_environment().map_err(io::Error::other)?;
         let stages = Arc::new(stages::StageTimes::new(&engine.host().metrics));
         let listener = listener::bind(config.listen)?;
         let address = listener.local_addr()?;
@@ -113,6 +119,7 @@ impl Server {
             config,
             logins: listener::Logins::start(&loops.logins),
             links: links::Links::default(),
+            tickets: tickets::Tickets::default(),
             loops,
             authenticator,
             sockets: vanished::ClientSockets::default(),
@@ -137,6 +144,7 @@ impl Server {
         chores.spawn(shared.clone().bootstrap_when_writer());
         chores.spawn(shared.clone().remind_old_sessions());
         chores.spawn(shared.clone().keep_reviewing_standing());
+        chores.spawn(tickets::keep(shared.clone()));
         chores.spawn(vanished::keep_watch(shared.node.clone(), shared.sockets.clone()));
         chores.spawn(shared.node.clone().keep_sampling());
         chores.spawn(shared.node.clone().keep_sizing());
@@ -329,12 +337,14 @@ impl Shared {
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
         self.has_catalog.store(true, Ordering::Release);
-        self.migrate_when_writer().await;
+        // The cluster moves to this release's messages on this word, and the later migrations wait for that.
+        self.migrate_when_writer(SHUTS_OUT_LAST_RELEASE - 1).await;
         self.has_migrated.store(true, Ordering::Release);
+        self.migrate_when_writer(MIGRATIONS).await;
     }
 
     /// A replica goes on waiting, since it may become the writer before any other has finished.
-    async fn migrate_when_writer(&self) {
+    async fn migrate_when_writer(&self, last: u32) {
         const LONGEST_PAUSE: Duration = Duration::from_secs(60);
         let report = |index: &str, error: &ledgerline_value::SqlError| {
             let state = error.state.as_str();
@@ -348,7 +358,9 @@ impl Shared {
         loop {
             if self.node.engine.role() != Role::Writer {
                 (failures, pause) = (0, BOOTSTRAP_POLL);
-            } else if let Err(error) = ledgerline_sql::migrate(&self.node, failures, report).await {
+            } else if let Err(error) =
+                ledgerline_sql::migrate(&self.node, last, failures, report).await
+            {
                 tracing::debug!(%error, "the volume's migrations have not finished");
                 (failures, pause) = (failures + 1, LONGEST_PAUSE.min(pause * 2));
             } else {

@@ -88,6 +88,7 @@ impl Db {
                 new_engine(cluster, node, host, pages)
             });
         let engine = region.engine();
+        server_config.metadata = Some(store.clone());
         server_config.follows_region = region.follows();
         server_config.region_as_of = region.as_of();
         server_config.has_region_stopped = region.has_stopped();

@@ -60,6 +60,8 @@ pub struct State {
     /// A keyed hash of the search path as it is written. What is compiled for groups has the bodies of
     /// `SECURITY DEFINER` routines in it, and to their owners that text may name other schemas.
     pub(super) written_path: u64,
+    /// See [`super::Session::take_terminated`].
+    pub(super) terminated: Vec<u64>,
     pub(crate) prepared: PreparedStatements,
     pub(crate) portals: Portals,
     pub(crate) listener: Option<Box<Listener>>,
@@ -110,6 +112,7 @@ pub struct Scope {
     catalog: u64,
     pub(super) naming: u64,
     written_path: u64,
+    settings: u64,
     in_immutable: bool,
 }
 
@@ -125,7 +128,8 @@ impl Context {
     pub(crate) fn scope(&self) -> Scope {
         let catalog = self.plan_generation();
         let (naming, written_path) = (self.session.naming, self.session.written_path);
-        Scope { catalog, naming, written_path, in_immutable: self.calls.in_immutable }
+        let settings = self.session.settings.for_groups.scope;
+        Scope { catalog, naming, written_path, settings, in_immutable: self.calls.in_immutable }
     }
 
     /// Makes the context of a worker, which reads with `txn` and can evaluate built-in functions.
@@ -190,6 +194,7 @@ impl State {
             has_seen_writer: false,
             naming: 0,
             written_path: 0,
+            terminated: Vec::new(),
             prepared: PreparedStatements::default(),
             portals: Portals::default(),
             listener: None,
