@@ -1,15 +1,14 @@
 //! The old region's look into its successor's archive: whether it has been succeeded, and where to follow from.
 
-use ledgerline_archive::{Archive, Error, Location, Position, Target, VolumeId};
+use ledgerline_archive::{Archive, Error, Location, Position, VolumeId};
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::Successor;
 use tokio::sync::mpsc;
 
 use crate::orders::Request;
+use crate::past::last_promotion;
 use crate::term::Leader;
-use crate::{
-    Answer, Duty, MOST_SOURCE_BYTES, Order, Promotion, STANDING_PAGE, Source, Standing, Stop,
-};
+use crate::{Answer, MOST_SOURCE_BYTES, Order, Promotion, Source, Standing, Stop, Upstream};
 
 fn refuse(error: Error) -> Answer {
     Answer::Refused(error.to_string())
@@ -49,11 +48,9 @@ impl Leader {
             source.url
         ));
         for id in volumes.into_iter().filter(|id| id.cluster != self.cluster) {
-            match self.read_promotion(&location, id).await {
+            match self.read_promotion((&location, id), None).await {
                 Ok((_, Some(Promotion { upstream, .. }))) => {
-                    let taken = Some(upstream.position.lsn);
-                    let claim = Successor { taken, ..upstream.claim(id.cluster) };
-                    if let Some(claim) = own.unanswered(&[claim]) {
+                    if let Some(claim) = own.unanswered(&[upstream.takeover(id.cluster)]) {
                         return Ok(claim);
                     }
                 }
@@ -64,12 +61,19 @@ impl Leader {
         Err(answer)
     }
 
-    /// Returns the successor's volume, and its batch as of which its pages were this volume's.
+    /// Returns the successor's volume, and its promotion.
     pub async fn find_successor(
         &self,
         stop: Stop,
         source: Source,
-    ) -> Result<(Source, Lsn), Answer> {
+    ) -> Result<(Source, Promotion), Answer> {
+        if stop.successor.is_outsider() {
+            return Err(Answer::Refused(format!(
+                "the histories have parted: cluster {:016x} was forced to take commits without those \
+                 of this region. Save what only this one has, and then restore a new standby",
+                stop.successor.cluster
+            )));
+        }
         // The successor's records assume whole pages, which a clone's storage does not have.
         let at = self.switch.state.lock().point.clone().ok_or_else(changing)?;
         let inherited = self.switch.pages.inner.inherited_upto(at).await;
@@ -83,14 +87,18 @@ impl Leader {
         let id = volumes.into_iter().rfind(|id| id.cluster == cluster).ok_or_else(|| {
             Answer::Refused(format!("{} has no archive of cluster {cluster:016x}", source.url))
         })?;
-        let (archive, promotion) = self.read_promotion(&location, id).await?;
-        let promotion = promotion.filter(|it| it.upstream.since == stop.successor.since);
-        let Some(Promotion { upstream, at, .. }) = promotion else {
-            return Err(Answer::Wait("the successor's archive does not show its promotion".into()));
+        let (archive, promotion) =
+            self.read_promotion((&location, id), Some(stop.successor.since)).await?;
+        let Some(promotion) = promotion else {
+            return Err(Answer::Wait(
+                "the successor's archive does not show its promotion yet, or that has expired"
+                    .into(),
+            ));
         };
-        // Nothing but the record of the stop comes after the last commit.
-        let (taken, end) = (upstream.position.lsn, self.switch.engine.position());
-        if taken != stop.last && taken != end {
+        // No batch after the last commit changes anything but the standing.
+        let (taken, at) = (promotion.upstream.position.lsn, promotion.at);
+        let is_own = taken <= self.switch.engine.position() && !self.log.is_annulled(taken);
+        if taken < stop.last || !is_own {
             return Err(Answer::Refused(format!(
                 "the histories have parted: the successor has this log up to LSN {taken}, and here it \
                  goes on to {}. This region has stopped. Save what only it has, and then restore a new \
@@ -101,7 +109,7 @@ impl Leader {
         // The hold comes first, so that what is found is still there when it is read.
         archive.hold(at).await.ok();
         archive.check_log_after(Position { lsn: at, lineage: None }).await.map_err(refuse)?;
-        Ok((Source { volume: id.to_string(), ..source }, at))
+        Ok((Source { volume: id.to_string(), ..source }, promotion))
     }
 
     async fn list(&self, source: &Source) -> Result<(Location, Vec<VolumeId>), Answer> {
@@ -113,25 +121,19 @@ impl Leader {
         Ok((location, volumes.map_err(wait)?))
     }
 
-    /// Opens another volume's archive. It has a promotion if that volume takes commits as this one's successor.
+    /// Opens another volume's archive, and finds its last promotion as this one's successor, by the claim `since` if given.
     async fn read_promotion(
         &self,
-        location: &Location,
-        id: VolumeId,
+        (location, id): (&Location, VolumeId),
+        since: Option<Lsn>,
     ) -> Result<(Archive, Option<Promotion>), Answer> {
         let archive = Archive::open(&self.switch.host, location, id).await.map_err(refuse)?;
-        let read = async {
-            archive.catalog().await?.snapshot(Target::Latest).await?.page(STANDING_PAGE).await
-        };
-        let theirs = Standing::of_page(&read.await.map_err(wait)?).ok().flatten();
-        let promotion = match theirs.filter(|it| it.cluster == id.cluster).map(|it| it.duty) {
-            Some(Duty::Writes(promotion)) => promotion,
-            _ => None,
-        };
-        let is_from_here = |promotion: &Promotion| {
-            let former = promotion.upstream.source.volume.parse::<VolumeId>();
+        let is_wanted = |upstream: &Upstream| {
+            let former = upstream.source.volume.parse::<VolumeId>();
             former.is_ok_and(|former| former.cluster == self.cluster)
+                && since.is_none_or(|since| since == upstream.since)
         };
-        Ok((archive, promotion.filter(is_from_here)))
+        let catalog = archive.catalog().await.map_err(wait)?;
+        Ok((archive, last_promotion(&catalog, is_wanted).await.map_err(wait)?))
     }
 }

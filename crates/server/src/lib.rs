@@ -25,6 +25,7 @@ mod loops;
 mod naps;
 mod outbox;
 mod overload;
+mod own_verifier;
 mod prefetch;
 mod read_waiters;
 mod replies;
@@ -51,7 +52,7 @@ use tokio::task::JoinHandle;
 
 pub use config::{Certificate, Config, Superuser, Tls};
 pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
-pub use ledgerline_sql::{PROMOTION_MARGIN, skip_sequences};
+pub use ledgerline_sql::{PROMOTION_MARGIN, skip_sequences, suspend_subscriptions};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use links::Yield;
 pub use login_record::LOGIN_LOG;
@@ -229,7 +230,7 @@ impl Server {
     /// Gives the superuser of a restored volume the password of this node's configuration.
     pub async fn adopt_superuser(&self) -> ledgerline_value::Result<()> {
         let Superuser { name, password } = &self.shared.config.superuser;
-        catalog::adopt_superuser(&self.shared.node.engine, name, password).await
+        catalog::adopt_superuser(&self.shared.node.engine, name, &password.get()).await
     }
 
     /// Stops accepting, sends the replies already earned, and closes every connection.
@@ -323,7 +324,7 @@ impl Shared {
             return;
         }
         let Superuser { name, password } = &self.config.superuser;
-        match catalog::bootstrap(engine, name, password).await {
+        match catalog::bootstrap(engine, name, &password.get()).await {
             Ok(()) => self.has_catalog.store(true, Ordering::Release),
             Err(error) => tracing::debug!(%error, "the catalog could not be made yet"),
         }
