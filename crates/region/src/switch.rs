@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub(crate) struct Switch {
     pub engine: Arc<Engine>,
     pub pages: Arc<StandbyPages>,
     pub follows: Arc<AtomicBool>,
+    pub as_of: Arc<AtomicI64>,
+    pub has_stopped: Arc<AtomicBool>,
     /// Set while the engine is the writer, so that the commit path takes no lock here.
     pub engine_leads: AtomicBool,
     /// The end of this term's lease, in nanoseconds.
@@ -54,6 +56,8 @@ pub(crate) struct State {
     /// The record on the volume's page. It may be out of date, unless `is_known`.
     pub standing: Option<Standing>,
     pub is_known: bool,
+    /// This process has followed a leader, promoted the volume or written. Otherwise the whole region may have been down.
+    pub has_served: bool,
     /// The last word of freshness that came while the record was unknown. The engine is told it only once
     /// that is known, so that no request is served by a node that may not know it is in a standby.
     withheld_freshness: Option<Instant>,
@@ -83,7 +87,7 @@ pub(crate) struct Term {
 /// What the leader knows beyond the volume's record.
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
-    /// The source had acknowledged nothing more by this time than the standby durably has.
+    /// The region that takes commits had acknowledged nothing more by this time than the standby durably has.
     pub as_of: Option<i64>,
     pub problem: Option<String>,
     pub hold_problem: Option<String>,
@@ -112,6 +116,8 @@ impl Switch {
             engine,
             pages,
             follows: Arc::default(),
+            as_of: Arc::new(AtomicI64::new(i64::MIN)),
+            has_stopped: Arc::default(),
             engine_leads: AtomicBool::new(false),
             lease_end: AtomicU64::new(0),
             state: Mutex::default(),
@@ -176,7 +182,12 @@ impl Switch {
     fn learn(&self, state: &mut State, standing: Option<Standing>) {
         let own = standing.as_ref().filter(|it| Some(it.cluster) == self.volume.cluster());
         let follows = own.is_some_and(|it| matches!(it.duty, Duty::Follows(_) | Duty::Promotes(_)));
+        if follows {
+            let as_of = own.and_then(|it| it.duty.upstream()?.as_of);
+            self.as_of.store(as_of.unwrap_or(i64::MIN), SeqCst);
+        }
         self.follows.store(follows, SeqCst);
+        self.has_stopped.store(own.is_some_and(|it| matches!(it.duty, Duty::Stopped(_))), SeqCst);
         (state.standing, state.is_known) = (standing, true);
         state.version += 1;
         if let Some(as_of) = state.withheld_freshness.take() {
@@ -209,7 +220,7 @@ impl Switch {
         *self.pages.relay.write() = None;
         self.engine_leads.store(true, SeqCst);
         self.engine.lead(term.log.clone(), term.next);
-        state.point = None;
+        (state.point, state.has_served) = (None, true);
     }
 
     /// Tells whichever engine has just been given its role of the lease.
@@ -261,6 +272,7 @@ impl Compute for Switch {
 
     fn fresh(&self, as_of: Instant) {
         let mut state = self.state.lock();
+        state.has_served = true;
         match state.is_known {
             true => self.engine.fresh(as_of),
             false => state.withheld_freshness = state.withheld_freshness.max(Some(as_of)),

@@ -6,9 +6,11 @@
 
 mod clones;
 mod feed;
+mod handovers;
 mod keys;
 mod ledger;
 mod site;
+mod times;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

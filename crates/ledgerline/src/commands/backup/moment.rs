@@ -141,7 +141,7 @@ async fn find(archive: &Archive, target: Target) -> anyhow::Result<Snapshot> {
         let catalog = archive.catalog().await?;
         let has_moved = *first_end.get_or_insert(catalog.newest()) != catalog.newest();
         let patience = if has_moved { ARCHIVE_LAG } else { NEXT_ROUND };
-        match catalog.snapshot(target).await {
+        match ledgerline_region::snapshot(&catalog, target).await {
             Ok(snapshot) => {
                 catalog.check_one_history(snapshot.batch().lsn).await?;
                 return Ok(snapshot);
