@@ -61,6 +61,15 @@ impl Pages for StandbyPages {
         self.inner.check_stored(page, at)
     }
 
+    fn read_from(
+        &self,
+        page: PageId,
+        at: ReadPoint,
+        start: &Page,
+    ) -> BoxFuture<'static, Result<Page, ReadError>> {
+        self.inner.read_from(page, at, start)
+    }
+
     fn inherited_upto(&self, at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
         self.inner.inherited_upto(at)
     }

@@ -79,6 +79,23 @@ impl Pages for WatchedPages {
         self.inner.request(host, PageRequest { recipient, ..request });
     }
 
+    fn read_from(
+        &self,
+        page: PageId,
+        at: ReadPoint,
+        start: &Page,
+    ) -> BoxFuture<'static, Result<Page, ReadError>> {
+        self.inner.read_from(page, at, start)
+    }
+
+    fn check_stored(
+        &self,
+        page: PageId,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<(), ReadError>> {
+        self.inner.check_stored(page, at)
+    }
+
     fn inherited_upto(&self, at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
         self.inner.inherited_upto(at)
     }
