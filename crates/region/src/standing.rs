@@ -17,7 +17,7 @@ const KEY: &[u8] = b"region";
 /// A source's URL and the path of its key may take this much together, so that the record fits its page.
 pub const MOST_SOURCE_BYTES: usize = 2000;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Standing {
     pub cluster: u64,
@@ -26,7 +26,7 @@ pub struct Standing {
     pub answered: Vec<Successor>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Duty {
     /// It takes commits, as does a volume without a record.
     Writes(Option<Promotion>),
@@ -39,7 +39,7 @@ pub enum Duty {
 }
 
 /// An archive that is followed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
     pub url: String,
@@ -48,7 +48,7 @@ pub struct Source {
     pub volume: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Upstream {
     pub source: Source,
@@ -56,7 +56,7 @@ pub struct Upstream {
     pub since: Lsn,
     /// The source's last batch that this volume has.
     pub position: Position,
-    /// It has every commit that the source had acknowledged by this time, in microseconds since 1970.
+    /// It has every commit that was acknowledged by this time, in whichever region took it, in microseconds since 1970.
     pub as_of: Option<i64>,
     /// Set if the source, as of the position, has stopped writing in favour of this claim.
     pub stopped_for: Option<Successor>,
@@ -64,7 +64,7 @@ pub struct Upstream {
     pub source_follows: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Promotion {
     pub upstream: Upstream,
@@ -74,12 +74,25 @@ pub struct Promotion {
     pub is_lossless: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Stop {
     pub successor: Successor,
     /// The last batch that can have a commit.
     pub last: Lsn,
+}
+
+impl Duty {
+    /// Returns the source that the volume follows, or that it has last left.
+    pub fn upstream(&self) -> Option<&Upstream> {
+        match self {
+            Self::Follows(upstream) => Some(upstream),
+            Self::Promotes(promotion) | Self::Writes(promotion) => {
+                Some(&promotion.as_ref()?.upstream)
+            }
+            Self::Stopped(_) => None,
+        }
+    }
 }
 
 impl Source {
@@ -98,14 +111,22 @@ impl Upstream {
         self.stopped_for.is_some_and(|it| it.covers(self.claim(cluster)))
     }
 
+    /// Whether the source, as of the position, takes commits. Otherwise its clock says nothing of what the standby lacks.
+    pub fn source_writes(&self) -> bool {
+        !self.source_follows && self.stopped_for.is_none()
+    }
+
     /// Takes note of the source's own record, as of the position.
-    pub(crate) fn note_source(&mut self, cluster: u64, theirs: Option<&Standing>) {
+    pub fn note_source(&mut self, cluster: u64, theirs: Option<&Standing>) {
         let source = self.source.volume.parse::<VolumeId>().ok().map(|id| id.cluster);
         let theirs = theirs.filter(|it| Some(it.cluster) == source);
         (self.stopped_for, self.source_follows) = match theirs.map(|it| &it.duty) {
             Some(Duty::Stopped(stop)) => (Some(stop.successor), false),
             duty => (None, matches!(duty, Some(Duty::Follows(_)))),
         };
+        if let Some(Duty::Follows(further)) = theirs.map(|it| &it.duty) {
+            self.as_of = further.as_of.or(self.as_of);
+        }
         // A claim stops the source only once. The next is named from the log alone, so that every leader
         // of this volume gives it the same name.
         let claim = self.claim(cluster);
@@ -138,10 +159,5 @@ impl Standing {
             return Ok(None);
         }
         codec::read_tagged(page.cell(0).value).map(Some).map_err(|_| Malformed("region's record"))
-    }
-
-    /// Returns a claim that obliges the volume to stop writing.
-    pub fn unanswered(&self, claims: &[Successor]) -> Option<Successor> {
-        claims.iter().copied().find(|&claim| !self.answered.iter().any(|it| it.covers(claim)))
     }
 }

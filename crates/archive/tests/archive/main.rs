@@ -5,6 +5,7 @@ mod clones;
 mod costs;
 mod expiry;
 mod formats;
+mod handovers;
 mod holds;
 mod model;
 mod mount_points;

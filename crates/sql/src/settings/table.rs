@@ -124,6 +124,7 @@ definitions! {
     "ledgerline.imported_from" = "": Text, Unaffected;
     "ledgerline.log_min_rows_changed" = "1000": Integer(-1, i64::MAX), RunsIf(group_calls::logs_only_larger_writes);
     "ledgerline.lsn" = "0/0": Fixed, Unaffected;
+    "ledgerline.max_region_lag" = "15s": Milliseconds, Honored;
     "ledgerline.min_lsn" = "0/0": Text, Unaffected;
     // A query that `REFRESH MATERIALIZED VIEW` runs in place of the view's, so that `import` can bring its rows.
     "ledgerline.refresh_query" = "": Text, Unaffected;
