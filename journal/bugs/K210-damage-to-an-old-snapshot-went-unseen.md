@@ -19,3 +19,4 @@ A survey, every few minutes, lists the holds once more. If there are snapshots b
 
 ## Test
 `the_survey_counts_an_old_snapshot_whose_object_is_lost_or_found_damaged` in `crates/archive/tests/archive/named.rs`.
+It fails with the fix taken out.

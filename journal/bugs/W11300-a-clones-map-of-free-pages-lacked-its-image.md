@@ -24,3 +24,5 @@ The cached page then had a late LSN, so no later round took it for inherited.
 - `crates/engine/tests/engine/clones.rs`: 24 ways to take a clone's first pages, the check, and the new writer's repair.
 - `records_that_lack_an_image_outlast_merges_and_give_the_page_from_its_parents` in `crates/storage/tests/node/pages.rs`, and `crates/archive/tests/archive/clones.rs`.
 - Outside CI, release 0.3.0 ruined a clone, went on for 300 commits, and failed to restore it. The new build restored that moment, opened the clone, took inserts and a drop, and passed `verify` before and after a restart.
+
+The engine's first two tests and the archive's fail with their fixes taken out. The others were not tried so. Nor did we put the bug back under the simulator, whose clones may never log a round that is bulky enough.

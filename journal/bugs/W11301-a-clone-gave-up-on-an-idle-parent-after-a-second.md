@@ -12,4 +12,4 @@ The command called the cluster dead 5 s after the date of its last manifest. An 
 [The present is now found without clocks](../the-present-without-clocks.md). Silence is counted from the call, on the command's own steady clock.
 
 ## Test
-`the_present_has_every_commit_from_before_the_call_however_slow_the_store` in `crates/sim/tests/scenarios/archive_maintenance.rs`. It calls a function that the old code lacks, so it was not seen to fail there.
+`the_present_has_every_commit_from_before_the_call_however_slow_the_store` in `crates/sim/tests/scenarios/archive_maintenance.rs`. The old code lacks the function that it calls. It fails if that waits for only one new manifest.

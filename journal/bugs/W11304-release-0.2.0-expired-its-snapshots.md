@@ -13,3 +13,4 @@ Nothing can make that collector keep a moment, so both commands refuse a timelin
 
 ## Test
 `nothing_is_said_to_be_kept_by_a_release_that_knows_no_holds` in `crates/archive/tests/archive/named.rs`.
+It fails with the fix taken out.

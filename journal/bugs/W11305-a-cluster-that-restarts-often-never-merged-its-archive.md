@@ -27,4 +27,4 @@ A store that takes packs and refuses runs now stops getting log after 40 minutes
 - `crates/sim/tests/scenarios/archive_maintenance.rs`: `parts_are_merged_at_each_start_though_some_groups_are_unwritten` and `the_backlog_is_bounded_though_storage_restarts_after_every_round`.
 - `crates/archive/tests/archive/backlog.rs`, with 3,700 manifests.
 
-No test has a withheld pack at the limit.
+Both scenarios, and the test with 3,700, fail with the fixes taken out. No test has a withheld pack at the limit.

@@ -14,3 +14,4 @@ The parent's nodes must have this release for that.
 
 ## Test
 `a_hold_keeps_a_dropped_snapshots_batch_for_its_reader_and_for_one_that_is_run_again` in `crates/archive/tests/archive/named.rs`.
+It fails with the fix taken out.

@@ -12,4 +12,4 @@ The newest manifest was dated later than the command's idea of now, so the comma
 [The present is now found without clocks](../the-present-without-clocks.md).
 
 ## Test
-`the_present_has_every_commit_from_before_the_call_however_slow_the_store` in `crates/sim/tests/scenarios/archive_maintenance.rs`. It calls a function that the old code lacks, so it was not seen to fail there.
+`the_present_has_every_commit_from_before_the_call_however_slow_the_store` in `crates/sim/tests/scenarios/archive_maintenance.rs`. The old code lacks the function that it calls. It fails if that waits for only one new manifest.

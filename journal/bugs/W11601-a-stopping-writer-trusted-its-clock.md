@@ -13,3 +13,4 @@ It waits until the archive has the engine's last durable batch. It still waits f
 
 ## Test
 `a_flush_waits_for_the_last_batch_whatever_the_clock_says` in `crates/sim/tests/scenarios/archive_maintenance.rs`.
+It fails with the fix taken out.

@@ -13,3 +13,4 @@ The URL's `endpoint` sets both.
 
 ## Test
 `the_urls_endpoint_wins_over_both_variables` in `crates/host/src/real/objects.rs`.
+It was not run on the old code.

@@ -15,3 +15,4 @@ Beside that, `keep_as` dropped its snapshot after any failure of its second chec
 
 ## Test
 `a_snapshot_that_has_lost_its_record_is_reported_and_keeps_its_layers` in `crates/archive/tests/archive/named.rs`.
+It fails with the fix taken out.
