@@ -148,9 +148,13 @@ impl ControlClient {
         *self.cluster.lock() = cluster;
     }
 
+    pub fn cluster(&self) -> Option<u64> {
+        *self.cluster.lock()
+    }
+
     /// Whether the report is from a node that would refuse this client's calls.
     pub fn is_stranger(&self, report: &Report) -> bool {
-        report.cluster().zip(*self.cluster.lock()).is_some_and(|(its, ours)| its != ours)
+        report.cluster().zip(self.cluster()).is_some_and(|(its, ours)| its != ours)
     }
 
     /// Sends a control request to a node. Gives `None` if the node refuses connections, or says
@@ -161,7 +165,7 @@ impl ControlClient {
         call: &ControlRequest,
         limit: Duration,
     ) -> Option<ControlReply> {
-        let cluster = *self.cluster.lock();
+        let cluster = self.cluster();
         let is_report = matches!(call, ControlRequest::Report { .. });
         let Some(cluster) = cluster.filter(|_| !is_report) else {
             return self.exchange(address, call, limit).await;

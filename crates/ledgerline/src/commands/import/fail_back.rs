@@ -15,7 +15,7 @@ use super::admission::Admission;
 use super::closing::{self, Closing};
 use super::follower::Follower;
 use super::interruptions::Interruptions;
-use super::record::Pause;
+use super::record::{Destination, Pause};
 use super::schema::RELATIONS;
 use super::sides::Side;
 use super::way_back::{self, WayBack};
@@ -222,12 +222,12 @@ pub async fn without_ledgerline(
         require_rights(source, follower.as_ref()).await?;
         let former = Pause::stored(source, target.as_deref_mut()).await?;
         // Only the database that the source is known to have moved to is closed.
-        let mut target = target.filter(|_| former.destination.is_some());
-        if let Some((target, name)) = target.as_mut().zip(former.destination.as_ref()) {
-            let given = target.value("SELECT current_database()").await?;
+        let cluster = former.destination.map(|it| it.cluster);
+        let mut target = target.filter(|target| cluster.is_some() && target.cluster == cluster);
+        if let Some(target) = &mut target {
             ensure!(
-                given == *name,
-                "the source has moved to the database {name}; check --database"
+                Destination::of(target).await? == former.destination,
+                "the source has moved to another database of this cluster; check --database"
             );
         }
         match &follower {

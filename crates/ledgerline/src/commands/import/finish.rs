@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow};
 
 use super::interruptions::Interruptions;
 use super::inventory::Inventory;
-use super::record::Pause;
+use super::record::{Destination, Pause};
 use super::views::Views;
 use super::way_back::{self, WayBack};
 use super::{
@@ -27,7 +27,7 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
         Err(error) => return Err(resume_after(import, error).await),
     };
 
-    let destination = Some(import.target.value("SELECT current_database()").await?);
+    let destination = Destination::of(&mut import.target).await?;
     let pause = Pause { destination, ..Pause::plan(&mut import.source).await? };
     say!("Stopping the source's writes.");
     let paused = Instant::now();

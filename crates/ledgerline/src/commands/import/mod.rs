@@ -114,7 +114,10 @@ struct Import {
 async fn open_target(cluster: Locate, database: &str) -> anyhow::Result<Side> {
     let observer = super::observe(cluster).await?;
     let to = own_conninfo(&observer.cluster, &observer.observe(false).await)?;
-    Side::open("Ledgerline", to.without("dbname").or_default("dbname", database)).await
+    let mut target =
+        Side::open("Ledgerline", to.without("dbname").or_default("dbname", database)).await?;
+    target.cluster = observer.caller.cluster();
+    Ok(target)
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Import;
 use super::admission::Admission;
+use super::sides::Side;
 use super::texts::Texts;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,11 +41,26 @@ pub struct Pause {
     /// Whether it looked closed already. An earlier release did not note this.
     #[serde(default)]
     pub looked_closed: bool,
-    /// The name of the database on Ledgerline. Release 0.3.0 did not note it.
+    /// Release 0.3.0 did not note it.
     #[serde(default)]
-    pub destination: Option<String>,
+    pub destination: Option<Destination>,
     /// Whether clients may have been sent to Ledgerline, so that only an operator may open the source.
     pub has_moved: bool,
+}
+
+/// A database of Ledgerline's. Its name would not do, since every cluster and every restored copy may have that.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Destination {
+    pub cluster: u64,
+    database: u32,
+}
+
+impl Destination {
+    pub async fn of(target: &mut Side) -> anyhow::Result<Option<Destination>> {
+        let sql = "SELECT oid FROM pg_database WHERE datname = current_database()";
+        let database = target.value(sql).await?.parse()?;
+        Ok(target.cluster.map(|cluster| Destination { cluster, database }))
+    }
 }
 
 impl Record {

@@ -18,6 +18,8 @@ const OPTIONS_SINCE: u32 = 160_000;
 /// The setting that keeps [`Role::origin`]. Only a superuser can store it.
 const ORIGIN: &str = "ledgerline.imported_from";
 
+const UNKNOWN_PASSWORD: &str = "another password, as far as can be told";
+
 /// By their names.
 type Roles = BTreeMap<String, Role>;
 
@@ -62,6 +64,16 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
         match ours.get(name).map(|namesake| role.difference(namesake)) {
             None => role.create(&quoted, script),
             Some(None) => {}
+            Some(Some(UNKNOWN_PASSWORD)) => {
+                let change = match &role.origin {
+                    Some(origin) => format!("SET {ORIGIN} = {}", quote_literal(origin)),
+                    None => format!("RESET {ORIGIN}"),
+                };
+                script.problems.push(format!(
+                    "role {quoted}: Ledgerline has a role of that name with {UNKNOWN_PASSWORD}; rename either, \
+                     or if they are the same, run ALTER ROLE {quoted} {change}"
+                ));
+            }
             Some(Some(what)) => script.problems.push(format!(
                 "role {quoted}: Ledgerline has a role of that name with {what}; \
                  rename either, or make them alike"
@@ -132,7 +144,8 @@ pub async fn differences(
         (Some(theirs), Some(ours)) => {
             // Each member answers for its own memberships, and a role that came with no password needed one.
             let verifier = if theirs.verifier.is_empty() { "" } else { &ours.verifier }.to_owned();
-            let ours = Role { members: theirs.members.clone(), verifier, ..ours.clone() };
+            let (members, origin) = (theirs.members.clone(), theirs.origin.clone());
+            let ours = Role { members, verifier, origin, ..ours.clone() };
             theirs.difference(&ours).map(|what| format!("in Ledgerline it has {what}"))
         }
     };
@@ -181,11 +194,8 @@ impl Role {
                 self.verifier != ours.verifier && !is_copy,
                 "another password verifier (pg_authid.rolpassword)",
             ),
-            // A managed server hides every verifier, so two logins of two servers would look alike.
-            (
-                self.origin.is_some() && ours.origin.is_some() && !is_copy,
-                "another password, which an earlier import could not copy",
-            ),
+            // A managed server hides every verifier, so its login would look like any that has no password.
+            (self.verifier.is_empty() && self.origin != ours.origin, UNKNOWN_PASSWORD),
             (self.member_of != ours.member_of, "other memberships"),
             (!has_same_members, "other members"),
             (self.settings != ours.settings, "other settings"),

@@ -13,6 +13,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Side {
     name: &'static str,
     pub info: ConnInfo,
+    /// On Ledgerline, the cluster's id, if its metadata store answered.
+    pub cluster: Option<u64>,
     connection: Option<Connection>,
 }
 
@@ -20,11 +22,11 @@ impl Side {
     /// Does not retry, so that a wrong address or password is reported at once.
     pub async fn open(name: &'static str, info: ConnInfo) -> anyhow::Result<Side> {
         let connection = connect(&info).await.map_err(explain).context(name)?;
-        Ok(Side { name, info, connection: Some(connection) })
+        Ok(Side { name, info, cluster: None, connection: Some(connection) })
     }
 
     pub fn another(&self) -> Side {
-        Side { name: self.name, info: self.info.clone(), connection: None }
+        Side { name: self.name, info: self.info.clone(), cluster: self.cluster, connection: None }
     }
 
     /// Runs `work`, and again on a new connection for as long as it fails in a way that should pass.

@@ -195,7 +195,11 @@ async fn a_login_whose_password_is_hidden_is_not_taken_for_another_of_its_name()
 
     // A role is known by its server and its id there, so this one is as another server's would be.
     query(&superuser, &format!("DROP ROLE app; {create}")).await.unwrap();
-    assert!(failure(cluster.command(&check)).await.contains("role app: "));
+    let printed = failure(cluster.command(&check)).await;
+    let remedy = printed[printed.find("ALTER ROLE app").expect(&printed)..].lines().next().unwrap();
+    // Nor is it taken for a login of Ledgerline's own that has no password.
     query(&ours, "ALTER ROLE app RESET ledgerline.imported_from").await.unwrap();
+    assert!(failure(cluster.command(&check)).await.contains(remedy));
+    query(&ours, remedy).await.unwrap();
     cluster.run(&check).await;
 }

@@ -234,3 +234,15 @@ async fn a_superusers_client_that_comes_back_during_the_pause_does_not_hold_it_u
         () = hold_the_table => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_return_with_loss_closes_no_namesake_in_another_cluster() {
+    let (cluster, postgres, _) = servers().await;
+    for flags in ["", "--finish"] {
+        succeed(&mut import(&cluster, &postgres, flags)).await;
+    }
+    let other = Cluster::up("--storage-nodes 6 --groups 4 --replicas 0").await;
+    let printed = succeed(&mut import(&other, &postgres, "--return --accept-loss")).await;
+    assert!(printed.contains("Ledgerline was not closed"), "{printed}");
+    query(&other.writer().await, "CREATE TABLE t ()").await.unwrap();
+}
