@@ -6,10 +6,11 @@
 //!
 //! Either side is opened only under one lock on the source, and only once the other has been found closed under it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_source::Connection;
+use tokio::time::timeout;
 
 use super::admission::Admission;
 use super::closing::{self, Closing};
@@ -20,6 +21,9 @@ use super::schema::RELATIONS;
 use super::sides::Side;
 use super::way_back::{self, WayBack};
 use super::{SUBSCRIPTION, compare, guard, inventory, login, pause, schema, sequences};
+
+/// `--accept-loss` goes on without Ledgerline if closing that takes this long.
+const CLOSING_LIMIT: Duration = Duration::from_secs(10);
 
 const BEGIN_UNDER_LOCK: &str =
     "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = local;
@@ -243,16 +247,16 @@ pub async fn without_ledgerline(
             say!("No column shows how far {name} has come. Set it yourself.");
         }
         let open = opening(source, target.as_deref_mut(), &former, follower.as_ref()).await?;
-        if let Some(target) = target {
-            let closing = Closing::new();
-            let work = async {
-                closing.begin(target).await?;
-                commit_while_closed(source, target, &closing, &open).await
-            };
-            work.await.context("both sides may be closed; repeat the command")?;
-            has_closed = true;
-        } else {
-            source.execute(&format!("{BEGIN_UNDER_LOCK}; {open}; COMMIT")).await?;
+        let closing = Closing::new();
+        if let Some(target) = &mut target {
+            // A cluster that lets clients in, and cannot commit, is the very case for this option.
+            has_closed = matches!(timeout(CLOSING_LIMIT, closing.begin(target)).await, Ok(Ok(())));
+        }
+        match target.filter(|_| has_closed) {
+            Some(target) => commit_while_closed(source, target, &closing, &open)
+                .await
+                .context("both sides may be closed; repeat the command")?,
+            None => source.execute(&format!("{BEGIN_UNDER_LOCK}; {open}; COMMIT")).await?,
         }
         list_what_stays_behind(source).await?;
     }

@@ -246,3 +246,16 @@ async fn a_return_with_loss_closes_no_namesake_in_another_cluster() {
     assert!(printed.contains("Ledgerline was not closed"), "{printed}");
     query(&other.writer().await, "CREATE TABLE t ()").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_return_with_loss_opens_the_source_though_ledgerline_cannot_be_closed() {
+    let (cluster, postgres, [ours, _]) = servers().await;
+    for flags in ["", "--finish"] {
+        succeed(&mut import(&cluster, &postgres, flags)).await;
+    }
+    // The closing waits for this transaction.
+    query(&ours, "BEGIN; ALTER DATABASE ledgerline SET search_path = public").await.unwrap();
+    let printed = succeed(&mut import(&cluster, &postgres, "--return --accept-loss")).await;
+    assert!(printed.contains("Ledgerline was not closed"), "{printed}");
+    on_source(&postgres, "CREATE TABLE t ()").await;
+}
