@@ -165,7 +165,9 @@ async fn a_routine_that_retries_conflicts_ends_once_its_writer_is_deposed() {
     let (client, watcher) = (node.client().await, node.client().await);
     client.batch_execute("CREATE TABLE t (n int); INSERT INTO t VALUES (0)").await.unwrap();
     let retries = "DO $$ BEGIN PERFORM FROM t; LOOP
-        BEGIN PERFORM pg_sleep(0.001) FROM t; EXCEPTION WHEN serialization_failure THEN NULL; END;
+        BEGIN
+            BEGIN PERFORM pg_sleep(0.001) FROM t; EXCEPTION WHEN serialization_failure THEN NULL; END;
+        EXCEPTION WHEN serialization_failure THEN NULL; END;
     END LOOP; END $$";
     client.batch_execute("SET statement_timeout = '60s'").await.unwrap();
     let depose = async {
@@ -173,7 +175,9 @@ async fn a_routine_that_retries_conflicts_ends_once_its_writer_is_deposed() {
         crate::node::until_answer(&watcher, locks, "1").await;
         node.successor(ledgerline_engine::Config::default())
     };
+    let began = std::time::Instant::now();
     let (outcome, _successor) = tokio::join!(client.batch_execute(retries), depose);
+    assert!(began.elapsed().as_secs() < 60, "only its timeout has ended it");
     let code = crate::node::code(outcome);
     assert!(["40001", "57P01"].contains(&&*code), "{code}");
 }

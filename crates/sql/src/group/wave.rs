@@ -31,7 +31,8 @@ pub(super) struct Wave<'w, 'c> {
 impl Wave<'_, '_> {
     pub async fn run_and_commit(&mut self, turns: &mut TurnHistory) -> Result<Ticket, Halt> {
         let (now, statements) = (datetime::now(), self.statements);
-        let is_contended = turns.expects_staleness() | self.machine.wants_locks();
+        let is_contended =
+            turns.expects_staleness() | self.machine.wants_locks() | self.machine.expects_guards;
         // A time that is read under a lock cannot be guessed ahead, as a draw can.
         let suits = |it: &Arc<Compiled>| {
             !it.needs.reads_clock && !it.forecast_rests.is_resting(datetime::now)
@@ -44,6 +45,11 @@ impl Wave<'_, '_> {
                 return Ok(ticket);
             }
             return self.commit_plainly(true, turns).await;
+        }
+        if self.machine.expects_guards {
+            // The rehearsal has only guessed which locks must be held first, and this run finds out.
+            self.run(Mode::Real);
+            self.forget();
         }
         self.commit_plainly(is_contended, turns).await
     }

@@ -142,8 +142,8 @@ struct Compiler {
 
 impl Compiler {
     /// Checks a query whose rows the machine computes all at once, while the ordinary operators give each only after the last
-    /// has led to its writes. The query's own reads have its snapshot either way. But a volatile function would see those
-    /// writes, so none may read a table here, however deep it is called, and nothing may read the clock.
+    /// has led to its writes. The query's own reads have its snapshot either way. But a row lock or a volatile
+    /// function would see those writes. So here nothing may lock or read the clock, and no such function may read a table.
     fn ahead_of_writes<T>(&mut self, check: impl FnOnce(&mut Compiler) -> T) -> T {
         let outer = std::mem::replace(&mut self.is_ahead_of_writes, true);
         let checked = check(self);

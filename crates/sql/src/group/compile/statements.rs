@@ -14,7 +14,7 @@ use ledgerline_planner::plan::{
     PlanNode, Scan, Victims, WriteAction, WritePlan,
 };
 use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
-use ledgerline_value::{Result, Volatility};
+use ledgerline_value::{Category, Result, Volatility};
 
 use super::expressions::add_params;
 use super::{Compiler, Rights, address_of, obstacle, require};
@@ -105,6 +105,7 @@ impl Compiler {
             }
             // A group runs a call again if its row has changed, and so never rechecks one.
             Op::Lock { follows_calls, input: _, targets: _, recheck: _ } => {
+                require(!self.is_ahead_of_writes, "a lock in the query of a write")?;
                 require(!follows_calls, "a lock that follows a function's writes")?
             }
             Op::Join(join) => {
@@ -401,6 +402,16 @@ fn values_of(assignments: &Assignments) -> impl Iterator<Item = &Expr> {
     assignments.iter().map(|(_, value)| value)
 }
 
+/// Whether the new value of the column `id` reads nothing of the old row but that column, which is a number. An update that is
+/// made again meets a newer row than its connection's later calls could know of, so it must not carry a time out of that.
+fn copies_nothing(value: &Expr, id: usize, width: usize) -> bool {
+    let is_copied = |part: &Expr| match part.kind {
+        Kind::Slot(at) => at < width && (at != id || part.ty.category() != Category::Numeric),
+        _ => false,
+    };
+    value.find(&is_copied).is_none()
+}
+
 /// See [`Sql::amendment_params`].
 fn params_to_amend(write: &WritePlan) -> Option<Vec<usize>> {
     let (target, assignments, condition) = match &write.action {
@@ -424,6 +435,7 @@ fn params_to_amend(write: &WritePlan) -> Option<Vec<usize>> {
     let is_amendment = write.returning.is_none()
         && is_alone(target)
         && target.leaves().iter().all(is_alone)
+        && assignments.iter().all(|(id, value)| copies_nothing(value, *id, target.layout.width))
         && exprs().all(|expr| !expr.waits && !expr.is_volatile());
     let mut params = Vec::new();
     exprs().for_each(|expr| add_params(expr, &mut params));

@@ -119,7 +119,20 @@ impl<'c> Machine<'c> {
     #[inline]
     pub(super) fn note_guard(&mut self, row: GroupRow, lock: RowLock) {
         let lock = if lock == RowLock::Increment { RowLock::NoKeyUpdate } else { lock };
-        self.guards.push((row, lock));
+        if self.has_guessed {
+            self.has_guessed_guard = true;
+        } else {
+            self.guards.push((row, lock));
+        }
+    }
+
+    /// Notes a key that the call inserts. If no commit has that key, a rival's use of it makes the group stale. But if an
+    /// earlier call has only just deleted it, others can still lock it without a trace.
+    #[inline]
+    pub(super) fn note_claimed_key(&mut self, row: GroupRow) {
+        if !self.group.has_locked(row, RowLock::Update) {
+            self.note_guard(row, RowLock::Update);
+        }
     }
 
     /// A transaction that locks an account and then draws an id gets a later one than all who locked it before,
@@ -131,6 +144,7 @@ impl<'c> Machine<'c> {
             self.mode = Mode::Scouting;
         }
         self.required_guards = self.guards.len();
+        self.expects_guards |= self.has_guessed_guard;
     }
 
     /// Takes the turn and the locks that calls have asked for, if there are any. Says whether there were.

@@ -133,6 +133,10 @@ pub(super) struct Machine<'c> {
     /// The rows that the running transaction has locked, and how many of them before it last drew a value.
     guards: Vec<(GroupRow, RowLock)>,
     required_guards: usize,
+    /// Whether it has come to a lock only after a guess. Such a row is never locked, since no real run may come to it.
+    has_guessed_guard: bool,
+    /// Whether a call has gone on from such a lock to a draw, so that real runs will probably want guards.
+    pub expects_guards: bool,
     /// Set while a statement names the rows that it would lock, which a rehearsal does not get to.
     rehearsed_lock: Option<RowLock>,
     /// How many rows the running routine's own queries have locked.
@@ -171,6 +175,8 @@ impl<'c> Machine<'c> {
             cold_counter: None,
             guards: Vec::new(),
             required_guards: 0,
+            has_guessed_guard: false,
+            expects_guards: false,
             rehearsed_lock: None,
             locked_rows: 0,
             has_locks_of: SmallVec::new(),
@@ -195,7 +201,7 @@ impl<'c> Machine<'c> {
         self.start = (self.effects.counts.len(), self.effects.draws.len());
         self.cx.env.transaction_time = time;
         self.guards.clear();
-        self.required_guards = 0;
+        (self.required_guards, self.has_guessed_guard) = (0, false);
         Entropy::start_transaction(number);
     }
 

@@ -85,6 +85,7 @@ impl<'c> Machine<'c> {
     ) -> Outcome<()> {
         if let Some(row) = row {
             target.layout.encode_value(new, &mut self.spare.value)?;
+            self.note_claimed_key(row);
             let stored = self.group.put(row, &self.spare.value);
             self.tolerate_cold(stored)?;
         }
@@ -210,7 +211,10 @@ impl<'c> Machine<'c> {
                 let purpose = if holder.is_some() { Purpose::Insert } else { Purpose::Read };
                 match (holder, self.find(tree, key, purpose)?) {
                     (_, Found::Unknown) => return Ok(()),
-                    (Some(holder), Found::Absent(row)) => self.group.put(row, holder),
+                    (Some(holder), Found::Absent(row)) => {
+                        self.note_claimed_key(row);
+                        self.group.put(row, holder)
+                    }
                     (None, Found::Present(row)) => self.group.delete(row),
                     _ => return Err(FAILS),
                 }

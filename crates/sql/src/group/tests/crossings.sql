@@ -64,6 +64,7 @@ CREATE FUNCTION lucky_variable(k int) RETURNS int LANGUAGE plpgsql AS
 -- beside: UPDATE cells SET n = $2 WHERE id = $1
 -- beside: INSERT INTO cells VALUES ($1, $2) ON CONFLICT DO NOTHING
 -- beside: DELETE FROM cells WHERE id = $1 AND n < $2
+-- beside: INSERT INTO cells SELECT id + 1, $2 FROM cells WHERE id IN ($1, $1 + 1) FOR SHARE ON CONFLICT (id) DO UPDATE SET n = excluded.n
 -- beside: SELECT lock_and_put($1, $2)
 -- beside: SELECT put_and_lock($1, $2)
 -- beside: SELECT ($1::int + $2::int + 1250)::oid::regclass

@@ -85,6 +85,7 @@ async fn a_call_leaves_rather_than_lock_rows_past_its_limit() {
 async fn an_id_that_is_drawn_under_any_lock_follows_those_of_the_earlier_holders() {
     let exclusive = "SELECT FROM fees WHERE id = 1 FOR UPDATE";
     let passing = "INSERT INTO refunds VALUES (1); DELETE FROM refunds WHERE id = 1";
+    let claim = "INSERT INTO refunds VALUES (2)";
     for (lock, rival) in [
         (exclusive, exclusive),
         ("SELECT FROM fees WHERE id = 1 FOR SHARE", exclusive),
@@ -92,29 +93,57 @@ async fn an_id_that_is_drawn_under_any_lock_follows_those_of_the_earlier_holders
         ("INSERT INTO children VALUES (1, 1)", exclusive),
         ("INSERT INTO refunds VALUES (1)", passing),
         (passing, passing),
+        (claim, "DELETE FROM refunds WHERE id = 2; INSERT INTO refunds VALUES (2)"),
+        (claim, "SELECT FROM refunds WHERE id = 2 FOR KEY SHARE"),
     ] {
         let (node, [mut holder, mut caller, _]) = clients().await;
         holder
             .query(&format!(
-                "CREATE TABLE children (id int PRIMARY KEY, fee int REFERENCES fees);
+                "CREATE TABLE children (id int PRIMARY KEY, fee int REFERENCES fees); {claim};
                 CREATE SEQUENCE ids; SELECT nextval('ids');
                 CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$ {lock}; SELECT nextval('ids') $$"
             ))
             .await;
-        let call = caller.prepare_call("SELECT draw()").await;
-        // The group gets as far as it can without its turn, and the rival then comes and goes.
-        let mut txn = node.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
-        let mut ahead = ledgerline_engine::Group::default();
-        ahead.begin(&mut txn, false).unwrap();
-        ahead.take_turn(&mut txn).await.unwrap();
-        let overtake = async {
-            let mut replies = holder.query(&format!("{rival}; SELECT nextval('ids')")).await;
-            ahead.end(&txn);
-            replies.remove(replies.len() - 2)
-        };
-        let no_params = Vec::new();
-        let (own, rivals) = tokio::join!(biased; caller.call_in_group(&call, &no_params), overtake);
-        let [own, rivals] = [&own.unwrap()[0], &rivals].map(|id| id.parse::<i64>().unwrap());
-        assert!(own > rivals, "{lock}");
+        let free = caller.prepare_call("DELETE FROM refunds WHERE id = 2").await;
+        let (draw, mut runner) =
+            (caller.prepare_call("SELECT draw()").await, GroupRunner::new(&node));
+        let [_, number] = [&free, &draw].map(|call| caller.add(&mut runner, call, &Vec::new()));
+        let rival = format!("{rival}; SELECT nextval('ids')");
+        let replies = overtake(&node, &mut runner, holder.query(&rival)).await;
+        let own = caller.take(&runner, &draw, number).unwrap();
+        let [own, rivals] =
+            [&own[0], &replies[replies.len() - 2]].map(|id| id.parse::<i64>().unwrap());
+        assert!(own > rivals, "{lock} beside {rival}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_that_only_a_rehearsal_comes_to_is_never_locked() {
+    let (node, [mut asker, mut caller, _]) = clients().await;
+    // Most calls pass the test, so rehearsals guess that the one for the second row does too.
+    asker
+        .query(
+            "CREATE FUNCTION stamp(k int) RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN
+                IF EXISTS (SELECT FROM refunds WHERE id = k) THEN RETURN NULL; END IF;
+                UPDATE fees SET cents = cents + 1 WHERE id = k;
+                RETURN clock_timestamp();
+            END $$; INSERT INTO refunds VALUES (2)",
+        )
+        .await;
+    let groups = tokio::spawn(async move {
+        let (call, mut runner) =
+            (caller.prepare_call("SELECT stamp($1)").await, GroupRunner::new(&node));
+        for _ in 0..200 {
+            runner.clear();
+            for key in [2, 1, 1, 1] {
+                caller.add(&mut runner, &call, &params(&[&key]));
+            }
+            run_to_end(&mut runner).await;
+            assert!(caller.take(&runner, &call, 3).is_some());
+        }
+    });
+    while !groups.is_finished() {
+        asker.query("SELECT FROM fees WHERE id = 2 FOR UPDATE NOWAIT").await;
+    }
+    groups.await.unwrap();
 }

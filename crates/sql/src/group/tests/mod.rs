@@ -188,6 +188,24 @@ async fn run_to_end(runner: &mut GroupRunner) {
     }
 }
 
+/// Lets a group get as far as it can without its turn, runs `rival`, and then lets the group end.
+async fn overtake<T>(
+    node: &SharedState,
+    runner: &mut GroupRunner,
+    rival: impl Future<Output = T>,
+) -> T {
+    let mut txn = node.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
+    let mut ahead = ledgerline_engine::Group::default();
+    ahead.begin(&mut txn, false).unwrap();
+    ahead.take_turn(&mut txn).await.unwrap();
+    let rival = async {
+        let outcome = rival.await;
+        ahead.end(&txn);
+        outcome
+    };
+    tokio::join!(biased; run_to_end(runner), rival).1
+}
+
 /// Ends overdue passes, as the server's watchdog does, for as long as the node lasts.
 fn start_watchdog(node: &Arc<SharedState>) {
     let watched = Arc::downgrade(node);

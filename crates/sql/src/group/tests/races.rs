@@ -1,5 +1,8 @@
 //! Groups on several threads, beside ordinary calls, all on a few rows.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -144,38 +147,51 @@ async fn a_call_leaves_if_its_right_is_revoked_while_its_group_waits_for_the_tur
     assert_eq!(tokio::join!(biased; teller.call_in_group(&call, &no_params), revoke).0, None);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+/// The threads are many, so that one is sometimes stopped in the middle of a commit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 16)]
 async fn a_group_that_writes_nothing_sees_whole_commits() {
+    const PAYERS: usize = 8;
+    const SHARES: usize = 60;
     let node = start(ledgerline_engine::testing::writer()).await;
-    let mut reader = Client::log_in(&node, "admin").await;
-    reader
-        .query(
-            "CREATE TABLE shares (id int PRIMARY KEY, n int);
-            INSERT INTO shares SELECT i, 0 FROM generate_series(0, 399) i",
-        )
-        .await;
-    let pay = |first: usize, node: Arc<SharedState>| async move {
-        let mut payer = Client::log_in(&node, "admin").await;
-        let text =
-            format!("UPDATE shares SET n = n + 1 WHERE id BETWEEN {first} AND {first} + 199");
+    let schema = format!(
+        "CREATE TABLE shares (id int PRIMARY KEY, n int);
+        INSERT INTO shares SELECT i, 0 FROM generate_series(0, {PAYERS} * {SHARES}) i"
+    );
+    Client::log_in(&node, "admin").await.query(&schema).await;
+    let pay = |number: usize, node: Arc<SharedState>| async move {
+        let (mut payer, first) = (Client::log_in(&node, "admin").await, number * SHARES);
+        let text = format!("UPDATE shares SET n = n + 1 WHERE id >= $1 AND id < $1 + {SHARES}");
         payer.prepare(&text).await;
-        for _ in 0..1500 {
-            assert_eq!(payer.call(&text, &Vec::new()).await, ["UPDATE 200"]);
+        let first = params(&[&first]);
+        for _ in 0..1000 {
+            assert_eq!(payer.call(&text, &first).await, [format!("UPDATE {SHARES}")]);
         }
     };
-    let payers = [0, 200].map(|first| tokio::spawn(pay(first, node.clone())));
-    let retry =
-        reader.prepare_call("INSERT INTO shares VALUES (400, 0) ON CONFLICT DO NOTHING").await;
-    let text = "SELECT a.n - b.n FROM shares a, shares b WHERE a.id = $1 AND b.id = $1 + 199";
-    let (look_up, mut runner) = (reader.prepare_call(text).await, GroupRunner::new(&node));
-    while !payers.iter().all(|payer| payer.is_finished()) {
-        runner.clear();
-        reader.add(&mut runner, &retry, &Vec::new());
-        let numbers = [0, 200].map(|first| reader.add(&mut runner, &look_up, &params(&[&first])));
-        run_to_end(&mut runner).await;
-        for answer in numbers.iter().filter_map(|&number| reader.take(&runner, &look_up, number)) {
-            assert_eq!(answer[0], "0");
+    let payers = Vec::from_iter((0..PAYERS).map(|number| tokio::spawn(pay(number, node.clone()))));
+    let is_over = Arc::new(AtomicBool::new(false));
+    let read = |node: Arc<SharedState>, is_over: Arc<AtomicBool>| async move {
+        let (mut reader, mut runner) =
+            (Client::log_in(&node, "admin").await, GroupRunner::new(&node));
+        let retry =
+            format!("INSERT INTO shares VALUES ({PAYERS} * {SHARES}, 0) ON CONFLICT DO NOTHING");
+        let retry = reader.prepare_call(&retry).await;
+        let text = "SELECT a.n - b.n FROM shares a, shares b WHERE a.id = $1 AND b.id = $2";
+        let look_up = reader.prepare_call(text).await;
+        while !is_over.load(Relaxed) {
+            runner.clear();
+            reader.add(&mut runner, &retry, &Vec::new());
+            for first in (0..PAYERS).map(|number| number * SHARES) {
+                reader.add(&mut runner, &look_up, &params(&[&first, &(first + SHARES - 1)]));
+            }
+            run_to_end(&mut runner).await;
+            for answer in (1..=PAYERS).filter_map(|number| reader.take(&runner, &look_up, number)) {
+                assert_eq!(answer[0], "0");
+            }
+            tokio::task::yield_now().await;
         }
-    }
-    futures::future::try_join_all(payers).await.unwrap();
+    };
+    let readers = Vec::from_iter((0..6).map(|_| tokio::spawn(read(node.clone(), is_over.clone()))));
+    let paid = futures::future::try_join_all(payers).await;
+    is_over.store(true, Relaxed);
+    futures::future::try_join_all(readers).await.and(paid).unwrap();
 }

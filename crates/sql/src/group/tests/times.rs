@@ -48,3 +48,23 @@ async fn a_call_whose_parameter_names_the_present_leaves() {
         assert_eq!(client.call_in_group(&call, &params(&[&times])).await.is_some(), is_grouped);
     }
 }
+
+#[tokio::test]
+async fn a_call_begins_after_a_time_that_the_last_has_copied_from_a_busy_row() {
+    let node = start(ledgerline_engine::testing::writer()).await;
+    let (mut driver, mut dispatcher) =
+        (Client::log_in(&node, "admin").await, Client::log_in(&node, "admin").await);
+    driver
+        .query(
+            "CREATE TABLE rides (id int PRIMARY KEY, beat timestamptz, seen timestamptz, closed timestamptz);
+            INSERT INTO rides VALUES (1, now())",
+        )
+        .await;
+    let mut runner = GroupRunner::new(&node);
+    for set in ["seen = beat", "closed = now()"] {
+        let call = dispatcher.prepare_call(&format!("UPDATE rides SET {set} WHERE id = 1")).await;
+        dispatcher.add(&mut runner, &call, &Vec::new());
+    }
+    overtake(&node, &mut runner, driver.query("UPDATE rides SET beat = clock_timestamp()")).await;
+    assert_eq!(driver.query("SELECT seen = beat, seen < closed FROM rides").await[0], "t|t");
+}
