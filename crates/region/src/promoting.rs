@@ -156,6 +156,9 @@ impl Follower<'_> {
     async fn claim(&self, manner: Manner) -> Result<(), String> {
         let (leader, upstream) = (self.leader, self.upstream());
         if manner != Manner::Forced && !self.is_ordered() {
+            if leader.log.room().for_growth == 0 {
+                return Err("this region's storage is short of free space".into());
+            }
             // An idle source gives a standby no other chance to find that it has lost its own quorum.
             self.record_position().map_err(|Ended| "the leader is changing")?;
             let durable = leader.switch.host.timeout(STORE_PATIENCE, leader.settle()).await;

@@ -11,6 +11,7 @@ use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::Successor;
 
 use crate::handover::margins;
+use crate::past::last_promotion;
 use crate::promoting::STOP_LEASE;
 use crate::term::{Leader, RETRY_AFTER};
 use crate::{Answer, Promotion, Standing, Title, must_outwait};
@@ -118,6 +119,28 @@ impl Leader {
         let decided = self.switch.host.timeout(COUNT_PATIENCE, read).await.flatten();
         let standby = promotion.map(|promotion| (self.cluster, promotion.upstream.position.lsn));
         margins(standby, &decided.unwrap_or_default())
+    }
+
+    /// Takes over anew from the former source, for a region that was replaced there and is forced to write again.
+    /// Only a record in that archive stops its rival. `None` means that it could make none.
+    pub async fn retake(&self) -> Option<Promotion> {
+        let record = async {
+            let catalog = self.open_own_archive().await.ok()?.catalog().await.ok()?;
+            let mut promotion = last_promotion(&catalog, |_| true).await.ok()??;
+            // The former source has answered the first claim.
+            (promotion.upstream.since, promotion.is_lossless) =
+                (promotion.upstream.since.next(), false);
+            let (archive, own) = (
+                self.open_former(&promotion).await.ok()?,
+                promotion.upstream.takeover(self.cluster),
+            );
+            let is_last = archive
+                .decide(&archive.handovers().await.ok()?, Handover::Taken(own))
+                .await
+                .ok()?;
+            is_last.then_some(promotion)
+        };
+        self.switch.host.timeout(OUTWAIT, record).await.flatten()
     }
 
     /// Calls the handover off, for a stopped volume that is forced to write again.

@@ -330,6 +330,9 @@ impl Leader {
             let answer = match order {
                 Order::Promote(Manner::Forced) => {
                     match self.call_off(standing, self.switch.engine.position()).await {
+                        Ok(()) if stop.successor.is_outsider() => {
+                            return Ok(Duty::Promotes(self.retake().await));
+                        }
                         Ok(()) => return Ok(Duty::Promotes(None)),
                         Err(answer) => answer,
                     }

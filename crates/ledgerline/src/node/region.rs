@@ -59,7 +59,9 @@ pub fn export(region: &Region, metrics: &Metrics) {
         matches!(status.duty, Duty::Follows(_)).into()
     });
     gauge("region_lag_seconds", "How far a standby's leader is behind its source", |status| {
-        status.lag.map_or(0.0, |lag| lag.as_secs_f64())
+        let is_unknown =
+            status.is_too_old && status.duty.upstream().is_some_and(|it| it.as_of.is_none());
+        status.lag.map_or(if is_unknown { f64::INFINITY } else { 0.0 }, |lag| lag.as_secs_f64())
     });
     gauge("region_stuck", "1 while a standby's leader cannot go on", |status| {
         status.problem.is_some().into()

@@ -155,6 +155,10 @@ fn problems(status: &region::Status, region: &Region) -> Vec<Problem> {
                 format!("{what} That has every commit."),
                 "Run `ledgerline rejoin` to follow it.",
             ),
+            (None, None) if matches!(status.duty, Duty::Stopped(stop) if stop.successor.is_outsider()) => problem(
+                format!("{what} That was forced to, and has none of the commits that were taken here."),
+                "Save them, and then restore a new standby. See RegionStopped in the runbook.",
+            ),
             (None, None) => problem(what, "That has yet to say how much of the log it has."),
         });
     }

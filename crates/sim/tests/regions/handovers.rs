@@ -200,3 +200,17 @@ fn a_source_that_returns_from_a_long_outage_is_as_quick_to_stop_as_before() {
         assert!(world.promote(1, Manner::Disaster).await.is_lossless);
     });
 }
+
+#[test]
+fn a_region_that_was_forced_over_stops_its_rival_when_it_is_forced_in_turn() {
+    for_seeds(false, async |world| {
+        world.promote(1, Manner::Planned).await;
+        world.until_commits_in(1).await;
+        for (forced, replaced) in [(0, 1), (1, 0), (0, 1)] {
+            world.sim.sleep(2 * SECOND).await;
+            world.sites[forced].insist(Order::Promote(Manner::Forced)).await;
+            world.until_stopped(replaced).await;
+            world.until_commits_in(forced).await;
+        }
+    });
+}
