@@ -85,11 +85,11 @@ impl Follower<'_> {
     async fn weigh(&self, manner: Manner) -> Result<(), Answer> {
         let host = &self.leader.switch.host;
         // A claim stops the source, so none is made by a standby that could not take over.
-        self.check(manner, &[])?;
+        self.check(manner, &[]).map_err(Answer::Refused)?;
         if manner != Manner::Forced {
             let read = async { Ok(self.open().await?.handovers().await?) };
             let seen = self.within(RECORD_PATIENCE, read).await.map_err(unreadable)?;
-            self.check(manner, &seen.decided)?;
+            self.check(manner, &seen.decided).map_err(Answer::Refused)?;
         }
         let is_silent = self.is_source_silent();
         match manner {
@@ -178,7 +178,7 @@ impl Follower<'_> {
         let host = &self.leader.switch.host;
         let from = host.now();
         loop {
-            self.check(manner, &[])?;
+            self.check(manner, &[]).map_err(Answer::Refused)?;
             let (advanced_at, caught_up_at) = {
                 let reached = self.reached.lock();
                 (reached.advanced_at, reached.caught_up_at)
@@ -207,7 +207,7 @@ impl Follower<'_> {
             let seen = archive.handovers().await?;
             if let Err(refusal) = self.check(manner, &seen.decided) {
                 self.attempt.lock().ordered_at = None;
-                return Ok(Err(refusal));
+                return Ok(Err(Answer::Refused(refusal)));
             }
             let own = Handover::Taken(upstream.takeover(cluster));
             if seen.decided.last() != Some(&own) && !archive.decide(&seen, own).await? {
@@ -239,7 +239,8 @@ impl Follower<'_> {
         }
     }
 
-    fn check(&self, manner: Manner, decided: &[Handover]) -> Result<(), Answer> {
+    /// Fails with the reason to refuse a promotion, if there is one.
+    fn check(&self, manner: Manner, decided: &[Handover]) -> Result<(), String> {
         let problem = self.leader.with_term(|term| term.progress.problem.clone()).ok().flatten();
         let why = match (self.upstream().objection(self.leader.cluster, manner, decided), problem) {
             (Some(Objection::Rival(other)), _) => format!(
@@ -261,7 +262,7 @@ impl Follower<'_> {
             ),
             (None, _) => return Ok(()),
         };
-        Err(Answer::Refused(why))
+        Err(why)
     }
 }
 
