@@ -6,20 +6,24 @@
 //!
 //! Either side is opened only under one lock on the source, and only once the other has been found closed under it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_source::Connection;
+use tokio::time::timeout;
 
 use super::admission::Admission;
 use super::closing::{self, Closing};
 use super::follower::Follower;
 use super::interruptions::Interruptions;
-use super::record::Pause;
+use super::record::{Destination, Pause};
 use super::schema::RELATIONS;
 use super::sides::Side;
 use super::way_back::{self, WayBack};
 use super::{SUBSCRIPTION, compare, guard, inventory, login, pause, schema, sequences};
+
+/// `--accept-loss` goes on without Ledgerline if closing that takes this long.
+const CLOSING_LIMIT: Duration = Duration::from_secs(10);
 
 const BEGIN_UNDER_LOCK: &str =
     "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = local;
@@ -222,12 +226,12 @@ pub async fn without_ledgerline(
         require_rights(source, follower.as_ref()).await?;
         let former = Pause::stored(source, target.as_deref_mut()).await?;
         // Only the database that the source is known to have moved to is closed.
-        let mut target = target.filter(|_| former.destination.is_some());
-        if let Some((target, name)) = target.as_mut().zip(former.destination.as_ref()) {
-            let given = target.value("SELECT current_database()").await?;
+        let cluster = former.destination.map(|it| it.cluster);
+        let mut target = target.filter(|target| cluster.is_some() && target.cluster == cluster);
+        if let Some(target) = &mut target {
             ensure!(
-                given == *name,
-                "the source has moved to the database {name}; check --database"
+                Destination::of(target).await? == former.destination,
+                "the source has moved to another database of this cluster; check --database"
             );
         }
         match &follower {
@@ -243,16 +247,16 @@ pub async fn without_ledgerline(
             say!("No column shows how far {name} has come. Set it yourself.");
         }
         let open = opening(source, target.as_deref_mut(), &former, follower.as_ref()).await?;
-        if let Some(target) = target {
-            let closing = Closing::new();
-            let work = async {
-                closing.begin(target).await?;
-                commit_while_closed(source, target, &closing, &open).await
-            };
-            work.await.context("both sides may be closed; repeat the command")?;
-            has_closed = true;
-        } else {
-            source.execute(&format!("{BEGIN_UNDER_LOCK}; {open}; COMMIT")).await?;
+        let closing = Closing::new();
+        if let Some(target) = &mut target {
+            // A cluster that lets clients in, and cannot commit, is the very case for this option.
+            has_closed = matches!(timeout(CLOSING_LIMIT, closing.begin(target)).await, Ok(Ok(())));
+        }
+        match target.filter(|_| has_closed) {
+            Some(target) => commit_while_closed(source, target, &closing, &open)
+                .await
+                .context("both sides may be closed; repeat the command")?,
+            None => source.execute(&format!("{BEGIN_UNDER_LOCK}; {open}; COMMIT")).await?,
         }
         list_what_stays_behind(source).await?;
     }
