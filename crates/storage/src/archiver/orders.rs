@@ -125,7 +125,8 @@ impl Archiver {
     async fn keep_reporting_claims(&self, archive: &Archive, order: &Order) -> Infallible {
         loop {
             self.store.host.sleep(LOOK_FOR_CLAIMS_EVERY).await;
-            if let Ok(claims) = archive.list_successors().await
+            if self.store.host.wire.is_at_least(13)
+                && let Ok(claims) = archive.list_successors().await
                 && !claims.is_empty()
             {
                 let outcome = Box::new(ArchiveOutcome::ClaimsSoFar(claims));
