@@ -119,7 +119,7 @@ async fn run(
                     if is_probing { SocketHandle::probe } else { SocketHandle::stop_probing };
                 client().inspect(step);
             }
-            Signal::Cancel(_) | Signal::Signs(_) | Signal::Echo(_) => {}
+            Signal::Cancel(..) | Signal::Signs(_) | Signal::Echo(_) => {}
         }
     };
     let revoked = async {

@@ -34,8 +34,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// A session that has lost its node gets another with its next request, or else tries at some time in this
 /// range of seconds. Thousands of idle ones then do not crowd out those that have work.
 const IDLE_RETURN_SECONDS: std::ops::Range<f64> = 5.0..30.0;
-/// A cancel for a request that waits for room on its link follows it after this long, since an idle session would ignore it.
-const CANCEL_DELAY: Duration = Duration::from_millis(50);
 const TERMINATE: &[u8] = b"X\0\0\0\x04";
 
 struct Session<'a> {
@@ -51,7 +49,6 @@ struct Session<'a> {
     has_grown: bool,
     /// This is set once the client has its key.
     cancels: Option<Registration<'a>>,
-    cancel: Cancel,
     /// This is set while the client's bytes wait for a node.
     hold: Option<Hold>,
     /// The cluster in which the session has logged in, if its node has named one.
@@ -73,13 +70,6 @@ struct Hold {
     since: Instant,
     /// The client is probed once a second while its bytes are too many to read to their end.
     probes: u64,
-}
-
-enum Cancel {
-    None,
-    /// It has come for a request that waits for room on the link to its node.
-    Queued,
-    Delayed(Pin<Box<Sleep>>),
 }
 
 struct Pause {
@@ -136,7 +126,6 @@ pub async fn serve(
         needs_flush: false,
         has_grown: false,
         cancels: None,
-        cancel: Cancel::None,
         hold: None,
         cluster: None,
         pause: None,
@@ -375,7 +364,7 @@ impl Session<'_> {
         if !self.conversation.withdraw_requests(&farewell::cancelled()) {
             return Err(End::GivenUp(Farewell::Cancelled));
         }
-        (self.hold, self.cancel) = (None, Cancel::None);
+        self.hold = None;
         self.lose_node()
     }
 
@@ -438,38 +427,26 @@ impl Session<'_> {
 
     #[inline]
     fn pass_cancel_on(&mut self, task: &mut Context) -> Result<(), End> {
-        let is_raised = self.cancels.as_ref().is_some_and(Registration::take);
-        if is_raised || !matches!(self.cancel, Cancel::None) {
-            self.handle_cancel(is_raised, task)?;
+        if self.cancels.as_ref().is_some_and(Registration::take) {
+            self.handle_cancel(task)?;
         }
         Ok(())
     }
 
     #[cold]
-    fn handle_cancel(&mut self, is_raised: bool, task: &mut Context) -> Result<(), End> {
+    fn handle_cancel(&mut self, task: &mut Context) -> Result<(), End> {
         let has_requests = !self.conversation.requests.is_empty();
         if has_requests && (self.hold.is_some() || self.is_nowhere()) {
             // The answer is written in the task's next turn.
             task.waker().wake_by_ref();
             return self.withdraw();
         }
-        self.conversation.note_cancel();
-        let is_busy = self.conversation.position() == Position::Busy;
-        let (Some(node), Some(key), true) = (&self.node, self.conversation.key, is_busy) else {
-            self.cancel = if has_requests { Cancel::Queued } else { Cancel::None };
-            return Ok(());
-        };
-        if matches!(self.cancel, Cancel::Queued) {
-            self.cancel = Cancel::Delayed(Box::pin(sleep(CANCEL_DELAY)));
-        }
-        if let Cancel::Delayed(timer) = &mut self.cancel
-            && timer.as_mut().poll(task).is_pending()
-            && !is_raised
+        let bytes = self.conversation.note_cancel();
+        if let (Some(node), Some(key)) = (&self.node, self.conversation.key)
+            && (has_requests || self.conversation.position() == Position::Busy)
         {
-            return Ok(());
+            node.route.link.signal(node.channel.id(), Signal::Cancel(key, bytes));
         }
-        self.cancel = Cancel::None;
-        node.route.link.signal(node.channel.id(), Signal::Cancel(key));
         Ok(())
     }
 }

@@ -121,9 +121,10 @@ impl Conversation {
             && !requests::go_beyond_login(&self.login)
     }
 
-    /// Call for a cancel that goes to the node, which may be about to return the request.
-    pub fn note_cancel(&mut self) {
-        self.cancelled = Some(self.sent + self.requests.len() as u64);
+    /// Call for a cancel that goes to the node, which may be about to return the request. Gives how many of
+    /// the channel's bytes it concerns.
+    pub fn note_cancel(&mut self) -> u64 {
+        *self.cancelled.insert(self.sent + self.requests.len() as u64)
     }
 
     /// Answers every request that waits with `error`, so that none is ever sent. The session must then be

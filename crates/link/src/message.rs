@@ -68,7 +68,8 @@ pub enum Signal {
         /// A gateway answers with an [`Signal::Echo`] of this, unless it is 0.
         stamp: u64,
     },
-    Cancel(CancelKey),
+    /// A cancel can overtake its request, so it says how many of the channel's bytes the client had sent by then.
+    Cancel(CancelKey, u64),
     /// The node asks for the [`Signs`] of a channel's client, which is in another's way.
     Look,
     /// The node has the gateway probe that client's machine, or stop doing so.

@@ -218,6 +218,15 @@ impl Carried {
         !(is_misplaced || links.is_sending_away() || links.is_yielding())
     }
 
+    /// Says whether a cancel has yet to strike, and was sent after the bytes that are next to be run. Those
+    /// begin with the last `taken` bytes that have been taken from `client`.
+    #[inline]
+    pub fn is_cancelled(&self, session: &Session, client: &Client, taken: usize) -> bool {
+        let backend = session.backend();
+        let answered = || self.received.load(Relaxed) - (client.unread_bytes() + taken) as u64;
+        backend.check_interrupt().is_err() && backend.cancelled_bytes.load(SeqCst) > answered()
+    }
+
     #[cold]
     fn hold_or_release(
         &mut self,
@@ -228,7 +237,7 @@ impl Carried {
         let links = &self.shared.links;
         let (is_ended, is_sent_away) = (session.backend().is_terminated(), links.is_sending_away());
         // Only the gateway can answer a cancel for a request that has not begun, so the session goes back to it.
-        let is_cancelled = session.backend().check_interrupt().is_err();
+        let is_cancelled = self.is_cancelled(session, client, 0);
         let is_held = !is_sent_away && links.wait_for_handover(task.waker());
         if is_ended && !is_sent_away {
             return None;

@@ -259,6 +259,11 @@ impl Connection<'_> {
                 continue;
             }
             let ends_request = matches!(frame.kind, kind::QUERY | kind::SYNC | kind::FUNCTION_CALL);
+            if let Some(carried) = &self.carried
+                && carried.is_cancelled(&self.session, &self.client, frame.length())
+            {
+                self.session.keep_cancel();
+            }
             self.caller.note_ordinary(is_between_requests);
             if std::mem::replace(&mut is_between_requests, ends_request)
                 && self.client.begin_request()
@@ -309,7 +314,9 @@ impl Connection<'_> {
             self.prefetcher.after_wait();
             let mut is_idle = false;
             if is_between_requests && !in_transaction {
-                let may_run = self.carried.as_ref().is_none_or(|carried| carried.is_usual());
+                let may_run = self.carried.as_ref().is_none_or(|carried| {
+                    carried.is_usual() && !carried.is_cancelled(&self.session, &self.client, 0)
+                });
                 let ends = (&mut self.session, &mut self.client);
                 let next = self.caller.poll(task, ends, self.assignment, may_run);
                 if std::mem::take(&mut self.caller.has_answers) {

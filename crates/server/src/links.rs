@@ -268,7 +268,9 @@ impl Gateway {
             Event::Opened(id, opening) => {
                 carried::start(self.link.accept(id), opening, self.clone(), shared.clone());
             }
-            Event::Signal(_, Signal::Cancel(key)) => login::cancel(shared, key.pid, key.secret),
+            Event::Signal(_, Signal::Cancel(key, bytes)) => {
+                login::cancel(shared, key.pid, key.secret, bytes)
+            }
             Event::Signal(id, Signal::Signs(signs)) => {
                 self.signs.lock().entry(id).and_modify(|latest| *latest = Some(signs));
             }

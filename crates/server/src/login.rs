@@ -204,7 +204,7 @@ async fn negotiate(
                 attempt.is_open = false;
                 let mut fields = Fields(&packet);
                 if let (Ok(pid), Ok(secret)) = (fields.i32(), fields.i32()) {
-                    cancel(shared, pid, secret as u32);
+                    cancel(shared, pid, secret as u32, 0);
                 }
                 // libpq takes TLS that ends without `close_notify` for a failure of the cancel.
                 return handshake.stream.shutdown().await.ok().and(None);
@@ -227,8 +227,10 @@ async fn negotiate(
     handshake.conclude(outcome, attempt).await
 }
 
-pub fn cancel(shared: &Shared, pid: i32, secret: u32) {
+/// A gateway also says how many of its channel's `bytes` the cancel concerns.
+pub fn cancel(shared: &Shared, pid: i32, secret: u32, bytes: u64) {
     if let Some(backend) = shared.node.backend(pid).filter(|backend| backend.secret == secret) {
+        backend.cancelled_bytes.store(bytes, Ordering::SeqCst);
         backend.interrupt(Interrupt::Cancel);
     }
 }

@@ -93,6 +93,11 @@ pub fn take_frame(input: &mut BytesMut, logged_in: bool) -> Result<Option<Frame>
 }
 
 impl Frame {
+    /// How many bytes it took, with its type and its length.
+    pub fn length(&self) -> usize {
+        1 + 4 + self.body.len()
+    }
+
     /// `None` for the other kinds of message, and for a malformed one.
     pub fn message(&self) -> Option<Message<'_>> {
         let mut fields = Fields(&self.body);

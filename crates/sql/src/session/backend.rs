@@ -86,6 +86,8 @@ pub struct Backend {
     pub attempt: AtomicU32,
     /// Set when that session comes by a later channel, so that the end of this one revokes nothing.
     pub is_displaced: AtomicBool,
+    /// How many of the channel's bytes a carried session's client had sent when it last cancelled.
+    pub cancelled_bytes: AtomicU64,
     pub started: i64,
     pub client: Client,
     pub(crate) activity: Mutex<Activity>,
@@ -356,6 +358,7 @@ impl Backend {
             serial: AtomicU64::new(0),
             attempt: AtomicU32::new(0),
             is_displaced: AtomicBool::new(false),
+            cancelled_bytes: AtomicU64::new(0),
             started: datetime::now(),
             client,
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),

@@ -58,6 +58,11 @@ impl Session {
         }
     }
 
+    /// Has the cancel that has been raised strike the request at hand, which it has overtaken on a link.
+    pub fn keep_cancel(&mut self) {
+        self.wait_ended_by = Some(super::Interrupt::Cancel);
+    }
+
     /// Says why a session that is between transactions cannot move, if it cannot.
     ///
     /// Every field is named here, so whoever adds one must say whether it moves, ties or is of no account.

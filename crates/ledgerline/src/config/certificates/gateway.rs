@@ -18,7 +18,7 @@ use super::names::covers;
 use super::{AUTHORITY, Https, REVOKED, follow, revocation_list};
 use crate::config::secrets::{read, replace};
 
-const CERTIFICATE: &str = "gateway.pem";
+pub(super) const CERTIFICATE: &str = "gateway.pem";
 const KEY: &str = "gateway.key";
 pub(super) const FILES: [&str; 3] = [AUTHORITY, CERTIFICATE, KEY];
 /// Every certificate has these names, which never lead to another machine.

@@ -11,7 +11,7 @@ use ledgerline_host::real::Serial;
 
 use super::issue::{REPLACED, authority};
 use super::load::{Dated, parse};
-use super::{AUTHORITY, CERTIFICATE, REVOKED, revocation_list};
+use super::{AUTHORITY, CERTIFICATE, REVOKED, gateway, revocation_list};
 use crate::config::secrets::{read, read_file, replace};
 
 pub struct Revoked {
@@ -32,7 +32,9 @@ pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<Revoked> {
     let mut names = Vec::new();
     for file in files {
         let name = file.display();
-        for certificate in parse_whole(&read_file(file)?).with_context(|| name.to_string())? {
+        let mut certificates = parse_whole(&read_file(file)?).with_context(|| name.to_string())?;
+        certificates.extend(predecessors(folder, &certificates, &roots)?);
+        for certificate in certificates {
             let is_among = |others: &[Dated]| others.iter().any(|it| it.der == certificate.der);
             ensure!(!is_among(&roots), "{name} is an authority, which is changed and not revoked");
             ensure!(
@@ -53,6 +55,29 @@ pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<Revoked> {
     }
     replace(folder, &[(REVOKED, revocation_list::encode(&serials, &authority, &key)?)])?;
     Ok(Revoked { names, total: serials.len() })
+}
+
+/// Returns what renewals have replaced, for each gateway or machine whose present certificate is among
+/// `revoked`. Its older links, and its older keys, would otherwise still be good.
+fn predecessors(folder: &Path, revoked: &[Dated], roots: &[Dated]) -> anyhow::Result<Vec<Dated>> {
+    let mut found = Vec::new();
+    for (kind, file) in [("gateways", gateway::CERTIFICATE), ("machines", CERTIFICATE)] {
+        for holder in std::fs::read_dir(folder.join(kind)).into_iter().flatten() {
+            let holder = holder?.path();
+            let present = read(&holder, file).and_then(|pem| parse(&pem)).unwrap_or_default();
+            let is_revoked = present.iter().any(|own| revoked.iter().any(|it| it.der == own.der));
+            let replaced = holder.join(REPLACED);
+            if is_revoked && replaced.try_exists()? {
+                found.extend(
+                    parse_whole(&read_file(&replaced)?)
+                        .with_context(|| replaced.display().to_string())?,
+                );
+            }
+        }
+    }
+    // One from an earlier authority is good for nothing already.
+    found.retain(|it| roots.iter().any(|root| it.is_signed_by(root).unwrap_or(false)));
+    Ok(found)
 }
 
 /// The parser passes over whatever it does not take for a first line, such as one that is indented.
@@ -90,6 +115,19 @@ mod tests {
         let file = folder.path().join("stolen.pem");
         fs::write(&file, text).unwrap();
         revoke(folder.path(), &[file])
+    }
+
+    #[test]
+    fn a_gateway_is_revoked_with_the_certificates_that_it_had_before() {
+        let (folder, _) = renewed_twice();
+        let issue = |name| {
+            let out = secrets::gateway_directory(folder.path(), name);
+            secrets::create_for_gateway(folder.path(), &out, &[], None).unwrap();
+            read(&out, gateway::CERTIFICATE).unwrap()
+        };
+        let [first, _, present, ..] = ["one", "one", "one", "two", "two"].map(issue);
+        assert_eq!(revoke_text(&folder, &first).unwrap().total, 1);
+        assert_eq!(revoke_text(&folder, &present).unwrap().total, 3);
     }
 
     #[test]

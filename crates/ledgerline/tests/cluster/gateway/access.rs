@@ -40,7 +40,7 @@ pub async fn link(port: u16, tls: &Tls) -> Option<Arc<Link>> {
 }
 
 /// Sends all that `conversation` has, and gives it the next bytes from the node.
-async fn exchange(channel: &Channel, conversation: &mut Conversation) -> Option<Outcome> {
+pub async fn exchange(channel: &Channel, conversation: &mut Conversation) -> Option<Outcome> {
     while let bytes @ [_, ..] = conversation.sendable() {
         conversation.mark_sent(poll_fn(|task| channel.poll_send(task, bytes)).await.unwrap());
     }
@@ -56,6 +56,16 @@ async fn state_after_login(link: &Arc<Link>, opening: &Opening, config: Config) 
 
 /// The same, with the channel on which the session goes on.
 pub async fn log_in(link: &Arc<Link>, opening: &Opening, config: Config) -> (Channel, Vec<u8>) {
+    let (channel, mut conversation) = converse(link, opening, config).await;
+    conversation.resume();
+    (channel, conversation.sendable().to_vec())
+}
+
+pub async fn converse(
+    link: &Arc<Link>,
+    opening: &Opening,
+    config: Config,
+) -> (Channel, Conversation) {
     let (near, mut far) = tokio::io::duplex(1 << 16);
     let _client = tokio::spawn(async move { config.connect_raw(near, NoTls).await });
     let (channel, mut conversation) = (link.open(opening), Conversation::default());
@@ -67,8 +77,7 @@ pub async fn log_in(link: &Arc<Link>, opening: &Opening, config: Config) -> (Cha
         }
         exchange(&channel, &mut conversation).await;
     }
-    conversation.resume();
-    (channel, conversation.sendable().to_vec())
+    (channel, conversation)
 }
 
 /// Says whether the node takes the session up.

@@ -1,14 +1,16 @@
-//! Requests that wait at the gateway for a node, and whose clients give them up.
+//! Requests that no node has begun, and whose clients give them up.
 
 use std::time::Duration;
 
-use ledgerline_testbed::{Cluster, query, until};
+use ledgerline_link::{Opening, Position, Purpose, Signal};
+use ledgerline_testbed::{Cluster, ledgerline, query, succeed, until};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Config, NoTls};
 
+use super::access::{converse, exchange, identity, link};
 use super::{Connection, SMALL, gateway_metric};
 
 /// Sends `sql`, and cancels until that is answered.
@@ -23,6 +25,10 @@ async fn cancel(session: &Connection, sql: &str) -> Option<SqlState> {
         outcome = query(&session.client, sql) => outcome.unwrap_err().code().cloned(),
         () = cancels => unreachable!(),
     }
+}
+
+fn message(sql: &str) -> Vec<u8> {
+    [&b"Q"[..], &(sql.len() as u32 + 5).to_be_bytes(), sql.as_bytes(), b"\0"].concat()
 }
 
 /// Logs in, and gives the bare socket.
@@ -58,8 +64,7 @@ async fn a_held_request_never_runs_once_its_client_has_cancelled_it_or_left() {
         assert_eq!(cancel(session, sql).await, Some(SqlState::QUERY_CANCELED));
     }
     for (mut socket, padding) in leaving {
-        let sql = format!("INSERT INTO t VALUES ('left'){}\0", " ".repeat(padding));
-        let message = [&b"Q"[..], &(sql.len() as u32 + 4).to_be_bytes(), sql.as_bytes()].concat();
+        let message = message(&format!("INSERT INTO t VALUES ('left'){}", " ".repeat(padding)));
         _ = timeout(Duration::from_secs(1), socket.write_all(&message)).await;
     }
     until_metric("sessions", 3.0).await;
@@ -71,4 +76,30 @@ async fn a_held_request_never_runs_once_its_client_has_cancelled_it_or_left() {
     assert!(query(&beginning.client, "INSERT INTO t VALUES ('half')").await.is_err());
     let all = "SELECT string_agg(why, ' '), current_setting('application_name') FROM t";
     assert_eq!(query(&cancelling.client, all).await.unwrap(), "held|kept");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancel_that_overtakes_its_request_strikes_that_and_no_later_one() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let (admin, secrets) = (cluster.writer().await, cluster.dir.join("secrets"));
+    query(&admin, "CREATE TABLE t (why text)").await.unwrap();
+    succeed(ledgerline("certs --gateway one --out").arg(&secrets)).await;
+    let config: Config = cluster.dsn.parse().unwrap();
+    let tls = identity(&secrets, &secrets.join("gateways/one/gateway"));
+    let link = link(config.get_ports()[0], &tls).await.unwrap();
+    let (client, purpose) = ("192.0.2.7:51234".parse().unwrap(), Purpose::Writes);
+    let opening =
+        Opening { session: 7, client, is_secure: false, purpose, resumes: false, attempt: 0 };
+    let (channel, mut conversation) = converse(&link, &opening, config).await;
+    for why in ["cancelled", "later"] {
+        let before = conversation.note_cancel();
+        conversation.requests.extend(message(&format!("INSERT INTO t VALUES ('{why}')")));
+        let bytes = if why == "later" { before } else { conversation.note_cancel() };
+        link.signal(channel.id(), Signal::Cancel(conversation.key.unwrap(), bytes));
+        exchange(&channel, &mut conversation).await;
+        while conversation.position() != Position::Free {
+            exchange(&channel, &mut conversation).await;
+        }
+    }
+    assert_eq!(query(&admin, "TABLE t").await.unwrap(), "later");
 }
