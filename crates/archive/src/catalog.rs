@@ -38,6 +38,10 @@ impl Catalog {
         self.manifests.newest().map(|it| Batch { lsn: it.id.lsn, time: Some(it.time) })
     }
 
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
     pub fn manifests(&self) -> &Manifests {
         &self.manifests
     }
@@ -53,7 +57,7 @@ impl Catalog {
     }
 
     /// Returns the ranges of LSNs as of which every group can be given, in order (R19).
-    pub(crate) fn spans(&self) -> Vec<RangeInclusive<Lsn>> {
+    pub fn spans(&self) -> Vec<RangeInclusive<Lsn>> {
         self.common_spans(Chain::span)
     }
 

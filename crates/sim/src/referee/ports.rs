@@ -79,6 +79,23 @@ impl Pages for WatchedPages {
         self.inner.request(host, PageRequest { recipient, ..request });
     }
 
+    fn read_from(
+        &self,
+        page: PageId,
+        at: ReadPoint,
+        start: &Page,
+    ) -> BoxFuture<'static, Result<Page, ReadError>> {
+        self.inner.read_from(page, at, start)
+    }
+
+    fn check_stored(
+        &self,
+        page: PageId,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<(), ReadError>> {
+        self.inner.check_stored(page, at)
+    }
+
     fn inherited_upto(&self, at: ReadPoint) -> BoxFuture<'static, Result<Lsn, ReadError>> {
         self.inner.inherited_upto(at)
     }
@@ -123,6 +140,10 @@ impl WatchedRead {
             Err(ReadError::TooOld) => "page read: too old",
             Err(ReadError::Unavailable(_)) => "page read: unavailable",
             Err(ReadError::Abandoned) => "page read: abandoned",
+            Err(ReadError::Unbuildable(id)) => {
+                ensure!(false, PageBytes, "storage cannot rebuild page {}", id.0);
+                "page read: cannot be rebuilt"
+            }
             Err(ReadError::BadArchive(_) | ReadError::NoArchive) => {
                 unreachable!("a volume reads from its storage nodes")
             }

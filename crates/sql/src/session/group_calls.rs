@@ -40,7 +40,8 @@ impl Session {
             && !is_lost(&state.owed.ticket)
             && !state.backend.client.holds_advisory_lock()
             && !state.backend.client.has_lost_session_lock()
-            && !state.backend.is_terminated();
+            && !state.backend.is_terminated()
+            && self.cx.check_region_lag().is_ok();
         may_group.then_some(MayGroup(()))
     }
 
