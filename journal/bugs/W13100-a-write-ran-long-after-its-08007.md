@@ -11,6 +11,8 @@ The gateway gave its links up by closing their sockets, so its kernel went on re
 ## Fix
 A link is now closed with a reset, which drops what is unsent. That alone would miss requests in a proxy, or in the socket of a paused node. So the gateway echoes each heartbeat, which tells the node that the link is kept for 10 s from then. Bytes that come more than 8 s after the last echoed heartbeat are not read until a fresh echo follows, and no byte is read from a link that has ended. Holding them, where ending the link would also do, lets a paused gateway go on with its sessions.
 
+The echoes caused a bug of their own, which an existing test of a vanished gateway showed in one run of three. A gateway that hears nothing keeps repeating its last echo, and the node took each repeat for a sign of life, so that locks were kept for over 20 s. A link now counts as alive only while it acknowledges heartbeats.
+
 A statement that has begun, and waits for a lock, can still commit after its client has lost the connection, as without a gateway. A gateway of 0.3.0 sends no echo, and keeps the bug until it is upgraded.
 
 ## Test

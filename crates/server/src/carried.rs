@@ -147,7 +147,7 @@ impl Newcomer {
         let bearer = Arc::new(Bearer::new(opening, &gateway.certificate));
         let handshake = Handshake::carried(
             Box::new(Counted(channel, received.clone())),
-            vec![Peer::Socket(gateway.socket.clone()), behind],
+            vec![Peer::Link(gateway.socket.clone()), behind],
             is_secure.then(|| gateway.scram.clone()),
             bearer.clone(),
         );

@@ -39,6 +39,8 @@ const REMEMBERED_ROUNDS: u32 = 10;
 #[derive(Clone)]
 pub enum Peer {
     Socket(SocketHandle),
+    /// A gateway, which is sent heartbeats.
+    Link(SocketHandle),
     Behind(Arc<Behind>),
 }
 
@@ -46,6 +48,7 @@ impl Peer {
     fn signs(&self) -> Option<Signs> {
         match self {
             Peer::Socket(socket) => socket.signs(),
+            Peer::Link(socket) => socket.signs_of_hearing(),
             Peer::Behind(client) => client.signs(),
         }
     }
@@ -54,6 +57,7 @@ impl Peer {
         match self {
             Peer::Socket(socket) if is_probing => socket.probe(),
             Peer::Socket(socket) => socket.stop_probing(),
+            Peer::Link(_) => {}
             Peer::Behind(client) => client.set_probing(is_probing),
         }
     }

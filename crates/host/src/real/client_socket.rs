@@ -60,6 +60,14 @@ impl SocketHandle {
         Some(Signs { packets: info.tcpi_segs_in, unanswered: repeats.max(info.tcpi_probes) })
     }
 
+    /// The same for a peer that is written to all the time, so that only its acknowledgments count. One that
+    /// hears nothing may still be repeating its own last packet.
+    pub fn signs_of_hearing(&self) -> Option<Signs> {
+        let info = self.with(tcp_info)?;
+        let unanswered = info.tcpi_retransmits.max(info.tcpi_probes);
+        Some(Signs { packets: info.tcpi_bytes_acked as u32, unanswered })
+    }
+
     /// Says whether the peer has closed or reset the connection, even behind bytes that are unread.
     pub fn has_peer_left(&self) -> bool {
         const ESTABLISHED: u8 = 1;
