@@ -172,12 +172,16 @@ impl Transaction {
             let is_busy = sequence.stride == STEPS_AHEAD[1];
             if sequence.further.is_none() && (sequence.covered == 0 || is_busy) {
                 let stride = (sequence.stride * 2).clamp(STEPS_AHEAD[0], STEPS_AHEAD[1]);
-                let steps = stride.max(sequence.returned);
-                let ahead =
-                    (1..sequence.covered + steps).fold(next, |at, _| step(Some(at)).unwrap_or(at));
-                let commit = log(&handle.writer, id, ahead, sequence.returned > 0)?;
-                (sequence.further, sequence.ahead) = (Some((commit, steps)), Some(ahead));
-                (sequence.stride, sequence.returned) = (stride, 0);
+                let wanted = sequence.covered + stride.max(sequence.returned) - 1;
+                let (ahead, distance) = look_ahead(next, wanted, |at| step(Some(at)));
+                let steps = (distance + 1).saturating_sub(sequence.covered);
+                if steps > 0 {
+                    let commit = log(&handle.writer, id, ahead, sequence.returned > 0)?;
+                    (sequence.further, sequence.ahead) = (Some((commit, steps)), Some(ahead));
+                    sequence.returned = 0;
+                }
+                // Near its end a counter is not busy, or every draw would look ahead in vain.
+                sequence.stride = if distance < wanted { 0 } else { stride };
             }
             if let Some(further) = sequence.further.take_if(|_| sequence.covered == 0) {
                 (sequence.commit, sequence.covered) = further;
@@ -315,6 +319,29 @@ impl Transaction {
     }
 }
 
+/// Returns the position up to `wanted` steps after `from`, and the number of those steps.
+///
+/// A replica shows that position, and a dump restores it. So it goes at most half of the way to where the counter
+/// ends or wraps around: it must not seem to be used up, or to be behind the values that it has given.
+fn look_ahead(
+    from: Counter,
+    wanted: u32,
+    step: impl Fn(Counter) -> Option<Counter>,
+) -> (Counter, u32) {
+    let (mut at, mut increment, mut room) = (from, None, 0);
+    while room < 2 * wanted
+        && let Some(next) = step(at)
+    {
+        let difference = i128::from(next.last) - i128::from(at.last);
+        if *increment.get_or_insert(difference) != difference {
+            break;
+        }
+        (at, room) = (next, room + 1);
+    }
+    let distance = room / 2;
+    ((0..distance).fold(from, |at, _| step(at).unwrap_or(at)), distance)
+}
+
 /// Logs a counter's value, and removes its second row if it may have one.
 fn log(writer: &Arc<Writer>, id: u64, to: Counter, may_be_returned: bool) -> Result<CommitNumber> {
     let mut writes = Writes::default();
@@ -333,6 +360,28 @@ fn write(writes: &mut Writes, key: &[u8], value: Option<&[u8]>) {
 mod tests {
     use super::*;
     use crate::Isolation;
+
+    #[tokio::test]
+    async fn the_logged_position_is_never_behind_the_last_value_or_used_up_before_it() {
+        for (max, cycles) in
+            [2, 3, 40, 150, 5000].into_iter().flat_map(|max| [(max, false), (max, true)])
+        {
+            let engine = crate::testing::writer();
+            let mut transaction = engine.connect(0).begin(Isolation::ReadCommitted);
+            let step = |at: Option<Counter>| {
+                let next = at.map_or(1, |at| at.last + 1);
+                if next <= max { Some(next) } else { cycles.then_some(1) }
+            };
+            for _ in 0..2 * max {
+                let Some(drawn) = transaction.next_counter(7, step).await.unwrap() else { break };
+                let logged = transaction.read_stored(7).await.unwrap().0.unwrap().last;
+                assert!(
+                    drawn <= logged && (logged < max || drawn == max),
+                    "{drawn}, {logged} of {max}"
+                );
+            }
+        }
+    }
 
     #[tokio::test]
     async fn a_value_from_before_the_counter_was_set_is_not_taken_back() {
