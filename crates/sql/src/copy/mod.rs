@@ -315,6 +315,9 @@ async fn from_client(
             unfinished_line.cover(decoder.input.len())?;
         }
     }
+    if line == 0 && header == Header::Match {
+        bail!(BAD_COPY_FILE_FORMAT, "the header line is missing");
+    }
     writer.finish(cx).await.map(|()| count)
 }
 

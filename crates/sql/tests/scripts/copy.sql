@@ -6,6 +6,8 @@ COPY t FROM STDIN;
 104		4
 \.
 COPY t (word) FROM STDIN WITH (FORMAT csv, HEADER match);
+\.
+COPY t (word) FROM STDIN WITH (FORMAT csv, HEADER match);
 word
 "a,""b"""
 
