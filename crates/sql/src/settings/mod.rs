@@ -229,8 +229,12 @@ impl Settings {
         let (name, value) = match table::find(name) {
             Some(known) => {
                 let mut value = known.normalize(value.unwrap_or(&reset()))?;
-                if matches!(known.kind, table::Kind::DateStyle) && value == table::ISO_STYLE {
-                    value = self.get(known.name).unwrap_or_default().to_owned();
+                if matches!(known.kind, table::Kind::DateStyle) {
+                    if value == table::ISO_STYLE {
+                        value = self.get(known.name).unwrap_or_default().to_owned();
+                    } else if value == table::RESET_STYLE {
+                        value = reset();
+                    }
                 }
                 (known.name.to_owned(), value)
             }

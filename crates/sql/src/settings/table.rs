@@ -46,6 +46,8 @@ pub enum Kind {
 
 /// A `DateStyle` that leaves the order of day and month as it is.
 pub const ISO_STYLE: &str = "ISO";
+/// A `DateStyle` that returns to the order which the session began with.
+pub const RESET_STYLE: &str = "default";
 pub const ISOLATION_LEVELS: &[&str] =
     &[ReadUncommitted.name(), ReadCommitted.name(), RepeatableRead.name(), Serializable.name()];
 const MESSAGE_LEVELS: &[&str] = &[
@@ -335,10 +337,14 @@ impl Definition {
             }
             Kind::TimeZone => TimeZone::parse(value)?.to_string(),
             Kind::DateStyle => {
-                let mut order = None;
+                let (mut order, mut unordered) = (None, ISO_STYLE);
                 for word in value.to_ascii_lowercase().split(',') {
                     let named = match word.trim() {
-                        "iso" | "default" => continue,
+                        "iso" => continue,
+                        "default" => {
+                            unordered = RESET_STYLE;
+                            continue;
+                        }
                         "mdy" | "us" | "noneuro" | "noneuropean" => "MDY",
                         "dmy" | "euro" | "european" => "DMY",
                         _ => return Err(SqlError::unsupported(format!("{name} = \"{value}\""))),
@@ -347,7 +353,7 @@ impl Definition {
                         return Err(invalid());
                     }
                 }
-                order.map_or(ISO_STYLE.to_owned(), |order| format!("ISO, {order}"))
+                order.map_or(unordered.to_owned(), |order| format!("ISO, {order}"))
             }
             Kind::Only(spellings) => {
                 let plain = |text: &str| text.replace(' ', "").to_ascii_lowercase();

@@ -31,6 +31,9 @@ pub(super) struct Windowing<'p> {
     has_more: bool,
     /// Whether all the calls look only at the current row's peers.
     is_piecemeal: bool,
+    /// Whether no row is read before a call needs it, so that the last group of peers may be incomplete.
+    /// Reading a row may lock it, and `ROLLBACK TO` would free that lock before a cursor gave the row.
+    is_row_by_row: bool,
     budget: Option<Budget>,
     /// The next of the held rows to give, and its peer group.
     at: usize,
@@ -72,6 +75,11 @@ impl<'p> Windowing<'p> {
             held: Held { order: &plan.order, rows, groups, rows_before: 0, groups_before: 0 },
             has_more: false,
             is_piecemeal: plan.calls.iter().all(|(call, _)| call.looks_only_at_peers()),
+            is_row_by_row: plan.input.has_effects()
+                && plan.calls.iter().all(|(call, _)| {
+                    use WindowFunction::*;
+                    matches!(call.function, RowNumber | Rank | DenseRank | Lag | Lead)
+                }),
             budget: None,
             at: 0,
             group: 0,
@@ -129,8 +137,7 @@ impl<'p> Windowing<'p> {
         // the only function, each row is a group.
         let extra_bytes =
             size_of::<usize>() + self.sliding.iter().flatten().count() * SlidingFrame::ROW_BYTES;
-        let counts_only =
-            plan.calls.iter().all(|(call, _)| call.function == WindowFunction::RowNumber);
+        let counts_only = counts_only(plan);
         while input.has_row(run, BATCH_ROWS).await? && has_keys(input.row(), &plan.partition, keys)
         {
             let row = input.row();
@@ -146,15 +153,41 @@ impl<'p> Windowing<'p> {
             }
             budget.require(row_bytes(row) + extra_bytes)?;
             held.rows.push(input.take());
+            if self.is_row_by_row {
+                break;
+            }
         }
         held.groups.push(held.rows.len());
         Ok(())
     }
 
-    /// Whether the next row, or one that the current row's calls look at, may be after the held ones.
+    /// Adds one row to the held ones. Returns false if there is none, or if it is for [`Self::load`] to take.
+    async fn read_one(&mut self, run: &mut Run<'_>) -> Result<bool> {
+        let Windowing { plan, input, held, keys: Some(keys), budget: Some(budget), .. } = self
+        else {
+            return Ok(false);
+        };
+        if !input.has_row(run, BATCH_ROWS).await? || !has_keys(input.row(), &plan.partition, keys) {
+            return Ok(false);
+        }
+        let row = input.row();
+        let is_peer = plan.order.iter().all(|&(at, _)| row[at] == held.rows.last()[at]);
+        if self.is_piecemeal && (!is_peer || counts_only(plan)) {
+            return Ok(false);
+        }
+        budget.require(row_bytes(row) + size_of::<usize>())?;
+        if is_peer {
+            held.groups.pop();
+        }
+        held.rows.push(input.take());
+        held.groups.push(held.rows.len());
+        Ok(true)
+    }
+
+    /// Whether a row that the current row's calls look at may be after the held ones.
     fn lacks_rows(&self, run: &Run<'_>) -> Result<bool> {
         let Windowing { ref held, at, group, .. } = *self;
-        let mut lacks = at + 1 == held.rows.len();
+        let mut lacks = false;
         for ((call, offset), last_edges) in self.plan.calls.iter().zip(&self.last_edges) {
             let place = CurrentRow { run, held, call, offset: *offset, at, group, last_edges };
             lacks |= place.horizon()? >= held.rows.len();
@@ -193,13 +226,25 @@ impl<'p> Windowing<'p> {
     }
 }
 
+fn counts_only(plan: &Window) -> bool {
+    plan.calls.iter().all(|(call, _)| call.function == WindowFunction::RowNumber)
+}
+
 impl Operator for Windowing<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        while out.has_room(want) && (self.at < self.held.rows.len() || self.load(run).await?) {
+        while out.has_room(want)
+            && (self.at < self.held.rows.len()
+                || self.is_row_by_row && self.read_one(run).await?
+                || self.load(run).await?)
+        {
             if self.at == self.held.groups[self.group + 1] {
                 self.group += 1;
             }
-            while self.has_more && !self.is_piecemeal && self.lacks_rows(run)? {
+            while self.is_row_by_row && self.lacks_rows(run)? && self.read_one(run).await? {}
+            while self.has_more
+                && !self.is_piecemeal
+                && (self.at + 1 == self.held.rows.len() || self.lacks_rows(run)?)
+            {
                 self.read_on(run, self.held.rows.len() + BATCH_ROWS).await?;
             }
             for value in self.held.rows.row(self.at).iter() {
