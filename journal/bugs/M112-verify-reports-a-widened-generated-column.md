@@ -11,10 +11,11 @@ ddl/table/retype.rs casts the stored value, and crates/sql/src/verify computes i
 
 ## Fix
 `verify` passes a number or a time that is exactly its expression's value rounded to fewer digits. Computing the column anew was dropped, since PostgreSQL keeps the old values.
-The catalog keeps no earlier type, so old rows are still reported after a change to another kind of type, as from `numeric` to `text`. docs/verify.md says so.
-For the same reason a wrong value passes if it happens to be such a rounding, as 12.00 is of 12.34, even in a column that was never changed.
-A mark on the column would mend both. It is a new stored field, which nodes of 0.2.0 would refuse during an upgrade, and was not built.
+That passed a wrong value which happened to be such a rounding, as 12.00 is of 12.34, and still reported old rows after a change from `numeric` to `text`.
+
+So a generated column now records its former types, once 0.3.0 is shut out. `verify` passes exactly what the expression gives when it is converted through those.
+A column that an earlier release made has no such record of its past, and there a rounding still passes.
 
 ## Test
 `crates/sql/tests/schedules/ledgerline_only/widened_columns.txt`.
-`a_generated_column_passes_after_a_change_to_another_kind_of_type` in `crates/server/tests/server/verify.rs` is expected to fail.
+`a_generated_column_passes_after_a_change_to_another_kind_of_type` in `crates/server/tests/server/verify.rs`.

@@ -1,58 +1,9 @@
 //! The default collation has the order and the letters of the database's locale. The others sort by bytes, and
 //! have the letters of ASCII.
 
-use ledgerline_value::{Category, Locale, Result, SqlError, Type, bail};
-use serde::{Deserialize, Serialize};
+use ledgerline_value::{Collation, Locale, Type};
 
-use crate::{Catalog, Column, Oid};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Collation {
-    Default,
-    C,
-    Posix,
-}
-
-impl Collation {
-    /// Finds the collation that a `COLLATE` clause names for a value of type `ty`. Returns `None`
-    /// if `name` has no parts.
-    pub fn named(name: &[&str], ty: &Type) -> Result<Option<Collation>> {
-        let collation = match name.last() {
-            None => return Ok(None),
-            Some(&"default") => Collation::Default,
-            Some(&("C" | "ucs_basic")) => Collation::C,
-            Some(&"POSIX") => Collation::Posix,
-            Some(other) => {
-                return Err(SqlError::unsupported(format_args!("collation \"{other}\"")));
-            }
-        };
-        if ty.innermost().category() != Category::String {
-            bail!(DATATYPE_MISMATCH, "collations are not supported by type {ty}");
-        }
-        Ok(Some(collation))
-    }
-
-    /// Whether it has the letters of ASCII, whatever the database's locale.
-    pub fn is_c(self) -> bool {
-        self != Collation::Default
-    }
-
-    pub fn oid(self) -> Oid {
-        match self {
-            Collation::Default => 100,
-            Collation::C => 950,
-            Collation::Posix => 951,
-        }
-    }
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Collation::Default => "default",
-            Collation::C => "C",
-            Collation::Posix => "POSIX",
-        }
-    }
-}
+use crate::{Catalog, Column};
 
 impl Catalog {
     /// Whether the default collation sorts text otherwise than by its bytes.
@@ -68,6 +19,11 @@ impl Catalog {
             None | Some(Collation::Default) => self.database().ctype,
             Some(Collation::C | Collation::Posix) => Locale::C,
         }
+    }
+
+    /// Whether every expression means over one column what it does over the other.
+    pub fn have_same_type(&self, one: &Column, other: &Column) -> bool {
+        (&one.ty, one.typmod) == (&other.ty, other.typmod) && self.have_same_letters(one, other)
     }
 
     pub fn have_same_letters(&self, one: &Column, other: &Column) -> bool {

@@ -2,7 +2,7 @@
 //! are decoded with no catalog, whatever DDL has come since.
 
 use ledgerline_engine::{Description, TreeId};
-use ledgerline_value::{Result, Type};
+use ledgerline_value::{FullType, Result, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{encode, is_default};
@@ -147,7 +147,7 @@ impl TableDescription {
         let column = |it: &ColumnDescription| Column {
             missing: it.missing.clone(),
             dropped: it.dropped,
-            ..Column::new("", it.ty.clone(), -1)
+            ..Column::new("", FullType::plain(it.ty.clone()))
         };
         let columns: Vec<_> = self.columns.iter().map(column).collect();
         Layout::new(TreeId(0), self.key.clone(), &columns)

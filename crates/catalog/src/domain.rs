@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{DomainType, Type};
+use ledgerline_value::{DomainType, FullType, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -54,7 +54,10 @@ impl Domain {
             owner: self.owner,
             acl: None,
             comment: None,
-            columns: vec![Column::new("value", self.under.clone(), self.typmod)],
+            columns: vec![Column::new(
+                "value",
+                FullType { ty: self.under.clone(), typmod: self.typmod, collation: None },
+            )],
             kind: RelationKind::Composite,
         }
     }

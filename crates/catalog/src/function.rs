@@ -1,6 +1,6 @@
 //! User-defined functions and procedures.
 
-use ledgerline_value::{Field, NO_TYPMOD, Result, Signature, Type, Volatility, bail};
+use ledgerline_value::{Field, Result, Signature, Type, Volatility, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::{Acl, Oid, StoredSql};
@@ -132,16 +132,12 @@ impl Function {
         if self.returns != Type::Record || self.outputs().next().is_none() {
             return self.returns.clone();
         }
-        let fields = self.outputs().enumerate().map(|(position, parameter)| Field {
-            name: match parameter.name.as_str() {
+        let fields = self.outputs().enumerate().map(|(position, parameter)| {
+            let name = match parameter.name.as_str() {
                 "" => format!("column{}", position + 1),
                 name => name.to_owned(),
-            },
-            ty: parameter.ty.clone(),
-            typmod: NO_TYPMOD,
-            column: None,
-            is_collated_c: false,
-            is_collated_by_default: false,
+            };
+            Field::new(name, parameter.ty.clone())
         });
         Type::record_of(fields.collect::<Vec<_>>())
     }

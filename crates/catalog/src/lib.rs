@@ -47,7 +47,6 @@ mod types;
 
 pub use aggregate::{Aggregate, SupportFunction};
 pub use cache::CatalogCache;
-pub use collation::Collation;
 pub use conflicts::{AMEND, Claim, REFER, RESHAPE};
 pub use constraint::{
     Check, ForeignKey, Index, IndexKey, IndexMethod, IndexState, KeySource, ReferentialAction,
@@ -60,6 +59,7 @@ pub use domain::Domain;
 pub use engine_error::{EngineResult, engine_error};
 pub use function::{Advice, BoundBody, Function, Language, Parallel, Parameter, ParameterMode};
 pub use index_version::FUNCTIONS_VERSION;
+pub use ledgerline_value::Collation;
 pub use names::Namer;
 pub use names::schema_and_name;
 pub use object::{EnumLabel, EnumType, Object, Schema};

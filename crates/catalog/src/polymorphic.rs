@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_value::{Result, Type, TypeBindings};
 
-use crate::{Catalog, Function};
+use crate::{Catalog, Collation, Function};
 
 /// Marks such a copy, which is never stored.
 #[derive(Clone, Debug, PartialEq)]
@@ -14,7 +14,8 @@ pub struct Instance {
     pub declared: Arc<Function>,
     /// Tells it from the function's copies for other types.
     pub key: Arc<str>,
-    pub is_collated_c: bool,
+    /// The collation that the call gives the routine's variables. `None` leaves each that of its type.
+    pub collation: Option<Collation>,
 }
 
 impl Function {
@@ -38,18 +39,21 @@ impl Function {
                 false => format!("{} ", ty.oid()),
             };
         }
-        copy.instance =
-            Some(Instance { declared: self.clone(), key: key.into(), is_collated_c: false });
+        copy.instance = Some(Instance {
+            declared: self.clone(),
+            key: key.into(),
+            collation: Some(Collation::Default),
+        });
         Ok(copy)
     }
 
-    /// Returns the copy, of a function or of its instance, for arguments that are collated C.
-    pub fn collated_c(self: &Arc<Function>) -> Function {
+    /// Returns the copy, of a function or of its instance, for a call with this collation.
+    pub fn collated(self: &Arc<Function>, collation: Option<Collation>) -> Function {
         let (declared, key) = match &self.instance {
             Some(instance) => (instance.declared.clone(), &*instance.key),
             None => (self.clone(), ""),
         };
-        let instance = Instance { declared, key: format!("{key}C").into(), is_collated_c: true };
+        let instance = Instance { declared, key: format!("{key}{collation:?}").into(), collation };
         Function { instance: Some(instance), ..Function::clone(self) }
     }
 }
@@ -76,7 +80,8 @@ impl Catalog {
             (Type::Composite(held), Type::Composite(now)) => {
                 held.fields == now.fields
                     && held.fields.iter().zip(&*now.fields).all(|(a, b)| {
-                        (a.typmod, a.column) == (b.typmod, b.column) && self.has_current_type(&a.ty)
+                        (a.full_type(), a.column) == (b.full_type(), b.column)
+                            && self.has_current_type(&a.ty)
                     })
             }
             _ => true,

@@ -335,6 +335,10 @@ impl Catalog {
         self.role(role).is_some_and(|role| role.superuser)
     }
 
+    pub fn manages_roles(&self, role: Oid) -> bool {
+        self.role(role).is_some_and(|role| role.superuser || role.create_role)
+    }
+
     /// Whether `role` may `SET ROLE` to `other`.
     pub fn is_member_of(&self, role: Oid, other: Oid) -> bool {
         self.is_superuser(role) || self.reaches(role, other, false)

@@ -1,6 +1,6 @@
 //! Tables, views and sequences: whatever a query can name in `FROM`.
 
-use ledgerline_value::{Result, Type, bail, wire};
+use ledgerline_value::{FullType, Result, Type, bail, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::is_default;
@@ -77,6 +77,13 @@ pub struct Column {
     /// `default` is a `GENERATED ALWAYS AS (…) STORED` expression over the row's other columns.
     #[serde(default, skip_serializing_if = "is_default")]
     pub generated: bool,
+    /// The types and modifiers that a generated column has had before, oldest first. Its old rows were
+    /// converted from those, and not computed again.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub former_types: Vec<(Oid, i32)>,
+    /// Whether `former_types` has them all. Release 0.3.0 kept none.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_all_former_types: bool,
     /// The target from `SET STATISTICS`, or -1 if there is none.
     pub statistics: i32,
     /// Whether increments of the column may run side by side, as chosen by `SET (commutative = …)`.
@@ -272,17 +279,23 @@ pub struct Sequence {
 }
 
 impl Column {
-    pub fn new(name: impl Into<String>, ty: Type, typmod: i32) -> Column {
+    pub fn full_type(&self) -> FullType {
+        FullType { ty: self.ty.clone(), typmod: self.typmod, collation: self.collation }
+    }
+
+    pub fn new(name: impl Into<String>, FullType { ty, typmod, collation }: FullType) -> Column {
         Column {
             name: name.into(),
             ty,
             typmod,
-            collation: None,
+            collation,
             not_null: false,
             default: None,
             missing: None,
             identity: None,
             generated: false,
+            former_types: Vec::new(),
+            has_all_former_types: false,
             statistics: -1,
             commutative: None,
             dropped: false,

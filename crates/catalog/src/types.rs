@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ledgerline_value::{self as value, CompositeType, Field, Result, SqlError, Type, bail, error};
+use ledgerline_value::{
+    self as value, CompositeType, Field, Result, SqlError, Type, Value, bail, error,
+};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, TypeName, a_const};
 use rustc_hash::FxHashMap;
@@ -61,12 +63,8 @@ impl Relation {
     /// Returns the type of a whole row: the columns that have not been dropped.
     pub fn row_type(&self) -> Type {
         let field = |(id, column): (_, &Column)| Field {
-            name: column.name.clone(),
-            ty: column.ty.clone(),
-            typmod: column.typmod,
             column: Some(id),
-            is_collated_c: column.collation.is_some_and(crate::Collation::is_c),
-            is_collated_by_default: column.collation == Some(crate::Collation::Default),
+            ..Field::of(&column.name, column.full_type())
         };
         let fields: Arc<[Field]> = self.live_columns().map(field).collect();
         if self.oid < FIRST_USER_OID {
@@ -162,6 +160,35 @@ impl Catalog {
     pub fn renewed<'a>(&self, ty: &'a Type) -> Cow<'a, Type> {
         let is_users = ty.oid() >= FIRST_USER_OID;
         is_users.then(|| self.type_by_oid(ty.oid())).flatten().map_or(Cow::Borrowed(ty), Cow::Owned)
+    }
+
+    /// Returns a value of `ty` with the names that its enums' labels have in this catalog.
+    pub fn with_present_labels(&self, ty: &Type, value: &Value) -> Result<Value> {
+        Ok(match (ty.base(), value) {
+            (ty @ Type::Enum(_), Value::Enum(label)) => match &*self.renewed(ty) {
+                Type::Enum(present) => present.by_rank(&label.rank).unwrap_or(value.clone()),
+                _ => value.clone(),
+            },
+            (Type::Array(element), Value::Array(array)) if element.holds_enum() => {
+                array.map(|item| self.with_present_labels(element, item))?.into()
+            }
+            (_, Value::Record(record)) => {
+                let values = record.fields.iter().zip(&record.values);
+                let values =
+                    values.map(|(field, value)| self.with_present_labels(&field.ty, value));
+                Value::record(record.fields.clone(), values.collect::<Result<_>>()?)
+            }
+            _ => value.clone(),
+        })
+    }
+
+    /// Whether any label of an enum has another name here than in this version of it.
+    pub fn has_renamed_label(&self, then: &ledgerline_value::EnumType) -> bool {
+        let Some(present) = self.enum_type(then.oid) else { return false };
+        then.labels.iter().any(|label| {
+            let at = present.labels.binary_search_by_key(&&label.rank, |label| &label.rank);
+            at.is_ok_and(|at| present.labels[at].name != *label.name)
+        })
     }
 
     /// Gives each mention of a user's type its present labels or fields. `changed` has each object that was
@@ -363,8 +390,7 @@ fn redefines_type(old: &Object, new: &Object) -> bool {
 
 fn has_same_row_type(old: &Relation, new: &Relation) -> bool {
     let is_same = |(old, new): (&Column, &Column)| {
-        (&old.name, old.ty.oid(), old.typmod, old.dropped)
-            == (&new.name, new.ty.oid(), new.typmod, new.dropped)
+        (&old.name, old.full_type(), old.dropped) == (&new.name, new.full_type(), new.dropped)
     };
     old.name == new.name
         && old.columns.len() == new.columns.len()
@@ -392,7 +418,6 @@ fn modifier(node: &Node) -> Result<i32> {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_value::NO_TYPMOD;
 
     use super::*;
 
@@ -404,7 +429,7 @@ mod tests {
             owner: crate::BOOTSTRAP_SUPERUSER,
             acl: None,
             comment: None,
-            columns: vec![Column::new("id", ty, NO_TYPMOD)],
+            columns: vec![Column::new("id", ledgerline_value::FullType::plain(ty))],
             kind: RelationKind::Composite,
         }
     }

@@ -5,6 +5,7 @@ mod command;
 mod definitions;
 mod env;
 pub mod expr;
+pub mod labels;
 pub mod logical;
 pub mod moment;
 pub mod partitions;

@@ -41,6 +41,7 @@ pub struct Moments {
     /// Set only within [`PlanEnv::fixing_literals`].
     reading: Mutex<Option<Reading>>,
     first: Mutex<FxHashMap<Site, Arc<Moment>>>,
+    pub(crate) labels: crate::labels::Labels,
 }
 
 struct Reading {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::Oid;
-use ledgerline_value::{Result, Type, Value};
+use ledgerline_value::{FullType, Result, Type, Value};
 use pg_query::NodeEnum;
 
 use crate::bind::{Binder, Found};
@@ -138,6 +138,12 @@ pub struct ResultColumn {
     pub origin: (Oid, i16),
     /// Its collation, if that is not its type's.
     pub collation: Option<ledgerline_catalog::Collation>,
+}
+
+impl ResultColumn {
+    pub fn full_type(&self) -> FullType {
+        FullType { ty: self.ty.clone(), typmod: self.typmod, collation: self.collation }
+    }
 }
 
 /// Takes a `SELECT`, `INSERT`, `UPDATE`, `DELETE` or `MERGE`. The binder's settings decide whose

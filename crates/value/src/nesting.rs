@@ -58,6 +58,10 @@ impl Type {
         self.any_part(&mut |part| part.oid() == oid)
     }
 
+    pub fn holds_enum(&self) -> bool {
+        self.any_part(&mut |part| matches!(part, Type::Enum(_)))
+    }
+
     #[inline]
     pub fn holds_domain(&self) -> bool {
         matches!(self, Type::Domain(_) | Type::Array(_) | Type::Composite(_))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DomainType, Result, Text, Value, error};
+use crate::{DomainType, FullType, Result, Text, Value, error};
 
 pub type Oid = u32;
 
@@ -345,24 +345,23 @@ pub struct Field {
     /// modifier it takes no part in equality. It is not stored, as row types come from the catalog.
     #[serde(skip)]
     pub column: Option<usize>,
-    /// Whether its text has the collation C or POSIX. This too is neither compared nor stored.
+    /// `None` leaves it to the type. This too is neither compared nor stored.
     #[serde(skip)]
-    pub is_collated_c: bool,
-    /// Whether it is known to have the default collation, whatever its type's is, as a `name` that was cast from `text`.
-    #[serde(skip)]
-    pub is_collated_by_default: bool,
+    pub collation: Option<crate::Collation>,
 }
 
 impl Field {
+    /// A field whose type is all that is declared of it. One that copies a column or a value is made by [`Field::of`].
     pub fn new(name: impl Into<String>, ty: Type) -> Field {
-        Field {
-            name: name.into(),
-            ty,
-            typmod: crate::NO_TYPMOD,
-            column: None,
-            is_collated_c: false,
-            is_collated_by_default: false,
-        }
+        Field::of(name, FullType::plain(ty))
+    }
+
+    pub fn of(name: impl Into<String>, FullType { ty, typmod, collation }: FullType) -> Field {
+        Field { name: name.into(), ty, typmod, column: None, collation }
+    }
+
+    pub fn full_type(&self) -> FullType {
+        FullType { ty: self.ty.clone(), typmod: self.typmod, collation: self.collation }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Binding an assignment to a part of a column.
 
 use ledgerline_catalog::Column;
-use ledgerline_value::{Result, SqlError, Type, bail};
+use ledgerline_value::{FullType, Result, SqlError, Type, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
 
@@ -27,7 +27,8 @@ impl Binder<'_> {
             whole = whole.args.remove(0);
         }
         let (ty, typmod) = column.ty.base_with(column.typmod);
-        let base = Column::new(&column.name, ty.clone(), typmod);
+        let base =
+            Column::new(&column.name, FullType { ty: ty.clone(), typmod, ..column.full_type() });
         let changed = match path.split_first() {
             None => return self.assign(value, column),
             Some((Node { node: Some(NodeEnum::String(name)) }, rest)) => {
@@ -60,7 +61,7 @@ impl Binder<'_> {
             args.push(field_at(&whole, at, field));
             self.count_nodes(args[at].size())?;
         }
-        let field = Column::new(name, row.fields[at].ty.clone(), row.fields[at].typmod);
+        let field = Column::new(name, row.fields[at].full_type());
         args[at] = self.assign_part(args[at].clone(), &field, rest, Some(value))?;
         Ok(Expr::new(Kind::Row(row.fields.clone()), args, ty.clone()))
     }
@@ -87,7 +88,7 @@ impl Binder<'_> {
             (_, [only]) => (Kind::SetSlice(only.lidx.is_some(), only.uidx.is_some()), &column.ty),
             _ => return Err(SqlError::unsupported("assigning to a slice of several dimensions")),
         };
-        let part = Column::new(&column.name, ty.clone(), column.typmod);
+        let part = Column::new(&column.name, FullType { ty: ty.clone(), ..column.full_type() });
         let value = if rest.is_empty() {
             self.assign(value, &part)?
         } else {

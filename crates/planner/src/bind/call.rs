@@ -484,6 +484,10 @@ impl Binder<'_> {
         let place = |(callee, _): &Candidate<'_>| {
             let schema = match callee {
                 Callee::Routine(function, _) | Callee::Variadic(function) => function.schema,
+                // PostgreSQL 15 has no `uuidv7()`, so there a user's own is called.
+                Callee::Builtin(function) if builtin::is_later_addition(function.name) => {
+                    return Some(usize::MAX);
+                }
                 _ => ledgerline_catalog::PG_CATALOG,
             };
             self.path.searched().position(|searched| searched == schema)
@@ -587,16 +591,12 @@ impl Binder<'_> {
             let allowed = self.env.catalog.require(role, &**function, Privileges::EXECUTE);
             allowed.or_else(|denial| self.deny(denial))?;
         }
-        let is_collated_c = self.is_call_collated_c(&args);
-        if is_collated_c && function.aggregate.is_some() {
+        if function.aggregate.is_some() && self.has_other_letters(&args) {
             return Err(SqlError::unsupported(
                 "passing text of collation \"C\" to a user's aggregate",
             )
             .with_hint("Add COLLATE \"default\" to the argument."));
         }
-        let routine = |function: Arc<ledgerline_catalog::Function>| {
-            Kind::Routine(if is_collated_c { Arc::new(function.collated_c()) } else { function })
-        };
         self.note_use(function.oid);
         self.rely_on(|it| _ = it.add(function.oid));
         self.found.calls_routines = true;
@@ -608,8 +608,16 @@ impl Binder<'_> {
         }
         given.sort_by_key(|(at, _)| *at);
         let args: Vec<_> = given.into_iter().map(|(_, arg)| arg).collect();
+        // A parameter's default has no say in the call's collation.
+        let call = |binder: &Self, routine, args: Vec<Expr>, ty: Type| {
+            let written = || order.iter().map(|at| &args[*at]);
+            let collation = binder.strongest(written()).unwrap_or(binder.collation_of_type(&ty));
+            let collation = super::collations::is_collatable(&ty).then_some(collation);
+            let routine = binder.collated_for(routine, written());
+            Expr::new(Kind::Routine(routine), args, ty).with_collation(collation)
+        };
         if !function.is_polymorphic() {
-            return Ok(Expr::new(routine(function.clone()), args, ty));
+            return Ok(call(self, function.clone(), args, ty));
         }
         args.iter().try_for_each(|arg| self.require_known_type(arg))?;
         let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
@@ -618,7 +626,7 @@ impl Binder<'_> {
         };
         let instance = function.instantiate(&bindings)?;
         let ty = instance.result_type();
-        Ok(Expr::new(routine(Arc::new(instance)), args, ty))
+        Ok(call(self, Arc::new(instance), args, ty))
     }
 }
 

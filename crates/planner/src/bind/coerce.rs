@@ -41,8 +41,7 @@ impl Binder<'_> {
     /// Casts `expr` to `ty`, or returns `None` if there is no such cast. Literals and parameters of
     /// unknown type take the type.
     pub fn try_coerce(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Option<Expr>> {
-        let collation =
-            if expr.ty == Type::Unknown { expr.collation } else { self.collation_of(&expr) };
+        let collation = self.collation_after_cast(&expr, ty);
         let converted = self.convert(expr, ty, how)?;
         Ok(converted.map(|converted| converted.with_collation(collation)))
     }
@@ -119,9 +118,8 @@ impl Binder<'_> {
                 return Ok(Some(retyped(expr)));
             }
             Kind::Const(text) if expr.ty == Type::Unknown => {
-                let value = cast
-                    .apply(&self.literal_context(ty), text.clone())
-                    .map_err(|error| error.at(location))?;
+                let value =
+                    self.read_literal(&cast, text, ty).map_err(|error| error.at(location))?;
                 self.note_literal(location, ty, &value);
                 match &value {
                     // Configurations are built in, so nothing depends on one.
@@ -201,6 +199,19 @@ impl Binder<'_> {
         Ok(converted.map(|expr| Binder::fit(expr, typmod, how == Coercion::Explicit)))
     }
 
+    fn read_literal(&self, cast: &Cast, text: &Value, ty: &Type) -> Result<Value> {
+        let context = self.literal_context(ty);
+        // No label that stored SQL spells can be renamed.
+        if ty.holds_enum()
+            && self.stored_uses.is_none()
+            && let Some(cast) =
+                Cast::find(&Type::Unknown, &self.env.as_first_read(ty), Coercion::Implicit)
+        {
+            return self.env.catalog.with_present_labels(ty, &cast.apply(&context, text.clone())?);
+        }
+        cast.apply(&context, text.clone())
+    }
+
     /// Stored SQL has the month first, whatever the session's order, and needs no right to a schema.
     fn literal_context(&self, ty: &Type) -> Cow<'_, ledgerline_value::Context> {
         let mut context = Cow::Borrowed(self.env.eval);
@@ -248,8 +259,9 @@ impl Binder<'_> {
             return expr;
         }
         let ty = expr.ty.clone();
-        let location = expr.location;
-        Expr::new(Kind::Fit { explicit }, vec![expr], ty).with_typmod(typmod).at(location)
+        let (location, collation) = (expr.location, expr.collation);
+        let fitted = Expr::new(Kind::Fit { explicit }, vec![expr], ty);
+        fitted.with_typmod(typmod).with_collation(collation).at(location)
     }
 
     pub(super) fn assign(&mut self, expr: Expr, column: &Column) -> Result<Expr> {

@@ -6,9 +6,11 @@
 //!
 //! A `COLLATE` in the same expression outweighs a column's collation, which outweighs the default.
 
-use ledgerline_catalog::{Collation, Object};
+use std::sync::Arc;
+
+use ledgerline_catalog::{Collation, Function, Object};
 use ledgerline_value::stack::with_stack;
-use ledgerline_value::{Builtin, Category, Locale, Result, Type, state};
+use ledgerline_value::{Builtin, Category, FullType, Locale, Result, Type, state};
 use pg_query::NodeEnum;
 
 use super::{Binder, Found};
@@ -28,6 +30,10 @@ pub(crate) enum Derived {
     ExplicitDefault,
     ExplicitC,
     ExplicitPosix,
+    // The expression is itself such a `COLLATE`, or a cast of one.
+    WrittenDefault,
+    WrittenC,
+    WrittenPosix,
 }
 
 impl Derived {
@@ -43,9 +49,26 @@ impl Derived {
         }
     }
 
+    pub(super) fn written(collation: Collation) -> Derived {
+        match collation {
+            Collation::Default => Derived::WrittenDefault,
+            Collation::C => Derived::WrittenC,
+            Collation::Posix => Derived::WrittenPosix,
+        }
+    }
+
+    fn is_written(self) -> bool {
+        self >= Derived::WrittenDefault
+    }
+
+    /// Returns what is left of it when the value is an operand of something else.
+    fn inherited(self) -> Derived {
+        if self.is_written() { Derived::explicit(self.collation()) } else { self }
+    }
+
     /// Returns what is left of it when the value is read from a column.
     fn implicit(self) -> Derived {
-        match self {
+        match self.inherited() {
             Derived::ExplicitDefault => Derived::Default,
             Derived::ExplicitC => Derived::DeclaredC,
             Derived::ExplicitPosix => Derived::DeclaredPosix,
@@ -55,21 +78,24 @@ impl Derived {
 
     pub(super) fn collation(self) -> Collation {
         match self {
-            Derived::Default | Derived::ExplicitDefault => Collation::Default,
-            Derived::OfName | Derived::DeclaredC | Derived::ExplicitC => Collation::C,
-            Derived::DeclaredPosix | Derived::ExplicitPosix => Collation::Posix,
+            Derived::Default | Derived::ExplicitDefault | Derived::WrittenDefault => {
+                Collation::Default
+            }
+            Derived::OfName | Derived::DeclaredC | Derived::ExplicitC | Derived::WrittenC => {
+                Collation::C
+            }
+            Derived::DeclaredPosix | Derived::ExplicitPosix | Derived::WrittenPosix => {
+                Collation::Posix
+            }
         }
     }
 }
 
 impl Expr {
-    /// Whether a record's field that holds its value has the letters of ASCII in any database.
-    pub(super) fn is_collated_c(&self) -> bool {
-        self.collation.is_some_and(|derived| derived.collation() != Collation::Default)
-    }
-
-    pub(super) fn is_collated_by_default(&self) -> bool {
-        self.collation.is_some_and(|derived| derived.collation() == Collation::Default)
+    /// The type of a field that holds its value, once it has been bound.
+    pub(super) fn full_type(&self) -> FullType {
+        let collation = self.collation.map(Derived::collation);
+        FullType { ty: self.ty.clone(), typmod: self.typmod, collation }
     }
 }
 
@@ -119,12 +145,22 @@ impl Binder<'_> {
         let derived = self.collation_of(&expr);
         expr.collation = match node {
             NodeEnum::ColumnRef(_) => derived.map(Derived::implicit),
-            NodeEnum::TypeCast(_) => {
-                self.env.catalog.domain_collation(&expr.ty).map(Derived::declared).or(derived)
-            }
-            _ => derived,
+            NodeEnum::TypeCast(_) | NodeEnum::CollateClause(_) => derived,
+            _ => derived.map(Derived::inherited),
         };
         expr
+    }
+
+    /// Returns the collation that `expr` has after any cast to `ty`, written or implied. A domain that is
+    /// collated C imposes that, except that PostgreSQL moves a cast beneath a `COLLATE` which it is applied to.
+    pub(super) fn collation_after_cast(&self, expr: &Expr, ty: &Type) -> Option<Derived> {
+        let own = if expr.ty == Type::Unknown { expr.collation } else { self.collation_of(expr) };
+        let is_to_domain = expr.ty != *ty && matches!(ty.element().unwrap_or(ty), Type::Domain(_));
+        if !is_to_domain || !is_collatable(ty) || own.is_some_and(Derived::is_written) {
+            return own;
+        }
+        let of_domain = self.collation_of_type(ty);
+        if of_domain.collation().is_c() { Some(of_domain) } else { own }
     }
 
     /// Returns the collation of a column that holds the values of these expressions.
@@ -157,8 +193,27 @@ impl Binder<'_> {
         }
     }
 
-    /// Whether a call with these arguments gives the routine's variables other letters than the database's.
-    pub fn is_call_collated_c<'e>(&self, args: impl IntoIterator<Item = &'e Expr>) -> bool {
+    /// Returns the copy of a routine whose variables have the collation of the arguments that a call has
+    /// written. If none of those has one, each variable keeps its type's.
+    pub fn collated_for<'e>(
+        &self,
+        routine: Arc<Function>,
+        written: impl IntoIterator<Item = &'e Expr>,
+    ) -> Arc<Function> {
+        if self.env.catalog.database().ctype == Locale::C {
+            return routine;
+        }
+        match self.strongest(written).map(Derived::collation) {
+            Some(collation) if collation.is_c() => Arc::new(routine.collated(Some(Collation::C))),
+            None if routine.inputs().any(|input| is_collatable(&input.ty)) => {
+                Arc::new(routine.collated(None))
+            }
+            _ => routine,
+        }
+    }
+
+    /// Whether the collation of these values has other letters than the database's.
+    pub(super) fn has_other_letters(&self, args: &[Expr]) -> bool {
         self.env.catalog.database().ctype != Locale::C
             && self.strongest(args).is_some_and(|derived| derived.collation().is_c())
     }
@@ -175,7 +230,11 @@ impl Binder<'_> {
         &self,
         values: impl IntoIterator<Item = &'e Expr>,
     ) -> Option<Derived> {
-        values.into_iter().filter_map(|value| self.collation_of(value)).max()
+        values
+            .into_iter()
+            .filter_map(|value| self.collation_of(value))
+            .map(Derived::inherited)
+            .max()
     }
 
     /// Returns `None` for a type that has no collation.
@@ -212,10 +271,8 @@ impl Binder<'_> {
         let Type::Composite(row) = row.base() else { return None };
         let field = row.fields.get(at)?;
         let Some(Object::Relation(relation)) = self.env.catalog.type_definition(row.oid) else {
-            if field.is_collated_by_default {
-                return Some(Derived::Default);
-            }
-            return (field.is_collated_c && field.ty != Type::Name).then_some(Derived::DeclaredC);
+            let is_of_type = field.ty == Type::Name && field.collation == Some(Collation::C);
+            return field.collation.filter(|_| !is_of_type).map(Derived::declared);
         };
         relation.columns[relation.column_id(&field.name)?].collation.map(Derived::declared)
     }

@@ -21,13 +21,9 @@ const CALL_ARGUMENT: &str = "CALL argument";
 
 /// Returns the row constructor of these values.
 pub(super) fn row_of(values: Vec<Expr>) -> Expr {
-    let fields = values.iter().enumerate().map(|(at, value)| Field {
-        name: format!("f{}", at + 1),
-        ty: if value.ty == Type::Unknown { Type::Text } else { value.ty.clone() },
-        typmod: value.typmod,
-        column: None,
-        is_collated_c: value.is_collated_c(),
-        is_collated_by_default: value.is_collated_by_default(),
+    let fields = values.iter().enumerate().map(|(at, value)| {
+        let ty = if value.ty == Type::Unknown { Type::Text } else { value.ty.clone() };
+        Field { ty, ..Field::of(format!("f{}", at + 1), value.full_type()) }
     });
     let fields: std::sync::Arc<[Field]> = fields.collect();
     Expr::new(Kind::Row(fields.clone()), values, Type::record_of(fields))
@@ -509,7 +505,7 @@ impl Binder<'_> {
         self.dropped_collate = true;
         let collation =
             ledgerline_catalog::Collation::named(&strings(&clause.collname), &Type::Text)?;
-        let arg = arg.with_collation(collation.map(super::collations::Derived::explicit));
+        let arg = arg.with_collation(collation.map(super::collations::Derived::written));
         // A grouping set may have `a` and not `a COLLATE "C"`, so there the two must differ.
         let is_of_sets = self.levels.last().is_some_and(|level| level.keeps_casts)
             || self.is_read_from_sets(&arg);

@@ -224,6 +224,7 @@ impl Binder<'_> {
                 (self.lift_locks(branch.query), branch.columns)
             }
             RelationKind::System | RelationKind::Sequence(_) => {
+                self.found.reads_catalog |= relation.sequence().is_none();
                 let columns: Vec<_> =
                     relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
                 (Logical::System { relation: relation.clone(), columns: columns.clone() }, columns)

@@ -68,6 +68,7 @@ pub use scope::ExprContext;
 pub use select::Query;
 pub use stored_sql::{
     bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition,
+    formerly_generated,
 };
 pub use text_order::{inherited_collation, key_sorts_in_locale};
 pub use write_view::{is_simple_view, updatable_columns};
@@ -160,6 +161,8 @@ pub struct Found {
     pub modifies: Option<&'static str>,
     /// Whether it reads a view that a user defined.
     pub reads_views: bool,
+    /// Whether it reads a system relation.
+    pub reads_catalog: bool,
     /// The name of the first table whose policies limit it.
     pub secured_table: Option<String>,
     pub calls_routines: bool,

@@ -121,14 +121,7 @@ impl Item {
         if self.is_scalar {
             return self.columns[0].1.clone();
         }
-        let field = |(name, expr): &(String, Expr)| Field {
-            name: name.clone(),
-            ty: expr.ty.clone(),
-            typmod: expr.typmod,
-            column: None,
-            is_collated_c: expr.is_collated_c(),
-            is_collated_by_default: expr.is_collated_by_default(),
-        };
+        let field = |(name, expr): &(String, Expr)| Field::of(name, expr.full_type());
         let anonymous = || Type::record_of(self.columns.iter().map(field).collect::<Vec<_>>());
         let ty = self.row_type.clone().unwrap_or_else(anonymous);
         let Type::Composite(composite) = &ty else { unreachable!("a row type is composite") };

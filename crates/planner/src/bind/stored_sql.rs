@@ -2,7 +2,7 @@
 
 use ledgerline_catalog::parse::{parse, parse_expression, too_deep};
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, ColumnId, ColumnMap, Index, KeySource, Oid, Relation, SearchPath,
+    BOOTSTRAP_SUPERUSER, Column, ColumnId, ColumnMap, Index, KeySource, Oid, Relation, SearchPath,
     StoredSql, View,
 };
 use ledgerline_value::{Coercion, Result, SqlError, Type};
@@ -242,6 +242,26 @@ pub(super) fn bind_stored_value(
     over_row(env, relation, |binder, ids| {
         binder.stored_expr(stored, vec![item_of(relation, &relation.name, &ids)])
     })
+}
+
+/// Returns what a generated column has in the rows that were written under each of its former types.
+pub fn formerly_generated(env: PlanEnv<'_>, relation: &Relation, id: ColumnId) -> Vec<Expr> {
+    let column = &relation.columns[id];
+    let Some(stored) = &column.default else { return Vec::new() };
+    let former = Vec::from_iter(column.former_types.iter().filter_map(|&(oid, typmod)| {
+        let ty = env.catalog.type_by_oid(oid)?;
+        Some(Column { ty, typmod, ..column.clone() })
+    }));
+    let converted_from = |first: usize| {
+        over_row(env, relation, |binder, ids| {
+            let value =
+                binder.stored_expr(stored, vec![item_of(relation, &relation.name, &ids)])?;
+            let mut steps = former[first..].iter().chain([column]);
+            steps.try_fold(value, |value, step| binder.assign(value, step))
+        })
+    };
+    let bound = (0..former.len()).filter_map(|first| converted_from(first).ok());
+    bound.map(|value| crate::expr::lower_over_table(env, &value)).collect()
 }
 
 pub fn bind_generated(

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Field, Result, Type, bail};
+use ledgerline_value::{Field, FullType, Result, Type, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{SubLink, SubLinkType};
 
@@ -95,7 +95,10 @@ impl Binder<'_> {
     pub(super) fn row_subquery(&mut self, link: &SubLink) -> Result<Expr> {
         let start = self.start(link);
         let query = self.subquery(link)?;
-        let field = |(name, expr): &(String, Expr)| Field::new(name, expr.ty.clone());
+        let field = |(name, expr): &(String, Expr)| {
+            let collation = self.collation_to_declare(expr);
+            Field::of(name, FullType { collation, ..expr.full_type() })
+        };
         let fields: Arc<[Field]> = query.outputs.iter().map(field).collect();
         self.as_expr(
             query,

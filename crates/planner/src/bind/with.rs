@@ -229,11 +229,11 @@ impl Binder<'_> {
             );
         }
         // Bring both terms to common types, which must be those of the non-recursive term.
-        let declared: Vec<_> =
-            terms[0].outputs.iter().map(|(_, first)| (first.ty.clone(), first.typmod)).collect();
+        let declared: Vec<_> = terms[0].outputs.iter().map(|(_, first)| first.clone()).collect();
         let (branches, outputs) = self.align("UNION", terms)?;
-        for (at, ((_, column), (ty, typmod))) in outputs.iter().zip(declared).enumerate() {
-            if (&column.ty, column.typmod) != (&ty, typmod) {
+        for (at, ((_, column), first)) in outputs.iter().zip(declared).enumerate() {
+            let (ty, typmod) = (&first.ty, first.typmod);
+            if (&column.ty, column.typmod) != (ty, typmod) {
                 return Err(error!(
                     DATATYPE_MISMATCH,
                     "recursive query \"{}\" column {} has type {} in non-recursive term but type {} overall",
@@ -243,6 +243,18 @@ impl Binder<'_> {
                     column.ty.with_typmod(column.typmod)
                 )
                 .with_hint("Cast the output of the non-recursive term to the correct type."));
+            }
+            // The recursive term has read the column with the first term's collation.
+            let [within, overall] =
+                [&first, column].map(|it| self.has_other_letters(std::slice::from_ref(it)));
+            if within != overall && self.stored_uses.is_none() {
+                return Err(error!(
+                    COLLATION_MISMATCH,
+                    "recursive query \"{}\" column {} has another collation in its non-recursive term than overall",
+                    definition.ctename,
+                    at + 1
+                )
+                .with_hint("Use the COLLATE clause to set the collation of the non-recursive term."));
             }
             if distinct {
                 self.comparable(column.clone(), "equality")?;

@@ -354,7 +354,8 @@ impl Binder<'_> {
     }
 
     /// Returns what `DEFAULT` means for a column of the base. An insert takes the first default on the way
-    /// down. As in PostgreSQL, an update looks only at the relation that it names.
+    /// down, be it only that of a view's column's domain.
+    /// As in PostgreSQL, an update looks only at the relation that it names.
     pub(super) fn written_default(
         &mut self,
         base: &Relation,
@@ -364,8 +365,11 @@ impl Binder<'_> {
         let written = self.level().written.clone();
         for view in written.iter().flat_map(|it| it.views.iter().rev()) {
             let has_say = |at: &usize| {
-                view.origins[*at] == Some(id)
-                    && (command == Command::Update || view.relation.columns[*at].default.is_some())
+                let column = &view.relation.columns[*at];
+                let domain = self.env.catalog.domains_of(&column.ty).next();
+                let has_default = column.default.is_some()
+                    || domain.is_some_and(|it| it.default.is_some()) && !base.columns[id].generated;
+                view.origins[*at] == Some(id) && (command == Command::Update || has_default)
             };
             if let Some(at) = (0..view.origins.len()).find(has_say) {
                 super::write::require_assignable(&base.columns[id])?;

@@ -25,7 +25,7 @@ use ledgerline_planner::bind::Binder;
 use ledgerline_planner::moment::Moments;
 use ledgerline_planner::plan::{Explain, Step, WritePlan};
 use ledgerline_planner::{Body, PlanEnv, PlannedStatement, plan_statement};
-use ledgerline_value::{self as value, NO_TYPMOD, Result, SqlError, Type, Volatility};
+use ledgerline_value::{self as value, FullType, Result, SqlError, Type, Volatility};
 
 pub const CLERK: Oid = FIRST_USER_OID;
 const ARCHIVE: Oid = FIRST_USER_OID + 1;
@@ -202,7 +202,7 @@ impl TableBuilder {
 
     fn with_key(oid: Oid, name: &str, columns: &[(&str, Type)], key: &[ColumnId]) -> TableBuilder {
         let tree = TreeId(oid.into());
-        let column = |(name, ty): &(&str, Type)| Column::new(*name, ty.clone(), NO_TYPMOD);
+        let column = |(name, ty): &(&str, Type)| Column::new(*name, FullType::plain(ty.clone()));
         let mut relation = Relation {
             oid,
             schema: PUBLIC_SCHEMA,

@@ -495,3 +495,12 @@ async fn a_view_keeps_the_type_that_a_system_relations_column_had() {
         assert_eq!(problems(&node, view).await, [""; 0]);
     }
 }
+
+#[tokio::test]
+async fn a_check_that_calls_a_function_with_a_bare_time_is_named() {
+    let schema = "CREATE FUNCTION opening() RETURNS timestamptz IMMUTABLE RETURN '2020-01-01 00:00+00'::timestamptz;
+        CREATE TABLE t (at timestamptz CHECK (at > opening() OR at = '2020-01-01 00:00+00'::timestamptz))";
+    let node = rewritten(("+00'::timestamptz", "'"), schema).await;
+    let found = problems(&node, "t").await;
+    assert!(found.iter().any(|it| it.contains("it calls public.opening,")), "{found:?}");
+}

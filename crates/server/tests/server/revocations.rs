@@ -51,6 +51,24 @@ async fn a_revocation_ends_the_roles_session_that_is_in_its_way() {
 }
 
 #[tokio::test]
+async fn a_grant_to_another_role_does_not_hold_up_that_roles_revocation() {
+    let revocations = [
+        "ALTER ROLE teller NOLOGIN",
+        "ALTER ROLE teller PASSWORD 'new'",
+        "REVOKE staff FROM teller",
+        "DROP ROLE teller",
+    ];
+    join_all(revocations.map(async |revocation| {
+        let (_node, [clerk, admin]) = held("SELECT").await;
+        ask(&admin, "CREATE ROLE staff; CREATE USER teller PASSWORD 'old' IN ROLE staff").await;
+        ask(&clerk, "GRANT payers TO teller").await;
+        ask(&admin, &format!("SET lock_timeout = '60s'; {revocation}")).await;
+        assert!(clerk.batch_execute("COMMIT").await.is_err(), "{revocation}");
+    }))
+    .await;
+}
+
+#[tokio::test]
 async fn other_changes_and_other_roles_sessions_are_waited_for() {
     let (node, [clerk, admin]) = held("ALTER ROLE clerk SET work_mem = '8MB'").await;
     let (colleague, other) = (node.client().await, node.client().await);

@@ -185,12 +185,11 @@ async fn problems_after_retyping(to: &str) -> Vec<String> {
     problems(&Damaged::with(&schema).await.client).await
 }
 
-/// M112: the catalog keeps no earlier type.
 #[tokio::test]
-#[should_panic(expected = "sound rows are reported")]
 async fn a_generated_column_passes_after_a_change_to_another_kind_of_type() {
     assert_eq!(problems_after_retyping("numeric(12, 4)").await, [""; 0]);
-    assert_eq!(problems_after_retyping("text").await, [""; 0], "sound rows are reported");
+    assert_eq!(problems_after_retyping("text").await, [""; 0]);
+    assert_eq!(problems_after_retyping("int; ALTER TABLE t ALTER fee TYPE text").await, [""; 0]);
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ledgerline_catalog::{Column, ColumnId, EngineResult, Oid, Privileges, Relation};
 use ledgerline_engine::LockMode;
 use ledgerline_planner::Command;
-use ledgerline_value::{Result, SqlError, Type, bail, error, state};
+use ledgerline_value::{FullType, Result, SqlError, Type, bail, error, state};
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -393,7 +393,8 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
             publication::require_unlisted(cx, relation, id)?;
             let name = format!("........pg.dropped.{}........", id + 1);
             // Stored values can be skipped without their type, which may be dropped next.
-            relation.columns[id] = Column { dropped: true, ..Column::new(name, Type::Unknown, -1) };
+            relation.columns[id] =
+                Column { dropped: true, ..Column::new(name, FullType::plain(Type::Unknown)) };
         }
         Item::Check(_, oid) => table_mut(relation)?.checks.retain(|check| check.oid != oid),
         Item::ForeignKey(_, oid) => table_mut(relation)?.foreign_keys.retain(|key| key.oid != oid),

@@ -78,7 +78,7 @@ impl Context {
         let mut has_changed =
             |ty: &Type| match [before, catalog].map(|it| it.type_definition(ty.oid())) {
                 [Some(Object::Relation(old)), Some(Object::Relation(new))] => {
-                    let field = |it: &Column| (it.dropped, it.ty.oid(), it.typmod);
+                    let field = |it: &Column| (it.dropped, it.full_type());
                     !old.columns.iter().map(field).eq(new.columns.iter().map(field))
                 }
                 [Some(Object::Domain(old)), Some(Object::Domain(new))] => {

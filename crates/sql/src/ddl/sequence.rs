@@ -6,7 +6,7 @@ use ledgerline_catalog::{
 };
 use ledgerline_engine::LockMode;
 use ledgerline_value::builtin::quote_literal;
-use ledgerline_value::{Result, SqlError, Type, bail};
+use ledgerline_value::{FullType, Result, SqlError, Type, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterSeqStmt, CreateSeqStmt, DefElem, Node};
 
@@ -34,7 +34,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateSeqStmt) -> Resul
 }
 
 fn new_sequence(cx: &mut Context, schema: Oid, name: &str, sequence: Sequence) -> Result<Relation> {
-    let column = |name, ty| Column { not_null: true, ..Column::new(name, ty, -1) };
+    let column = |name, ty| Column { not_null: true, ..Column::new(name, FullType::plain(ty)) };
     let columns = vec![
         column("last_value", Type::Int8),
         column("log_cnt", Type::Int8),

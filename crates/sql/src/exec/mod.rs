@@ -94,8 +94,9 @@ pub struct RunState {
     ctes: Vec<cte::Started>,
     /// By [`ledgerline_planner::plan::HashedScan::id`].
     hashed_scans: FxHashMap<usize, scan::hashed_scan::Kept>,
-    /// The catalog as the statement first read it. Its look-ups must not see DDL that runs between its rows.
-    catalog: Option<Arc<ledgerline_catalog::Catalog>>,
+    /// The catalog as of the snapshot, if the statement reads it. A cursor must not see DDL that runs before
+    /// its first row, or between its rows.
+    pub(crate) catalog: Option<Arc<ledgerline_catalog::Catalog>>,
     /// By the id of each correlated subquery.
     last_runs: FxHashMap<usize, evaluate::LastRun>,
     /// By [`ledgerline_planner::plan::Call::lasting`].

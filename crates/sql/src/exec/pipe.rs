@@ -46,10 +46,10 @@ impl Operator for SystemRows<'_> {
             if value.as_ref().is_some_and(Value::is_null) {
                 return Ok(());
             }
-            let (key, first_read) =
-                (value.as_ref().map_or(Key::Any, Key::of), &mut run.state.catalog);
+            let (key, at_start) =
+                (value.as_ref().map_or(Key::Any, Key::of), run.state.catalog.as_ref());
             let (rows, footprint) =
-                pg_catalog::rows(run.cx, &self.scan.relation, key, first_read).await?;
+                pg_catalog::rows(run.cx, &self.scan.relation, key, at_start).await?;
             self.footprint = footprint;
             self.rows = Some(rows.into_iter());
         }

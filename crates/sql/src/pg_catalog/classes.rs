@@ -6,7 +6,7 @@ use ledgerline_catalog::{
     Catalog, Collation, Column, ColumnId, FIRST_USER_OID, Identity, Index, KeySource, Oid,
     Relation, RelationKind, StoredSql,
 };
-use ledgerline_value::{Type, Value};
+use ledgerline_value::{FullType, Type, Value};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::rights::{acl, acl_items};
@@ -230,7 +230,7 @@ fn attributes(cx: &Context, key: Key<'_>) -> Vec<Row> {
                     cx,
                     index.oid,
                     position,
-                    &Column::new(name, ty.clone(), typmod),
+                    &Column::new(name, FullType { typmod, ..FullType::plain(ty.clone()) }),
                     false,
                     None,
                 )

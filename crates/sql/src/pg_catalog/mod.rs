@@ -130,13 +130,12 @@ pub fn call<'a>(
 }
 
 /// Returns the rows of a relation of kind [`ledgerline_catalog::RelationKind::System`], or of a
-/// sequence, with the charge for their memory. A statement may read a relation that takes a key many times,
-/// so it keeps the catalog of its `first_read` for all such reads.
+/// sequence, with the charge for their memory. `at_start` is the catalog in the statement's snapshot.
 pub(crate) async fn rows(
     cx: &mut Context,
     relation: &Relation,
     key: Key<'_>,
-    first_read: &mut Option<Arc<Catalog>>,
+    at_start: Option<&Arc<Catalog>>,
 ) -> Result<(Vec<Vec<Value>>, Footprint)> {
     if relation.sequence().is_some() {
         let position = crate::sequence::shown_position(cx, relation.oid).await?;
@@ -146,12 +145,7 @@ pub(crate) async fn rows(
     let system = RELATIONS.get(&relation.oid);
     let system = system.ok_or_else(|| SqlError::internal("not a system relation"))?;
     // Like any table, a system catalog shows what the snapshot has. A dump relies on that.
-    let mut shown = cx.catalog.unamended().filter(|_| !system.is_live).cloned();
-    if system.takes_key() {
-        shown = Some(
-            first_read.get_or_insert_with(|| shown.unwrap_or_else(|| cx.catalog.clone())).clone(),
-        );
-    }
+    let shown = at_start.or(cx.catalog.unamended()).filter(|_| !system.is_live).cloned();
     let Some(shown) = shown else { return system.rows(cx, key).await };
     let current = std::mem::replace(&mut cx.catalog, shown);
     let rows = system.rows(cx, key).await;

@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{Catalog, Collation, Datum, Oid, PartitionBound, PartitionKey, Relation};
+use ledgerline_catalog::{
+    Catalog, Collation, Datum, IndexKey, Oid, PartitionBound, PartitionKey, Relation,
+};
+use ledgerline_planner::bind::inherited_collation;
+use ledgerline_planner::is_collatable;
 use ledgerline_value::{Field, Type, Value, wire};
 
 use super::definitions::{expression, key_definition, key_source};
@@ -188,7 +192,8 @@ pub(crate) fn bound_as_condition(cx: &Context, table: &Relation) -> Option<Strin
     let parent = cx.catalog.parent_of(table)?;
     let key = parent.partition_key()?;
     let names = key.parts.iter().map(|part| key_source(cx, parent, part, false)).collect();
-    let terms = Terms { cx, key, names };
+    let collates = key.parts.iter().map(|part| collate_clause(cx, parent, part)).collect();
+    let terms = Terms { cx, key, names, collates };
     match &table.partition_of()?.bound {
         PartitionBound::Default => {
             let others = cx.catalog.partitions(parent.oid).filter(|it| it.oid != table.oid);
@@ -205,11 +210,26 @@ pub(crate) fn bound_as_condition(cx: &Context, table: &Relation) -> Option<Strin
     }
 }
 
+/// Returns the `COLLATE` by which a comparison with a bound has the key's order, if it would otherwise not.
+fn collate_clause(cx: &Context, table: &Relation, part: &IndexKey) -> String {
+    if !cx.catalog.has_own_order() || !is_collatable(&part.ty) {
+        return String::new();
+    }
+    let inherited = inherited_collation(cx.plan_env(), table, part).ok();
+    // The only other classes are `text_pattern_ops` and its kin, which compare bytes.
+    let named = part.operator_class.as_ref().map(|_| Collation::C).or(part.collation);
+    // The bound is cast to the key's type, whose own collation would outweigh the default.
+    let has_own = part.ty.innermost() == &Type::Name || part.ty.holds_domain();
+    let collation = named.or(inherited.filter(|_| has_own));
+    collation.map(|it| format!(" COLLATE \"{}\"", it.name())).unwrap_or_default()
+}
+
 /// Writes conditions on the parts of one partition key.
 struct Terms<'a> {
     cx: &'a Context,
     key: &'a PartitionKey,
     names: Vec<String>,
+    collates: Vec<String>,
 }
 
 impl Terms<'_> {
@@ -219,7 +239,12 @@ impl Terms<'_> {
     }
 
     fn compare(&self, at: usize, operator: &str, datum: &Datum) -> Option<String> {
-        Some(format!("{} {operator} {}", self.names[at], self.value(at, datum)?))
+        Some(format!(
+            "{} {operator} {}{}",
+            self.names[at],
+            self.value(at, datum)?,
+            self.collates[at]
+        ))
     }
 
     fn list(&self, datums: &[Datum]) -> Option<String> {

@@ -89,14 +89,7 @@ pub fn reshape<'a>(
 }
 
 pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Value> {
-    let field = |column: &ResultColumn| Field {
-        name: column.name.clone(),
-        ty: column.ty.clone(),
-        typmod: column.typmod,
-        column: None,
-        is_collated_c: column.collation.is_some_and(ledgerline_catalog::Collation::is_c),
-        is_collated_by_default: column.collation == Some(ledgerline_catalog::Collation::Default),
-    };
+    let field = |column: &ResultColumn| Field::of(&column.name, column.full_type());
     Value::record(columns.iter().map(field).collect(), values).bounded()
 }
 

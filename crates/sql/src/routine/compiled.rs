@@ -161,8 +161,8 @@ impl Routine {
         namespace.is_immutable = function.volatility == Volatility::Immutable;
         // PostgreSQL binds an unquoted body once, before any call.
         if function.bound.is_none() && function.inputs().any(|input| is_collatable(&input.ty)) {
-            let is_c = function.instance.as_ref().is_some_and(|instance| instance.is_collated_c);
-            namespace.collation = Some(if is_c { Collation::C } else { Collation::Default });
+            let of_call = function.instance.as_ref().map(|instance| instance.collation);
+            namespace.collation = of_call.unwrap_or(Some(Collation::Default));
         }
 
         // Work out what it returns. A trigger function returns a row, and has variables of its own.

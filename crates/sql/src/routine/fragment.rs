@@ -472,10 +472,7 @@ impl Variant {
             (Type::Composite(shape), Value::Record(record)) => {
                 let mut pairs = shape.fields.iter().zip(&*record.fields);
                 same_fields(&shape.fields, &record.fields)
-                    && pairs.all(|(old, new)| {
-                        (old.is_collated_c, old.is_collated_by_default)
-                            == (new.is_collated_c, new.is_collated_by_default)
-                    })
+                    && pairs.all(|(old, new)| old.collation == new.collation)
             }
             (ty, value) => *ty == Type::Record && value.is_null(),
         };

@@ -82,7 +82,7 @@ impl ProcedureCall {
         // Put the arguments in the order of the parameters, with defaults for those left out.
         let mut arguments: Vec<Scalar> = Vec::new();
         let mut output_positions = Vec::new();
-        let mut is_collated_c = false;
+        let mut written = Vec::new();
         for (index, parameter) in procedure.parameters.iter().enumerate() {
             let position = order.iter().position(|&chosen| chosen == index);
             let is_input = parameter.mode != ParameterMode::Out;
@@ -95,14 +95,14 @@ impl ProcedureCall {
                 _ => return Err(SqlError::internal("a parameter without an argument")),
             };
             let cast = binder.coerce(argument, &parameter.ty, Coercion::Assignment)?;
-            is_collated_c |= position.is_some() && binder.is_call_collated_c([&cast]);
+            written.extend(position.map(|_| cast.clone()));
             arguments.extend(is_input.then(|| Scalar::new(cx, &cast, Vec::new())));
         }
         // They are evaluated together, so one can stand for all.
         if let Some(first) = arguments.first_mut() {
             first.definitions = std::mem::take(&mut binder.found.definitions);
         }
-        let procedure = if is_collated_c { Arc::new(procedure.collated_c()) } else { procedure };
+        let procedure = binder.collated_for(procedure, &written);
         let param_types = binder.found.params.clone();
         let footprint = Footprint::default();
         Ok(ProcedureCall { procedure, arguments, output_positions, param_types, footprint })

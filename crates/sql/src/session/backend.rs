@@ -80,6 +80,8 @@ pub struct Backend {
     pub address: Option<SocketAddr>,
     /// Whether a gateway carries the session. It is set before the login.
     pub is_carried: AtomicBool,
+    /// Whether its session's role could not manage roles when it last changed one (`ddl/rights/revocation.rs`).
+    pub(crate) changes_roles_unprivileged: AtomicBool,
     /// The number by which a carried session's tickets are revoked, on whichever node. Any other has 0.
     pub serial: AtomicU64,
     /// How many channels a carried session has had before its present one.
@@ -355,6 +357,7 @@ impl Backend {
             secret: rand::random(),
             address,
             is_carried: AtomicBool::new(false),
+            changes_roles_unprivileged: AtomicBool::new(false),
             serial: AtomicU64::new(0),
             attempt: AtomicU32::new(0),
             is_displaced: AtomicBool::new(false),

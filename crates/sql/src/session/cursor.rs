@@ -92,11 +92,21 @@ impl Session {
                 out.describe(&columns, &outer.formats);
             }
             portal.stream.ensure_started(&mut self.cx).await?;
+            // A row has its labels' names as of the `DECLARE`, and they may have been renamed since.
+            let has_labels = !fetch.ismove && columns.iter().any(|column| column.ty.holds_enum());
+            if has_labels {
+                self.cx.refresh_catalog().await?;
+            }
             let (mut kept, mut kept_bytes, mut count) = (Rows::default(), 0, 0);
             while count < walk.steps
                 && self.step(&mut portal, walk.step, walk.steps - count).await?
             {
                 count += 1;
+                if has_labels && let (_, Some(row)) = portal.stream.current() {
+                    for (column, value) in columns.iter().zip(row) {
+                        *value = self.cx.catalog.with_present_labels(&column.ty, value)?;
+                    }
+                }
                 if fetch.ismove {
                     continue;
                 } else if max_rows == usize::MAX {

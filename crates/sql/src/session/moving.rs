@@ -234,6 +234,7 @@ impl Session {
     pub(super) fn meaning(&self, statement: &Statement) -> Option<Meaning> {
         let env = &self.cx.env;
         let literals = match statement.moment() {
+            _ if statement.has_renamed_labels(&self.cx) => return None,
             Some(moment) if moment.reads_clock() || !moment.is_present(env) => return None,
             Some(_) => Some((env.time_zone.to_string(), env.day_first)),
             // A template does not record whether the literals that it was given depend on these.

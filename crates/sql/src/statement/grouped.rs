@@ -24,6 +24,7 @@ impl Plan {
             locks: _,
             modifies: _,
             body: _,
+            reads_catalog: _,
             // A group compares the catalog's generation itself.
             generation: _,
             path: _,

@@ -62,6 +62,8 @@ pub struct Plan {
     needs_snapshot: bool,
     /// See [`Found::reads_views`].
     reads_views: bool,
+    /// See [`Found::reads_catalog`].
+    reads_catalog: bool,
     /// See [`Found::secured_table`].
     secured_table: Option<String>,
     /// See [`Found::denial`] and [`Found::failure`].
@@ -295,6 +297,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         outdated: outdated_indexes::written_with(&cx.catalog, &found.locks),
         locks: std::mem::take(&mut found.locks),
         reads_views: found.reads_views,
+        reads_catalog: found.reads_catalog,
         secured_table: found.secured_table.take(),
         failure: found.denial.take().or(found.failure.take()),
         modifies: found.modifies,

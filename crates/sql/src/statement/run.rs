@@ -186,6 +186,9 @@ impl Plan {
                 });
             }
         }
+        if self.reads_catalog {
+            state.catalog = Some(cx.catalog.unamended().unwrap_or(&cx.catalog).clone());
+        }
         if cx.relied_on().is_some() && self.is_current(cx) {
             cx.rely_on(&self.definitions);
             self.definitions.oids().try_for_each(|it| cx.catalog.confirm_same_function(it))?;

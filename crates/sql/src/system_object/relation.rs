@@ -10,7 +10,7 @@ use ledgerline_catalog::{
 use ledgerline_memory::meter::Footprint;
 use ledgerline_value::interrupt::checkpoint;
 use ledgerline_value::panics::metered;
-use ledgerline_value::{self as value, Array, Result, Type, Value, wire};
+use ledgerline_value::{self as value, Array, FullType, Result, Type, Value, wire};
 
 use super::Key;
 use crate::Context;
@@ -82,10 +82,6 @@ impl SystemRelation {
         rows: fn(&Context, Key<'_>) -> Vec<Row>,
     ) -> Self {
         SystemRelation { source: Source::ByKey(rows), ..SystemRelation::empty(oid, name, columns) }
-    }
-
-    pub(crate) fn takes_key(&self) -> bool {
-        matches!(self.source, Source::ByKey(_))
     }
 
     /// For rows that have to be read from the volume.
@@ -173,7 +169,7 @@ fn declare(text: &str) -> (Column, Option<Value>) {
         }
         _ => wire::parse_text(&value::Context::new(), &ty, text).expect("a constant of its type"),
     });
-    (Column::new(name, ty, -1), constant)
+    (Column::new(name, FullType::plain(ty)), constant)
 }
 
 pub(crate) fn no_function() -> Value {

@@ -107,6 +107,11 @@ impl Checker {
         let mut rules = Target::compile(cx.plan_env(), &Arc::new(bare), Command::Insert, &[])?;
         // A condition such as `expires > now()` had to be true only when the row was written.
         rules.checks.retain(|(_, condition)| condition.volatility() == Volatility::Immutable);
+        // Each generated column's own expression is followed by those that explain its older rows.
+        for (id, present) in std::mem::take(&mut rules.generated) {
+            let former = ledgerline_planner::bind::formerly_generated(cx.plan_env(), table, id);
+            rules.generated.extend([present].into_iter().chain(former).map(|value| (id, value)));
+        }
         Ok(Checker::with_rules(Arc::new(rules), snapshot))
     }
 
@@ -254,17 +259,25 @@ impl Checker {
             let name = if name == PARTITION_CHECK { "partition constraint" } else { name };
             faults.push((Kind::Check, name.to_owned(), detail));
         }
-        for (id, expression) in &self.rules.generated {
-            let detail = match run.eval(expression, row).await {
-                Ok(value) if value == row[*id] || is_rounding_of(&row[*id], &value) => continue,
-                Ok(value) => {
-                    let is = show_value(run.cx, &row[*id]);
-                    let should = show_value(run.cx, &value);
-                    format!("it is {is}, but its expression gives {should}")
-                }
-                Err(error) => blame_row(error)?,
-            };
-            faults.push((Kind::Generated, columns[*id].name.clone(), detail));
+        'columns: for expressions in self.rules.generated.chunk_by(|a, b| a.0 == b.0) {
+            let (id, mut detail) = (expressions[0].0, None);
+            let may_be_rounded = !columns[id].has_all_former_types;
+            for (_, expression) in expressions {
+                let fault = match run.eval(expression, row).await {
+                    Ok(value) if value == row[id] => continue 'columns,
+                    Ok(value) if may_be_rounded && is_rounding_of(&row[id], &value) => {
+                        continue 'columns;
+                    }
+                    Ok(value) => {
+                        let is = show_value(run.cx, &row[id]);
+                        let should = show_value(run.cx, &value);
+                        format!("it is {is}, but its expression gives {should}")
+                    }
+                    Err(error) => blame_row(error)?,
+                };
+                detail.get_or_insert(fault);
+            }
+            faults.extend(detail.map(|detail| (Kind::Generated, columns[id].name.clone(), detail)));
         }
         Ok(faults)
     }
@@ -471,7 +484,7 @@ impl Checker {
 type Fault = (Kind, String, String);
 
 /// Whether `stored` is what a type with fewer digits made of `due`. A generated column keeps its old
-/// values when it is given more, and the catalog keeps no earlier type.
+/// values when it is given more, and release 0.3.0 kept no earlier type.
 fn is_rounding_of(stored: &Value, due: &Value) -> bool {
     match (stored, due) {
         (Value::Numeric(number), Value::Numeric(due)) => {

@@ -22,6 +22,11 @@ pub(crate) fn is_missing(name: &str) -> bool {
         || OF_EXTENSIONS.split(' ').any(|known| name.rsplit('.').next() == Some(known))
 }
 
+/// Whether a built-in of this name is one that a program for PostgreSQL 15 may have defined for itself.
+pub fn is_later_addition(name: &str) -> bool {
+    !name.starts_with("ledgerline_") && !FUNCTIONS.split_whitespace().any(|known| known == name)
+}
+
 /// Registers the missing overloads of names that do exist here.
 pub(super) fn register(r: &mut Registry) {
     for declaration in [

@@ -52,6 +52,7 @@ pub use integer::IntOp;
 pub(crate) use integer::{division_by_zero, out_of_range};
 pub(crate) use json_build::{json_list, json_object, jsonb_array, jsonb_object};
 pub(crate) use json_path::like_regex;
+pub use missing::is_later_addition;
 pub(crate) use missing::is_missing;
 pub use partition_hash::PartitionHash;
 pub(crate) use registry::Registry;

@@ -1,6 +1,7 @@
 //! The same SQL, sent to a cluster and to a real PostgreSQL server, must give the same answers.
 
 mod client;
+mod collations;
 mod concurrent;
 mod coverage;
 mod crossed;

@@ -5,16 +5,17 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_catalog::parse::{Mode, parse};
+use ledgerline_catalog::parse::{Mode, parse, parse_expression};
 use ledgerline_catalog::{BoundBody, Catalog, ColumnId, Function, Namer, Oid, mentions};
-use ledgerline_planner::bind::Binder;
+use ledgerline_planner::bind::{Binder, involves_time};
 use ledgerline_planner::{Variable, Variables};
-use ledgerline_value::{NO_TYPMOD, Result, SqlError, bail};
-use pg_query::protobuf::ScanToken;
+use ledgerline_value::{NO_TYPMOD, Result, SqlError, Type, bail};
+use pg_query::protobuf::a_const::Val;
+use pg_query::protobuf::{AConst, ScanToken};
 use pg_query::{Node, NodeEnum};
 
 use super::deparse::{deparse, deparse_expression};
-use super::pin::{confirm_same, pin};
+use super::pin::{confirm_same, pin, type_for_cast};
 use super::stored_sql::{all_uses, freeze};
 use crate::Context;
 use crate::ddl::syntax::{refuse, required};
@@ -52,10 +53,50 @@ fn statements(body: &Node, texts: &mut Vec<String>) -> Result<()> {
     Ok(())
 }
 
+/// Casts a `statement` that is one bare literal to the function's result, if settings decide how that is read.
+/// Each call would otherwise convert it, by its own session's.
+fn with_result_cast(cx: &Context, function: &Function, statement: &str) -> Result<Option<String>> {
+    let ty = function.result_type();
+    if !involves_time(&ty) && !ty.innermost().is_reg() || ty.oid() == Type::Record.oid() {
+        return Ok(None);
+    }
+    let Some(NodeEnum::SelectStmt(mut select)) = parse(statement)?.pop().map(|it| it.node.clone())
+    else {
+        return Ok(None);
+    };
+    let [Node { node: Some(NodeEnum::ResTarget(output)) }] = &mut select.target_list[..] else {
+        return Ok(None);
+    };
+    let Some(value) = output.val.as_deref_mut() else { return Ok(None) };
+    if !matches!(&value.node, Some(NodeEnum::AConst(AConst { val: Some(Val::Sval(_)), .. }))) {
+        return Ok(None);
+    }
+    let ty = type_for_cast(&Namer::qualifying(&cx.catalog), &ty);
+    *value = parse_expression(&format!("{}::{ty}", deparse_expression(value)?))?;
+    deparse(&NodeEnum::SelectStmt(select)).map(Some)
+}
+
+/// Whether release 0.3.0 stored a body that returns a literal which sessions read in different ways.
+pub(super) fn returns_loose_literal(cx: &Context, function: &Function) -> Result<bool> {
+    if function.bound.is_none() {
+        return Ok(false);
+    }
+    let Some(cast) = with_result_cast(cx, function, &function.body)? else { return Ok(false) };
+    let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
+    let plan =
+        compile_stored(cx, &required(&parse(&cast)?.pop())?.node, &types, &Parameters(function));
+    Ok(plan.ok().and_then(|plan| plan.choices).is_none_or(|choices| choices.has_local_time))
+}
+
 pub(in crate::ddl) fn bind(cx: &Context, function: &mut Function, body: &Node) -> Result<()> {
     let mut texts = Vec::new();
     let mut uses = BTreeSet::new();
     statements(body, &mut texts)?;
+    if let Some(last) = texts.last_mut()
+        && let Some(cast) = with_result_cast(cx, function, last)?
+    {
+        *last = cast;
+    }
     let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
     for text in &mut texts {
         let parameters = Parameters(function);

@@ -7,7 +7,7 @@ use ledgerline_catalog::parse::{parse, parse_expression};
 use ledgerline_catalog::{Catalog, Column, Function, Namer, Object, Oid, Relation, StoredSql};
 use ledgerline_planner::Variables;
 use ledgerline_planner::bind::{Binder, Choices, Read};
-use ledgerline_value::{NO_TYPMOD, Result, SqlError, Type, state};
+use ledgerline_value::{FullType, Result, SqlError, Type, state};
 use pg_query::NodeEnum;
 
 use super::bound_body::Parameters;
@@ -232,7 +232,7 @@ pub(in crate::ddl) fn bind_text(cx: &Context, text: &Text<'_>) -> Result<(Box<Ch
     let row = row.or(value_row.as_ref());
     let node = parse_expression(&stored.sql)?;
     let place = "a stored expression";
-    let scalar = match assigned_to.map(|ty| Column::new("value", ty.clone(), NO_TYPMOD)) {
+    let scalar = match assigned_to.map(|ty| Column::new("value", FullType::plain(ty.clone()))) {
         Some(column) => Scalar::compile_for_column(cx, binder, &node, (row, &column), place)?,
         None => Scalar::compile_over(cx, binder, &node, row, place)?,
     };
@@ -247,6 +247,17 @@ pub(crate) fn bad_definitions(
 ) -> Result<Vec<(String, String)>> {
     let mut found = Vec::new();
     for text in texts(&Object::Relation(relation.clone())) {
+        for function in text.stored.uses.iter().filter_map(|oid| cx.catalog.function(*oid)) {
+            if super::bound_body::returns_loose_literal(cx, function)? {
+                let namer = Namer::qualifying(&cx.catalog);
+                let fault = format!(
+                    "it calls {}, which returns a date or a time that each session reads in its own way; \
+                     replace that function",
+                    namer.function(function)
+                );
+                found.push((text.item.describe(&namer), fault));
+            }
+        }
         let fault = match bind_text(cx, &text) {
             Ok((choices, _)) if choices.widens_null_if() => {
                 "it has a NULLIF of two kinds of date or timestamp, so its dump cannot be restored; \

@@ -32,6 +32,14 @@ pub(in crate::ddl) fn freeze(
     bound: &[Oid],
     column_parts: usize,
 ) -> Result<StoredSql> {
+    // Such a definition keeps the role from being dropped, which is not for just anybody to decide.
+    if bound.iter().any(|oid| cx.catalog.role(*oid).is_some())
+        && !cx.catalog.manages_roles(cx.path.role)
+    {
+        let error =
+            ledgerline_value::SqlError::unsupported("storing a constant of the type regrole");
+        return Err(error.with_hint("Write 'name'::text::regrole."));
+    }
     let from = cx.namer();
     let to = Namer::qualifying(&cx.catalog);
     // The binder has checked the right to each name that was written. A pinned call's casts add others.

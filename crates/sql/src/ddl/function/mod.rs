@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ledgerline_catalog::{
     Advice, Column, Function, Language, ObjectClass, Oid, Parallel, Parameter, ParameterMode,
 };
-use ledgerline_value::{Category, Result, SqlError, Type, Volatility, bail, error};
+use ledgerline_value::{Category, FullType, Result, SqlError, Type, Volatility, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     AlterFunctionStmt, CreateFunctionStmt, DefElem, FunctionParameter, FunctionParameterMode, Node,
@@ -200,7 +200,7 @@ pub(super) fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Param
         ty.is_polymorphic() && given.defexpr.is_some(),
         "a default for a polymorphic parameter",
     )?;
-    let as_column = Column::new(&given.name, ty.clone(), -1);
+    let as_column = Column::new(&given.name, FullType::plain(ty.clone()));
     let default = |node: &Node| -> Result<_> {
         let null = || ledgerline_catalog::StoredSql { sql: "NULL".into(), ..Default::default() };
         Ok(stored_sql::default(cx, node, &as_column)?.unwrap_or_else(null))

@@ -5,10 +5,12 @@
 //! `ALTER ROLE clerk NOLOGIN` would wait for as long as the clerk pleased.
 //!
 //! So a change that takes something from a role ends those sessions of the role, and of its members, that
-//! keep it waiting for its claims. It waits for everybody else as any DDL does. Any role can take
+//! keep it waiting for its claims. So it does with any session that cannot manage roles, since whoever may grant
+//! some group can claim any role by granting it. It waits for everybody else as any DDL does. Any role can take
 //! something from itself or its members, so only one that could end or manage those sessions' role does this.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_catalog::{Catalog, Claim, Object, Oid, RESHAPE, Role};
@@ -29,7 +31,10 @@ impl Context {
         if !new.is_shared() {
             return self.take_claims(claims).await;
         }
-        self.claim_past_losers(claims, |catalog, login| loses(catalog, login, new)).await
+        let is_unprivileged = !self.catalog.manages_roles(self.session.settings.session_role);
+        self.session.backend.changes_roles_unprivileged.store(is_unprivileged, Relaxed);
+        let revokes = matches!(new, Object::Role(_)) && loses(&self.catalog, new.oid(), new);
+        self.claim_past_losers(claims, revokes, |catalog, login| loses(catalog, login, new)).await
     }
 
     /// Takes the claim that is needed to drop a role.
@@ -39,18 +44,24 @@ impl Context {
         ends_sessions: bool,
     ) -> Result<()> {
         let claims = vec![Claim::on_shared(role, RESHAPE)];
-        self.claim_past_losers(claims, |_, login| ends_sessions && login == role).await
+        self.claim_past_losers(claims, ends_sessions, |_, login| ends_sessions && login == role)
+            .await
     }
 
-    /// Takes claims, and ends the sessions in the way whose login role `is_loser`.
+    /// Takes claims, and ends the sessions in the way whose login role `is_loser`. If the change `revokes`
+    /// something from a role, it also ends those that cannot manage roles.
     async fn claim_past_losers(
         &mut self,
         claims: Vec<Claim>,
+        revokes: bool,
         is_loser: impl Fn(&Catalog, Oid) -> bool,
     ) -> Result<()> {
         let (node, own) = (self.session.node.clone(), self.session.backend.clone());
         let (catalog, revoker) = (self.catalog.clone(), self.path.role);
-        let is_ended = |login| may_end(&catalog, revoker, login) && is_loser(&catalog, login);
+        let is_ended = |login, is_unprivileged| {
+            may_end(&catalog, revoker, login)
+                && (revokes && is_unprivileged || is_loser(&catalog, login))
+        };
         tokio::select! {
             biased;
             taken = self.take_claims(claims) => taken,
@@ -72,18 +83,19 @@ fn may_end(catalog: &Catalog, revoker: Oid, login: Oid) -> bool {
     catalog.may_signal(revoker, login) || manages_roles && !catalog.is_superuser(login)
 }
 
-/// Ends the sessions that `own` waits for, if their login role `is_ended`.
+/// Ends the sessions that `own` waits for, if `is_ended` says so of their login role, and of whether they
+/// changed a role without the right to manage roles.
 async fn end_blockers(
     node: &SharedState,
     own: &Backend,
-    is_ended: impl Fn(Oid) -> bool,
+    is_ended: impl Fn(Oid, bool) -> bool,
 ) -> Infallible {
     tokio::time::sleep(GRACE).await;
     loop {
         for blocker in own.client.blocking_clients().into_iter().filter_map(|pid| node.backend(pid))
         {
             let login = blocker.activity.lock().role;
-            if is_ended(login) {
+            if is_ended(login, blocker.changes_roles_unprivileged.load(Relaxed)) {
                 blocker.interrupt(Interrupt::Terminate);
             }
         }

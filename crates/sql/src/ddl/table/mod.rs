@@ -14,12 +14,13 @@ pub(super) mod vacuum_full;
 
 use std::sync::Arc;
 
+use ledgerline_catalog::migrations::SHUTS_OUT_LAST_RELEASE;
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_catalog::{
     Check, Collation, Column, ColumnId, EngineResult, Identity, Index, Oid, OnCommit, Privileges,
     Relation, RelationKind, Table,
 };
-use ledgerline_value::{Category, Result, SqlError, Type, Value, bail};
+use ledgerline_value::{Category, FullType, Result, SqlError, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     ColumnDef, CompositeTypeStmt, ConstrType, Constraint, CreateStmt, IntoClause, Node,
@@ -284,9 +285,14 @@ pub(super) fn declare_column(
     let generated = each!(definition.constraints, Constraint)
         .any(|constraint| constraint.contype() == ConstrType::ConstrGenerated);
     let collation = collation_of(definition, &ty)?;
+    let has_all_former_types = generated && cx.catalog.has_migration(SHUTS_OUT_LAST_RELEASE);
     push_column(
         &mut table.columns,
-        Column { generated, collation, ..Column::new(name, ty, typmod) },
+        Column {
+            generated,
+            has_all_former_types,
+            ..Column::new(name, FullType { ty, typmod, collation })
+        },
     )
 }
 
@@ -485,8 +491,7 @@ pub(super) fn columns_of_query(plan: &Plan, names: &[&str]) -> Result<Vec<Column
         if !output.ty.innermost().is_reg() {
             check_storable(name, &output.ty)?;
         }
-        let column = Column::new(name, output.ty.clone(), output.typmod);
-        push_column(&mut columns, Column { collation: output.collation, ..column })?;
+        push_column(&mut columns, Column::new(name, output.full_type()))?;
     }
     Ok(columns)
 }

@@ -1,6 +1,7 @@
 //! `ALTER COLUMN … TYPE`. All of a statement's columns change at once, so that no check or key is
 //! tested when only some have.
 
+use ledgerline_catalog::migrations::SHUTS_OUT_LAST_RELEASE;
 use ledgerline_catalog::parse::{Mode, parse_expression};
 use ledgerline_catalog::{
     Check, Collation, Column, ColumnId, ForeignKey, KeySource, Oid, Relation, StoredSql,
@@ -194,7 +195,17 @@ fn prepare(
         return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
     };
     let (collation, default) = (collation_of(definition, &ty)?, typed_default(cx, table, id)?);
-    Ok((id, Column { ty, typmod, collation, default, ..table.columns[id].clone() }, conversion))
+    let old = &table.columns[id];
+    let mut column = Column { ty, typmod, collation, default, ..old.clone() };
+    if old.generated
+        && (&old.ty, old.typmod) != (&column.ty, typmod)
+        && cx.catalog.has_migration(SHUTS_OUT_LAST_RELEASE)
+    {
+        // A domain may be dropped once no column has it.
+        let (base, typmod) = old.ty.base_with(old.typmod);
+        column.former_types.push((base.oid(), typmod));
+    }
+    Ok((id, column, conversion))
 }
 
 /// Returns a column's default or generation. One that gets its type only from the column, as a `ROW`

@@ -68,9 +68,12 @@ impl Reshaping {
     /// Call before `object` is saved. Returns `None` unless saving it is such a change.
     pub fn prepare(cx: &Context, object: &Object) -> Result<Option<Reshaping>> {
         let Object::Relation(new) = object else { return Ok(None) };
-        let field = |column: &Column| (column.ty.oid(), column.typmod);
+        let is_retyped = |(old, new): (&Column, &Column)| !cx.catalog.have_same_type(old, new);
         let old = cx.catalog.relation(new.oid);
-        if old.is_some_and(|old| old.columns.iter().map(field).eq(new.columns.iter().map(field))) {
+        if old.is_some_and(|old| {
+            old.columns.len() == new.columns.len()
+                && !old.columns.iter().zip(&new.columns).any(is_retyped)
+        }) {
             return Ok(None);
         }
         let row_type = new.row_type();
@@ -87,7 +90,7 @@ impl Reshaping {
         let holders = cx.catalog.user_relations().filter(|it| it.stores(|ty| ty.oid() == row_type));
         let holders: Vec<_> = holders.cloned().collect();
         let mut versions = old.columns.iter().zip(&new.columns);
-        let retypes = versions.any(|(old, new)| !new.dropped && field(old) != field(new));
+        let retypes = versions.any(|(old, new)| !new.dropped && is_retyped((old, new)));
         for table in holders.iter().filter(|it| retypes && it.table().is_some()) {
             if let Some(column) = table.columns.iter().find(|it| it.ty.holds(row_type)) {
                 return Err(used_by_column(&new.name, table, column));

@@ -6,7 +6,7 @@ use ledgerline_catalog::{Check, Collation, Column, ColumnId, Domain, Oid, Relati
 use ledgerline_engine::LockMode;
 use ledgerline_planner::bind::bind_stored;
 use ledgerline_planner::expr::{ColId, Expr};
-use ledgerline_value::{Category, Result, SqlError, bail, error};
+use ledgerline_value::{Category, FullType, Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     AlterDomainStmt, ConstrType, Constraint, CreateDomainStmt, Node, ObjectType,
@@ -76,7 +76,10 @@ pub(in crate::ddl) async fn create(cx: &mut Context, statement: &CreateDomainStm
 }
 
 fn set_default(cx: &Context, domain: &mut Domain, default: Option<&Node>) -> Result<()> {
-    let column = Column::new(&domain.name, domain.under.clone(), domain.typmod);
+    let column = Column::new(
+        &domain.name,
+        FullType { ty: domain.under.clone(), typmod: domain.typmod, collation: domain.collation },
+    );
     let default = default.map(|node| stored_sql::default(cx, node, &column)).transpose()?;
     domain.default = default.flatten();
     Ok(())

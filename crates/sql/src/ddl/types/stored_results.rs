@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_catalog::{
-    Catalog, Check, Column, ColumnId, Domain, Index, KeySource, Oid, Relation, StoredSql,
+    Catalog, Check, ColumnId, Domain, Index, KeySource, Oid, Relation, StoredSql,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_planner::bind::bind_generated;
@@ -39,13 +39,12 @@ struct Changes {
 impl Changes {
     fn between(before: &Catalog, after: &Catalog) -> Changes {
         let mut changes = Changes::default();
-        let kind = |column: &Column| (column.ty.oid(), column.typmod, column.collation);
         for old in before.user_relations() {
             let Some(new) = after.relation(old.oid).filter(|new| !Arc::ptr_eq(old, new)) else {
                 continue;
             };
             let versions = || old.columns.iter().zip(&new.columns);
-            if versions().any(|(old, new)| !new.dropped && kind(old) != kind(new)) {
+            if versions().any(|(old, new)| !new.dropped && old.full_type() != new.full_type()) {
                 changes.retyped.insert(old.oid);
             }
             if old.columns.len() != new.columns.len()

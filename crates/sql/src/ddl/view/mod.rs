@@ -189,6 +189,9 @@ async fn replace(
                 new.ty.with_typmod(new.typmod)
             );
         }
+        if !cx.catalog.have_same_letters(old, new) {
+            bail!(INVALID_TABLE_DEFINITION, "cannot change collation of view column \"{name}\"");
+        }
         new.comment = old.comment.clone();
         new.grants = old.grants.clone();
         new.default = old.default.clone();

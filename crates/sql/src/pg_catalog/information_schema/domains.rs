@@ -1,6 +1,7 @@
 //! The views of domains. Every role may use every domain.
 
 use ledgerline_catalog::{Column, Domain};
+use ledgerline_value::FullType;
 
 use super::types::{
     IDENTIFIER, LENGTHS, PRECISIONS, collation, data_type, lengths, precisions, type_name,
@@ -43,7 +44,10 @@ fn describe(cx: &Context, domain: &Domain) -> Row {
         domain_name(cx, domain),
         row![data_type(under.element().unwrap_or(under)) + under.element().map_or("", |_| "[]")],
         lengths(under, *typmod),
-        collation(cx, &Column::new("", domain.to_type(), *typmod)),
+        collation(
+            cx,
+            &Column::new("", FullType { typmod: *typmod, ..FullType::plain(domain.to_type()) }),
+        ),
         precisions(&namer, under, *typmod),
         row![default.map(|sql| definitions::expression(cx, PG_TYPE, &sql, false))],
         type_name(cx, under),

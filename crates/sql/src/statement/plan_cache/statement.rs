@@ -9,6 +9,7 @@ use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{Oid, altered_concurrently};
 use ledgerline_memory::meter::Footprint;
 use ledgerline_planner::ResultColumn;
+use ledgerline_planner::labels::Enums;
 use ledgerline_planner::moment::Moment;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
@@ -49,6 +50,8 @@ pub struct Statement {
     scope: Scope,
     /// Set if a literal depends on the time zone or the clock.
     moment: Option<Arc<Moment>>,
+    /// The versions of the enums by which its literals were read.
+    enums: Enums,
     pub kind: Kind,
     /// How `kind` runs in a group, once a session has asked.
     pub(crate) grouping: Grouping,
@@ -84,18 +87,22 @@ impl Statement {
             || matches!(node, NodeEnum::DeclareCursorStmt(_) | NodeEnum::CallStmt(_))
     }
 
+    /// Its literals keep the values that they have in the `earlier` compilation, if there is one.
     pub fn compile(
         cx: &Context,
         (text, label): (Arc<str>, Label),
         is_whole: bool,
         tree: Option<(Arc<NodeEnum>, Arc<Footprint>)>,
         declared: &[Option<Type>],
-        earlier: Option<Arc<Moment>>,
+        earlier: Option<&Statement>,
     ) -> Result<Statement> {
         let (node, node_footprint) = tree.unzip();
-        let (kind, moment) = cx.plan_env().fixing_literals(earlier, Kind::uses, || {
-            Kind::compile(cx, node.as_deref(), declared)
+        let (env, moment) = (cx.plan_env(), earlier.and_then(|it| it.moment.clone()));
+        let enums = earlier.map(|it| it.enums.clone()).unwrap_or_default();
+        let ((kind, moment), enums) = env.keeping_labels(enums, || {
+            env.fixing_literals(moment, Kind::uses, || Kind::compile(cx, node.as_deref(), declared))
         })?;
+        let is_whole = is_whole && !earlier.is_some_and(|it| it.has_renamed_labels(cx));
         let param_types = kind.param_types(declared)?;
         let declared = declared.to_vec();
         let scope = cx.scope();
@@ -113,6 +120,7 @@ impl Statement {
             param_types,
             scope,
             moment,
+            enums,
             kind,
             grouping: Grouping::default(),
         })
@@ -137,6 +145,7 @@ impl Statement {
             param_types: self.param_types.clone(),
             scope: self.scope,
             moment: None,
+            enums: Enums::new(),
             kind,
             grouping,
         }
@@ -193,9 +202,9 @@ impl Statement {
 
     /// The same, for a client that has been told the columns too. Its literals keep their values.
     pub fn recompile_with_same_columns(&self, cx: &Context) -> Result<Arc<Statement>> {
-        let fresh = match self.moment.clone() {
-            None => self.recompile(cx)?,
-            earlier => self.compile_with(cx, self.param_types.iter().map(Some), earlier)?,
+        let fresh = match self.moment.is_some() || self.has_renamed_labels(cx) {
+            false => self.recompile(cx)?,
+            true => self.compile_with(cx, self.param_types.iter().map(Some), Some(self))?,
         };
         if !self.has_columns_of(&fresh) {
             return Err(changed_result_type());
@@ -214,8 +223,7 @@ impl Statement {
         let text = Arc::<str>::from(format!("EXPLAIN {}", self.written()));
         let label = Label::new(&text, 0..text.len());
         let types = Vec::from_iter(self.param_types.iter().cloned().map(Some));
-        Statement::compile(cx, (text, label), false, tree, &types, self.moment.clone())
-            .map(Arc::new)
+        Statement::compile(cx, (text, label), false, tree, &types, Some(self)).map(Arc::new)
     }
 
     /// For a statement that its client has not prepared, but only just sent. Fails with 40001 if
@@ -268,7 +276,7 @@ impl Statement {
         &self,
         cx: &Context,
         types: impl Iterator<Item = Option<&'a Type>>,
-        earlier: Option<Arc<Moment>>,
+        earlier: Option<&Statement>,
     ) -> Result<Arc<Statement>> {
         // An enum's labels and a row's fields are part of their types, and may have changed.
         let renewed = |ty: &Type| cx.catalog.renewed(ty).into_owned();
@@ -300,6 +308,11 @@ impl Statement {
     /// Whether its text, its parameters' types and its scope settle all that it means.
     pub(crate) fn follows_from_text(&self) -> bool {
         self.is_whole && self.moment.is_none() && !names_the_present(&self.text)
+    }
+
+    /// Whether its text, if it were prepared now, might mean other labels of an enum.
+    pub(crate) fn has_renamed_labels(&self, cx: &Context) -> bool {
+        self.enums.iter().any(|then| cx.catalog.has_renamed_label(then))
     }
 
     pub fn moment(&self) -> Option<&Moment> {
