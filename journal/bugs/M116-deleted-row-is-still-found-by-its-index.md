@@ -34,7 +34,7 @@ A held unique key remains, and so does a repeated row in a scan that has run out
 A model that tried the admitted bugs of 0.3.0 found that the held key was worse than recorded. The entry names its row by primary key, so it came to name whichever row next had that key.
 An upsert then added its amount to a row with another unique key, and `DO NOTHING` dropped a new row.
 
-A write to such an index now locks the key, and tests any entry there against the row that it names. If that row is gone, or no longer has the key, the entry is removed and there is no conflict.
+A write to such an index now locks the key, and tests any entry there against the row that it names. If that row is gone, is left out by the predicate, or has another entry, the entry is removed and there is no conflict.
 The test is made for inserts, updates and arbiters alike, and costs such an index one more look-up for each key. `a_key_conflicts_only_with_a_row_that_has_it` compares generated writes with a table
 whose index was built after the function was replaced. The upgrade compares every index on a user's function with its table, so it also clears the entries that 0.3.0 left.
 

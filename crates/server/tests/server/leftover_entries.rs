@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::node::{Node, ask};
+use crate::node::{Node, ask, code};
 
 const LAYOUTS: [&str; 2] = ["", "PARTITION BY LIST (id); CREATE TABLE p PARTITION OF t DEFAULT"];
 const INDEXES: [&str; 3] =
@@ -89,4 +89,16 @@ async fn a_key_conflicts_only_with_a_row_that_has_it() {
         }
         ask(&client, "DROP TABLE t, model").await;
     }
+}
+
+#[tokio::test]
+async fn a_row_keeps_its_one_entry_though_another_session_computes_another_key() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let schema = "CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
+        CREATE TABLE t (at timestamptz); CREATE UNIQUE INDEX ON t (day(at)) WHERE day(at) IS NOT NULL;
+        SET TimeZone = 'UTC'; INSERT INTO t VALUES ('2027-01-10 02:00+00'); SET TimeZone = 'America/New_York'";
+    ask(&client, schema).await;
+    let again = client.batch_execute("INSERT INTO t VALUES ('2027-01-10 20:00+00')").await;
+    assert_eq!(code(again), "23505");
 }

@@ -32,6 +32,11 @@ pub(crate) fn stored_settings<'c>(
     database.settings.iter().chain(&role.settings).chain(in_database)
 }
 
+/// Whether a stored setting is a time zone that only a machine's files had, as release 0.3.0 allowed.
+pub(crate) fn is_unknown_zone((name, value): &(String, String)) -> bool {
+    name.eq_ignore_ascii_case("TimeZone") && ledgerline_value::TimeZone::parse(value).is_err()
+}
+
 impl Session {
     /// It can do nothing, and takes no connection slot, until [`Session::log_in`].
     pub fn new(node: &Arc<SharedState>, address: Option<SocketAddr>) -> Session {
@@ -140,6 +145,20 @@ impl Session {
         cx.session.login_role = role.oid;
         cx.note_role_taken(role.oid);
         cx.session.settings.set_roles(role.oid, None, false)?;
+        // In another zone the session would store other times. A superuser gets in, to fix the setting.
+        let is_zone = |name: &str| name.eq_ignore_ascii_case("TimeZone");
+        if let Some(zone) = stored_settings(database, role).filter(|it| is_zone(&it.0)).last()
+            && is_unknown_zone(zone)
+            && !role.superuser
+            && !settings.iter().any(|(name, _)| is_zone(name))
+        {
+            let error = ledgerline_value::error!(
+                INVALID_PARAMETER_VALUE,
+                "the stored time zone \"{}\" is not known",
+                zone.1
+            );
+            return Err(error.with_hint("Set another with ALTER DATABASE or ALTER ROLE."));
+        }
         for (name, value) in stored_settings(database, role) {
             if let Err(error) = cx.assign_setting(name, Some(value), false).await {
                 cx.session.notice(Severity::Warning, error);

@@ -2,8 +2,8 @@
 //!
 //! A unique index with an earlier release's entries would miss duplicates. So a write to its table waits for
 //! the migration (`ddl/upgrades/outdated_indexes.rs`), and is refused if that could not rebuild the index.
-//! A write to any other outdated index waits only until releases with format 9 refuse the volume, since they would
-//! miss its entries.
+//! A write to any other outdated index waits too while an earlier release may read it, since that would miss its
+//! entries.
 
 use std::time::Duration;
 
@@ -39,6 +39,15 @@ pub(super) fn written_with(catalog: &Catalog, locks: &[(Oid, LockMode)]) -> Vec<
     found
 }
 
+/// How far the upgrade has come.
+#[derive(Clone, Copy)]
+struct Upgrade {
+    /// Whether the catalog's verdicts on indexes are known to stand.
+    believes_verdicts: bool,
+    /// Whether some node may run the last release.
+    is_mixed: bool,
+}
+
 impl OutdatedIndex {
     /// Returns the index as `catalog` has it, unless it has been dropped or rebuilt there.
     fn find_in<'c>(&self, catalog: &'c Catalog) -> Option<&'c Index> {
@@ -51,13 +60,13 @@ impl OutdatedIndex {
     fn obstacle<'c>(
         &self,
         newest: &'c Catalog,
-        believes_verdicts: bool,
+        Upgrade { believes_verdicts, is_mixed }: Upgrade,
         only_deletes: bool,
     ) -> Option<&'c Index> {
         let index = self.find_in(newest)?;
         let is_let_through =
             !index.has_earlier_version() || only_deletes && index.has_failed_upgrade;
-        let needs_check = index.unique && !(believes_verdicts && is_let_through);
+        let needs_check = (index.unique || is_mixed) && !(believes_verdicts && is_let_through);
         (needs_check || index.has_earlier_version() && !newest.has_migration(1)).then_some(index)
     }
 }
@@ -83,15 +92,17 @@ impl Context {
             // This is read first, so that the catalog is from after the old verdicts were dropped.
             let are_own = *self.session.node.term_of_verdicts.lock() == self.txn.epoch();
             let newest = self.catalogs.newest(&mut self.txn).await?;
-            let believes_verdicts = are_own || newest.has_migration(SHUTS_OUT_LAST_RELEASE);
+            let is_over = newest.has_migration(SHUTS_OUT_LAST_RELEASE);
+            let is_mixed = !is_over && !self.session.node.engine.host().wire.is_at_least(13);
+            let upgrade = Upgrade { believes_verdicts: are_own || is_over, is_mixed };
             // The plan may be from before this transaction rebuilt or dropped the index.
             let Some((table, index)) = outdated.iter().find_map(|written| {
                 written.find_in(&self.catalog)?;
-                Some((written.table, written.obstacle(&newest, believes_verdicts, only_deletes)?))
+                Some((written.table, written.obstacle(&newest, upgrade, only_deletes)?))
             }) else {
                 break;
             };
-            if believes_verdicts && index.has_failed_upgrade {
+            if upgrade.believes_verdicts && index.has_failed_upgrade {
                 return Err(not_rebuilt(index));
             }
             let message =

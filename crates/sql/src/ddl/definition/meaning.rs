@@ -16,6 +16,7 @@ use crate::ddl::dependency::Item;
 use crate::ddl::syntax::required;
 use crate::ddl::table::trigger::Versions;
 use crate::session::is_refusal;
+use crate::session::login::{is_unknown_zone, stored_settings};
 use crate::statement::scalar::Scalar;
 use crate::statement::{Plan, compile_bound};
 
@@ -297,6 +298,18 @@ pub(crate) fn bad_definitions(
         }
     }
     found.extend(crate::ddl::table::constraint::faults(cx, relation));
+    if relation.table().is_some() && relation.stores(|ty| *ty == Type::TimestampTz) {
+        let database = cx.catalog.database();
+        let settings = cx.catalog.roles().flat_map(|role| stored_settings(database, role));
+        let zones = BTreeSet::from_iter(settings.filter(|it| is_unknown_zone(it)).map(|it| &it.1));
+        found.extend(zones.into_iter().map(|zone| {
+            let fault = format!(
+                "its times are read under the stored TimeZone \"{zone}\", which is not known; \
+                 set another with ALTER DATABASE or ALTER ROLE"
+            );
+            (relation.name.clone(), fault)
+        }));
+    }
     Ok(found)
 }
 

@@ -51,6 +51,8 @@ pub async fn migrate(
             5 => {
                 outdated_indexes::migrate(node, failures, report).await?;
                 until_cluster_is_upgraded(node, epoch).await?;
+                // Those that differ can now be rebuilt.
+                outdated_indexes::migrate(node, failures, report).await?;
             }
             _ => unreachable!("migration {number} is counted, and does not exist"),
         }

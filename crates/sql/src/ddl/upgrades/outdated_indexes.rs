@@ -4,9 +4,9 @@
 //! it is marked as failed, and stays outdated until `REINDEX`. Statements keep off it all the while
 //! (`statement/outdated_indexes.rs`).
 //!
-//! Writes to a table with a unique index cannot wait for the end of a rolling upgrade, so a writer checks the
-//! indexes at once. But the last release may take over again, and write to them with its own functions. So until
-//! that release is shut out, a verdict lasts for one term: each writer begins by dropping those that it finds.
+//! During a rolling upgrade the last release still reads the indexes, and may be the writer again. So a writer
+//! checks them at once, to let writes to the sound ones go on, and leaves one that differs as it is until that
+//! release is gone. Until then a verdict lasts for one term: each writer begins by dropping those that it finds.
 
 use std::sync::Arc;
 
@@ -76,8 +76,11 @@ pub(super) async fn migrate(
     failures: u32,
     report: fn(&str, &SqlError),
 ) -> Result<()> {
+    let may_rebuild = node.engine.host().wire.is_at_least(13);
+    let mut put_off = Vec::new();
     loop {
         let mut work = find_work(node, pending).await?;
+        work.retain(|(database, index)| !put_off.contains(&(*database, index.oid)));
         if work.is_empty() {
             return Ok(());
         }
@@ -89,8 +92,9 @@ pub(super) async fn migrate(
                 mark(node, database, index.oid, Index::mark_current).await?;
                 continue;
             }
-            match check_or_rebuild(node, database, index.oid).await {
-                Ok(()) => {}
+            match check_or_rebuild(node, database, index.oid, may_rebuild).await {
+                Ok(true) => {}
+                Ok(false) => put_off.push((database, index.oid)),
                 Err(error) if meaning::is_passing(&error) && failures < ATTEMPTS => {
                     outcome = Err(error);
                 }
@@ -138,21 +142,32 @@ async fn mark(
 
 /// A function that is declared immutable may still read a setting, and nothing says which its writers had.
 /// So an index is left alone if it is right under any of the likely ones.
-async fn check_or_rebuild(node: &Arc<SharedState>, database: DatabaseId, index: Oid) -> Result<()> {
+/// Returns false if it is left outdated, since it differs and it `may_rebuild` nothing yet.
+async fn check_or_rebuild(
+    node: &Arc<SharedState>,
+    database: DatabaseId,
+    index: Oid,
+    may_rebuild: bool,
+) -> Result<bool> {
     let mut sessions = Vec::new();
     for whose in [StoredFor::Database, StoredFor::Owner, StoredFor::Nobody] {
         let mut session = Session::in_background(node, database);
         let cx = &mut session.cx;
         let catalog = newest_catalog(cx).await?;
-        let Some((table, _)) = catalog.index(index) else { return Ok(()) };
+        let Some((table, _)) = catalog.index(index) else { return Ok(true) };
         cx.catalog = catalog.clone();
         cx.take_settings_for_rules(table, whose);
         match verify::finds_fault_in(cx, index).await {
-            Ok(false) => return mark(node, database, index, Index::mark_current).await,
+            Ok(false) => {
+                return mark(node, database, index, Index::mark_current).await.map(|()| true);
+            }
             Err(error) if meaning::is_passing(&error) => return Err(error),
             _ => cx.roll_back(),
         }
         sessions.push(session);
+    }
+    if !may_rebuild {
+        return Ok(false);
     }
     let mut outcome = Ok(());
     for mut session in sessions.into_iter().take(2) {
@@ -160,12 +175,12 @@ async fn check_or_rebuild(node: &Arc<SharedState>, database: DatabaseId, index: 
         cx.begin();
         outcome = attempt::run(cx, &index, |cx, &index| Box::pin(rebuild(cx, index))).await;
         match &outcome {
-            Ok(()) => return cx.commit().await,
+            Ok(()) => return cx.commit().await.map(|()| true),
             Err(error) if meaning::is_passing(error) || is_fault_of_rows(error) => break,
             Err(_) => cx.roll_back(),
         }
     }
-    outcome
+    outcome.map(|()| true)
 }
 
 /// Whether the rebuild met duplicates, or a row that the index's function refuses.

@@ -96,7 +96,7 @@ pub(in crate::exec::modify) async fn stored_entry(
     }
 }
 
-/// Whether the unique `key` is held by an entry whose row is gone, or has another key by now.
+/// Whether the unique `key` is held by an entry whose row is gone, is left out, or has another entry.
 ///
 /// [`stored_entry`] cannot find the entry of a row that the predicate has come to leave out. Such an entry
 /// points at whichever row next has that primary key, and is no conflict. Neither is one that points at
@@ -117,8 +117,12 @@ async fn is_leftover(
     let Some(value) = value.filter(|_| own_row != Some(&row_key)) else { return Ok(true) };
     let (mut row, mut its_key) = (vec![Value::Null; layout.width], Vec::new());
     layout.decode(&row_key, &value, &mut row)?;
-    let computed = try_entry(index, run, &row, &row_key, &mut its_key).await?;
-    Ok(computed.is_ok_and(|entry| entry != Entry::Unique || its_key != key))
+    match try_entry(index, run, &row, &row_key, &mut its_key).await? {
+        Ok(Entry::Absent) => Ok(true),
+        // A key that differs may only be due to this session's settings, and this the row's one entry.
+        Ok(entry) if its_key != key => is_stored(run.cx, index, entry, &its_key, &row_key).await,
+        _ => Ok(false),
+    }
 }
 
 /// Frees a unique `key` that the caller has locked, if only a [leftover](is_leftover) holds it.
