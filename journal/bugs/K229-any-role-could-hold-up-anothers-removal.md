@@ -10,7 +10,7 @@ Stored SQL depends on a role that it names. A membership is stored in its member
 
 ## Fix
 Only a role that can manage roles may store a `regrole` constant. PostgreSQL lets nobody, but dumps of 0.3.0 that have one must still restore.
-A revocation now also ends a session in its way that changed a role without being able to manage roles. PostgreSQL would let both go on. That would take memberships that are stored apart from their members,
+A revocation now also ends a session in its way that changed another role without being able to manage roles. PostgreSQL would let both go on. That would take memberships that are stored apart from their members,
 which is a change of format.
 
 ## Test

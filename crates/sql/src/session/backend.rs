@@ -80,7 +80,7 @@ pub struct Backend {
     pub address: Option<SocketAddr>,
     /// Whether a gateway carries the session. It is set before the login.
     pub is_carried: AtomicBool,
-    /// Whether its session's role could not manage roles when it last changed one (`ddl/rights/revocation.rs`).
+    /// Whether it has ever changed another role without the right to manage roles (`ddl/rights/revocation.rs`).
     pub(crate) changes_roles_unprivileged: AtomicBool,
     /// The number by which a carried session's tickets are revoked, on whichever node. Any other has 0.
     pub serial: AtomicU64,

@@ -31,8 +31,11 @@ impl Context {
         if !new.is_shared() {
             return self.take_claims(claims).await;
         }
-        let is_unprivileged = !self.catalog.manages_roles(self.session.settings.session_role);
-        self.session.backend.changes_roles_unprivileged.store(is_unprivileged, Relaxed);
+        if matches!(new, Object::Role(role) if role.oid != self.path.role)
+            && !self.catalog.manages_roles(self.session.settings.session_role)
+        {
+            self.session.backend.changes_roles_unprivileged.store(true, Relaxed);
+        }
         let revokes = matches!(new, Object::Role(_)) && loses(&self.catalog, new.oid(), new);
         self.claim_past_losers(claims, revokes, |catalog, login| loses(catalog, login, new)).await
     }
@@ -84,7 +87,7 @@ fn may_end(catalog: &Catalog, revoker: Oid, login: Oid) -> bool {
 }
 
 /// Ends the sessions that `own` waits for, if `is_ended` says so of their login role, and of whether they
-/// changed a role without the right to manage roles.
+/// changed another role without the right to manage roles.
 async fn end_blockers(
     node: &SharedState,
     own: &Backend,
