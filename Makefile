@@ -125,9 +125,10 @@ pin-formats: ## Add the missing samples of messages and stored data (docs/intern
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline --test cluster formats::
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline-archive --test archive formats::
 
-references: ## Write the manual's tables of commands, configuration keys and metrics again
+references: ## Write the manual's tables of commands, configuration keys and metrics again, and the README's known issues
 	cargo build --workspace --locked --profile edit --bin ledgerline --test descriptors
 	scripts/generate_references.py target/edit/ledgerline
+	scripts/list_known_issues.py
 
 lint: ## Formatting, clippy, rustdoc, ruff, mypy, and the documents' links. Installs what the tests need
 	@scripts/setup.sh test
@@ -137,6 +138,7 @@ lint: ## Formatting, clippy, rustdoc, ruff, mypy, and the documents' links. Inst
 
 static-checks: doc
 	scripts/check_documents.py
+	scripts/list_known_issues.py --check
 	cargo fmt --all --check
 	@crates=$$(cargo tree --locked -p ledgerline --edges normal) && case "$$crates" in *ledgerline-testbed*) \
 		echo "ledgerline must not link the testbed, which damages clusters"; exit 1;; esac

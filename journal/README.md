@@ -18,7 +18,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Failover and repair | [Failover, measured](failover.md); [a quicker failover](quick-failover.md); [one address for the writer](one-address.md); [forgetting cuts](forgetting-cuts.md); [what runs out](running-out.md); [repair, measured](repair.md); [standbys](standbys.md); [handing over unasked](handing-over.md); [taking over warm](warm-takeover.md); [copies that resume](copies.md); [one large segment](large-segments.md); [repair on a congested link](congested-repair.md); [slow voters](slow-voters.md); [lending an absent zone's seats](lending-seats.md); [stand-ins](stand-ins.md); [losing the writer's zone](losing-the-writers-zone.md); [sick writers](sick-writers.md); [where each sick part stands](sick-parts.md) |
 | Which disks to believe | [A node is its disk](a-node-is-its-disk.md); [how many replies](old-disks.md); [waiting for silent nodes](silent-nodes.md); [a name belongs to one machine](adopt.md); [one alarm for disks that are set aside](set-aside-disks.md); [restarts under a writer, and disks that return](restarted-disks.md); [the one limit](put-back-with-memory.md); [the rules that these replaced](rules-0.1.0.md); [the verdicts that led to it](stated-limits.md); [an empty directory answers for no disk](empty-directories.md) |
 | Which metadata to believe | [One value](one-metadata-value.md); [a generation, in place of a watch](generation.md); [reporting lost commits](lost-commits.md); [lost metadata](lost-metadata.md); [lost during a repair](rebuilding-during-repair.md) |
-| Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md); [the archive's memory](archive-memory.md); [the archive's identity](archive-identity.md); [a standby region](standby-region.md); [clones and named snapshots](clones.md) |
+| Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md); [the archive's memory](archive-memory.md); [the archive's identity](archive-identity.md); [a standby region](standby-region.md); [one record for each handover](one-record-for-each-handover.md); [clones and named snapshots](clones.md); [restoring a clone's map](restoring-a-clones-map.md); [the present, without clocks](the-present-without-clocks.md) |
 | Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [moving from a managed server](managed-sources.md); [failing back](failing-back.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md) |
 | A storage node's files | [The layout](storage-node.md); [layers or an LSM store](layers-or-lsm.md); [the size of a page](page-size.md); [parity for bad blocks](bad-blocks.md); [memory and start](storage-memory.md); [CPU and bytes](storage-cpu.md) |
 | Merges and room | [Which layers to merge](merge-policy.md); [long merges](long-merges.md); [keeping out of the journal's way](background-bursts.md); [freeing files in steps](freeing-files.md); [dropped data](dropped-data.md); [one ledger for a disk's room](room-ledger.md) |
@@ -31,16 +31,16 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | The catalog and DDL | [Definitions stay text](definitions-stay-text.md); [stored SQL](stored-sql.md); [concurrent builds](concurrent-builds.md); [more databases than one](databases.md); [which catalog a statement sees](stale-catalogs.md); [concurrent DDL](concurrent-ddl.md); [DDL in an old snapshot](ddl-in-old-snapshots.md); [temporary tables](temporary-tables.md) |
 | Keeping clients apart | [Clients that vanish](vanished-clients.md); [a crowd of logins](logins-in-order.md). [Event loops](connection-threads.md); [stuck ones](stuck-event-loops.md); [bounded statements](bounded-statements.md); [one memory budget](client-memory.md); [metering compilation](metered-compilation.md); [panics](statement-panics.md); [whether a request has committed](request-outcomes.md) |
 | Security | [Whose rights code runs with](owners-code.md); [row security](row-security.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md); [certificates that expire](certificates.md); [revoking them](revoking-certificates.md); [failed logins](failed-logins.md) |
-| Running it | [Health as a client sees it](health.md); [blockers, counts and logs](seeing-sessions.md); [checking tables online](verify.md); [pinning the formats](formats.md); [upgrades without a stop](rolling-upgrades.md); [rehearsing the guide](rehearsal.md); [one gate for upgrades](upgrade-gate.md) |
-| The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [a shorter commit](shorter-commit.md); [overlapping a round](overlapped-rounds.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [grouped calls](grouped-calls.md); [their SQL](grouped-calls-sql.md); [groups side by side](groups-side-by-side.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md); [its slowest share](slowest-share.md); [the slowest to apply](slowest-to-apply.md); [ordinary transactions](ordinary-transactions.md); [few quick clients](few-quick-clients.md) |
+| Running it | [Health as a client sees it](health.md); [blockers, counts and logs](seeing-sessions.md); [checking tables online](verify.md); [pinning the formats](formats.md); [upgrades without a stop](rolling-upgrades.md); [rehearsing the guide](rehearsal.md); [one gate for upgrades](upgrade-gate.md); [checking indexes while nodes are mixed](checking-indexes-during-a-rolling-upgrade.md) |
+| The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [a shorter commit](shorter-commit.md); [overlapping a round](overlapped-rounds.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [the writer's loops](writer-loops.md); [the ceiling of the peak](ceiling-of-the-peak.md); [grouped calls](grouped-calls.md); [their SQL](grouped-calls-sql.md); [groups side by side](groups-side-by-side.md); [groups that are equal by construction](groups-equal-by-construction.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md); [its slowest share](slowest-share.md); [the slowest to apply](slowest-to-apply.md); [ordinary transactions](ordinary-transactions.md); [few quick clients](few-quick-clients.md) |
 | Documents | [A manual arranged by task](the-manual.md) |
-| Clients' connections | [A gateway beside the application](gateway.md) |
+| Clients' connections | [A gateway beside the application](gateway.md); [moving a session](moving-a-session.md) |
 | Partitions | [One plan for all partitions](partitions.md); [partitions, streams and a large deletion, measured](maintenance-beside-payments.md); [the rules of a write](rules-of-a-write.md); [DDL that waits outside the queue](partition-ddl-waits.md) |
 | Real programs | [Which of 27 load, and what moving in from Aurora still lacks](real-programs.md) |
 | Search | [GIN indexes as plain entries, and text search](gin.md) |
-| Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md); [changed row types, hidden rows, shown sequences and revocations](rows-views-and-revocations.md) |
+| Types | [Domains, composite columns and bit strings](domains-and-composite-columns.md); [changed row types, hidden rows, shown sequences and revocations](rows-views-and-revocations.md); [a type with its modifier and collation](a-type-with-its-modifier-and-collation.md) |
 | Parallel work | [One way to split work by key range](key-ranges.md) |
-| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [grouped calls, from outside](testing-grouped-calls.md); [the gateway, from outside](testing-the-gateway.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [every change in two releases](every-change.md); [the bad day](the-bad-day.md); [its first runs on separate machines](first-bad-days.md); [the checks of 8beeb251](checks-at-8beeb251.md); [those of 1132dd57](checks-at-1132dd57.md); [the checks of 0.3.0](checks-of-0.3.0.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md); [one package for the scripts' clusters](one-rig.md) |
+| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [grouped calls, from outside](testing-grouped-calls.md); [the gateway, from outside](testing-the-gateway.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md); [every change in two releases](every-change.md); [the bad day](the-bad-day.md); [its first runs on separate machines](first-bad-days.md); [the checks of 8beeb251](checks-at-8beeb251.md); [those of 1132dd57](checks-at-1132dd57.md); [the checks of 0.3.0](checks-of-0.3.0.md); [a stricter simulator](stricter-simulator.md); [reports of searches for bugs](testing); [the checks of the mended code](final-checks.md); [tests that were changed after failures](reviewed-tests.md); [one package for the scripts' clusters](one-rig.md); [tests run what ships](tests-run-what-ships.md) |
 
 ## Designs that are not in the product
 [Eight changes](left-out-of-0.2.0.md) were left out of 0.2.0. The code of those below is in commit 75bfca7, unless the row names another.

@@ -166,3 +166,16 @@ A model that had written none of these read them. None can hide a lost row.
 | `import_rights.rs` expects `CREATEROLE` to be named, and no longer refused | **Weaker**: it reads only what `--check` prints, so a role that kept the attribute would have passed. `import_managed.rs` now asks Ledgerline, which tests this only with PostgreSQL 16 or later. |
 | `import/locale.rs` accepts the letters of `en_US` into `C.UTF-8` | Sound. Both have glibc's one table of letters, and a language's order must still be accepted by name. |
 | `import_generated.rs` no longer skips a source whose check fails on `MAINTAIN` | Stricter. Its clients and its way back are as before. With the new login, the way back runs only from PostgreSQL 16 on. |
+
+## The changes that came with the first fixes to 0.3.0
+Each was read by a model that had not written it.
+
+| Change | Verdict |
+|---|---|
+| `membership.rs` waits for a witness before it kills and removes a node | As strict. The old test skipped the wait that the real `remove` makes, so it could meet a rightful refusal. Its seeds, limits and assertions stay. |
+| `sickness.rs` and `writers_zone.rs` lose their cases of a peer of 0.2.0 | Moot, since such a peer is refused. The deleted test was the only direct assertion that a replica probes aside. |
+| The storage node's `leader.rs` sends `Probes` for `Probe` | As strict. No program of 0.3.0 sends `Probe`. |
+| W11810's script is retired | Rightly: its mixed cluster never opens. [The entry](bugs/W11810-a-new-writer-sent-probes-that-old-storage-could-not-read.md) has what replaces it. |
+| The tests of groups pass through `may_group`, and read answers from the bytes that were written | Stricter. Seeds, rounds and assertions stay. |
+| `a_session_that_cannot_move_is_told_why` loses its case of `VALID UNTIL` | The old case demanded the bug W11106. `moves.rs` asserts the opposite, for switchovers only, where the old case ran for a crash too. |
+| The test of a ticket's expiry went with tickets' dates | As strict. Two new tests cover expiry, another bearer and changed bytes. |

@@ -17,7 +17,8 @@ from pathlib import Path
 FAILS, PASSES, UNDECIDED, SKIPPED = "still fails", "NOW PASSES", "undecided", "skipped"
 ROOT = Path(__file__).resolve().parents[2]
 # The programs that `scripts/setup.sh` does not install, by the variables that name them.
-OPTIONAL = {"PG18BIN": "the folder of PostgreSQL 18's programs", "OLD_LEDGERLINE": "a build of 0.1.0", "LEDGERLINE_0_2_0": "a build of 0.2.0"}
+OPTIONAL = {"PG18BIN": "the folder of PostgreSQL 18's programs", "OLD_LEDGERLINE": "a build of 0.1.0", "LEDGERLINE_0_2_0": "a build of 0.2.0",
+            "LEDGERLINE_0_3_0": "a build of 0.3.0", "LEDGERLINE_24123688": "a build of that commit"}
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("ids", nargs="*", help="such as V1, or V for all of that letter; all by default")
@@ -31,6 +32,7 @@ args = parser.parse_args()
 
 programs = {
     "CHECKOUT": ROOT,
+    "PYTHONPATH": ROOT / "scripts",
     "PGBIN": max(Path("/usr/lib/postgresql").glob("*/bin")),
     "VERSITYGW": ROOT / "target/s3/versitygw",
     "PGBOUNCER": ROOT / "target/pgbouncer/usr/sbin/pgbouncer",

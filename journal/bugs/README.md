@@ -93,7 +93,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1600: a repeated `restore` led the operator to empty the restored cluster's folders](W1600-a-repeated-restore-led-to-emptied-folders.md) | Mended |
 | [W1601: acknowledged nodes went on waiting when the right metadata was back](W1601-acknowledged-nodes-waited-though-the-store-was-back.md) | Mended |
 | [W1602: `status` doubted a certain loss, and promised that no disk would be erased](W1602-status-doubted-a-certain-loss.md) | Mended |
-| [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | A stated limit |
+| [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | **Partly open** |
 | [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Partly open** |
 | [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | Mended |
 | [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | Mended |
@@ -129,7 +129,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | Bug | Status |
 |---|---|
 | [D10: the last boot's tasks wrote beside the next boot](D10-old-boot-wrote-beside-the-new.md) | Mended |
-| [O1, O1b, O1c, O2: a copy of a cluster erased or took over the original](O1-copy-erases-the-original.md) | Mended, but for a stated limit |
+| [O1, O1b, O1c, O2: a copy of a cluster erased or took over the original](O1-copy-erases-the-original.md) | **Partly open** |
 | [O5 and O5b: a node worked by path, so a late mount had it delete its real disk](O5-node-worked-by-path.md) | Mended |
 | [W254: a folder could be taken for a copy of itself](W254-folder-taken-for-a-copy-of-itself.md) | Mended |
 | [W471: two kinds of copied folder passed for a move](W471-two-copies-passed-for-moves.md) | Mended |
@@ -167,7 +167,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [D103: after a replica has been restarted, cancels through HAProxy go to another replica and do nothing](D103-a-cancel-through-haproxy-reaches-another-replica.md) | **Partly open** |
 | [D104: an etcd member that becomes a cluster of its own in a term that nodes know is believed, and there is no failover](D104-a-stray-etcd-member-in-a-known-term-is-believed.md) | Mended |
 | [D105: the documented change of authority stops all traffic through the shipped HAProxy](D105-a-change-of-authority-stops-all-traffic-through-haproxy.md) | Mended |
-| [F1: one INSERT of 25 MB deposes a writer whose link is slow](F1-insert-on-a-slow-link-deposes-the-writer.md) | Mended |
+| [F1: one INSERT of 25 MB deposes a writer whose link is slow](F1-insert-on-a-slow-link-deposes-the-writer.md) | **Partly open** |
 | [F2: a switchover gives up a working writer for a replica that cannot open the volume](F2-switchover-to-a-replica-that-cannot-open.md) | Mended |
 | [F3: /writer answers 503, and status says "unavailable", while every commit succeeds](F3-writer-check-fails-while-commits-succeed.md) | Mended |
 | [N117: A stall of all storage and the metadata store for 1.5 s ends every session](N117-a-stall-of-all-storage-and-the-metadata-store-for-1-5-s-ends-every-session.md) | Mended |
@@ -186,6 +186,18 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W6000: a failover ends a report that is one request](W6000-a-failover-ends-a-report-that-is-one-request.md) | Mended |
 | [W7000: a late replica overlooks `statement_timeout`](W7000-a-late-replica-overlooks-the-statement-timeout.md) | Mended |
 | [W6701: a promoted session shows a value that was never drawn](W6701-a-promoted-session-shows-a-value-that-was-never-drawn.md) | Mended |
+| [K203: A deposed writer whose clocks stood still can commit again, through a restarted node whose cloned disk served its successor](K203-a-deposed-writer-whose-clocks-stood-still-can-commit.md) | **Open** |
+| [K235: No storage node starts while etcd is down, so the third restart stops commits](K235-no-storage-node-starts-without-etcd.md) | **Open** |
+| [K238: After etcd is restored from a snapshot, nothing fails over, repairs or starts](K238-nothing-fails-over-after-etcd-is-restored.md) | **Open** |
+| [K241: A writer does not hand over if etcd takes none of its writes, or if only its incoming packets are lost](K241-a-writer-does-not-hand-over-if-etcd-takes.md) | **Open** |
+| [K278: A slow disk that has been drained is called well once it is idle, gets its seats back, and slows commits again](K278-a-slow-disk-that-has-been-drained-is-called.md) | **Open** |
+| [W11400: A writer that is starved of CPU in slices of half a second keeps its role for 15 s or more](W11400-a-writer-that-is-starved-in-long-slices-keeps-its-role.md) | **Open** |
+| [W11401: A busy writer on a narrow link never hands over, since its backlog counts as a large commit](W11401-a-busy-writer-on-a-narrow-link-never-hands-over.md) | **Open** |
+| [W11402: A busy writer whose large packets to storage are lost is not replaced, and commits stop](W11402-a-writer-whose-large-packets-are-lost-is-not-replaced.md) | **Open** |
+| [W11403: While a zone is out, one voter whose large packets are lost stops a busy writer for over a minute](W11403-a-voter-whose-large-packets-are-lost-stops-commits-beside-ready-standbys.md) | **Open** |
+| [W11404: A writer that gets acknowledgments but no pages stays the writer, while `status` says healthy](W11404-a-writer-that-gets-no-pages-stays-and-status-says-healthy.md) | **Open** |
+| [W12400: With over half a second's round trip to storage, a new writer never gets a lease, and serves nobody](W12400-a-new-writer-gets-no-lease-over-a-long-round-trip.md) | **Open** |
+| [W13109: Nodes never reconnect while their first name server is down](W13109-nodes-never-reconnect-while-their-first-name-server-is-down.md) | **Open** |
 
 ## Damage, condemned disks and repair
 | Bug | Status |
@@ -222,6 +234,10 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W4014: a node waits on after its damaged files are moved](W4014-a-node-waits-on-after-its-damaged-files-are-moved.md) | Mended |
 | [W6003: a voter that answers but gets no log is never replaced](W6003-a-voter-that-gets-no-log-is-never-replaced.md) | Mended |
 | [W9221: lost pulls raised the patience, and put off the copy that would end a stall](W9221-lost-pulls-held-up-urgent-repair.md) | Mended |
+| [W11702: A storage node that reaches its limit on open files never recovers, and is reported as full and damaged](W11702-a-storage-node-that-reaches-its-limit-on-open-files-never-recovers.md) | **Open** |
+| [W13000: After a power cut, one unreadable sector in an unused part of a journal stops its node, and keeps the volume closed](W13000-one-unreadable-sector-keeps-the-volume-closed-after-a-power-cut.md) | **Open** |
+| [W13001: A storage node whose disk fails every read keeps its votes](W13001-a-disk-that-cannot-be-read-keeps-its-votes-for-ever.md) | **Open** |
+| [W13002: `status` calls a disk that fails its writes full](W13002-status-calls-a-failed-disk-full-and-says-to-free-space.md) | **Open** |
 
 ## Room on disks and in journals
 | Bug | Status |
@@ -427,7 +443,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [M108: `ON CONFLICT DO NOTHING` gives `23505` on a unique index that is not valid](M108-do-nothing-fails-on-an-index-being-built.md) | Mended |
 | [M110: a field is renamed under an uncommitted index, and the table can then be neither read nor written](M110-field-is-renamed-under-an-index-being-built.md) | Mended |
 | [M115: `REINDEX INDEX` and `ALTER COLUMN … TYPE` fail on an index that they do not concern](M115-ddl-fails-on-an-index-that-it-does-not-name.md) | Mended |
-| [M116: a deleted row is still returned through an expression index](M116-deleted-row-is-still-found-by-its-index.md) | Allowed |
+| [M116: a deleted row is still returned through an expression index](M116-deleted-row-is-still-found-by-its-index.md) | Mended |
 | [S3: a view over a subquery, which is read-only in PostgreSQL, takes writes](S3-read-only-view-takes-writes.md) | Mended |
 | [S8: a rewrite leaves a cancelled unique index unbuilt, and duplicates are stored](S8-rewrite-leaves-a-unique-index-unbuilt.md) | Mended |
 | [S9: once its table gains a column, a writable view's dump is refused by PostgreSQL, or restores as read-only](S9-dump-of-a-writable-view-does-not-restore.md) | Mended |
@@ -481,7 +497,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [B7: the upgrade from 0.1.0 breaks definitions over `information_schema.routines` and `pg_subscription`](B7-upgrade-breaks-definitions-over-system-views.md) | Mended |
 | [W6111: a replica's dump has old rows and a restarted sequence](W6111-a-replicas-dump-has-old-rows-and-a-restarted-sequence.md) | Mended |
 | [W6200: a node of 0.2.0 misses the rows of an index that a new writer has rebuilt](W6200-an-old-node-misses-rows-of-a-rebuilt-index.md) | Mended |
-| [W6202: the upgrade's step for text search leaves stored queries behind](W6202-the-upgrades-step-leaves-saved-searches-behind.md) | Allowed: a step of the upgrade |
+| [W6202: the upgrade's step for text search leaves stored queries behind](W6202-the-upgrades-step-leaves-saved-searches-behind.md) | **Partly open** |
 | [W6203: `verify` tells the operator to set a generated column again, which nothing can do](W6203-a-generated-column-cannot-be-set-again.md) | Mended |
 | [W6400: an old node's dump has a private option](W6400-an-old-nodes-dump-has-a-private-option.md) | Mended |
 | [W6401: a comment on a table's row type gets 42809](W6401-a-comment-on-a-tables-row-type-gets-42809.md) | Mended |
@@ -619,6 +635,27 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9321: a catalog was computed anew for each outer name](W9321-a-catalog-was-computed-for-each-outer-name.md) | Mended |
 | [W9822: `pgp_sym_encrypt` takes an empty password](W9822-pgp-takes-an-empty-password.md) | Mended |
 | [W9823: a record forgets that a `name` has the default collation](W9823-a-record-forgets-a-names-collation.md) | Mended |
+| [K213: an insert through a view skipped a domain's default](K213-an-insert-through-a-view-skipped-a-domains-default.md) | Mended |
+| [K214: a returned literal followed the caller's settings](K214-a-returned-literal-followed-the-callers-settings.md) | Mended |
+| [K215: a prepared statement followed a label's name](K215-a-prepared-statement-followed-a-labels-name.md) | Mended |
+| [K216: a replica's sequence was behind its rows](K216-a-replicas-sequence-was-behind-its-rows.md) | Mended |
+| [K220: `DateStyle = 'default'` kept the order](K220-datestyle-default-kept-the-order.md) | Mended |
+| [K221: a cursor returned an unlocked row](K221-a-cursor-returned-an-unlocked-row.md) | **Partly open** |
+| [K254: An empty composite value does not restore from a dump, and some accepted definitions do not restore into PostgreSQL](K254-accepted-definitions-give-dumps-that-fail.md) | **Open** |
+| [W11500: a detached partition kept a check in another order](W11500-a-detached-partition-kept-a-check-in-another-order.md) | Mended |
+| [W11501: an implied cast dropped a domain's collation](W11501-an-implied-cast-dropped-a-domains-collation.md) | Mended |
+| [W11502: a row comparison ignored a subquery's collations](W11502-a-row-comparison-ignored-a-subquerys-collations.md) | Mended |
+| [W11503: replacing a view could change a collation](W11503-replacing-a-view-changed-a-collation.md) | Mended |
+| [W11504: a cursor over a catalog saw later DDL](W11504-a-cursor-over-a-catalog-saw-later-ddl.md) | Mended |
+| [W11505: a column's new collation left another table's index stale](W11505-a-new-collation-left-another-tables-index-stale.md) | Mended |
+| [W11602: time zones came from each machine](W11602-time-zones-came-from-each-machine.md) | Mended |
+| [W11606: A role cannot log in with a password that has certain Unicode characters](W11606-a-role-cannot-log-in-with-its-own-password.md) | **Open** |
+| [W11803: a built-in took the calls of a user's `uuidv7()`](W11803-a-built-in-took-the-calls-of-a-users-uuidv7.md) | Mended |
+| [W12102: An upsert on a partial unique index gets `42P10` if its predicate has a bound value, as SQLAlchemy sends it](W12102-an-upsert-with-a-bound-predicate-finds-no-index.md) | **Open** |
+| [W12103: `HEADER MATCH` accepted an empty file](W12103-header-match-accepted-an-empty-file.md) | Mended |
+| [W13401: an insert took a live row's unique entry away](W13401-an-insert-took-a-live-rows-entry.md) | Mended |
+| [W13402: a rebuild during the upgrade misled the nodes of 0.3.0](W13402-a-rebuild-misled-the-last-release.md) | **Partly open** |
+| [W13405: the upgrade turned a stored time zone into UTC](W13405-a-stored-zone-became-utc.md) | Mended |
 
 ## Routines and cursors
 | Bug | Status |
@@ -723,6 +760,20 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9620: old snapshots kept pages outside every budget](W9620-old-snapshots-kept-pages-outside-every-budget.md) | Mended |
 | [W9621: an overloaded writer holds several times the memory that it uses](W9621-an-overloaded-writer-holds-several-times-what-it-uses.md) | Open |
 | [W9821: a long run of combining marks holds a thread for minutes](W9821-a-run-of-combining-marks-holds-a-thread.md) | Mended |
+| [K232: A `jsonpath` query can take three times the memory budget before it fails](K232-a-jsonpath-query-outgrows-the-budget.md) | **Open** |
+| [K240: DDL on one partition stops the writers of all](K240-ddl-on-one-partition-stops-the-writers-of-all.md) | **Open** |
+| [W11700: An open snapshot keeps whole committed transactions in the writer's memory, outside every budget](W11700-open-snapshots-keep-committed-transactions-outside-the-budget.md) | **Open** |
+| [W11703: a queue for one lock stopped the writer](W11703-a-queue-for-one-lock-stopped-the-writer.md) | Mended |
+| [W11704: The threads of one burst of statements never end under a light load, and take the writer to gigabytes](W11704-the-threads-of-one-burst-never-retire-and-their-memory-grows.md) | **Open** |
+| [W12100: Attaching a partition deadlocks with ordinary writes if the table has a foreign key](W12100-attaching-a-partition-deadlocks-with-payments.md) | **Open** |
+| [W12301: A short `jsonpath` with extreme numbers takes gigabytes, ignores a cancel, and can end the node](W12301-a-short-jsonpath-takes-gigabytes-and-cannot-be-cancelled.md) | **Open** |
+| [W12302: A small compressed PGP message takes half a gigabyte that no budget counts, and a dozen can end the node](W12302-a-small-pgp-message-takes-half-a-gigabyte-past-the-budget.md) | **Open** |
+| [W12303: `aclexplode` of a long array takes gigabytes, ignores a cancel, and can end the node](W12303-aclexplode-takes-gigabytes-and-cannot-be-cancelled.md) | **Open** |
+| [W12304: The sort key of one text in a language's order can take ten times the memory budget](W12304-a-sort-key-outgrows-the-budget.md) | **Open** |
+| [W12305: `verify` all but never ends on a trigram index over long texts](W12305-verify-takes-quadratic-time-over-a-trigram-index.md) | **Open** |
+| [W12307: PGP compression cannot be cancelled](W12307-pgp-compression-cannot-be-cancelled.md) | **Open** |
+| [W12308: Reading a stored document of huge numbers ignores timeouts](W12308-reading-a-stored-document-ignores-the-timeout.md) | **Open** |
+| [W13111: A client that vanishes during a query keeps its session's advisory lock for a quarter of an hour](W13111-a-leader-that-vanishes-during-a-query-keeps-its-lock-for-a-quarter-hour.md) | **Open** |
 
 ## Outcomes of commits
 | Bug | Status |
@@ -826,6 +877,34 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W7302: a column's grant annuls an operator's `setval`](W7302-a-columns-grant-annuls-an-operators-setval.md) | Mended |
 | [W7303: an aborted import leaves its triggers](W7303-an-aborted-import-leaves-its-triggers.md) | Mended |
 | [W9820: a grant of `CONNECT` opens a source that has moved](W9820-a-grant-of-connect-opens-a-moved-source.md) | Mended |
+| [K207: A source that was moved through a login that is no superuser still takes writes to new tables, and to all after `GRANT CONNECT` if it was read-only before](K207-a-moved-source-still-takes-writes.md) | **Open** |
+| [K208: A return left both sides open, or unequal](K208-a-return-left-both-sides-open-or-unequal.md) | Mended |
+| [K217: `import` stores settings from the source's files that the source was not using](K217-import-stores-settings-that-the-source-did-not-use.md) | **Open** |
+| [W11603: Import's `pg_dump` went without the TLS that import demands](W11603-pg_dump-went-without-tls.md) | Mended |
+| [W11604: `import … sslmode=verify-full` fails if the source's certificate is from a public authority](W11604-the-manuals-import-fails-with-a-public-authority.md) | **Open** |
+| [W11605: A source with a certificate of X.509 version 1, as PostgreSQL's manual makes it, cannot be reached](W11605-a-source-with-postgresqls-documented-certificate-cannot-be-reached.md) | **Open** |
+| [W11801: A revocation skipped a certificate after a byte order mark](W11801-a-revocation-skipped-a-certificate.md) | Mended |
+| [W11900: An overtaken `--finish` set the sequences back](W11900-an-overtaken-finish-set-the-sequences-back.md) | Mended |
+| [W11901: `import` drops the source's `lc_numeric`, `lc_monetary` and `lc_time` in silence](W11901-import-drops-the-sources-lc-numeric.md) | **Open** |
+| [W11902: `import --finish` passes a column whose collation was changed on the source alone](W11902-finish-passes-a-collation-changed-on-the-source.md) | **Open** |
+| [W11903: After an import from the locale `C`, text search misses stored vectors of text beyond ASCII](W11903-searches-miss-imported-rows-of-a-c-source.md) | **Open** |
+| [W11904: `import` takes the provider `builtin`'s `C.UTF-8` for glibc's, whose classes of letters differ](W11904-import-takes-the-builtin-c-utf8-for-glibcs.md) | **Open** |
+| [W11905: `--return` granted a revoked `CONNECT` again](W11905-a-return-granted-a-revoked-connect.md) | Mended |
+| [W11906: If a managed login has `CONNECT` with the grant option, `import --finish` shuts nobody out](W11906-a-login-with-the-grant-option-revokes-nothing.md) | **Open** |
+| [W11907: The dump of a database that `import --return` has closed does not restore](W11907-the-dump-of-a-returned-database-does-not-restore.md) | **Open** |
+| [W11908: The logins of two managed sources became one role](W11908-two-sources-logins-became-one-role.md) | Mended |
+| [W11909: Read-only spelled `true` opened a source that had moved](W11909-read-only-spelled-true-opened-a-moved-source.md) | Mended |
+| [W11910: `import --finish` passes a rule that only the source has](W11910-finish-passes-a-rule-that-only-the-source-has.md) | **Open** |
+| [W11911: Once the schema `ledgerline_closed` is dropped, `import --return` does not grant `CONNECT` again](W11911-return-leaves-the-clients-shut-out-once-the-guard-is-dropped.md) | **Open** |
+| [W11912: `--way-back` makes updates fail on tables without a key that Ledgerline already had](W11912-the-way-back-stops-updates-of-ledgerlines-own-tables.md) | **Open** |
+| [W11913: An import that could not tidy up echoed the way back](W11913-an-untidied-import-echoed-the-way-back.md) | Mended |
+| [W13106: A crash of the source took the move's last commit back](W13106-a-crash-of-the-source-took-the-move-back.md) | Mended |
+| [W13107: `import` moves a source in `LATIN1` or `SQL_ASCII` without a word, though `md5` and `length` then answer otherwise](W13107-import-changes-the-encoding-in-silence.md) | **Open** |
+| [W13108: `import` leaves the source's publications behind in silence](W13108-import-leaves-the-sources-publications-behind-in-silence.md) | **Open** |
+| [W13112: `import --return` hangs with both sides closed if the writer freezes](W13112-a-return-hangs-with-both-sides-closed-if-the-writer-freezes.md) | **Open** |
+| [W13113: A database that `import --return` has closed refuses some changes of roles and databases](W13113-a-database-that-has-returned-refuses-changes-of-roles-and-databases.md) | **Open** |
+| [W13114: After a second import of a moved source, `--return` left both sides closed](W13114-a-second-import-spoiled-the-return.md) | Mended |
+| [W13115: Tables from PostgreSQL 18 can refuse writes after an import: a partition loses its parent's identity, and `NOT NULL … NOT VALID` on a row type gets stricter](W13115-imported-tables-of-postgresql-18-refuse-writes-that-it-took.md) | **Open** |
 
 ## Backups
 | Bug | Status |
@@ -845,7 +924,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [N125: the archive's veto gave up in silence](N125-the-veto-gives-up-in-silence.md) | Mended |
 | [W1500: verify passed without a volume's first base](W1500-verify-passes-without-the-first-base.md) | Mended |
 | [B10: on a link of 6 Mbit/s a base never lands, so the volume never has a backup](B10-base-never-lands-on-a-slow-link.md) | Mended |
-| [B12: a copy of the disks consumes the original's subscription, which then stops for good](B12-copy-of-disks-takes-the-originals-subscription.md) | Mended |
+| [B12: a copy of the disks consumes the original's subscription, which then stops for good](B12-copy-of-disks-takes-the-originals-subscription.md) | **Partly open** |
 | [N127: A start deletes backup history](N127-a-start-deletes-backup-history.md) | Mended |
 | [N128: Damage to a base backup goes unseen](N128-damaged-base-goes-unseen.md) | Mended |
 | [N133: An outage of the object store leaves a permanent gap](N133-an-outage-of-the-archive-leaves-a-gap.md) | A stated limit |
@@ -890,6 +969,26 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9770: an earlier release restores a clone without its inherited pages](W9770-an-earlier-release-restores-half-a-clone.md) | Mended |
 | [W9771: two snapshots that came too late vouch for each other](W9771-late-snapshots-vouch-for-each-other.md) | Mended |
 | [W9772: a cold clone takes few commits](W9772-a-cold-clone-is-slow.md) | Partly open |
+| [K204: a clone or a restore took a stale archive for the present](K204-a-clone-took-a-stale-archive-for-the-present.md) | Mended |
+| [K205: a restore skipped manifests that were listed and could not be examined](K205-a-listing-skipped-files-that-it-could-not-examine.md) | Mended |
+| [K210: Damage in the archive is unseen for up to a day, and for good in objects that only an old named snapshot needs](K210-damage-in-the-archive-is-unseen-for-up-to.md) | **Open** |
+| [K234: A clone's writer stops if an object of its parent is lost](K234-a-clones-writer-stops-if-an-object-of-its.md) | **Open** |
+| [K236: After most storage machines reboot, a sound volume stays closed while its archive cannot be reached](K236-after-most-storage-machines-reboot-a-sound-volume-stays.md) | **Open** |
+| [K284: If the archive's directory is not mounted when the cluster is created, backups go to the bare mount point](K284-backups-go-to-a-bare-mount-point.md) | **Open** |
+| [W11300: bulk inserts left a clone's map of free pages without an image](W11300-a-clones-map-of-free-pages-lacked-its-image.md) | Mended |
+| [W11301: a clone gave up on an idle parent after a second](W11301-a-clone-gave-up-on-an-idle-parent-after-a-second.md) | Mended |
+| [W11302: a read-only restore that was run again served a dropped snapshot](W11302-a-reopened-restore-served-a-dropped-snapshot.md) | Mended |
+| [W11303: `snapshot drop` for one cluster dropped another's snapshot](W11303-snapshot-drop-reached-another-clusters-volume.md) | Mended |
+| [W11304: a parent on release 0.2.0 deleted what its snapshots and clones needed](W11304-release-0.2.0-expired-its-snapshots.md) | Mended |
+| [W11305: a cluster that restarted often never merged its archive, and then lost its history](W11305-a-cluster-that-restarts-often-never-merged-its-archive.md) | Mended |
+| [W11306: a clone stayed degraded after its parent's archive had returned](W11306-a-clone-stayed-degraded.md) | Mended |
+| [W11307: a hold did not keep the moment of a snapshot that had passed the retention](W11307-a-hold-did-not-keep-an-old-snapshots-moment.md) | Mended |
+| [W11600: a snapshot lacked commits if the operator's clock was behind](W11600-a-snapshot-trusted-the-operators-clock.md) | Mended |
+| [W11601: a stopping writer did not wait for the archive after its clock had stepped back](W11601-a-stopping-writer-trusted-its-clock.md) | Mended |
+| [W11609: `AWS_ENDPOINT_URL_S3` overrode the endpoint in the archive's URL](W11609-a-variable-overrode-the-urls-endpoint.md) | Mended |
+| [W11805: After an upgrade from 0.2.0 and a power cut, that release can no longer restore an earlier moment](W11805-the-way-back-from-an-upgrade-closes-after-a-power-cut.md) | **Open** |
+| [W13203: a snapshot whose record was lost vanished in silence](W13203-a-snapshot-that-lost-its-record-vanished.md) | Mended |
+| [W13204: stopping the database nodes together left commits out of the backup](W13204-stopping-all-database-nodes-left-commits-out.md) | Mended |
 
 ## Partitions
 | Bug | Status |
@@ -951,7 +1050,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Y25: rights on one table reached its partition tree](Y25-rights-reached-a-partition-tree.md) | Mended |
 | [Z2: an upsert took a row that its view hides](Z2-an-upsert-took-a-hidden-row.md) | Mended |
 | [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | A stated limit |
-| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | Allowed: [a limit](../../docs/reference/limits.md#notifications) |
+| [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | **Partly open** |
 | [N113: Row security and column privileges shipped after a partial review](N113-a-barrier-views-own-cast-quotes-a-hidden-row.md) | Mended |
 | [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | Mended |
 | [W2510: the console shows what a subscriber's routine raises](W2510-console-shows-what-a-subscribers-routine-raises.md) | Mended |
@@ -968,6 +1067,15 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W8350: any role could end another's session by a revocation](W8350-any-role-ends-a-session-by-a-revocation.md) | Mended |
 | [W8302: an upsert takes a row that a plain view hides](W8302-an-upsert-takes-a-row-that-a-plain-view-hides.md) | Mended |
 | [W3904: a `NOINHERIT` owner inherits `pg_database_owner`](W3904-a-noinherit-owner-inherits-pg-database-owner.md) | Mended |
+| [K224: A node that restarts without its list of revocations, or on an older one, admits revoked keys](K224-a-revoked-key-gets-into-a-restarted-node.md) | **Open** |
+| [K225: By default all machines share one key, which never expires and gives the whole volume](K225-all-machines-share-one-key.md) | **Open** |
+| [K227: The log showed part of a string](K227-the-log-showed-part-of-a-string.md) | Mended |
+| [K229: any role could hold up another's removal](K229-any-role-could-hold-up-anothers-removal.md) | Mended |
+| [W11800: A refilled store lacked the wire version, so a consumer skipped commits](W11800-a-refilled-store-lacked-the-wire-version.md) | Mended |
+| [W11812: Another cluster's certificate was said to be revoked](W11812-another-clusters-certificate-was-said-to-be-revoked.md) | Mended |
+| [W12300: a repeatable sample gave a key away](W12300-a-repeatable-sample-gave-a-key-away.md) | Mended |
+| [W13300: `import --check --accept-loss` was taken for a return with loss](W13300-a-check-with-accept-loss-opened-the-source.md) | Mended |
+| [W13301: A write was refused just after the metadata store was back](W13301-a-write-was-refused-after-the-store-was-back.md) | Mended |
 
 ## Commands and `status`
 | Bug | Status |
@@ -1010,6 +1118,20 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [O112: no alert fires for a storage node that waits for `adopt`](O112-no-alert-for-a-node-that-waits-for-adopt.md) | Mended |
 | [W1204: the console shows moved and removed nodes as down, and a healthy cluster as unavailable](W1204-console-shows-moved-and-removed-nodes-as-down.md) | Mended |
 | [W4013: status denies that an empty folder ends the wait](W4013-status-denies-that-an-empty-folder-ends-the-wait.md) | Mended |
+| [K206: `declare-lost --config` takes a paused node whose queue of connections is full for a dead one](K206-declare-lost-accepts-a-paused-node.md) | **Open** |
+| [K257: A console token with `+`, `/` or `=` cannot log in from the page](K257-a-base64-console-token-cannot-log-in.md) | **Open** |
+| [W11610: With the shipped `haproxy.cfg`, every application's machine sends all its reads to the same replica](W11610-every-machines-haproxy-picks-the-same-replica.md) | **Open** |
+| [W11613: With Debian's usual `/etc/hosts`, the shipped PgBouncer file never reaches the shipped HAProxy](W11613-the-shipped-pgbouncer-cannot-reach-the-shipped-haproxy.md) | **Open** |
+| [W11802: A command ignored `--etcd-prefix`, and acted on the other cluster](W11802-a-command-ignored-its-etcd-prefix.md) | Mended |
+| [W11804: A renewal in a directory without `password` makes a new one, and says to install it](W11804-a-renewal-makes-a-new-password-and-says-to-install-it.md) | **Open** |
+| [W11806: `remove` stopped another cluster's writer](W11806-remove-stopped-another-clusters-writer.md) | Mended |
+| [W11807: The `dsn` of `status` led to another cluster's writer](W11807-the-dsn-led-to-another-clusters-writer.md) | Mended |
+| [W11808: `status --wait` succeeds while a replica is still cold](W11808-status-wait-passes-with-a-cold-replica.md) | **Open** |
+| [W11810: A new writer sent probes that 0.2.0's storage nodes could not read](W11810-a-new-writer-sent-probes-that-old-storage-could-not-read.md) | Mended |
+| [W11811: The first revocation under a new authority leaves the cluster degraded until every node has restarted](W11811-the-first-revocation-under-a-new-authority-degrades-the-cluster.md) | **Open** |
+| [W12101: A batch job that is cancelled after it has committed changes is in neither the log nor `pg_stat_statements`, so its time cannot be found](W12101-a-cancelled-batch-leaves-no-time-to-restore-to.md) | **Open** |
+| [W12104: Savepoints with new names push rare statements out of `pg_stat_statements` within seconds](W12104-savepoints-push-a-mistake-out-of-the-statistics.md) | **Open** |
+| [W12306: `verify` printed a user's line ends and terminal codes](W12306-verify-printed-terminal-codes.md) | Mended |
 
 ## Faults of the tests themselves
 | Bug | Status |
@@ -1068,6 +1190,34 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9121: a long request that was half sent had an unknown outcome](W9121-a-half-sent-request-had-an-unknown-outcome.md) | Mended |
 | [W9023: a value could be given back to a sequence that had been set since](W9023-a-value-was-given-back-after-setval.md) | Mended |
 | [W9122: the gateway's generated test missed a connection's last error](W9122-the-test-missed-a-connections-last-error.md) | Mended |
+| [K223: a terminated session went on through its gateway](K223-a-terminated-session-went-on-through-its-gateway.md) | Mended |
+| [W11100: a reader moved to a standby region, and read older data](W11100-a-reader-moved-to-a-standby-and-went-backwards.md) | Mended |
+| [W11101: a restored copy could sign production's tickets](W11101-a-restored-copy-signed-productions-tickets.md) | Mended |
+| [W11102: a write that was cancelled and abandoned ran after the outage](W11102-an-abandoned-write-ran-after-the-outage.md) | Mended |
+| [W11103: a sequence went back for a reader that moved](W11103-a-sequence-went-back-for-a-reader-that-moved.md) | Mended |
+| [W11104: the replicas' address took writes](W11104-the-replicas-address-took-writes.md) | Mended |
+| [W11105: a switchover ended sessions that were just moving in](W11105-a-switchover-ended-sessions-that-were-moving-in.md) | Mended |
+| [W11106: a move was refused like a new login](W11106-a-move-was-refused-like-a-login.md) | Mended |
+| [W11107: after a move, a driver's pid named another session](W11107-a-drivers-pid-named-another-session.md) | Mended |
+| [W11108: a write behind the login committed under 57P03](W11108-a-write-behind-the-login-committed-under-57P03.md) | Mended |
+| [W11109: A link that is busy with rows is taken for a silent one, and all its sessions fail](W11109-a-busy-link-is-taken-for-a-silent-one.md) | **Open** |
+| [W11110: a renewal closed a link that still had sessions](W11110-a-renewal-closed-a-link-that-had-sessions.md) | Mended |
+| [W11111: after a renewal, a switchover ended busy sessions](W11111-after-a-renewal-a-switchover-ended-busy-sessions.md) | Mended |
+| [W11112: `certs` gave a gateway a name that the nodes had](W11112-certs-gave-a-gateway-a-nodes-name.md) | Mended |
+| [W11607: nodes and a gateway could be issued one name](W11607-nodes-and-gateways-shared-a-name.md) | Mended |
+| [W11611: a ticket expired by another node's clock](W11611-a-ticket-expired-by-another-nodes-clock.md) | Mended |
+| [W11612: `psql` and `import` took a gateway's certificate for a node's](W11612-psql-and-import-took-a-gateway-for-a-node.md) | Mended |
+| [W11701: A gateway takes a busy node for a dead one, and ends its sessions with `08007`](W11701-a-gateway-drops-the-sessions-of-a-node-that-is-only-busy.md) | **Open** |
+| [W13100: a write ran long after its 08007, and after the look that found nothing](W13100-a-write-ran-long-after-its-08007.md) | Mended |
+| [W13101: a switchover failed logins that were under way](W13101-a-switchover-failed-logins-under-way.md) | Mended |
+| [W13102: a gateway never linked while its first name server was down](W13102-a-gateway-never-linked-with-a-slow-resolver.md) | Mended |
+| [W13103: a link that worked one way was kept, with its sessions' locks](W13103-a-link-that-worked-one-way-was-kept.md) | Mended |
+| [W13104: the documented change of the authority stopped logins through gateways](W13104-changing-the-authority-stopped-logins-through-gateways.md) | Mended |
+| [W13105: strangers who never logged in filled a gateway](W13105-strangers-filled-a-gateway.md) | Mended |
+| [W13110: a switchover dropped an unnamed statement whose meaning was the same](W13110-a-switchover-dropped-an-unnamed-statement.md) | Mended |
+| [W13116: a cancel that reached the node with its request was lost](W13116-a-cancel-overtook-its-request.md) | **Partly open** |
+| [W13117: a gateway that had been renewed outlived its revocation](W13117-a-renewed-gateway-outlived-its-revocation.md) | **Partly open** |
+| [W13118: after an outage, a session's own ghost took its place](W13118-a-sessions-ghost-took-its-place.md) | Mended |
 
 ## Stand-ins and silent replicas
 | Bug | Status |
@@ -1075,3 +1225,54 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9570: a silent relay cost sound nodes their seats](W9570-a-silent-relay-cost-sound-nodes-their-seats.md) | Fixed |
 | [W9571: the first node to be heard again ended the replicas' links](W9571-the-first-node-heard-again-ended-the-replicas-links.md) | Fixed |
 | [W10300: a leader that had enrolled a tenth node believed restarts for too long](W10300-a-leader-that-enrolled-a-tenth-node-believed-restarts-for-too-long.md) | Mended |
+
+## Standby regions
+| Bug | Status |
+|---|---|
+| [K201: the old region writes while it cannot reach its archive](K201-the-old-region-writes-while-it-cannot-reach-its-archive.md) | Mended |
+| [K202: two standbys both take commits](K202-two-standbys-both-take-commits.md) | Mended |
+| [K211: a standby region serves balances of any age](K211-a-standby-region-serves-balances-of-any-age.md) | Mended |
+| [K226: an empty file in the archive stops the cluster](K226-an-empty-file-in-the-archive-stops-the-cluster.md) | Mended |
+| [K287: A standby region that was away for days may never catch up](K287-a-standby-region-that-was-away-for-days-may.md) | **Open** |
+| [W11200: a move between regions brings back the superuser's old password](W11200-a-move-brings-back-the-superusers-old-password.md) | Mended |
+| [W11201: a second standby hides its lag after a move](W11201-a-second-standby-hides-its-lag-after-a-move.md) | Mended |
+| [W11202: a standby that returns takes over beside the source that was resumed](W11202-a-standby-that-returns-takes-over-beside-the-resumed-source.md) | Mended |
+| [W11203: a restore to a time lacks commits, if the cluster was a standby then](W11203-a-restore-to-a-time-lacks-commits-after-a-move-back.md) | Mended |
+| [W11204: an old region whose metadata was rebuilt writes beside its successor](W11204-a-region-with-rebuilt-metadata-writes-beside-its-successor.md) | Mended |
+| [W11205: a forced resumption repeats the ids of the region that was lost](W11205-a-forced-resumption-repeats-the-lost-regions-ids.md) | **Partly open** |
+| [W11206: an old region that took no further commit cannot rejoin](W11206-an-idle-old-region-cannot-rejoin.md) | **Partly open** |
+| [W11207: a gateway reads from a stopped region as a node starts](W11207-a-gateway-reads-from-a-stopped-region-as-a-node-starts.md) | Mended |
+| [W11208: `rejoin` waits for ever once the successor has moved on](W11208-rejoin-waits-for-ever-once-the-successor-has-stopped.md) | Mended |
+| [W11608: the feed needs rights that the manual did not give](W11608-the-feed-needs-rights-that-the-manual-does-not-give.md) | Mended |
+| [W13200: a source that was down for two hours forgets its standby](W13200-a-source-that-was-down-two-hours-forgets-its-standby.md) | Mended |
+| [W13201: a standby without its metadata store gives its leader up](W13201-a-standby-without-its-metadata-store-gives-its-leader-up.md) | Mended |
+| [W13202: a subscription wakes after a move back](W13202-a-stopped-subscription-wakes-after-a-move-back.md) | Mended |
+| [W13205: the old region writes until its whole backlog is archived](W13205-the-old-region-writes-until-its-whole-backlog-is-archived.md) | Mended |
+
+## Grouped calls
+| Bug | Status |
+|---|---|
+| [K233: a routine that retries on `serialization_failure` could spin for ever](K233-a-routine-retried-for-ever-on-a-deposed-writer.md) | Mended |
+| [K290: three generated tests had been cut](K290-three-generated-tests-were-cut.md) | Mended |
+| [W11000: a grouped `INSERT … SELECT` stored balances that missed its own earlier rows](W11000-a-grouped-insert-computed-its-rows-ahead.md) | Mended |
+| [W11001: a pipelined call's `now()` was before a time that its connection had stored](W11001-a-pipelined-now-was-too-early.md) | Mended |
+| [W11002: a group evaluated `ASSERT` with `plpgsql.check_asserts` off](W11002-a-group-ran-asserts-that-were-off.md) | Mended |
+| [W11003: a group stored a value that broke its domain's check](W11003-a-group-checked-a-domain-under-other-settings.md) | Mended |
+| [W11004: a grouped `FOR` loop overdrew a wallet](W11004-a-grouped-loop-computed-its-rows-ahead.md) | Mended |
+| [W11005: a pipelined call's `now()` ran ahead of the clock](W11005-a-pipelined-now-ran-ahead.md) | Mended |
+| [W11006: one call's lock and another's update passed for a change of key](W11006-two-grouped-calls-passed-for-a-key-update.md) | Mended |
+| [W11007: a group locked tables that none of its calls used](W11007-a-group-locked-tables-that-no-call-used.md) | Mended |
+| [W11809: `LEDGERLINE_GROUP_CALLS=OFF` ended a node at its first login](W11809-a-mistyped-variable-ended-a-node-at-its-first-login.md) | Mended |
+| [W12000: grouped inserts used up the space that is kept for `DELETE`](W12000-grouped-writes-used-up-the-reserve.md) | Mended |
+| [W12001: a grouped `SELECT` showed a debit without its credit](W12001-a-grouped-read-showed-half-a-transfer.md) | Mended |
+| [W12002: updates of a commutative column used up the space that is kept for `DELETE`](W12002-increments-used-up-the-reserve.md) | Mended |
+| [W12309: unread replies of grouped calls took memory that nothing counted](W12309-grouped-replies-had-no-bound.md) | Mended |
+| [W12310: one parameter held up a whole lane, and ignored its timeout](W12310-one-parameter-held-a-group-for-17-seconds.md) | Mended |
+| [W13003: grouped inserts outgrew the volume while the metadata store was down](W13003-a-group-outgrew-the-headroom.md) | Mended |
+| [W13004: ids that were drawn under an inserted key did not follow the order of commits](W13004-ids-under-an-inserted-key-were-out-of-order.md) | Mended |
+| [W13005: an id that was drawn under `FOR KEY SHARE` committed behind a reader](W13005-ids-under-key-share-were-out-of-order.md) | Mended |
+| [W13006: a group locked rows that no call came to](W13006-a-group-locked-rows-past-a-limit.md) | Mended |
+| [W13600: a grouped write whose query had `FOR UPDATE` stored other rows](W13600-a-grouped-write-locked-its-source-ahead.md) | Mended |
+| [W13601: ids were out of order under a key that the same group had freed](W13601-ids-under-a-freed-key-were-out-of-order.md) | Mended |
+| [W13602: a repaired update copied a time that was later than the next call's `now()`](W13602-a-repaired-update-copied-a-later-time.md) | Mended |
+| [W13603: A short call can fail on `statement_timeout` while it waits for other clients' grouped calls](W13603-other-clients-grouped-calls-use-up-a-short-calls-timeout.md) | **Open** |
