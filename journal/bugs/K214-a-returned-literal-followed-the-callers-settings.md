@@ -14,3 +14,4 @@ The upgrade cannot know the creator's settings. `verify` names a check, index, d
 
 ## Test
 `crates/sql/tests/schedules/ledgerline_only/returned_literals.txt`, and `a_check_that_calls_a_function_with_a_bare_time_is_named`.
+The schedule failed on the old code. The other test was not run there.

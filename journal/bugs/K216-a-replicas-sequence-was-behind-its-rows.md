@@ -13,3 +13,4 @@ It logs at most half of the way to where the counter ends or wraps (`look_ahead`
 
 ## Test
 `the_logged_position_is_never_behind_the_last_value_or_used_up_before_it`.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

@@ -15,3 +15,4 @@ which is a change of format.
 
 ## Test
 `a_grant_to_another_role_does_not_hold_up_that_roles_revocation`, and `crates/sql/tests/schedules/lasting_meanings.txt`, which PostgreSQL plays too.
+The schedule failed on the old code. The other test was not run there.

@@ -40,3 +40,4 @@ whose index was built after the function was replaced. The upgrade compares ever
 
 ## Test
 `crates/server/tests/server/leftover_entries.rs`, `crates/sql/tests/schedules/outdated_entries.txt`, and `each_row_keeps_one_entry_while_its_indexs_function_is_replaced`. What remains is a stated difference or limit, and its script is deleted. [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

@@ -14,3 +14,4 @@ A check that 0.3.0 left stays as it is. `verify` names it if a row breaks it.
 
 ## Test
 `a_definition_keeps_its_collation_or_is_refused`, in `crates/ledgerline/tests/cluster/differential/collations.rs`. It crosses five declarations with four keys.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

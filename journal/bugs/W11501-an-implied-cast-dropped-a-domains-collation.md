@@ -16,3 +16,4 @@ Answers change, so the upgrade checks each index that calls a user's function or
 
 ## Test
 `a_collation_is_carried_through_casts_routines_and_rows`, in `crates/ledgerline/tests/cluster/differential/collations.rs`, compares 1,500 generated queries with PostgreSQL.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

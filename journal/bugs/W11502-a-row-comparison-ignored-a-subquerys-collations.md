@@ -13,3 +13,4 @@ Its fields are made from each column's whole type.
 
 ## Test
 `a_collation_is_carried_through_casts_routines_and_rows`, in `crates/ledgerline/tests/cluster/differential/collations.rs`, compares 1,500 generated queries with PostgreSQL.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

@@ -14,3 +14,4 @@ A recursive query had the same gap between its two terms, and now gets PostgreSQ
 
 ## Test
 `a_definition_keeps_its_collation_or_is_refused`, in `crates/ledgerline/tests/cluster/differential/collations.rs`.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

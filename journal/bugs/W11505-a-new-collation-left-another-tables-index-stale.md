@@ -13,3 +13,4 @@ The test is `Catalog::have_same_type`, so the `ALTER` gets `0A000`, as in Postgr
 
 ## Test
 `a_definition_keeps_its_collation_or_is_refused`, in `crates/ledgerline/tests/cluster/differential/collations.rs`.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

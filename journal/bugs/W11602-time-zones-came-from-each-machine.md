@@ -19,4 +19,4 @@ Generated columns, checks and partition keys that were computed under other rule
 
 ## Test
 `zones_are_found_while_no_file_can_be_opened` refuses the names that only a machine has. `crates/server/tests/server/earlier_zones.rs` crosses four ways to reach a zone
-with a failback to 0.3.0. That test uses the new migration, so it could not be run on the old code.
+with a failback to 0.3.0. Neither was run on the old code, where the finder's script failed.

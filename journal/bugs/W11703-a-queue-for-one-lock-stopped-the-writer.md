@@ -23,3 +23,4 @@ A lock's *holders* are still a packed list, which each attempt reads. With 10,00
 ## Test
 `each_of_ten_thousand_waiters_costs_what_each_of_a_hundred_does` counts looks at owners, waiters and holders for seven kinds of queue, in simulated time.
 `a_search_finds_whatever_following_every_wait_does` compares the search and the survey with a naive twin on generated graphs.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

@@ -13,3 +13,4 @@ A `COPY` with `HEADER MATCH` that ends before line 1 gets `22P04`.
 
 ## Test
 `crates/sql/tests/scripts/copy.sql`.
+The newest test was not run on the old code. The finder's script failed there, and passes now.

@@ -13,3 +13,4 @@ An entry is left over only if its row is gone, is left out by the predicate, or 
 
 ## Test
 `a_row_keeps_its_one_entry_though_another_session_computes_another_key`.
+The new test was not run on the code before the fix. The finder's script failed there.

@@ -18,3 +18,5 @@ That node can miss the row, and as the writer admit its duplicate. The check at 
 
 ## Test
 `an_index_on_a_zones_rules_is_checked_by_each_writer_of_a_rolling_upgrade`.
+The new test was not run on the code before the fix. The finder's script failed there.
+That script demands that the new writer takes a write which now waits. Its replacement accepts the wait, and demands that the old node finds the row if the write is taken.

@@ -14,3 +14,4 @@ The upgrade does not choose a zone, since machines may differ in which is local.
 
 ## Test
 `a_stored_zone_that_only_a_machine_had_is_named_and_refuses_logins`.
+The new test was not run on the code before the fix. The finder's script failed there.
