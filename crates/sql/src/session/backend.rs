@@ -80,12 +80,16 @@ pub struct Backend {
     pub address: Option<SocketAddr>,
     /// Whether a gateway carries the session. It is set before the login.
     pub is_carried: AtomicBool,
+    /// Whether it has ever changed another role without the right to manage roles (`ddl/rights/revocation.rs`).
+    pub(crate) changes_roles_unprivileged: AtomicBool,
     /// The number by which a carried session's tickets are revoked, on whichever node. Any other has 0.
     pub serial: AtomicU64,
     /// How many channels a carried session has had before its present one.
     pub attempt: AtomicU32,
     /// Set when that session comes by a later channel, so that the end of this one revokes nothing.
     pub is_displaced: AtomicBool,
+    /// How many of the channel's bytes a carried session's client had sent when it last cancelled.
+    pub cancelled_bytes: AtomicU64,
     pub started: i64,
     pub client: Client,
     pub(crate) activity: Mutex<Activity>,
@@ -355,9 +359,11 @@ impl Backend {
             secret: rand::random(),
             address,
             is_carried: AtomicBool::new(false),
+            changes_roles_unprivileged: AtomicBool::new(false),
             serial: AtomicU64::new(0),
             attempt: AtomicU32::new(0),
             is_displaced: AtomicBool::new(false),
+            cancelled_bytes: AtomicU64::new(0),
             started: datetime::now(),
             client,
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),

@@ -58,6 +58,11 @@ impl Session {
         }
     }
 
+    /// Has the cancel that has been raised strike the request at hand, which it has overtaken on a link.
+    pub fn keep_cancel(&mut self) {
+        self.wait_ended_by = Some(super::Interrupt::Cancel);
+    }
+
     /// Says why a session that is between transactions cannot move, if it cannot.
     ///
     /// Every field is named here, so whoever adds one must say whether it moves, ties or is of no account.
@@ -234,6 +239,7 @@ impl Session {
     pub(super) fn meaning(&self, statement: &Statement) -> Option<Meaning> {
         let env = &self.cx.env;
         let literals = match statement.moment() {
+            _ if statement.has_renamed_labels(&self.cx) => return None,
             Some(moment) if moment.reads_clock() || !moment.is_present(env) => return None,
             Some(_) => Some((env.time_zone.to_string(), env.day_first)),
             // A template does not record whether the literals that it was given depend on these.
