@@ -142,7 +142,7 @@ impl Archive {
             return Ok(());
         }
         others.retain(|it| !(is_put && it == new));
-        if others.iter().any(|it| it.name == new.name && it.lsn != new.lsn) {
+        if others.iter().chain(&confirmed).any(|it| it.name == new.name && it.lsn != new.lsn) {
             return refuse(format!("volume {} has a snapshot named {}", self.id(), new.name));
         }
         if others.len() >= MOST_SNAPSHOTS {

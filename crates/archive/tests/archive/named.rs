@@ -200,6 +200,7 @@ fn a_snapshot_that_has_lost_its_record_is_reported_and_keeps_its_layers() {
             assert!(matches!(&errors[..], [Error::Missing(what)] if what.contains("/old/")));
             model.run_for(5).await;
         }
+        assert!(model.open_batch(model.batch).await.keep_as("old", "").await.is_err());
         model.bucket.with_objects(|all| all.extend(lost));
         check(&model.open_batch(3).await, 3).await;
     });
