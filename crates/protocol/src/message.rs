@@ -118,7 +118,7 @@ pub enum RequestBody {
     /// by [`ReplyBody::Absent`], or else as a [`RequestBody::ReadPage`] is.
     Probes(Vec<(ReadPage, KeyHash)>),
 
-    /// From any database node of a clone, after [`Refusal::Unbuildable`]: apply the page's records to `start`,
+    /// From any database node of a clone, when a read has failed: apply the page's records to `start`,
     /// which is as `Page::pack` writes it (R29). It is answered by [`ReplyBody::PageFrom`], and nothing is kept.
     ReadPageFrom {
         read: ReadPage,

@@ -90,6 +90,13 @@ impl Pages for Inheriting {
             let stored = async {
                 match stored.await {
                     Err(ReadError::Unbuildable(_)) => sources.read_from_parents(id, &at).await,
+                    // Storage gives no reason before wire 13, which a writer does not record while commits
+                    // are waiting for this page. A node of 0.3.0 drops the request.
+                    Err(error @ ReadError::Unavailable(_))
+                        if !sources.host.wire.is_at_least(13) =>
+                    {
+                        sources.read_from_parents(id, &at).await.or(Err(error))
+                    }
                     outcome => outcome,
                 }
             };
