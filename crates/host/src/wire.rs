@@ -11,18 +11,26 @@ const OLDEST_WIRE_VERSION: u16 = 12;
 
 /// The version that a node sends. Every node of its cluster reads it, and it only rises.
 #[derive(Clone)]
-pub struct Wire(Arc<AtomicU16>);
+pub struct Wire {
+    in_force: Arc<AtomicU16>,
+    highest: u16,
+}
 
 impl Default for Wire {
     fn default() -> Self {
-        Self(Arc::new(OLDEST_WIRE_VERSION.into()))
+        Self { in_force: Arc::new(OLDEST_WIRE_VERSION.into()), highest: WIRE_VERSION }
     }
 }
 
 impl Wire {
     /// Returns the version of a node whose cluster is known to run only this release.
     pub fn upgraded() -> Self {
-        Self(Arc::new(WIRE_VERSION.into()))
+        Self { in_force: Arc::new(WIRE_VERSION.into()), highest: WIRE_VERSION }
+    }
+
+    /// Returns the version of a simulated node whose cluster never finishes its upgrade.
+    pub fn mixed() -> Self {
+        Self { highest: OLDEST_WIRE_VERSION, ..Self::default() }
     }
 
     /// Whether every node reads `version`, so that this one may send and store what that version added.
@@ -38,10 +46,10 @@ impl Wire {
 
     #[inline]
     pub fn in_force(&self) -> u16 {
-        self.0.load(Relaxed)
+        self.in_force.load(Relaxed)
     }
 
     pub fn raise_to(&self, agreed: u16) {
-        self.0.fetch_max(agreed.min(WIRE_VERSION), Relaxed);
+        self.in_force.fetch_max(agreed.min(self.highest), Relaxed);
     }
 }

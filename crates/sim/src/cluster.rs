@@ -268,6 +268,9 @@ impl World {
             node.set_clock_drift(*rng.pick(&[-MAX_DRIFT_PPM, -100, 0, 100, MAX_DRIFT_PPM]));
         }
         node.set_cores(*rng.pick(&[1, 2, 8, 32]));
+        if self.plan.is_mixed {
+            node.start_upgrading();
+        }
         self.nodes.write().push(node.clone());
         self.give_core(&node);
         self.boot(&node);

@@ -97,6 +97,8 @@ pub struct Plan {
     /// The run makes no allowance for forgotten cuts, or for a repair that lacks its witnesses. It is off,
     /// as a few seeds then fail for known reasons. Turn it on to work on those (`journal/stricter-simulator.md`).
     pub is_strict: bool,
+    /// The whole run is within a rolling upgrade, so nodes may send only what the last release reads.
+    pub is_mixed: bool,
     pub nodes_by_zone: [usize; 3],
     pub databases: usize,
     /// How many of those, from the first, are writers of last resort.
@@ -135,6 +137,7 @@ impl Plan {
             seed,
             edition: EDITION,
             is_strict: false,
+            is_mixed: false,
             nodes_by_zone: [2; 3],
             databases: 3,
             last_resorts: 0,

@@ -10,7 +10,7 @@ use tracing::Level;
 
 use crate::cluster::{Kind, World};
 use crate::events::Moment;
-use crate::referee::disks;
+use crate::referee::{disks, versions};
 
 #[derive(Debug)]
 pub enum Message {
@@ -64,7 +64,10 @@ impl Sent {
 pub(crate) fn observe(world: &World, envelope: &Envelope<'_>) -> Fate {
     let &Envelope { from, to, dialled, message } = envelope;
     let mut rule = world.rule.lock();
-    let curious = rule.is_some() || world.events.is_awaited() || world.events.shows(Level::TRACE);
+    let curious = rule.is_some()
+        || world.plan.is_mixed
+        || world.events.is_awaited()
+        || world.events.shows(Level::TRACE);
     let message = if !dialled && world.kind(from) == Kind::Storage {
         let reply = codec::decode(message).expect("a storage node sends replies");
         note_reply(world, from, &reply);
@@ -76,6 +79,9 @@ pub(crate) fn observe(world: &World, envelope: &Envelope<'_>) -> Fate {
     } else {
         Message::Other
     };
+    if world.plan.is_mixed {
+        versions::check(&message);
+    }
     let sent = Sent { from, to, message };
     if let Some(moment) = sent.moment() {
         world.events.reach(moment, from);

@@ -107,7 +107,7 @@ impl Machine {
             port: Port::open(net, *id, &tasks),
             disk: drive.mount(tasks.clone()),
             metrics: Metrics::default(),
-            wire: if state.is_upgrading { Wire::default() } else { Wire::upgraded() },
+            wire: if state.is_upgrading { Wire::mixed() } else { Wire::upgraded() },
             runtime: Arc::new(ProcessRuntime {
                 machine: Arc::downgrade(&self.0),
                 executor: executor.clone(),
@@ -189,7 +189,7 @@ impl Machine {
         self.0.state.lock().cores = cores;
     }
 
-    /// Has later processes start without knowing that every node runs this release.
+    /// Has later processes behave as if some node still ran the last release.
     pub fn start_upgrading(&self) {
         self.0.state.lock().is_upgrading = true;
     }

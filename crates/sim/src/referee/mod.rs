@@ -6,6 +6,7 @@ pub mod disks;
 mod log;
 pub mod metadata;
 pub mod ports;
+pub(crate) mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

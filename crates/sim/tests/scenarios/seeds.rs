@@ -50,6 +50,12 @@ fn the_first_forty_seeds_with_an_archive_pass() {
 }
 
 #[test]
+fn no_message_is_sent_before_every_node_reads_it() {
+    let seeds = (0..8).chain(FIRST_ARCHIVE_SEED..FIRST_ARCHIVE_SEED + 8);
+    run_side_by_side(seeds.map(|seed| Plan { is_mixed: true, ..Plan::draw(seed) }));
+}
+
+#[test]
 fn the_first_thirty_seeds_with_a_change_log_pass() {
     run_side_by_side(CHANGE_LOG_SEEDS.take(30).map(Plan::draw));
 }
