@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ledgerline_host::real::Credentials;
@@ -106,8 +107,9 @@ async fn run(
         let Event::Signal(id, signal) = event else { return };
         let client = || route.clients.lock().get(&id).cloned();
         match signal {
-            Signal::Heartbeat { standing, cluster, .. } => {
-                worker.routes.hear(&route, standing, cluster)
+            Signal::Heartbeat { standing, cluster, lacks_store, .. } => {
+                route.lacks_store.store(lacks_store, Ordering::Relaxed);
+                worker.routes.hear(&route, standing, cluster);
             }
             Signal::Look => {
                 if let Some(signs) = client().as_ref().and_then(SocketHandle::signs) {

@@ -40,6 +40,8 @@ pub struct Route {
     pub clients: Mutex<HashMap<ChannelId, SocketHandle>>,
     /// This is indexed by [`Purpose`].
     suits: [AtomicBool; 2],
+    /// Its node can take no session from another, and only lets new ones log in.
+    pub lacks_store: AtomicBool,
     /// Tells the link's task to end it.
     pub given_up: Notify,
 }
@@ -92,8 +94,17 @@ impl Route {
     pub fn new(node: &str, identity: Option<&Arc<Identity>>) -> Arc<Self> {
         let certificate = identity.map(|identity| identity.certificate.clone());
         let (link, identity) = (Link::new(Side::Gateway), identity.map(Arc::downgrade));
-        let (clients, suits, given_up) = Default::default();
-        Arc::new(Self { link, node: node.into(), identity, certificate, clients, suits, given_up })
+        let (clients, suits, lacks_store, given_up) = Default::default();
+        Arc::new(Self {
+            link,
+            node: node.into(),
+            identity,
+            certificate,
+            clients,
+            suits,
+            lacks_store,
+            given_up,
+        })
     }
 
     #[inline]

@@ -70,6 +70,8 @@ struct Hold {
     since: Instant,
     /// The client is probed once a second while its bytes are too many to read to their end.
     probes: u64,
+    /// A cancel has gone to the present node, so the bytes must go to no other.
+    is_cancelled: bool,
 }
 
 struct Pause {
@@ -252,7 +254,11 @@ impl Session<'_> {
             Ok(Some(Outcome::Refused(error))) if !farewell::is_passing(&error) => {
                 return Err(End::Failed(Farewell::Refused(error)));
             }
-            Ok(Some(Outcome::Released { is_cancelled: true })) => self.withdraw()?,
+            Ok(Some(Outcome::Released { is_cancelled: true })) => {
+                if !self.withdraw()? {
+                    return Err(End::GivenUp(Farewell::Cancelled));
+                }
+            }
             Ok(Some(Outcome::Released { .. } | Outcome::Refused(_))) => self.lose_node()?,
             Err(violation) => {
                 tracing::warn!(%violation, "ending a session");
@@ -342,7 +348,11 @@ impl Session<'_> {
     /// what its application has written since. Says whether there is now something to tell the client.
     #[cold]
     fn review_hold(&mut self, task: &mut Context) -> Result<bool, End> {
-        self.hold.get_or_insert_with(|| Hold { since: Instant::now(), probes: 0 });
+        self.hold.get_or_insert_with(|| Hold {
+            since: Instant::now(),
+            probes: 0,
+            is_cancelled: false,
+        });
         self.pass_cancel_on(task)?;
         let Some(hold) = &mut self.hold else { return Ok(true) };
         let has_unread = self.conversation.requests.len() >= BUFFER_BYTES;
@@ -358,14 +368,24 @@ impl Session<'_> {
         Ok(is_probe_due)
     }
 
-    /// Answers a cancel for the requests that wait for a node.
+    /// Answers a cancel for the requests that wait for a node. Says whether that was possible.
     #[cold]
-    fn withdraw(&mut self) -> Result<(), End> {
-        if !self.conversation.withdraw_requests(&farewell::cancelled()) {
-            return Err(End::GivenUp(Farewell::Cancelled));
+    fn withdraw(&mut self) -> Result<bool, End> {
+        // A node of release 0.3.0, which names no cluster, would not check that the session can go without them.
+        if self.cluster.is_none() || !self.conversation.withdraw_requests(&farewell::cancelled()) {
+            return Ok(false);
         }
         self.hold = None;
-        self.lose_node()
+        self.lose_node().map(|()| true)
+    }
+
+    /// A reader keeps the node that it has, rather than leave it for one that cannot take it up.
+    fn choose(&self) -> Choice {
+        let could_stay = self.opening.purpose == Purpose::Reads && !self.is_nowhere();
+        match self.worker.routes.choose(&self.need()) {
+            Choice::Take(route, _) if could_stay && route.lacks_store.load(Relaxed) => Choice::Wait,
+            choice => choice,
+        }
     }
 
     fn need(&self) -> Need<'_> {
@@ -376,8 +396,7 @@ impl Session<'_> {
     /// Says whether this is a reader on the writer, which no replica could take.
     #[cold]
     fn must_stay(&self, node: &Attachment) -> bool {
-        node.route.suits(Purpose::Writes)
-            && matches!(self.worker.routes.choose(&self.need()), Choice::Never(_))
+        node.route.suits(Purpose::Writes) && !matches!(self.choose(), Choice::Take(..))
     }
 
     /// Opens a channel to a node that suits the session, or waits for one. No request is under way.
@@ -396,7 +415,10 @@ impl Session<'_> {
             return Ok(false);
         }
         self.pause = None;
-        let (route, cluster) = match self.worker.routes.choose(&self.need()) {
+        let (route, cluster) = match self.choose() {
+            Choice::Take(..) if self.hold.as_ref().is_some_and(|hold| hold.is_cancelled) => {
+                return Err(End::GivenUp(Farewell::Cancelled));
+            }
             Choice::Take(route, cluster) => (route, cluster),
             Choice::Wait => {
                 self.worker.routes.wait(task.waker());
@@ -439,7 +461,15 @@ impl Session<'_> {
         if has_requests && (self.hold.is_some() || self.is_nowhere()) {
             // The answer is written in the task's next turn.
             task.waker().wake_by_ref();
-            return self.withdraw();
+            if self.withdraw()? {
+                return Ok(());
+            }
+            // A node that is only slow keeps the cancel for these bytes, and the session need not end.
+            let may_wait = !self.is_nowhere() && self.cluster.is_some();
+            match &mut self.hold {
+                Some(hold) if may_wait => hold.is_cancelled = true,
+                _ => return Err(End::GivenUp(Farewell::Cancelled)),
+            }
         }
         let bytes = self.conversation.note_cancel();
         if let (Some(node), Some(key)) = (&self.node, self.conversation.key)

@@ -130,9 +130,12 @@ impl Link {
         });
     }
 
-    pub fn send_heartbeat(&self, standing: Standing, cluster: Option<u64>) {
+    pub fn send_heartbeat(&self, standing: Standing, cluster: Option<u64>, lacks_store: bool) {
         let stamp = self.made.elapsed().as_millis() as u64 + 1;
-        self.signal(ChannelId::default(), Signal::Heartbeat { standing, cluster, stamp });
+        self.signal(
+            ChannelId::default(),
+            Signal::Heartbeat { standing, cluster, stamp, lacks_store },
+        );
     }
 
     /// Wakes the task of every channel that waits.

@@ -67,6 +67,8 @@ pub enum Signal {
         cluster: Option<u64>,
         /// A gateway answers with an [`Signal::Echo`] of this, unless it is 0.
         stamp: u64,
+        /// The node cannot reach the metadata store, and so can take no session from another node.
+        lacks_store: bool,
     },
     /// A cancel can overtake its request, so it says how many of the channel's bytes the client had sent by then.
     Cancel(CancelKey, u64),

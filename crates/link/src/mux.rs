@@ -29,7 +29,7 @@ const MAX_CHANNELS: usize = 1 << 17;
 /// An empty inbox that is larger is freed.
 const MAX_IDLE_INBOX_BYTES: usize = 2 << 10;
 /// The most fields that any message has gained since this version of the link began.
-const LATER_FIELDS: usize = 2;
+const LATER_FIELDS: usize = 3;
 
 mod kind {
     pub const OPEN: u8 = 1;
@@ -311,11 +311,12 @@ mod tests {
     fn an_opening_and_a_heartbeat_of_release_0_3_0_are_read_and_ours_only_add_to_them() {
         let (old_opening, old_heartbeat) = ([1, 0, 127, 0, 0, 1, 1, 0, 0, 0], [0, 2, 7]);
         let standing = crate::Standing::Writer { epoch: 7 };
-        let heartbeat = |cluster, stamp| Signal::Heartbeat { standing, cluster, stamp };
+        let heartbeat =
+            |cluster, stamp| Signal::Heartbeat { standing, cluster, stamp, lacks_store: false };
         assert_eq!(decode(&old_opening), Ok(opening()));
         assert_eq!(decode(&old_heartbeat), Ok(heartbeat(None, 0)));
         assert_eq!(encode(&Opening { attempt: 3, ..opening() }), [&old_opening[..], &[3]].concat());
-        assert_eq!(encode(&heartbeat(Some(9), 4)), [&old_heartbeat[..], &[1, 9, 4]].concat());
+        assert_eq!(encode(&heartbeat(Some(9), 4)), [&old_heartbeat[..], &[1, 9, 4, 0]].concat());
     }
 
     /// One end, with what it has yet to receive, and what each channel has written and read.

@@ -174,7 +174,8 @@ impl Newcomer {
             session.backend().serial.store(shared.tickets.draw_serial(), Relaxed);
         }
         let Backend { serial, pid, .. } = &**session.backend();
-        let holder = Holder { serial: serial.load(Relaxed), pid: *pid };
+        let holder =
+            Holder { serial: serial.load(Relaxed), pid: *pid, stay: shared.tickets.draw_stay() };
         let costs = std::mem::take(&mut handshake.state_costs);
         handshake.carried = Some(Box::new(Carried {
             shared: shared.clone(),
@@ -333,7 +334,7 @@ impl Carried {
             }
             Ending::ChannelClosed => {}
             Ending::Error if is_losing_node() => {}
-            Ending::Error => drop(tickets.revoke(&[self.holder.serial])),
+            Ending::Error => drop(tickets.revoke(&[self.holder.stay])),
         }
     }
 

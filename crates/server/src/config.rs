@@ -18,6 +18,8 @@ pub struct Config {
     pub site: ledgerline_log::site::Site,
     /// Without the cluster's metadata store, no session can move between this node and another.
     pub metadata: Option<Arc<dyn ledgerline_meta::Store>>,
+    /// Each address of that store. A cluster that keeps none of its earlier ones is taken for a copy.
+    pub metadata_addresses: Vec<String>,
     /// The superuser logs in with the password above, whichever the volume has. This is for a node
     /// that serves another cluster's archive.
     pub superuser_password_overrides: bool,
@@ -78,6 +80,7 @@ impl Config {
             superuser,
             site: Default::default(),
             metadata: None,
+            metadata_addresses: Vec::new(),
             superuser_password_overrides: false,
             follows_region: Default::default(),
             region_as_of: Arc::new(i64::MIN.into()),

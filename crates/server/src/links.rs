@@ -289,7 +289,7 @@ impl Gateway {
             (shared.links.standing.subscribe(), shared.tickets.edition());
         loop {
             let now = *standing.borrow_and_update();
-            self.link.send_heartbeat(now, shared.tickets.cluster());
+            self.link.send_heartbeat(now, shared.tickets.cluster(), shared.tickets.lacks_store());
             shared.links.writes.fetch_add(self.link.take_write_count(), Ordering::Relaxed);
             // Idle sessions need new tickets too.
             if std::mem::replace(&mut edition, shared.tickets.edition()) != edition {

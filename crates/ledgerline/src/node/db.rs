@@ -89,6 +89,10 @@ impl Db {
             });
         let engine = region.engine();
         server_config.metadata = Some(store.clone());
+        let prefix = cluster.etcd_prefix.as_deref().unwrap_or_default();
+        let endpoints = cluster.etcd.iter().map(|endpoint| format!("{endpoint} {prefix}"));
+        server_config.metadata_addresses =
+            endpoints.chain(cluster.meta.iter().map(ToString::to_string)).collect();
         server_config.follows_region = region.follows();
         server_config.region_as_of = region.as_of();
         server_config.has_region_stopped = region.has_stopped();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
+use ledgerline_log::site::SiteId;
 use ledgerline_meta::{self as meta, Store, Versioned};
 use ledgerline_protocol::metadata::CLUSTER_KEY;
 use ledgerline_sql::session::Interrupt;
@@ -24,6 +25,8 @@ struct Keeper<'a> {
     shared: &'a Shared,
     store: &'a dyn Store,
     has_joined: bool,
+    /// The store has gone back, and the node takes no ticket until it has dropped the store's keys.
+    must_void: bool,
     /// The version that the node goes by.
     version: Option<meta::Version>,
     /// The present period, and when this node first saw it.
@@ -36,13 +39,14 @@ pub async fn keep(shared: Arc<Shared>) {
     let Some(store) = shared.config.metadata.as_deref() else {
         // No other node can know this one's tickets, or that they have been revoked.
         let mut register = Register::default();
-        register.join(None, 0);
+        register.join(None, &[]);
         return tickets.go_alone(&register);
     };
     let mut keeper = Keeper {
         shared: &shared,
         store,
         has_joined: false,
+        must_void: false,
         version: None,
         period: (0, now),
         written_at: now,
@@ -70,9 +74,12 @@ impl Keeper<'_> {
     async fn make_round(&mut self) -> Result<(), meta::Error> {
         let tickets = &self.shared.tickets;
         let round = tickets.last_asked.load(SeqCst);
-        let stored = meta::read(self.store, REGISTER_KEY).await?;
+        let stored = meta::read::<Register>(self.store, REGISTER_KEY).await?;
+        let changed = stored.as_ref().filter(|stored| Some(stored.version) != self.version);
+        self.must_void |=
+            changed.is_some_and(|stored| tickets.known.read().is_ahead_of(&stored.value));
         // A node that has yet to add its own key would sign with one that a copy's original may have.
-        if let Some(stored) = stored.as_ref().filter(|_| self.has_joined) {
+        if let Some(stored) = stored.as_ref().filter(|_| self.has_joined && !self.must_void) {
             self.publish(stored);
             tickets.rounds.send_modify(|rounds| rounds.read = round);
         }
@@ -82,7 +89,7 @@ impl Keeper<'_> {
         let has_ends = !tickets.unrecorded.lock().is_empty()
             && (is_awaited || self.written_at.elapsed() >= pause);
         let is_due = stored.is_none() || !self.has_joined || self.period.1.elapsed() >= PERIOD;
-        if has_ends || is_due || self.shared.node.pids.wants_block() {
+        if has_ends || is_due || self.must_void || self.shared.node.pids.wants_block() {
             self.write(round).await?;
         } else if is_awaited {
             tickets.rounds.send_modify(|rounds| rounds.written = round);
@@ -99,16 +106,22 @@ impl Keeper<'_> {
             return Err(meta::Unavailable("it has no cluster".into()).into());
         };
         let (ends, wants_block) = (tickets.unrecorded.lock().clone(), node.pids.wants_block());
-        let (place, last_claims) = (config.site.id().metadata, tickets.known.read().pid_claims);
+        let fingerprint = |address: &String| SiteId::new(&[], address.as_bytes()).metadata;
+        let places = Vec::from_iter(config.metadata_addresses.iter().map(fingerprint));
+        let known = tickets.known.read().clone();
         let change = |stored: Option<Register>| {
-            let mut register = stored.unwrap_or_default();
+            let mut register = stored.unwrap_or_else(Register::new);
+            if known.is_ahead_of(&register) {
+                register.void_tickets(known.period);
+            }
             if !self.has_joined || register.cluster != Some(cluster) {
-                register.join(Some(cluster), place);
+                register.join(Some(cluster), &places);
             } else if register.period == self.period.0 && self.period.1.elapsed() >= PERIOD {
                 register.begin_period();
             }
             // A store that has been rebuilt has forgotten the blocks that running nodes draw from.
-            register.pid_claims = register.pid_claims.max(last_claims) + u64::from(wants_block);
+            register.pid_claims =
+                register.pid_claims.max(known.pid_claims) + u64::from(wants_block);
             register.record_ends(&ends);
             Some(register)
         };
@@ -118,7 +131,7 @@ impl Keeper<'_> {
         if wants_block {
             node.pids.add_block(written.value.pid_claims - 1);
         }
-        (self.has_joined, self.written_at) = (true, Instant::now());
+        (self.has_joined, self.must_void, self.written_at) = (true, false, Instant::now());
         self.publish(&written);
         let mut unrecorded = tickets.unrecorded.lock();
         ends.into_iter().for_each(|range| unrecorded.remove(range));

@@ -1,7 +1,7 @@
 //! The proof with which a gateway takes a session to another node, since SCRAM cannot be replayed.
 //!
 //! ```text
-//! ticket    | STATE_VERSION 1 | the key's id, the session's serial and its pid | its rights | HMAC-SHA256 32 |
+//! ticket    | STATE_VERSION 1 | the key's id | its `Holder` | its rights | HMAC-SHA256 32 |
 //! ```
 //!
 //! The signature also covers the *bearer*: the gateway's certificate, and its name for the session. The
@@ -42,6 +42,8 @@ pub struct Tickets {
     /// This changes whenever tickets must be signed again, and is 0 until the node has a key.
     edition: AtomicU64,
     next_serial: AtomicU64,
+    /// Stays have a count of their own, so that they leave no gaps among the serials of sessions.
+    next_stay: AtomicU64,
     /// The sessions that have ended here, and that the register lacks.
     unrecorded: Mutex<RangeSet<u64>>,
     /// Each call on the keeper has the next number. This is the last, and the last that wants a write.
@@ -75,6 +77,15 @@ struct Known {
 pub struct Holder {
     pub serial: u64,
     pub pid: i32,
+    /// The serial of its stay on the node that signed. A node that ends a session of its own accord revokes
+    /// only this, since the session may have gone on elsewhere without that node's knowing.
+    pub stay: u64,
+}
+
+impl Known {
+    fn is_ahead_of(&self, register: &Register) -> bool {
+        register.pid_claims < self.pid_claims || register.has_forgotten(self.period, &self.ended)
+    }
 }
 
 impl Default for Tickets {
@@ -84,6 +95,7 @@ impl Default for Tickets {
             edition: AtomicU64::new(0),
             // Nodes that start anywhere in so large a range do not meet.
             next_serial: AtomicU64::new(rand::random_range(1..u64::MAX / 2)),
+            next_stay: AtomicU64::new(rand::random_range(1..u64::MAX / 2)),
             unrecorded: Mutex::default(),
             last_asked: AtomicU64::new(0),
             last_awaited: AtomicU64::new(0),
@@ -112,6 +124,15 @@ impl Tickets {
 
     pub fn draw_serial(&self) -> u64 {
         self.next_serial.fetch_add(1, Relaxed)
+    }
+
+    pub fn draw_stay(&self) -> u64 {
+        self.next_stay.fetch_add(1, Relaxed)
+    }
+
+    /// Says whether the node's last try to reach the register has failed, so that it could take no session up.
+    pub fn lacks_store(&self) -> bool {
+        self.rounds.borrow().failing_since.is_some()
     }
 
     /// Gives `None` if the node has no key yet, or the session has ended.
@@ -151,7 +172,11 @@ impl Tickets {
         let known = self.known.read().clone();
         let key = known.keys.iter().find(|key| key.id == id).ok_or(VOID)?;
         hmac::verify(&derive(key, known.cluster, bearer), body, signature).or(Err(VOID))?;
-        if self.has_ended(holder.serial) { Err(ENDED.into()) } else { Ok((holder, rights)) }
+        if self.has_ended(holder.serial) || self.has_ended(holder.stay) {
+            Err(ENDED.into())
+        } else {
+            Ok((holder, rights))
+        }
     }
 
     pub fn has_ended(&self, serial: u64) -> bool {
@@ -211,17 +236,22 @@ mod tests {
     #[tokio::test]
     async fn a_ticket_keeps_its_bytes_and_lasts_until_its_key_or_its_session_ends() {
         let (tickets, mut register) = (Tickets::default(), Register::default());
-        register.join(Some(9), 0);
+        register.join(Some(9), &[]);
         (register.keys[0].id, register.keys[0].secret) = (3, [4; 32]);
         tickets.go_alone(&register);
-        let holders = [5, 6].map(|serial| Holder { serial, pid: 7 });
+        let holders = [5, 6].map(|serial| Holder { serial, pid: 7, stay: 8 });
         let signed = holders.map(|holder| tickets.sign(holder, b"bearer", b"rights").unwrap());
         assert_eq!(
-            signed[0][..14],
-            *b"\x01\x03\x05\x0erights\xb3\x6d\x54\xfd",
+            signed[0][..15],
+            *b"\x01\x03\x05\x0e\x08rights\x86\xd0\x52\x7b",
             "raise STATE_VERSION"
         );
         assert!(tickets.open(&signed[0], b"another").await.is_err());
+        for at in 0..signed[0].len() {
+            let mut altered = signed[0].clone();
+            altered[at] ^= 1;
+            assert!(tickets.open(&altered, b"bearer").await.is_err(), "byte {at}");
+        }
 
         tickets.note_end(6);
         let refusal = tickets.open(&signed[1], b"bearer").await.unwrap_err();

@@ -12,6 +12,8 @@ const LATER_PERIODS: u64 = 2;
 /// Each start of a node adds a key, so one that crashes again and again must not add without end.
 const MAX_KEYS: usize = 256;
 const MAX_PLACES: usize = 64;
+/// A period ends early once it has this many ranges of ended sessions, so that the value always fits the store.
+const MAX_RANGES: usize = 8192;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,21 +52,40 @@ fn serial_set<'a>(periods: impl IntoIterator<Item = &'a Ended>) -> RangeSet<u64>
 }
 
 impl Register {
-    /// Call when a node starts. A copy of a cluster's disks has this value too, and its nodes must start.
-    /// So they sign with a key that the original lacks, and at another address they drop the original's.
-    pub(super) fn join(&mut self, cluster: Option<u64>, place: u64) {
-        let is_new_place = !self.places.contains(&place);
-        if is_new_place {
-            self.places.truncate(MAX_PLACES - 1);
-            self.places.insert(0, place);
-        }
-        if std::mem::replace(&mut self.cluster, cluster) != cluster || is_new_place {
-            self.keys.clear();
-            // Sessions that have a node get new tickets with each period.
-            self.begin_period();
+    /// A store that has been emptied has forgotten the blocks of process IDs that running nodes draw from.
+    /// A count from anywhere seldom meets them.
+    pub(super) fn new() -> Self {
+        Self { pid_claims: rand::random::<u16>().into(), ..Self::default() }
+    }
+
+    /// Call when a node starts. A copy of a cluster's disks has this value too, and its nodes must start. So
+    /// they sign with a key that the original lacks, and drop the original's if all their `places` are new.
+    pub(super) fn join(&mut self, cluster: Option<u64>, places: &[u64]) {
+        let is_elsewhere = !places.iter().any(|place| self.places.contains(place));
+        self.places.retain(|place| !places.contains(place));
+        self.places.splice(..0, places.iter().copied());
+        self.places.truncate(MAX_PLACES);
+        if std::mem::replace(&mut self.cluster, cluster) != cluster || is_elsewhere {
+            self.void_tickets(0);
         } else {
             self.add_key();
         }
+    }
+
+    /// Drops every key, and begins a period after `known_period`. Sessions that have a node get new tickets.
+    pub(super) fn void_tickets(&mut self, known_period: u64) {
+        self.keys.clear();
+        self.period = self.period.max(known_period);
+        self.begin_period();
+    }
+
+    /// Says whether this lacks some of what was known in `period`, as an old copy of the store does.
+    pub(super) fn has_forgotten(&self, period: u64, ended: &RangeSet<u64>) -> bool {
+        if self.period != period {
+            return self.period < period;
+        }
+        let own = self.ended();
+        ended.iter().any(|range| own.gaps(range).next().is_some())
     }
 
     pub(super) fn begin_period(&mut self) {
@@ -87,8 +108,16 @@ impl Register {
         let earlier = self.ended.pop_if(|last| last.period == self.period);
         let mut all = serial_set(&earlier);
         all.extend(serials.iter().cloned());
-        let serials = all.iter().map(|range| (range.start, range.end)).collect();
+        // So many have piled up, as in an outage of the store, that only dropping the keys can void them all.
+        if all.len() > 2 * MAX_RANGES {
+            return self.void_tickets(0);
+        }
+        let serials = Vec::from_iter(all.iter().map(|range| (range.start, range.end)));
+        let is_full = serials.len() >= MAX_RANGES;
         self.ended.push(Ended { period: self.period, serials });
+        if is_full {
+            self.begin_period();
+        }
     }
 
     pub(super) fn ended(&self) -> RangeSet<u64> {
@@ -107,7 +136,7 @@ mod tests {
     #[test]
     fn an_end_is_remembered_for_as_long_as_any_key_from_before_it() {
         let mut register = Register::default();
-        register.join(Some(1), 1);
+        register.join(Some(1), &[1, 3]);
         register.record_ends(&RangeSet::from([5..6, 7..8]));
         register.record_ends(&RangeSet::from_iter(Some(6..7)));
         let first = register.clone();
@@ -122,12 +151,38 @@ mod tests {
     }
 
     #[test]
+    fn ends_that_leave_gaps_do_not_grow_the_register_without_bound() {
+        let mut register = Register::default();
+        for write in 0..100 {
+            register.record_ends(
+                &(write * 1000..(write + 1) * 1000).map(|n| 2 * n..2 * n + 1).collect(),
+            );
+            assert!(register.ended().len() < 3 * (MAX_RANGES + 1000));
+        }
+    }
+
+    #[test]
+    fn a_node_can_tell_an_old_copy_from_a_later_value() {
+        let mut old = Register::default();
+        old.join(Some(1), &[1]);
+        let mut later = old.clone();
+        later.record_ends(&RangeSet::from_iter(Some(6..7)));
+        let (period, ended) = (later.period, later.ended());
+        assert!(old.has_forgotten(period, &ended));
+        for _ in 0..=LATER_PERIODS + 1 {
+            assert!(!later.has_forgotten(period, &ended));
+            later.begin_period();
+        }
+        assert!(old.has_forgotten(later.period, &later.ended()));
+    }
+
+    #[test]
     fn a_copy_signs_with_a_key_of_its_own_and_keeps_the_originals_only_at_its_address() {
         let mut original = Register::default();
-        original.join(Some(1), 1);
+        original.join(Some(1), &[1, 3]);
         for (cluster, place, keeps_keys) in [(1, 1, true), (1, 2, false), (2, 1, false)] {
             let mut copy = original.clone();
-            (0..2 * MAX_KEYS).for_each(|_| copy.join(Some(cluster), place));
+            (0..2 * MAX_KEYS).for_each(|_| copy.join(Some(cluster), &[place]));
             assert!(
                 !original.keys.contains(copy.keys.last().unwrap()) && copy.keys.len() == MAX_KEYS
             );

@@ -32,22 +32,22 @@ async fn a_session_keeps_its_pid_and_meets_no_limit_on_logins() {
     let limits = "ALTER ROLE teller VALID UNTIL '2001-01-01' CONNECTION LIMIT 1; \
                   ALTER DATABASE ledgerline CONNECTION LIMIT 1";
     ask(&admin, limits).await;
-    for _ in 0..2 {
-        cluster.run("switchover").await;
+    for is_crash in [false, false, true] {
+        if is_crash {
+            cluster.kill(&[&cluster.until_healthy().await.writer().name]).await;
+            cluster.until_status("a replica has taken over", |status| status.writable).await;
+        } else {
+            cluster.until_healthy().await;
+            cluster.run("switchover").await;
+        }
         for (session, pid) in sessions.iter().zip(&pids).rev() {
             assert_eq!(
                 ask(session, "SELECT pg_backend_pid(), pg_is_in_recovery()").await,
                 format!("{pid}|f")
             );
         }
-        cluster.until_healthy().await;
     }
     assert!(Connection::open(&config).await.is_err());
-
-    // A session that is between two nodes cannot be terminated, so this has to keep it out.
-    ask(&admin, "REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC").await;
-    cluster.run("switchover").await;
-    assert!(query(&sessions[0], "SELECT 1").await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -68,6 +68,7 @@ async fn a_session_that_cannot_move_is_told_why() {
     let cluster = Cluster::up(SMALL).await;
     let admin = cluster.writer().await;
     query(&admin, "CREATE TABLE t (n int); CREATE ROLE other").await.unwrap();
+    query(&admin, "REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC").await.unwrap();
     let large = format!("PREPARE large AS SELECT '{}'", "x".repeat(9 << 20));
     // Each has a role, what its session does, what then happens to the role, and a word of the reason.
     let cases = [
@@ -86,7 +87,12 @@ async fn a_session_that_cannot_move_is_told_why() {
         ("PREPARE p AS SELECT * FROM t", "ALTER TABLE t ADD m int", "\"p\" would"),
         ("", "ALTER ROLE # PASSWORD 'secret'", "its password"),
         ("", "ALTER ROLE # NOLOGIN", "its role"),
-        ("", "DROP ROLE #; CREATE ROLE # LOGIN PASSWORD 'secret'", "its role"),
+        (
+            "",
+            "REVOKE ALL ON DATABASE ledgerline FROM #; DROP ROLE #; CREATE ROLE # LOGIN PASSWORD 'secret'",
+            "its role",
+        ),
+        ("", "REVOKE CONNECT ON DATABASE ledgerline FROM #", "may no longer connect"),
         ("SET ROLE other", "REVOKE other FROM #", "its role"),
     ];
     for is_crash in [false, true] {
@@ -97,6 +103,9 @@ async fn a_session_that_cannot_move_is_told_why() {
         for (number, (work, change, _)) in cases.iter().enumerate() {
             let role = format!("role_{number}_{is_crash}");
             query(&admin, &format!("CREATE ROLE {role} LOGIN PASSWORD 'secret' IN ROLE other"))
+                .await
+                .unwrap();
+            query(&admin, &format!("GRANT CONNECT ON DATABASE ledgerline TO {role}"))
                 .await
                 .unwrap();
             let mut config: Config = cluster.dsn.parse().unwrap();

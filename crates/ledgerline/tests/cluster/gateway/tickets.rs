@@ -3,11 +3,11 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use ledgerline_link::{Link, Opening, Purpose};
+use ledgerline_link::{Link, Opening, Position, Purpose};
 use ledgerline_testbed::{Cluster, Node, ledgerline, query, succeed, until};
 use tokio_postgres::Config;
 
-use super::access::{identity, link, log_in, resumes};
+use super::access::{converse, exchange, identity, link, log_in, resumes};
 use crate::backups::{archived, until_archived};
 
 const SHAPE: &str = "--storage-nodes 6 --groups 4";
@@ -80,6 +80,35 @@ async fn a_ticket_outlives_its_channel_and_dies_with_its_session_on_every_node()
             until("the other node knows of the end", is_void).await;
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_ends_what_a_session_has_left_behind_does_not_end_the_session() {
+    let cluster = Cluster::up(&format!("{SHAPE} --replicas 1")).await;
+    query(&cluster.writer().await, "CREATE ROLE teller LOGIN PASSWORD 'secret'").await.unwrap();
+    succeed(ledgerline("certs --gateway one --out").arg(cluster.dir.join("secrets"))).await;
+    let status = cluster.until_healthy().await;
+    let nodes = [status.writer(), status.with_role("replica")[0]];
+    let links = [link_to(nodes[0], &cluster).await, link_to(nodes[1], &cluster).await];
+    let (left, mut conversation) = converse(&links[0], &opening(1), as_teller(nodes[0])).await;
+    conversation.resume();
+    let first_state = conversation.sendable().to_vec();
+    let channel = links[1].open(&Opening { resumes: true, attempt: 1, ..opening(1) });
+    let mut until_answered = async |request: &[u8]| {
+        conversation.requests.extend(request);
+        while conversation.position() != Position::Free || !conversation.requests.is_empty() {
+            exchange(&channel, &mut conversation).await;
+        }
+    };
+    until_answered(b"S\0\0\0\x04").await;
+
+    // A message of no known type is as fatal as a timeout.
+    poll_fn(|task| left.poll_send(task, b"?\0\0\0\x04")).await.unwrap();
+    while poll_fn(|task| left.poll_receive(task, &mut Vec::new())).await.unwrap() > 0 {}
+    assert!(!resumes(&links[0], &opening(1), &first_state).await);
+    until_answered(b"S\0\0\0\x04").await;
+    conversation.resume();
+    assert!(resumes(&links[0], &opening(1), conversation.sendable()).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
