@@ -24,6 +24,12 @@ Only the chosen ones were built. Nothing here was measured for speed.
 | Are 0.3.0's tickets taken during an upgrade? | No. Each session ends once, between transactions | Until the wire's version rises: a forged ticket would be exchanged for a good one meanwhile, and outlast the upgrade |
 | Does the link's version rise? | No. Messages gain last fields, which are read as zeros where they are missing | Version 2: nodes and gateways would each need both, or an order of upgrading in which some gateway has no node |
 
+## What went wrong
+A model that tested this design found seven bugs in it within half an hour, from [W13500](bugs/W13500-a-ghosts-timeout-ended-the-moved-session.md) on. Most came of new state that can be stale, or of a new reason to end a session.
+
+It also showed that I had miscounted the list. A client that hangs up in the middle of a request is never recorded, and leaves a gap too, so the value reached 883 KB in five minutes.
+A period now ends early once it has 8,192 ranges. Under such churn the ticket of a session without a node lapses sooner.
+
 ## What it costs
 - A move waits for one read of the store. While the store is down, a session that loses its node ends, where it used to go on.
 - Each database node reads the value once a second, and writes it when it starts, and up to once a second while gateways' sessions are ending.
