@@ -10,7 +10,7 @@ Parameters were read as calls were added, outside the timer of the passes. Their
 
 ## Fix
 Calls can be added only through an `Intake`, which exists only within the timer, the memory budget and the guard against panics. Decoded parameters are bounded for a call and for a connection.
-Each connection brings its deadline, and its calls leave while a whole pass still fits before that. The others can still lose one pass, 250 ms, to such a call.
+Each connection brings its deadline, and its calls leave while a whole pass still fits before that. The others can still lose one pass, 250 ms, to such a call, and its own timeout fires that much late.
 
 ## Test
 `crates/sql/src/group/tests/admission.rs`. [The decision](../groups-equal-by-construction.md#bugs-that-were-put-back) says what it caught when the bug was put back.

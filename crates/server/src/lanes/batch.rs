@@ -52,8 +52,8 @@ pub struct Batch {
     first: usize,
     pub added: usize,
     pub answered: usize,
-    /// When the last of those was answered, if a later call then began.
-    pub answered_at: Option<Instant>,
+    /// When the call after those began to wait for its own rows, if it has had to.
+    pub parked_at: Option<Instant>,
     /// Whether some of the calls have had to wait for their rows.
     pub was_parked: bool,
     /// How many of the answered requests wrote.
@@ -91,7 +91,7 @@ impl Batch {
             first: 0,
             added: 0,
             answered: 0,
-            answered_at: None,
+            parked_at: None,
             was_parked: false,
             commits: 0,
             replies: Replies::default(),
@@ -104,7 +104,7 @@ impl Batch {
     pub fn clear(&mut self) {
         self.input.clear();
         self.calls.clear();
-        self.answered_at = None;
+        self.parked_at = None;
         self.input.shrink_to(MAX_IDLE_BYTES);
         self.replies.0.shrink_to(MAX_IDLE_BYTES);
         (self.added, self.answered, self.commits, self.was_parked) = (0, 0, 0, false);
@@ -160,8 +160,11 @@ impl Batch {
                 self.commits += u32::from(std::mem::take(&mut has_written));
             }
         }
-        if self.answered > before && self.answered < self.calls.len() {
-            self.answered_at = Some(Instant::now());
+        if self.answered > before {
+            self.parked_at = None;
+        }
+        if !is_decided {
+            self.parked_at.get_or_insert_with(Instant::now);
         }
         if before == 0 && self.answered > 0 {
             self.ticket = ticket.clone();

@@ -235,8 +235,8 @@ impl Caller {
     /// Moves a decided batch's replies to the outbox.
     fn collect(&mut self, batch: &mut Batch, session: &mut Session, client: &mut Client) {
         let sent_at = self.sent_at.take().expect("the batch has calls");
-        // Calls that ran one by one would each have had the whole timeout, so it counts from the last that was answered.
-        let began = batch.answered_at.unwrap_or(sent_at);
+        // The wait for the lane and for other calls is like a request's wait in the input, which no timeout counts.
+        let began = if batch.deadline.is_some() { Instant::now() } else { sent_at };
         let answered = &batch.calls[..batch.answered];
         let sent = |call: &Call| match call.messages {
             Messages::Query(_) => Sent::Query,
@@ -263,7 +263,7 @@ impl Caller {
             if batch.answered == 0 {
                 self.next_pause = MAX_PAUSE.min(2 * self.pause);
             }
-            session.resume_ungrouped(began);
+            session.resume_ungrouped(batch.parked_at.unwrap_or(began));
         }
         (self.sent_bytes, self.ordinary_run, self.had_backlog) = (0, 0, batch.answered > 1);
         self.was_cold = batch.was_parked && batch.answered == batch.calls.len();

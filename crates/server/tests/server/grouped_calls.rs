@@ -407,3 +407,27 @@ async fn a_replica_groups_look_ups_only_while_it_hears_from_the_writer() {
     node.volume.leave_unanswered(&replica.engine);
     assert!(reader.exchange(&[balance(1)]).await.contains("57P03"));
 }
+
+#[tokio::test]
+async fn the_wait_for_other_groups_does_not_count_against_a_timeout() {
+    let node = ledger().await;
+    let (mut raw, watcher) = (client(&node).await, node.client().await);
+    let naps = "CREATE FUNCTION nap(account int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        IF credit(account, 1) > 100 THEN PERFORM pg_sleep(0.02); END IF; RETURN 0; END $$";
+    raw.query(&format!("{naps}; SET statement_timeout = '3s'")).await;
+    raw.exchange(&[parse("nap", "SELECT nap($1)"), sync()]).await;
+    let mut txn = node.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
+    let mut ahead = ledgerline_engine::Group::default();
+    ahead.begin(&mut txn, false).unwrap();
+    ahead.take_turn(&mut txn).await.unwrap();
+
+    // The call leaves at its sleep, but its connection learns that only once the group has had the turn.
+    let request = [call("nap", &[1]), sync()];
+    let delay = async {
+        let waits = "SELECT count(*) FROM pg_stat_activity
+            WHERE query = 'SELECT nap($1)' AND state = 'active' AND query_start < now() - interval '3s'";
+        crate::node::until_answer(&watcher, waits, "1").await;
+        ahead.end(&txn);
+    };
+    assert_eq!(tokio::join!(raw.exchange(&request), delay).0, answer(0));
+}

@@ -36,7 +36,7 @@ impl Session {
     }
 
     /// Gives what the replies of calls that a group has answered must wait for (R2). `ticket` is the
-    /// group's, and the calls arrived at `began`.
+    /// group's, and their `statement_timeout` counts from `began`.
     #[inline]
     pub fn clear_grouped(&mut self, ticket: Ticket, has_commit: bool, began: Instant) -> Clearance {
         let state = &mut self.cx.session;
@@ -54,7 +54,7 @@ impl Session {
     }
 
     /// Call when the next request is one that has left its group. A cancel that came meanwhile was for it, and
-    /// the time since it `began` counts against its `statement_timeout`.
+    /// the time since it `began` to wait for its rows counts against its `statement_timeout`.
     pub fn resume_ungrouped(&mut self, began: Instant) {
         self.cx.session.time_in_group = began.elapsed();
         // A gateway may take the request elsewhere, so it need not run here.
