@@ -971,10 +971,10 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W9772: a cold clone takes few commits](W9772-a-cold-clone-is-slow.md) | Partly open |
 | [K204: a clone or a restore took a stale archive for the present](K204-a-clone-took-a-stale-archive-for-the-present.md) | Mended |
 | [K205: a restore skipped manifests that were listed and could not be examined](K205-a-listing-skipped-files-that-it-could-not-examine.md) | Mended |
-| [K210: Damage in the archive is unseen for up to a day, and for good in objects that only an old named snapshot needs](K210-damage-in-the-archive-is-unseen-for-up-to.md) | **Open** |
+| [K210: damage to an old snapshot's objects went unseen for ever](K210-damage-to-an-old-snapshot-went-unseen.md) | **Partly open** |
 | [K234: A clone's writer stops if an object of its parent is lost](K234-a-clones-writer-stops-if-an-object-of-its.md) | **Open** |
 | [K236: After most storage machines reboot, a sound volume stays closed while its archive cannot be reached](K236-after-most-storage-machines-reboot-a-sound-volume-stays.md) | **Open** |
-| [K284: If the archive's directory is not mounted when the cluster is created, backups go to the bare mount point](K284-backups-go-to-a-bare-mount-point.md) | **Open** |
+| [K284: a cluster that was created before its share was mounted backed up to the bare mount point](K284-backups-went-to-a-bare-mount-point.md) | **Partly open** |
 | [W11300: bulk inserts left a clone's map of free pages without an image](W11300-a-clones-map-of-free-pages-lacked-its-image.md) | Mended |
 | [W11301: a clone gave up on an idle parent after a second](W11301-a-clone-gave-up-on-an-idle-parent-after-a-second.md) | Mended |
 | [W11302: a read-only restore that was run again served a dropped snapshot](W11302-a-reopened-restore-served-a-dropped-snapshot.md) | Mended |
@@ -1218,6 +1218,13 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13116: a cancel that reached the node with its request was lost](W13116-a-cancel-overtook-its-request.md) | **Partly open** |
 | [W13117: a gateway that had been renewed outlived its revocation](W13117-a-renewed-gateway-outlived-its-revocation.md) | **Partly open** |
 | [W13118: after an outage, a session's own ghost took its place](W13118-a-sessions-ghost-took-its-place.md) | Mended |
+| [W13500: the timeout of what a session had left behind ended the session](W13500-a-ghosts-timeout-ended-the-moved-session.md) | Mended |
+| [W13501: a cancelled BEGIN split a transaction during the upgrade](W13501-a-cancelled-begin-split-a-transaction-during-the-upgrade.md) | Mended |
+| [W13502: without the metadata store, a replica's hiccup ended its readers](W13502-without-the-store-a-hiccup-ended-readers.md) | Mended |
+| [W13503: a changed list of etcd's endpoints voided tickets](W13503-a-changed-list-of-endpoints-voided-tickets.md) | Mended |
+| [W13504: an old copy of the store revived a terminated session](W13504-an-old-copy-of-the-store-revived-a-session.md) | **Partly open** |
+| [W13505: after a refill of the store, two nodes gave out the same pids](W13505-after-a-refill-two-nodes-shared-pids.md) | **Partly open** |
+| [W13507: a cancel during a stall ended a session that need not move](W13507-a-cancel-during-a-stall-ended-a-tied-session.md) | Mended |
 
 ## Stand-ins and silent replicas
 | Bug | Status |
@@ -1275,4 +1282,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13600: a grouped write whose query had `FOR UPDATE` stored other rows](W13600-a-grouped-write-locked-its-source-ahead.md) | Mended |
 | [W13601: ids were out of order under a key that the same group had freed](W13601-ids-under-a-freed-key-were-out-of-order.md) | Mended |
 | [W13602: a repaired update copied a time that was later than the next call's `now()`](W13602-a-repaired-update-copied-a-later-time.md) | Mended |
-| [W13603: A short call can fail on `statement_timeout` while it waits for other clients' grouped calls](W13603-other-clients-grouped-calls-use-up-a-short-calls-timeout.md) | **Open** |
+| [W13603: other clients' grouped calls used up a short call's timeout](W13603-other-calls-used-up-a-timeout.md) | Mended |
