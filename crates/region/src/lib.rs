@@ -15,6 +15,7 @@ mod ports;
 mod promoting;
 mod reigning;
 mod rejoining;
+mod replica_lag;
 mod standing;
 mod switch;
 mod term;
@@ -77,7 +78,10 @@ impl Region {
         let pages = Arc::new(StandbyPages { inner, relay: Default::default() });
         let engine = new_engine(pages.clone());
         let switch = Switch::new((host, store), volume, surroundings, (engine, pages));
-        switch.host.spawn(switch.clone().keep_standing_known());
+        let watched = switch.clone();
+        switch.host.spawn(async move {
+            futures::join!(watched.clone().keep_standing_known(), watched.keep_lag_known());
+        });
         Self(switch)
     }
 

@@ -182,7 +182,8 @@ impl Switch {
     fn learn(&self, state: &mut State, standing: Option<Standing>) {
         let own = standing.as_ref().filter(|it| Some(it.cluster) == self.volume.cluster());
         let follows = own.is_some_and(|it| matches!(it.duty, Duty::Follows(_) | Duty::Promotes(_)));
-        if follows {
+        // A replica may have learnt a later time since it last read the same record.
+        if follows && !(self.follows.load(SeqCst) && standing == state.standing) {
             let as_of = own.and_then(|it| it.duty.upstream()?.as_of);
             self.as_of.store(as_of.unwrap_or(i64::MIN), SeqCst);
         }

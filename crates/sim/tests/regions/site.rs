@@ -56,11 +56,12 @@ impl Origins for Shape {
 struct Around {
     shape: Arc<Shape>,
     archive: Location,
+    reads_sources: bool,
 }
 
 impl Surroundings for Around {
     fn locate(&self, source: &Source) -> Result<Location, String> {
-        self.shape.at(&source.url)
+        if self.reads_sources { self.shape.at(&source.url) } else { Err("no access".into()) }
     }
 
     fn own_archive(&self) -> Option<Location> {
@@ -148,7 +149,7 @@ impl Site {
         let (process, name) = (self.machines[at].start(), self.machines[at].name().to_owned());
         let (host, disk, address) = (process.host(), process.disk(), format!("{name}:1"));
         if at < DATABASES.len() {
-            return self.boot_database(at, host, name);
+            return self.boot_database(at, host, name, true);
         } else if at == DATABASES.len() {
             return embedded::serve(&host, disk, &address).unwrap();
         }
@@ -175,7 +176,13 @@ impl Site {
         });
     }
 
-    fn boot_database(&self, at: usize, host: Host, name: String) {
+    /// Starts a database node that has no access to any source's archive.
+    pub fn boot_without_sources(&self, at: usize) {
+        let machine = &self.machines[at];
+        self.boot_database(at, machine.start().host(), machine.name().to_owned(), false);
+    }
+
+    fn boot_database(&self, at: usize, host: Host, name: String, reads_sources: bool) {
         let config = ledgerline_volume::Config {
             zone: ["a", "b"][at].to_owned(),
             listen: format!("{name}:1"),
@@ -200,7 +207,11 @@ impl Site {
         };
         let store = self.store(&host);
         let volume = Volume::new(host.clone(), store.clone(), config);
-        let around = Arc::new(Around { shape: self.shape.clone(), archive: self.archive.clone() });
+        let around = Arc::new(Around {
+            shape: self.shape.clone(),
+            archive: self.archive.clone(),
+            reads_sources,
+        });
         let region = Region::new((host.clone(), store), volume.clone(), around, |pages| {
             Engine::new(host.clone(), self.shape.engine.clone(), pages)
         });

@@ -169,3 +169,25 @@ fn a_standby_outlasts_its_sources_failovers_without_its_metadata_store() {
         assert!(world.promote(1, Manner::Planned).await.is_lossless);
     });
 }
+
+/// A leader that cannot read the archive logs no time, as one of 0.3.0 does not while the source is idle.
+#[test]
+fn a_replica_finds_out_by_itself_that_its_source_is_idle() {
+    for_seeds(false, async |world| {
+        let standby = &world.sites[1];
+        world.record.lock().is_resting = true;
+        world.sim.sleep(8 * SECOND).await;
+        let leader = standby.leader().unwrap().0;
+        standby.boot_without_sources(leader);
+        standby.boot_without_sources(1 - leader);
+        let leader = until(&world.sim, "a node leads", async || standby.leader()).await.0;
+        standby.boot(1 - leader);
+        world.sim.sleep(MOST_LAG + 5 * SECOND).await;
+        let are_too_old = world.are_all_too_old(1).await;
+        assert_eq!((are_too_old[leader], are_too_old[1 - leader]), (Some(true), Some(false)));
+
+        world.sites[0].power_off();
+        world.sim.sleep(MOST_LAG + SECOND).await;
+        assert_eq!(world.are_all_too_old(1).await, [Some(true); 2]);
+    });
+}
