@@ -99,7 +99,7 @@ impl Tuning {
             run_piece_factor: 1,
             records_per_image_bytes: 4 << 10,
             upkeep_period: Duration::from_millis(1200),
-            most_unmerged_rounds: 90,
+            most_unmerged_rounds: 2400,
             least_base_log_bytes: 16 << 10,
             long_merge_bytes: 32 << 10,
             largest_run_bytes: 4 << 20,

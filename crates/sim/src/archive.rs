@@ -76,7 +76,10 @@ impl Site {
         let (machine, server) = (node.configured_name(), self.bucket.clone());
         let store = Arc::new(Mount { machine, server, bare: self.bare.clone() });
         let (location, retention) = (Location { store, ..self.location() }, self.plan.retention);
-        let tuning = if self.plan.is_full_size { Tuning::default() } else { Tuning::tiny() };
+        let mut tuning = if self.plan.is_full_size { Tuning::default() } else { Tuning::tiny() };
+        if let Some(rounds) = self.plan.most_unmerged_rounds {
+            tuning.most_unmerged_rounds = rounds;
+        }
         self.is_on.load(Relaxed).then_some(Settings {
             location,
             site: Default::default(),

@@ -58,6 +58,8 @@ pub struct ArchivePlan {
     pub is_full_size: bool,
     /// The store is a folder, which a machine can fail to mount.
     pub is_folder: bool,
+    /// A lower limit for the backlog of merges. Overdue merges would hide from other tests that the usual ones fail.
+    pub most_unmerged_rounds: Option<usize>,
 }
 
 impl ArchivePlan {
@@ -69,6 +71,7 @@ impl ArchivePlan {
         little_held_bytes: None,
         is_full_size: false,
         is_folder: false,
+        most_unmerged_rounds: None,
     };
 
     fn draw(rng: &mut Rng) -> Self {
@@ -85,6 +88,7 @@ impl ArchivePlan {
             little_held_bytes: rng.chance(0.3).then(|| *rng.pick(&[16 << 10, 128 << 10])),
             is_full_size: false,
             is_folder: false,
+            most_unmerged_rounds: None,
         }
     }
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ledgerline_archive::{Target, Tuning};
+use ledgerline_archive::Target;
 use ledgerline_protocol::archiving::ArchiveTask;
 use ledgerline_protocol::message::RequestBody;
 use ledgerline_sim::archive::FAIR_WEATHER;
@@ -122,8 +122,12 @@ fn parts_are_merged_at_each_start_though_some_groups_are_unwritten() {
 /// No storage node lives to pack twice, or to begin its upkeep after it has published.
 #[test]
 fn the_backlog_is_bounded_though_storage_restarts_after_every_round() {
-    play_times(1, archived, async |stage| {
-        let most = Tuning::tiny().most_unmerged_rounds;
+    let most = 90;
+    let limited = |plan: &mut Plan| {
+        plan.archive =
+            Some(ArchivePlan { most_unmerged_rounds: Some(most), ..ArchivePlan::LASTING });
+    };
+    play_times(1, limited, async |stage| {
         let mut batches = Vec::new();
         for _ in 0..most + 20 {
             batches.push(stage.commit().await);
