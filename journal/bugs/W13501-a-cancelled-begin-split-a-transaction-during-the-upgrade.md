@@ -9,7 +9,7 @@ Through a new gateway to a node of 0.3.0, a pipeline's held `BEGIN` was cancelle
 The gateway counts on the next node to look at the requests that it has dropped. That release ignores them.
 
 ## Fix
-The gateway drops requests only for a session whose node has named its cluster, which 0.3.0 does not. Any other ends with the cancel.
+A node promises that look in a note, which 0.3.0 never sends. Without the promise the gateway drops no request, and the session ends with the cancel.
 
 ## Test
-The finder's script passes now. The suites have no test for it. It needs the old release's program.
+`no_request_is_withdrawn_from_a_session_whose_next_node_would_not_look_at_it` in `crates/link/src/conversation.rs`, which was not run against the old code. The finder's script passes now.

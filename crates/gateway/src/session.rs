@@ -371,8 +371,7 @@ impl Session<'_> {
     /// Answers a cancel for the requests that wait for a node. Says whether that was possible.
     #[cold]
     fn withdraw(&mut self) -> Result<bool, End> {
-        // A node of release 0.3.0, which names no cluster, would not check that the session can go without them.
-        if self.cluster.is_none() || !self.conversation.withdraw_requests(&farewell::cancelled()) {
+        if !self.conversation.withdraw_requests(&farewell::cancelled()) {
             return Ok(false);
         }
         self.hold = None;
@@ -465,6 +464,7 @@ impl Session<'_> {
                 return Ok(());
             }
             // A node that is only slow keeps the cancel for these bytes, and the session need not end.
+            // One of release 0.3.0, which names no cluster, would not.
             let may_wait = !self.is_nowhere() && self.cluster.is_some();
             match &mut self.hold {
                 Some(hold) if may_wait => hold.is_cancelled = true,

@@ -50,6 +50,8 @@ pub struct Conversation {
     cancelled: Option<u64>,
     /// All that has been sent, until the node has given the session a key, or this is too long for a login.
     login: Vec<u8>,
+    /// The session's nodes have promised to look at the [`WITHDRAWN`] part.
+    may_withdraw: bool,
     is_in_transaction: bool,
     lasting_tie: Option<Box<str>>,
     /// The start of a message that cannot be handled until more of it has come.
@@ -135,7 +137,8 @@ impl Conversation {
         let fits = withdrawn.len() <= MAX_WITHDRAWN_BYTES
             && self.state_bytes + state_cost(WITHDRAWN, &withdrawn) <= MAX_STATE_BYTES;
         let is_movable = matches!(self.position(), Position::Free | Position::Resuming);
-        let count = requests::count_whole(&self.requests).filter(|_| fits && is_movable);
+        let count = requests::count_whole(&self.requests)
+            .filter(|_| fits && is_movable && self.may_withdraw);
         let Some(count) = count else { return false };
         self.state.insert(WITHDRAWN.into(), withdrawn.into());
         self.requests.clear();
@@ -299,7 +302,8 @@ impl Conversation {
 
     fn store(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Violation> {
         if key == WITHDRAWN {
-            return Err(Violation("a note has the gateway's own key"));
+            self.may_withdraw = true;
+            return Ok(());
         }
         if let Some(old) = self.state.remove(key) {
             self.state_bytes -= state_cost(key, &old);
@@ -321,6 +325,8 @@ mod tests {
 
     use super::*;
     use crate::decode_state;
+
+    const PROMISE: Note = Note::State { key: WITHDRAWN, value: None };
 
     fn message(kind: u8, body: &[u8]) -> Vec<u8> {
         [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
@@ -390,6 +396,17 @@ mod tests {
     }
 
     #[test]
+    fn no_request_is_withdrawn_from_a_session_whose_next_node_would_not_look_at_it() {
+        let (mut conversation, begin) = (Conversation::default(), message(b'Q', b"BEGIN\0"));
+        conversation.handle_replies(&note(Note::Rest { taken: 0, tie: None })).unwrap();
+        conversation.requests.extend(&begin);
+        assert!(!conversation.withdraw_requests(b"error"));
+        assert!(conversation.requests == begin && conversation.replies.is_empty());
+        conversation.handle_replies(&note(PROMISE)).unwrap();
+        assert!(conversation.withdraw_requests(b"error"));
+    }
+
+    #[test]
     fn a_cancel_follows_only_the_returned_requests_that_it_came_for() {
         const QUERY: &[u8] = b"Q\0\0\0\x05\0";
         // Two requests are sent, and the second comes back. Each case says how many came before the cancel.
@@ -405,7 +422,7 @@ mod tests {
                 }
             }
             let rest = Note::Rest { taken: QUERY.len() as u64, tie: None };
-            let notes = [rest, Note::Released, Note::Returned(QUERY)].map(note).concat();
+            let notes = [PROMISE, rest, Note::Released, Note::Returned(QUERY)].map(note).concat();
             let outcome = conversation.handle_replies(&[message(reply, b""), notes].concat());
             assert_eq!(outcome, Ok(Some(Outcome::Released { is_cancelled })));
 

@@ -13,7 +13,8 @@ pub const NOTE: u8 = b'~';
 /// Bounds what the gateway keeps for one session, by [`state_cost`]. One that has more cannot move.
 pub const MAX_STATE_BYTES: usize = 8 << 20;
 /// The key of the one part of the state that the gateway writes: the requests that it has answered with
-/// a cancel since the session last had a node. The next node looks at them, and runs none.
+/// a cancel since the session last had a node. The next node looks at them, and runs none. A node promises
+/// that look by a note that removes this part, which one of release 0.3.0 never sends.
 pub const WITHDRAWN: &[u8] = b"w";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

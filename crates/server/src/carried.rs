@@ -19,7 +19,7 @@ use ledgerline_host::real::PendingSlot;
 use ledgerline_host::real::client_socket::Signs;
 use ledgerline_link::{
     Channel, ChannelId, MAX_STATE_BYTES, MAX_UNRUN_BYTES, Note, Opening, Purpose, Signal, Tie,
-    state_cost,
+    WITHDRAWN, state_cost,
 };
 use ledgerline_sql::session::{Backend, Clearance, Interrupt, Session, TICKET, Told, cannot_move};
 use ledgerline_value::Result;
@@ -282,6 +282,9 @@ impl Carried {
         let taken = self.received.load(Relaxed) - client.unread_bytes() as u64;
         let notes = &mut client.replies.0;
         debug_assert!(notes.is_empty());
+        if self.rested_at.is_none() {
+            Note::State { key: WITHDRAWN, value: None }.put(notes);
+        }
         let is_in_transaction = session.in_transaction();
         if !is_in_transaction && !self.has_overflowed {
             let tickets = &self.shared.tickets;

@@ -110,7 +110,7 @@ impl Keeper<'_> {
         let places = Vec::from_iter(config.metadata_addresses.iter().map(fingerprint));
         let known = tickets.known.read().clone();
         let change = |stored: Option<Register>| {
-            let mut register = stored.unwrap_or_else(Register::new);
+            let mut register = stored.unwrap_or_else(Register::for_empty_store);
             if known.is_ahead_of(&register) {
                 register.void_tickets(known.period);
             }

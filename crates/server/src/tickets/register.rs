@@ -54,7 +54,7 @@ fn serial_set<'a>(periods: impl IntoIterator<Item = &'a Ended>) -> RangeSet<u64>
 impl Register {
     /// A store that has been emptied has forgotten the blocks of process IDs that running nodes draw from.
     /// A count from anywhere seldom meets them.
-    pub(super) fn new() -> Self {
+    pub(super) fn for_empty_store() -> Self {
         Self { pid_claims: rand::random::<u16>().into(), ..Self::default() }
     }
 
