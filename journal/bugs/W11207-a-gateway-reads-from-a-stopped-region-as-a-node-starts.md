@@ -13,3 +13,4 @@ A shorter window is left, and was not seen: a region that returns from a disaste
 
 ## Test
 `a_gateway_sends_no_reader_to_a_region_that_has_stopped`, in `crates/ledgerline/tests/cluster/regions.rs`, now restarts the replica six times while a reader waits.
+That test passed once on 0.3.0 too, as it depends on a race. The finder's script is what failed there.

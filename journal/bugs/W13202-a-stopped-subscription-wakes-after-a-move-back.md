@@ -11,3 +11,4 @@ Every promotion erases the subscriptions' record of their site, before any clien
 
 ## Test
 `a_subscription_waits_after_a_move_back_to_the_region_that_made_it`, in `crates/ledgerline/tests/cluster/regions.rs`.
+On 0.3.0 it failed before its assertion, so only the finder's script was seen to show the bug there.

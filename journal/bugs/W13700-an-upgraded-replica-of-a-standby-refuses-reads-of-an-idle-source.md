@@ -12,3 +12,4 @@ Waiting for the cluster's wire version would have been simpler. But a standby re
 
 ## Test
 `a_replica_finds_out_by_itself_that_its_source_is_idle`, in `crates/sim/tests/regions/times.rs`.
+Only the finder's script was seen to fail without the fix.

@@ -52,6 +52,8 @@ impl Handover {
 pub struct Handovers {
     /// Oldest first.
     pub decided: Vec<Handover>,
+    /// The volume has listed its blank claims, so it runs a release that makes handovers.
+    pub is_upgraded: bool,
     /// The first free number after the last of those.
     next: u64,
 }
@@ -129,7 +131,8 @@ impl Standbys {
     }
 
     fn handovers(&self) -> Handovers {
-        let mut found = Handovers { decided: Vec::new(), next: 1 };
+        let is_upgraded = self.opened.values().any(|word| matches!(word, Word::Unsealed(_)));
+        let mut found = Handovers { decided: Vec::new(), is_upgraded, next: 1 };
         for object in &self.listed {
             let Some(number) = names::parse_handover(&object.name) else { continue };
             match self.opened.get(&object.name) {

@@ -83,7 +83,7 @@ impl Reached {
     }
 }
 
-pub(crate) enum Failure {
+enum Failure {
     Ended,
     /// The standby stays where it is, and tries again.
     Problem(String),
@@ -158,7 +158,7 @@ impl Follower<'_> {
         self.reached.lock().upstream.clone()
     }
 
-    pub async fn open(&self) -> Result<Archive, Failure> {
+    async fn open(&self) -> Result<Archive, Failure> {
         let (location, id) =
             self.leader.locate(&self.upstream().source).map_err(Failure::Problem)?;
         Ok(Archive::open(&self.leader.switch.host, &location, id).await?)

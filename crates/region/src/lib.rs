@@ -5,6 +5,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod archived;
+mod chain;
 mod feeding;
 mod following;
 mod handover;

@@ -10,7 +10,8 @@ use ledgerline_archive::Handover;
 use ledgerline_host::Instant;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::following::{Failure, Follower, SILENT_AFTER};
+use crate::chain::Seen;
+use crate::following::{Follower, SILENT_AFTER};
 use crate::orders::Request;
 use crate::term::Ended;
 use crate::{Answer, Manner, Objection, Order};
@@ -86,9 +87,10 @@ impl Follower<'_> {
         let host = &self.leader.switch.host;
         // A claim stops the source, so none is made by a standby that could not take over.
         self.check(manner, &[]).map_err(Answer::Refused)?;
+        let mut outwaits = false;
         if manner != Manner::Forced {
-            let read = async { Ok(self.open().await?.handovers().await?) };
-            let seen = self.within(RECORD_PATIENCE, read).await.map_err(unreadable)?;
+            let seen = self.within(RECORD_PATIENCE, self.read_chain()).await.map_err(unreadable)?;
+            outwaits = seen.last_timeline.1.is_upgraded;
             self.check(manner, &seen.decided).map_err(Answer::Refused)?;
         }
         let is_silent = self.is_source_silent();
@@ -101,7 +103,7 @@ impl Follower<'_> {
             }
             Manner::Planned | Manner::Disaster | Manner::Forced => {}
         }
-        let claimed = self.claim(manner).await;
+        let claimed = self.claim(manner, outwaits).await;
         if matches!(manner, Manner::Cautious | Manner::Planned) {
             return Err(Answer::Wait(match claimed {
                 Ok(()) if self.upstream().is_handed_to(self.leader.cluster) => {
@@ -153,7 +155,12 @@ impl Follower<'_> {
         )))
     }
 
-    async fn claim(&self, manner: Manner) -> Result<(), String> {
+    async fn read_chain(&self) -> Result<Seen, String> {
+        self.leader.chain_of(&self.upstream().source)?.read().await
+    }
+
+    /// A new claim gives a lease only if the source `outwaits` that when it resumes, which one of 0.3.0 does not.
+    async fn claim(&self, manner: Manner, outwaits: bool) -> Result<(), String> {
         let (leader, upstream) = (self.leader, self.upstream());
         if manner != Manner::Forced && !self.is_ordered() {
             if leader.log.room().for_growth == 0 {
@@ -167,8 +174,7 @@ impl Follower<'_> {
         let began = leader.switch.host.now();
         self.attempt.lock().ordered_at = Some(began);
         let put = leader.claim(&upstream.source, upstream.claim(leader.cluster));
-        let put = async { put.await.map_err(Failure::Problem) };
-        if self.within(STORE_PATIENCE, put).await? {
+        if self.within(STORE_PATIENCE, put).await? && outwaits {
             self.attempt.lock().claimed_at = Some(began);
         }
         Ok(())
@@ -203,14 +209,13 @@ impl Follower<'_> {
     pub async fn take_over(&self, manner: Manner) -> Result<bool, Answer> {
         let (cluster, upstream) = (self.leader.cluster, self.upstream());
         let record = async {
-            let archive = self.open().await?;
-            let seen = archive.handovers().await?;
+            let seen = self.read_chain().await?;
             if let Err(refusal) = self.check(manner, &seen.decided) {
                 self.attempt.lock().ordered_at = None;
                 return Ok(Err(Answer::Refused(refusal)));
             }
             let own = Handover::Taken(upstream.takeover(cluster));
-            if seen.decided.last() != Some(&own) && !archive.decide(&seen, own).await? {
+            if seen.decided.last() != Some(&own) && !seen.decide(own).await? {
                 return Ok(Err(Answer::Wait("another region has just decided otherwise".into())));
             }
             Ok(Ok(!upstream.is_called_off(cluster, &seen.decided)))
@@ -230,13 +235,10 @@ impl Follower<'_> {
     async fn within<T>(
         &self,
         patience: Duration,
-        step: impl Future<Output = Result<T, Failure>>,
+        step: impl Future<Output = Result<T, String>>,
     ) -> Result<T, String> {
-        match self.leader.switch.host.timeout(patience, step).await {
-            Some(Ok(outcome)) => Ok(outcome),
-            Some(Err(Failure::Problem(why))) => Err(why),
-            Some(Err(Failure::Ended)) | None => Err("the archive does not answer".into()),
-        }
+        let outcome = self.leader.switch.host.timeout(patience, step).await;
+        outcome.unwrap_or_else(|| Err("the archive does not answer".into()))
     }
 
     /// Fails with the reason to refuse a promotion, if there is one.

@@ -6,15 +6,16 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use ledgerline_archive::{Archive, Handover};
+use ledgerline_archive::Handover;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::Successor;
 
+use crate::chain::Chain;
 use crate::handover::margins;
 use crate::past::last_promotion;
 use crate::promoting::STOP_LEASE;
 use crate::term::{Leader, RETRY_AFTER};
-use crate::{Answer, Promotion, Standing, Title, must_outwait};
+use crate::{Answer, Promotion, Source, Standing, Title, must_outwait};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The former source's archive may be gone for good, so a look that failed is repeated less often.
@@ -29,7 +30,9 @@ impl Leader {
     /// Returns the region that has replaced this one while it was down, if the former source's archive says so in time.
     pub async fn find_replacement(&self, promotion: Option<&Promotion>) -> Option<Successor> {
         let promotion = promotion?;
-        let look = async { self.check_title(&self.open_former(promotion).await?, promotion).await };
+        let look = async {
+            self.check_title(&mut self.chain_of(&promotion.upstream.source)?, promotion).await
+        };
         self.switch.host.timeout(FIRST_LOOK_PATIENCE, look).await?.ok()?
     }
 
@@ -46,12 +49,12 @@ impl Leader {
     }
 
     async fn watch_title(&self, promotion: &Promotion) -> Result<Successor, String> {
-        let (archive, mut has_told) = (self.open_former(promotion).await?, false);
+        let (mut chain, mut has_told) = (self.chain_of(&promotion.upstream.source)?, false);
         loop {
-            if let Some(replacement) = self.check_title(&archive, promotion).await? {
+            if let Some(replacement) = self.check_title(&mut chain, promotion).await? {
                 return Ok(replacement);
             }
-            // The claim also reaches the source's later timelines, and a source that reads no handovers.
+            // The claim also reaches a source that reads no handovers.
             let Promotion { upstream, .. } = promotion;
             has_told = has_told
                 || self.claim(&upstream.source, upstream.takeover(self.cluster)).await.is_ok();
@@ -59,24 +62,28 @@ impl Leader {
         }
     }
 
-    async fn open_former(&self, promotion: &Promotion) -> Result<Archive, String> {
-        let (location, id) = self.locate(&promotion.upstream.source)?;
-        Archive::open(&self.switch.host, &location, id).await.map_err(|error| error.to_string())
+    pub fn chain_of(&self, source: &Source) -> Result<Chain, String> {
+        let (location, id) = self.locate(source)?;
+        Ok(Chain::new(&self.switch.host, location, id.cluster))
+    }
+
+    fn own_chain(&self) -> Option<Chain> {
+        Some(Chain::new(&self.switch.host, self.switch.surroundings.own_archive()?, self.cluster))
     }
 
     async fn check_title(
         &self,
-        archive: &Archive,
+        chain: &mut Chain,
         promotion: &Promotion,
     ) -> Result<Option<Successor>, String> {
         loop {
-            let seen = archive.handovers().await.map_err(|error| error.to_string())?;
-            match promotion.title((self.cluster, archive.id().cluster), &seen.decided) {
+            let seen = chain.read().await?;
+            match promotion.title((self.cluster, chain.cluster), &seen.decided) {
                 Title::Holds => return Ok(None),
                 Title::Lost(cluster) => return Ok(Some(Successor::outsider(cluster))),
                 Title::Unrecorded => {
                     let own = Handover::Taken(promotion.upstream.takeover(self.cluster));
-                    if !archive.decide(&seen, own).await.map_err(|error| error.to_string())? {
+                    if !seen.decide(own).await? {
                         self.switch.host.sleep(RETRY_AFTER).await;
                     }
                 }
@@ -89,10 +96,9 @@ impl Leader {
         let position = self.switch.engine.position();
         while !standing.answered.is_empty() && self.switch.surroundings.own_archive().is_some() {
             let record = async {
-                let archive = self.open_own_archive().await.ok()?;
-                let seen = archive.handovers().await.ok()?;
+                let seen = self.own_chain()?.read().await.ok()?;
                 match standing.owed(position, seen.decided.last().copied()) {
-                    Some(owed) => archive.decide(&seen, owed).await.ok(),
+                    Some(owed) => seen.decide(owed).await.ok(),
                     None => Some(true),
                 }
             };
@@ -107,11 +113,11 @@ impl Leader {
     /// Returns how many margins the sequences must skip, for a promotion or else for a forced resumption.
     pub async fn count_margins(&self, promotion: Option<&Promotion>) -> usize {
         let read = async {
-            let archive = match promotion {
-                Some(promotion) => self.open_former(promotion).await,
-                None => self.open_own_archive().await,
+            let mut chain = match promotion {
+                Some(promotion) => self.chain_of(&promotion.upstream.source).ok()?,
+                None => self.own_chain()?,
             };
-            Some(archive.ok()?.handovers().await.ok()?.decided)
+            Some(chain.read().await.ok()?.decided)
         };
         if promotion.is_some_and(|promotion| promotion.is_lossless) {
             return 0;
@@ -130,15 +136,9 @@ impl Leader {
             // The former source has answered the first claim.
             (promotion.upstream.since, promotion.is_lossless) =
                 (promotion.upstream.since.next(), false);
-            let (archive, own) = (
-                self.open_former(&promotion).await.ok()?,
-                promotion.upstream.takeover(self.cluster),
-            );
-            let is_last = archive
-                .decide(&archive.handovers().await.ok()?, Handover::Taken(own))
-                .await
-                .ok()?;
-            is_last.then_some(promotion)
+            let seen = self.chain_of(&promotion.upstream.source).ok()?.read().await.ok()?;
+            let own = Handover::Taken(promotion.upstream.takeover(self.cluster));
+            seen.decide(own).await.ok()?.then_some(promotion)
         };
         self.switch.host.timeout(OUTWAIT, record).await.flatten()
     }
@@ -148,11 +148,10 @@ impl Leader {
         let host = &self.switch.host;
         let record = async {
             loop {
-                if let Ok(archive) = self.open_own_archive().await
-                    && let Ok(seen) = archive.handovers().await
-                    && let Ok(is_last) =
-                        archive.decide(&seen, Handover::Kept { after: position }).await
-                    && let Ok(now) = archive.handovers().await
+                if let Some(mut chain) = self.own_chain()
+                    && let Ok(seen) = chain.read().await
+                    && let Ok(is_last) = seen.decide(Handover::Kept { after: position }).await
+                    && let Ok(now) = chain.read().await
                 {
                     return (now.decided, is_last);
                 }

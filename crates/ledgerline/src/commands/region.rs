@@ -118,7 +118,13 @@ async fn insist(observer: &Observer, order: Order, seconds: u32) -> anyhow::Resu
             Some(ControlReply::Region(answer)) => return Ok(answer),
             _ => {
                 leader = None;
-                "no leader answers; see `ledgerline status`".to_owned()
+                let why = "no leader answers; see `ledgerline status`";
+                match request {
+                    ControlRequest::Region(Order::Promote(Manner::Cautious)) => {
+                        format!("{why}. One of release 0.3.0 needs --planned or --accept-loss")
+                    }
+                    _ => why.to_owned(),
+                }
             }
         };
         if began.elapsed() > Duration::from_secs(seconds.into()) {

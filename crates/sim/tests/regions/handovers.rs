@@ -214,3 +214,17 @@ fn a_region_that_was_forced_over_stops_its_rival_when_it_is_forced_in_turn() {
         }
     });
 }
+
+#[test]
+fn a_source_that_begins_a_new_timeline_stops_for_its_successor_and_can_stop_it_in_turn() {
+    for_seeds(false, async |world| {
+        let cluster = format!("{:016x}", world.sites[0].leader().unwrap().1.cluster().unwrap());
+        world.buckets[0].with_objects(|all| all.retain(|name, _| !name.contains(&cluster)));
+        world.sites[0].machines.iter().for_each(|machine| machine.pause());
+        world.promote(1, Manner::Forced).await;
+        world.sites[0].machines.iter().for_each(|machine| machine.resume());
+        world.until_stopped(0).await;
+        world.force(0).await;
+        world.until_stopped(1).await;
+    });
+}
