@@ -189,8 +189,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [K203: A deposed writer whose clocks stood still can commit again, through a restarted node whose cloned disk served its successor](K203-a-deposed-writer-whose-clocks-stood-still-can-commit.md) | **Open** |
 | [K235: No storage node starts while etcd is down, so the third restart stops commits](K235-no-storage-node-starts-without-etcd.md) | **Open** |
 | [K238: After etcd is restored from a snapshot, nothing fails over, repairs or starts](K238-nothing-fails-over-after-etcd-is-restored.md) | **Open** |
-| [K241: A writer does not hand over if etcd takes none of its writes, or if only its incoming packets are lost](K241-a-writer-does-not-hand-over-if-etcd-takes.md) | **Open** |
-| [K278: A slow disk that has been drained is called well once it is idle, gets its seats back, and slows commits again](K278-a-slow-disk-that-has-been-drained-is-called.md) | **Open** |
+| [K241: A writer does not hand over if etcd takes none of its writes, or if only its incoming packets are lost](K241-a-writer-whose-writes-to-etcd-fail-does-not-hand-over.md) | **Open** |
+| [K278: A slow disk that has been drained is called well once it is idle, gets its seats back, and slows commits again](K278-a-drained-slow-disk-gets-its-seats-back-while-it-is-still-slow.md) | **Open** |
 | [W11400: A writer that is starved of CPU in slices of half a second keeps its role for 15 s or more](W11400-a-writer-that-is-starved-in-long-slices-keeps-its-role.md) | **Open** |
 | [W11401: A busy writer on a narrow link never hands over, since its backlog counts as a large commit](W11401-a-busy-writer-on-a-narrow-link-never-hands-over.md) | **Open** |
 | [W11402: A busy writer whose large packets to storage are lost is not replaced, and commits stop](W11402-a-writer-whose-large-packets-are-lost-is-not-replaced.md) | **Open** |
@@ -656,6 +656,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13401: an insert took a live row's unique entry away](W13401-an-insert-took-a-live-rows-entry.md) | Mended |
 | [W13402: a rebuild during the upgrade misled the nodes of 0.3.0](W13402-a-rebuild-misled-the-last-release.md) | **Partly open** |
 | [W13405: the upgrade turned a stored time zone into UTC](W13405-a-stored-zone-became-utc.md) | Mended |
+| [W13902: `--accept-loss` still hung after a move with a way back](W13902-accept-loss-hung-on-a-slot.md) | Mended |
 
 ## Routines and cursors
 | Bug | Status |
@@ -905,6 +906,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13113: A database that `import --return` has closed refuses some changes of roles and databases](W13113-a-database-that-has-returned-refuses-changes-of-roles-and-databases.md) | **Open** |
 | [W13114: After a second import of a moved source, `--return` left both sides closed](W13114-a-second-import-spoiled-the-return.md) | Mended |
 | [W13115: Tables from PostgreSQL 18 can refuse writes after an import: a partition loses its parent's identity, and `NOT NULL … NOT VALID` on a row type gets stricter](W13115-imported-tables-of-postgresql-18-refuse-writes-that-it-took.md) | **Open** |
+| [W13400: A login with a hidden password passed for another server's login with none](W13400-a-hidden-password-passed-for-none.md) | Mended |
+| [W13403: `--accept-loss` closed a database of the same name in another cluster](W13403-accept-loss-closed-a-namesake.md) | Mended |
+| [W13404: `--accept-loss` hung if Ledgerline took logins but could not commit](W13404-accept-loss-hung-on-a-writer-that-cannot-commit.md) | Mended |
 
 ## Backups
 | Bug | Status |
@@ -972,8 +976,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [K204: a clone or a restore took a stale archive for the present](K204-a-clone-took-a-stale-archive-for-the-present.md) | Mended |
 | [K205: a restore skipped manifests that were listed and could not be examined](K205-a-listing-skipped-files-that-it-could-not-examine.md) | Mended |
 | [K210: damage to an old snapshot's objects went unseen for ever](K210-damage-to-an-old-snapshot-went-unseen.md) | **Partly open** |
-| [K234: A clone's writer stops if an object of its parent is lost](K234-a-clones-writer-stops-if-an-object-of-its.md) | **Open** |
-| [K236: After most storage machines reboot, a sound volume stays closed while its archive cannot be reached](K236-after-most-storage-machines-reboot-a-sound-volume-stays.md) | **Open** |
+| [K234: A clone's writer stops if an object of its parent is lost](K234-a-lost-object-of-its-parent-stops-a-clones-writer.md) | **Open** |
+| [K236: After most storage machines reboot, a sound volume stays closed while its archive cannot be reached](K236-a-rebooted-volume-waits-for-its-archive.md) | **Open** |
 | [K284: a cluster that was created before its share was mounted backed up to the bare mount point](K284-backups-went-to-a-bare-mount-point.md) | **Partly open** |
 | [W11300: bulk inserts left a clone's map of free pages without an image](W11300-a-clones-map-of-free-pages-lacked-its-image.md) | Mended |
 | [W11301: a clone gave up on an idle parent after a second](W11301-a-clone-gave-up-on-an-idle-parent-after-a-second.md) | Mended |
@@ -989,6 +993,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W11805: After an upgrade from 0.2.0 and a power cut, that release can no longer restore an earlier moment](W11805-the-way-back-from-an-upgrade-closes-after-a-power-cut.md) | **Open** |
 | [W13203: a snapshot whose record was lost vanished in silence](W13203-a-snapshot-that-lost-its-record-vanished.md) | Mended |
 | [W13204: stopping the database nodes together left commits out of the backup](W13204-stopping-all-database-nodes-left-commits-out.md) | Mended |
+| [W13800: a snapshot's name was given twice after its record had been lost](W13800-a-snapshots-name-was-given-twice.md) | Mended |
+| [W13802: a ruined clone took no commit after a rolling upgrade](W13802-a-ruined-clone-hung-after-a-rolling-upgrade.md) | Mended |
 
 ## Partitions
 | Bug | Status |
@@ -1132,6 +1138,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W12101: A batch job that is cancelled after it has committed changes is in neither the log nor `pg_stat_statements`, so its time cannot be found](W12101-a-cancelled-batch-leaves-no-time-to-restore-to.md) | **Open** |
 | [W12104: Savepoints with new names push rare statements out of `pg_stat_statements` within seconds](W12104-savepoints-push-a-mistake-out-of-the-statistics.md) | **Open** |
 | [W12306: `verify` printed a user's line ends and terminal codes](W12306-verify-printed-terminal-codes.md) | Mended |
+| [W13406: The manual's steps from 0.2.0 stopped the cluster](W13406-the-manual-rolled-from-0.2.0.md) | Mended |
 
 ## Faults of the tests themselves
 | Bug | Status |
@@ -1255,6 +1262,11 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13201: a standby without its metadata store gives its leader up](W13201-a-standby-without-its-metadata-store-gives-its-leader-up.md) | Mended |
 | [W13202: a subscription wakes after a move back](W13202-a-stopped-subscription-wakes-after-a-move-back.md) | Mended |
 | [W13205: the old region writes until its whole backlog is archived](W13205-the-old-region-writes-until-its-whole-backlog-is-archived.md) | Mended |
+| [W13700: an upgraded replica of a standby refuses reads of an idle source](W13700-an-upgraded-replica-of-a-standby-refuses-reads-of-an-idle-source.md) | Mended |
+| [W13701: a forced source on a new timeline never stops its successor](W13701-a-forced-source-on-a-new-timeline-never-stops-its-successor.md) | Mended |
+| [W13702: an upgraded standby takes over beside a resumed source of 0.3.0](W13702-an-upgraded-standby-takes-over-beside-a-resumed-source-of-0.3.0.md) | **Partly open** |
+| [W13703: a source with an emptied bucket is never told of its successor](W13703-a-source-with-an-emptied-bucket-is-never-told-of-its-successor.md) | Mended |
+| [W13704: forcing a successor that was replaced leaves two writers](W13704-forcing-a-replaced-successor-leaves-two-writers.md) | **Partly open** |
 
 ## Grouped calls
 | Bug | Status |
@@ -1283,3 +1295,4 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13601: ids were out of order under a key that the same group had freed](W13601-ids-under-a-freed-key-were-out-of-order.md) | Mended |
 | [W13602: a repaired update copied a time that was later than the next call's `now()`](W13602-a-repaired-update-copied-a-later-time.md) | Mended |
 | [W13603: other clients' grouped calls used up a short call's timeout](W13603-other-calls-used-up-a-timeout.md) | Mended |
+| [W13604: Slow pipelined calls hold up the other clients of their lane](W13604-slow-pipelined-calls-hold-up-their-lane.md) | **Partly open** |

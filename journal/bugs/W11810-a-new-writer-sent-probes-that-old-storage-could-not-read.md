@@ -12,7 +12,7 @@ A writer of 0.3.0 took over before the storage nodes had been upgraded. Inserts 
 A mixture with 0.2.0 is no longer supported. The oldest version that a node accepts is 12, so the greeting refuses such a peer, and `status` says that recovery waits for those nodes. The old `Probe` and `Probed` are deleted.
 The reproducer cannot judge this, since its mixed cluster never opens.
 
-The simulator can now hold a whole run at the last version, and refuses any variant that the last release's samples lack. It sees only what those seeds send, which leaves out clones, standby regions and the control port.
+The simulator can now hold a whole run at the last version, and refuses any variant that the last release's samples lack. It sees only what those seeds send, which leaves out clones, standby regions and the control port. One request is sent early on purpose ([W13802](W13802-a-ruined-clone-hung-after-a-rolling-upgrade.md)).
 
 ## Test
 `an_older_version_or_a_bad_frame_closes_that_connection` greets with 11. `no_message_is_sent_before_every_node_reads_it` runs the mixed seeds.

@@ -22,8 +22,8 @@ use super::sides::Side;
 use super::way_back::{self, WayBack};
 use super::{SUBSCRIPTION, compare, guard, inventory, login, pause, schema, sequences};
 
-/// `--accept-loss` goes on without Ledgerline if closing that takes this long.
-const CLOSING_LIMIT: Duration = Duration::from_secs(10);
+/// `--accept-loss` goes on without Ledgerline if asking or closing that takes this long.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 const BEGIN_UNDER_LOCK: &str =
     "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = local;
@@ -216,12 +216,16 @@ pub async fn without_ledgerline(
 ) -> anyhow::Result<()> {
     let (follower, mut has_closed) = (Follower::find(source).await?, false);
     if has_yet_to_open(source).await? {
-        if let Some(target) = &mut target {
-            ensure!(
-                way_back::slot(target).await?.is_none(),
-                "Ledgerline answers and has kept every change, so leave out --accept-loss; \
-                 to give those changes up, drop the slot first"
-            );
+        // A read of a slot waits for commits, so a cluster that cannot commit does not answer.
+        if let Some(asked) = &mut target {
+            match timeout(PATIENCE, way_back::slot(asked)).await {
+                Ok(slot) => ensure!(
+                    slot?.is_none(),
+                    "Ledgerline answers and has kept every change, so leave out --accept-loss; \
+                     to give those changes up, drop the slot first"
+                ),
+                Err(_) => target = None,
+            }
         }
         require_rights(source, follower.as_ref()).await?;
         let former = Pause::stored(source, target.as_deref_mut()).await?;
@@ -250,7 +254,7 @@ pub async fn without_ledgerline(
         let closing = Closing::new();
         if let Some(target) = &mut target {
             // A cluster that lets clients in, and cannot commit, is the very case for this option.
-            has_closed = matches!(timeout(CLOSING_LIMIT, closing.begin(target)).await, Ok(Ok(())));
+            has_closed = matches!(timeout(PATIENCE, closing.begin(target)).await, Ok(Ok(())));
         }
         match target.filter(|_| has_closed) {
             Some(target) => commit_while_closed(source, target, &closing, &open)

@@ -9,4 +9,4 @@ A lost parent object stops a clone's writer, and an unreachable one holds up all
 read the page before ordering.
 
 ## Status
-Open, with no attempt at a fix. It has no test yet.
+Open, with no attempt at a fix. [Its script](../../checks/known-bugs/K234-a-lost-object-of-its-parent-stops-a-clones-writer.py) is expected to fail.

@@ -9,4 +9,4 @@ After most storage machines reboot, an unreachable archive keeps a sound volume 
 as V6.
 
 ## Status
-Open, with no attempt at a fix. It has no test yet.
+Open, with no attempt at a fix. [Its script](../../checks/known-bugs/K236-a-rebooted-volume-waits-for-its-archive.py) is expected to fail.

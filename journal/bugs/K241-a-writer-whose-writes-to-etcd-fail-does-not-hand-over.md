@@ -9,4 +9,4 @@ A writer does not hand over when etcd takes none of its writes, or when only its
 `is_better` still ignores failed writes.
 
 ## Status
-Open, with no attempt at a fix. It has no test yet.
+Open, with no attempt at a fix. [Its script](../../checks/known-bugs/K241-a-writer-whose-writes-to-etcd-fail-does-not-hand-over.py) is expected to fail.

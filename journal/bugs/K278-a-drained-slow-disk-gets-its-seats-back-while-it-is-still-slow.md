@@ -9,4 +9,4 @@ A drained slow disk is called well once idle, gets its seats back, and slows pay
 probation under load.
 
 ## Status
-Open, with no attempt at a fix. It has no test yet.
+Open, with no attempt at a fix. [Its script](../../checks/known-bugs/K278-a-drained-slow-disk-gets-its-seats-back-while-it-is-still-slow.py) is expected to fail.
