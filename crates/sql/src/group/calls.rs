@@ -218,6 +218,7 @@ impl Calls {
         for (at, call) in calls.iter_mut().enumerate() {
             if std::mem::replace(&mut pass.has_begun, true) && is_timed {
                 call.began = clock.next();
+                machine.effects.first_later_time.get_or_insert(call.began);
             }
             if at == 0 {
                 machine.begin(number, call.began, mode);

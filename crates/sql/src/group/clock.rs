@@ -4,10 +4,20 @@
 //! that another connection has stored, the `now()` of the next must be later. A connection's first call in a pass keeps the time
 //! at which it arrived, as if it had waited since. Each later one reads the clock whenever it is run.
 
-use ledgerline_value::datetime;
+use ledgerline_value::{Value, datetime};
 
 /// Bounds the wait for the next microsecond, should the clock stand still.
 const MAX_READINGS: usize = 1000;
+
+/// Whether `value` may be a reading of the clock from `time` or later.
+pub(super) fn may_be_as_late(value: &Value, time: i64) -> bool {
+    match *value {
+        Value::TimestampTz(stored) => stored >= time,
+        // No zone's clocks are a whole day behind.
+        Value::Timestamp(local) => local >= time - datetime::MICROS_PER_DAY,
+        _ => false,
+    }
+}
 
 /// The clock of one pass.
 pub(super) struct Clock {

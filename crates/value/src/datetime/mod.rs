@@ -24,7 +24,7 @@ use crate::{Result, SqlError, Type, Value, bail, error};
 pub(crate) const MICROS_PER_SECOND: i64 = 1_000_000;
 pub(crate) const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
 pub(crate) const MICROS_PER_HOUR: i64 = 60 * MICROS_PER_MINUTE;
-pub(crate) const MICROS_PER_DAY: i64 = 24 * MICROS_PER_HOUR;
+pub const MICROS_PER_DAY: i64 = 24 * MICROS_PER_HOUR;
 
 /// 1970-01-01 as a timestamp.
 pub(crate) const UNIX_EPOCH: i64 = -10_957 * MICROS_PER_DAY;

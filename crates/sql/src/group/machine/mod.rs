@@ -117,6 +117,8 @@ pub(super) struct Effects<'c> {
     amendments: Vec<Amendment<'c>>,
     /// The values that the amendments keep.
     kept: Vec<Value>,
+    /// The earliest time that was given to a call which follows another of its connection.
+    pub first_later_time: Option<i64>,
 }
 
 pub(super) struct Machine<'c> {
@@ -267,7 +269,8 @@ impl<'c> Machine<'c> {
     }
 
     pub fn forget_effects(&mut self) {
-        let Effects { counts, draws, amendments, kept } = &mut self.effects;
+        let Effects { counts, draws, amendments, kept, first_later_time } = &mut self.effects;
+        *first_later_time = None;
         counts.clear();
         draws.clear();
         amendments.clear();

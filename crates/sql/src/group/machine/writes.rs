@@ -19,6 +19,7 @@ use super::{FAILS, Found, Halt, Machine, Mode, Outcome, Site};
 use crate::exec::Run;
 use crate::exec::modify::{computed_columns, encode_hidden_key, prepare_row_at_once, route};
 use crate::group::Reason;
+use crate::group::clock::may_be_as_late;
 use crate::group::compile::{Compiled, Sql};
 use crate::session::TreeEvent;
 
@@ -348,6 +349,11 @@ impl<'c> Machine<'c> {
                 old.clear();
                 old.resize(layout.width, Value::Null);
                 layout.decode(key, value, &mut old)?;
+                // The calls that follow this one keep their times, and must not be seen to precede it.
+                let is_late = |time| old.iter().any(|value| may_be_as_late(value, time));
+                if effects.first_later_time.is_some_and(is_late) {
+                    return Err(Halt::Cold);
+                }
                 new.clone_from(&old);
                 old.extend_from_slice(proposed);
                 let scope = Scope { row: &old, params: &params, ..Scope::empty(&cx.env) };

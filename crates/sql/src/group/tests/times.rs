@@ -40,6 +40,32 @@ async fn a_call_begins_after_any_time_that_its_connection_has_seen() {
 }
 
 #[tokio::test]
+async fn a_call_begins_after_any_time_in_a_row_that_the_last_has_updated() {
+    for ty in ["timestamptz", "timestamp"] {
+        for first in ["mark = 1", "mark = mark + 1"] {
+            let node = start(ledgerline_engine::testing::writer()).await;
+            let (mut driver, mut dispatcher) =
+                (Client::log_in(&node, "admin").await, Client::log_in(&node, "admin").await);
+            let table = format!(
+                "CREATE TABLE rides (id int PRIMARY KEY, mark int, beat {ty}, closed {ty});
+                INSERT INTO rides VALUES (1, 0)"
+            );
+            driver.query(&table).await;
+            let mut runner = GroupRunner::new(&node);
+            for set in [first, "closed = now()"] {
+                let sql = format!("UPDATE rides SET {set} WHERE id = 1");
+                let call = dispatcher.prepare_call(&sql).await;
+                dispatcher.add(&mut runner, &call, &Vec::new());
+            }
+            let beat = driver.query("UPDATE rides SET mark = 0, beat = clock_timestamp()");
+            overtake(&node, &mut runner, beat).await;
+            let found = driver.query("SELECT mark, beat < closed FROM rides").await;
+            assert_eq!(found[0], "1|t", "{ty}, {first}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_call_whose_parameter_names_the_present_leaves() {
     let node = start(ledgerline_engine::testing::writer()).await;
     let mut client = Client::log_in(&node, "admin").await;
