@@ -7,7 +7,8 @@ A model testing the record of handovers repeated [W11202](W11202-a-standby-that-
 The lease that a new claim gives rests on a forced source's waiting it out. One of 0.3.0 does not wait.
 
 ## Fix
-A claim gives that lease only if the archive shows an upgraded source. Otherwise the standby waits for new rounds after the stop, which adds up to 2 s to the move.
+A claim gives that lease only if the archive shows an upgraded source. Otherwise the standby waits for new rounds after the stop, which adds two or three seconds to the move.
+The first try still failed the script, since it counted rounds that had begun before the stop.
 An old source that is forced in the seconds after those rounds is still not fenced. No change to the standby can do that.
 
 ## Test

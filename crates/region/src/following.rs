@@ -30,6 +30,7 @@ const FEED_REST: Duration = Duration::from_secs(3);
 const MOST_AHEAD_MICROS: i64 = 5_000_000;
 /// Replicas, and standbys of this one, learn its lag from its log. So it logs that this often while its source is idle.
 const CONFIRM_EVERY_MICROS: i64 = 2_000_000;
+const RIVALS_PATIENCE: Duration = Duration::from_secs(3);
 const LOOK_FOR_RIVALS_EVERY: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 const HOLD_EVERY: Duration = Duration::from_secs(60 * 60);
@@ -46,6 +47,8 @@ pub(crate) struct Follower<'a> {
     before: &'a Standing,
     pub reached: Mutex<Reached>,
     pub attempt: Mutex<Attempt>,
+    /// How long the last few listings took. One alone may have been held up by a pause of this process.
+    pub request_times: Mutex<[Duration; 3]>,
 }
 
 pub(crate) struct Reached {
@@ -125,7 +128,8 @@ impl Leader {
             source_ran_at: None,
         };
         let (reached, attempt) = (Mutex::new(reached), Mutex::default());
-        let follower = Follower { leader: self, before, reached, attempt };
+        let follower =
+            Follower { leader: self, before, reached, attempt, request_times: Mutex::default() };
         let is_lossless = loop {
             // Each of these may be dropped wherever it waits, as a batch and its position are noted in one step.
             let (manner, reply) = tokio::select! {
@@ -212,6 +216,9 @@ impl Follower<'_> {
                     self.check_timeline(archive.id()).await?;
                 }
                 leader.settle().await?;
+                if self.reached.lock().archive_time != Some(time) {
+                    self.note_round();
+                }
                 let (as_of, logged) = {
                     let mut reached = self.reached.lock();
                     reached.note_end(listed_at, time);
@@ -246,8 +253,11 @@ impl Follower<'_> {
 
     /// Notes whether another standby has taken over. After a failure the last answer stands.
     async fn look_for_rivals(&self, archive: &Archive) {
-        let look = self.leader.switch.host.timeout(FEED_PATIENCE, archive.handovers());
-        if let Some(Ok(seen)) = look.await {
+        let host = &self.leader.switch.host;
+        let began = host.now();
+        if let Some(Ok(seen)) = host.timeout(RIVALS_PATIENCE, archive.handovers()).await {
+            let [_, second, third] = *self.request_times.lock();
+            *self.request_times.lock() = [second, third, host.now().since(began)];
             let last = seen.decided.last().and_then(|last| last.successor());
             self.reached.lock().is_source_replaced =
                 last.is_some_and(|it| it.cluster != self.leader.cluster);

@@ -3,6 +3,9 @@
 //! An archive that ends at a stop does not show that the source is still stopped: it may have been forced to write while
 //! it could not reach that archive. So a promotion counts as lossless only within [`STOP_LEASE`] of a moment at which the
 //! source was surely not writing again, and a source that cannot record its resumption waits for longer than that.
+//!
+//! Over a slow store no move would fit these limits, so they grow with its requests. The source's wait does not, so a blind
+//! `--force` in the midst of such a move is fenced only once the source reaches its archive again.
 
 use std::time::Duration;
 
@@ -27,6 +30,11 @@ const STORE_PATIENCE: Duration = Duration::from_millis(1500);
 const RECORD_PATIENCE: Duration = Duration::from_secs(3);
 /// A source that runs ends a round of its archive in this time, even if it is idle.
 const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_secs(6);
+/// The limits above allow for a store whose requests take this long.
+const USUAL_REQUEST: Duration = Duration::from_millis(125);
+/// A standby takes over by this round after the stop. Each further one stretches the limits, up to a bound.
+const USUAL_ROUNDS: u32 = 4;
+const MOST_ROUNDS: u32 = 24;
 const ORDER_POLL: Duration = Duration::from_millis(10);
 
 /// How far this leader has come with a promotion. None of it outlasts the term, so no old claim promotes a standby.
@@ -36,21 +44,40 @@ pub(crate) struct Attempt {
     ordered_at: Option<Instant>,
     /// Just before this leader created the claim. The source can have stopped for it, and resumed, only since.
     claimed_at: Option<Instant>,
+    /// The rounds that the stopped source has ended since the order, each of which should have let the standby take over.
+    rounds_waited: u32,
 }
 
 /// An order that has the standby go on without its source's stop.
 pub(crate) type Takeover = (Manner, oneshot::Sender<Answer>);
 
 impl Follower<'_> {
+    /// Stretches a limit by as much as the store has lately been slower than usual.
+    fn paced(&self, limit: Duration) -> Duration {
+        let quickest = self.request_times.lock().iter().min().copied().unwrap_or_default();
+        // Listings do not show a store that is slow only now and then, or only for the source.
+        let by_rounds = self.attempt.lock().rounds_waited.saturating_sub(USUAL_ROUNDS) + 1;
+        limit.mul_f64(quickest.div_duration_f64(USUAL_REQUEST).max(by_rounds.into()))
+    }
+
+    /// Notes that the source's archive has a new end.
+    pub fn note_round(&self) {
+        if self.is_ordered() && self.upstream().is_handed_to(self.leader.cluster) {
+            let mut attempt = self.attempt.lock();
+            attempt.rounds_waited = MOST_ROUNDS.min(attempt.rounds_waited + 1);
+        }
+    }
+
     /// Whether the source has stopped for this standby, and cannot have taken a commit since.
     fn has_fresh_stop(&self) -> bool {
         let (reached, now) = (self.reached.lock(), self.leader.switch.host.now());
         let claimed_at = self.attempt.lock().claimed_at;
         let claimed_at = claimed_at.filter(|_| reached.upstream.has_stopped_on_request());
-        let known_at = claimed_at.max(reached.source_ran_at);
+        let known_at =
+            claimed_at.max(reached.source_ran_at.filter(|&at| at >= reached.advanced_at));
         reached.upstream.is_handed_to(self.leader.cluster)
             && reached.is_archived
-            && known_at.is_some_and(|at| now.since(at) < STOP_LEASE)
+            && known_at.is_some_and(|at| now.since(at) < self.paced(STOP_LEASE))
     }
 
     /// Whether the standby has been told to take over, and can do so with every commit.
@@ -60,7 +87,7 @@ impl Follower<'_> {
 
     fn is_ordered(&self) -> bool {
         let (ordered_at, now) = (self.attempt.lock().ordered_at, self.leader.switch.host.now());
-        ordered_at.is_some_and(|at| now.since(at) < ORDER_LASTS)
+        ordered_at.is_some_and(|at| now.since(at) < self.paced(ORDER_LASTS))
     }
 
     /// Answers orders, and returns once one has the standby go on without its source's stop.
@@ -123,8 +150,10 @@ impl Follower<'_> {
     fn is_source_silent(&self) -> bool {
         let (switch, reached) = (&self.leader.switch, self.reached.lock());
         // The source's clock may be behind ours, and a new leader has yet to hear it twice.
-        reached.archive_time.is_none_or(|time| switch.age_of(time) > SILENT_AFTER)
-            && reached.heard_at.is_none_or(|at| switch.host.now().since(at) > SILENT_AFTER)
+        reached.archive_time.is_none_or(|time| switch.age_of(time) > self.paced(SILENT_AFTER))
+            && reached
+                .heard_at
+                .is_none_or(|at| switch.host.now().since(at) > self.paced(SILENT_AFTER))
     }
 
     /// Refuses unless the source reaches its archive now. A claim that it found later would stop it with nobody to take over.
@@ -138,7 +167,7 @@ impl Follower<'_> {
             }
             aftermath = ". It has been asked to stop, so if it returns instead, run this again";
         } else {
-            while host.now().since(asked_at) < SIGN_OF_LIFE_WITHIN {
+            while host.now().since(asked_at) < self.paced(SIGN_OF_LIFE_WITHIN) {
                 if self.reached.lock().former_end_at.is_some_and(|at| at >= asked_at) {
                     return Ok(());
                 }
@@ -172,6 +201,9 @@ impl Follower<'_> {
             durable.and_then(Result::ok).ok_or("this region's storage takes no writes")?;
         }
         let began = leader.switch.host.now();
+        if !self.is_ordered() {
+            self.attempt.lock().rounds_waited = 0;
+        }
         self.attempt.lock().ordered_at = Some(began);
         let put = leader.claim(&upstream.source, upstream.claim(leader.cluster));
         if self.within(STORE_PATIENCE, put).await? && outwaits {
@@ -192,7 +224,7 @@ impl Follower<'_> {
             if caught_up_at.is_some_and(|at| at >= from) {
                 return Ok(());
             }
-            if host.now().since(advanced_at.max(from)) > STORE_PATIENCE {
+            if host.now().since(advanced_at.max(from)) > self.paced(STORE_PATIENCE) {
                 let why = "the standby has yet to read to the end of the source's archive; if that is \
                            lost, add --force";
                 return if manner == Manner::Forced {
@@ -237,7 +269,7 @@ impl Follower<'_> {
         patience: Duration,
         step: impl Future<Output = Result<T, String>>,
     ) -> Result<T, String> {
-        let outcome = self.leader.switch.host.timeout(patience, step).await;
+        let outcome = self.leader.switch.host.timeout(self.paced(patience), step).await;
         outcome.unwrap_or_else(|| Err("the archive does not answer".into()))
     }
 

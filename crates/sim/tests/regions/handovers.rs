@@ -228,3 +228,17 @@ fn a_source_that_begins_a_new_timeline_stops_for_its_successor_and_can_stop_it_i
         world.until_stopped(1).await;
     });
 }
+
+#[test]
+fn a_planned_move_ends_over_a_slow_store() {
+    for_seeds(false, async |world| {
+        // Under load, the standby would never catch up through such a store.
+        world.record.lock().is_resting = true;
+        world.sim.sleep(3 * SECOND).await;
+        let slow =
+            ledgerline_simhost::BucketConditions { longest_delay: 2 * SECOND, ..FAIR_WEATHER };
+        world.buckets[0].set_conditions(slow);
+        world.sim.sleep(15 * SECOND).await;
+        assert!(world.promote(1, Manner::Planned).await.is_lossless);
+    });
+}
