@@ -504,3 +504,30 @@ async fn a_check_that_calls_a_function_with_a_bare_time_is_named() {
     let found = problems(&node, "t").await;
     assert!(found.iter().any(|it| it.contains("it calls public.opening,")), "{found:?}");
 }
+
+#[tokio::test]
+async fn a_view_whose_column_lost_its_collation_is_named_until_it_is_replaced() {
+    const VIEW: &str = r#"CREATE OR REPLACE VIEW v AS SELECT 'É' COLLATE "C" AS a"#;
+    let node = Node::writer();
+    ask(&node.client().await, VIEW).await;
+    let mut transaction = node.engine.connect(0).begin(Isolation::ReadCommitted);
+    let cache = CatalogCache::new(ledgerline_sql::system_catalog());
+    let catalog = cache.newest(&mut transaction).await.unwrap();
+    let mut view = catalog.user_relations().find(|it| it.name == "v").unwrap().as_ref().clone();
+    view.columns[0].collation = None;
+    let mut database = ledgerline_catalog::Database::clone(catalog.database());
+    database.ctype = ledgerline_value::Locale::CUtf8;
+    for object in [Object::from(view), database.into()] {
+        let key = object.oid().to_be_bytes();
+        transaction.put(TreeId::CATALOG, &key, &encode(&object)).await.unwrap();
+    }
+    migrations::set_last_releases_format(&mut transaction).await;
+    transaction.commit().await.unwrap().wait().await.unwrap();
+
+    let found = problems(&node, "v").await;
+    assert!(matches!(&found[..], [only] if only.contains("another collation")), "{found:?}");
+    let client = node.client().await;
+    ask(&client, VIEW).await;
+    assert_eq!(ask(&client, "SELECT lower(a) FROM v").await, "É");
+    assert_eq!(problems(&node, "v").await, [""; 0]);
+}

@@ -298,6 +298,14 @@ pub(crate) fn bad_definitions(
         }
     }
     found.extend(crate::ddl::table::constraint::faults(cx, relation));
+    for at in miscollated_columns(cx, relation)? {
+        let fault = format!(
+            "its column \"{}\" has another collation than its query gives; replace it by the same query, \
+             or create it again",
+            relation.columns[at].name
+        );
+        found.push((Item::Relation(relation.oid).describe(&Namer::qualifying(&cx.catalog)), fault));
+    }
     if relation.table().is_some() && relation.stores(|ty| *ty == Type::TimestampTz) {
         let database = cx.catalog.database();
         let settings = cx.catalog.roles().flat_map(|role| stored_settings(database, role));
@@ -311,6 +319,26 @@ pub(crate) fn bad_definitions(
         }));
     }
     Ok(found)
+}
+
+/// The columns of a view whose stored collation is not the one that its query gives. Release 0.3.0 lost some.
+pub(in crate::ddl) fn miscollated_columns(cx: &Context, view: &Relation) -> Result<Vec<usize>> {
+    let Some(definition) = view.definition() else { return Ok(Vec::new()) };
+    if cx.catalog.database().ctype == ledgerline_value::Locale::C {
+        return Ok(Vec::new());
+    }
+    let binder = Binder::new(cx.plan_env(), &[], None).describing().calling_anything();
+    let node = required(&parse(&definition.query.sql)?.pop())?.node.clone();
+    let plan = match compile_bound(cx, binder.for_stored_sql(&definition.query.uses), &node) {
+        Ok(plan) => plan,
+        Err(error) if is_passing(&error) => return Err(error),
+        Err(_) => return Ok(Vec::new()),
+    };
+    let pairs = view.columns.iter().zip(required(&plan.columns)?.iter()).enumerate();
+    let differing = pairs.filter(|(_, (stored, output))| {
+        !cx.catalog.have_same_letters(stored, &Column::new("", output.full_type()))
+    });
+    Ok(differing.map(|(at, _)| at).collect())
 }
 
 /// What a view's query reads by name or by a star.

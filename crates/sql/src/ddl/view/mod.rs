@@ -172,7 +172,8 @@ async fn replace(
     if columns.len() < old.columns.len() {
         bail!(INVALID_TABLE_DEFINITION, "cannot drop columns from view");
     }
-    for (old, new) in old.columns.iter().zip(&mut columns) {
+    let miscollated = super::definition::meaning::miscollated_columns(cx, &old)?;
+    for (at, (old, new)) in old.columns.iter().zip(&mut columns).enumerate() {
         let name = &old.name;
         let ty = old.ty.with_typmod(old.typmod);
         if old.name != new.name {
@@ -189,7 +190,7 @@ async fn replace(
                 new.ty.with_typmod(new.typmod)
             );
         }
-        if !cx.catalog.have_same_letters(old, new) {
+        if !cx.catalog.have_same_letters(old, new) && !miscollated.contains(&at) {
             bail!(INVALID_TABLE_DEFINITION, "cannot change collation of view column \"{name}\"");
         }
         new.comment = old.comment.clone();
