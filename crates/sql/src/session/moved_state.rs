@@ -19,7 +19,7 @@ use crate::settings::MovedSettings;
 /// which it cannot read.
 pub const STATE_VERSION: u8 = 1;
 
-/// The key of a [`SessionTicket`].
+/// The key of a session's ticket.
 pub const TICKET: &[u8] = b"T";
 /// The key of `currval`'s values, each with its sequence's oid and lap.
 pub(super) const SEQUENCES: &[u8] = b"q";
