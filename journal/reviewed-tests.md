@@ -179,3 +179,9 @@ Each was read by a model that had not written it.
 | The tests of groups pass through `may_group`, and read answers from the bytes that were written | Stricter. Seeds, rounds and assertions stay. |
 | `a_session_that_cannot_move_is_told_why` loses its case of `VALID UNTIL` | The old case demanded the bug W11106. `moves.rs` asserts the opposite, for switchovers only, where the old case ran for a crash too. |
 | The test of a ticket's expiry went with tickets' dates | As strict. Two new tests cover expiry, another bearer and changed bytes. |
+| W11201's script sets `ledgerline.max_region_lag = 0` | As strict. Its read of a standby that is 20 s behind must now fail otherwise. It is still broken on 0.3.0, with the same evidence. |
+| `after_a_disaster_…` expects plain `promote` to refuse, and then accepts the loss | Stricter. The old one demanded the bug K201. The refusal's 6 s now lie between the kill and the takeover. |
+| Planted bugs 83, 115 and 116 follow the code | The same mutations. |
+| W11306's script, and `snapshots_of_an_encrypted_archive…`, give `--to-lsn` for a stopped parent | As strict, since such a clone is now refused on purpose. The test also waits for health before its read, which is stricter. |
+| `Tuning::tiny` limited the archive's backlog | **Weaker**, since overdue merges could satisfy the test of ordinary ones. The limit now applies only in its own scenario. |
+| W13402's script no longer demands a write beside a node of 0.3.0, where the indexes differ | As strict on wrong answers, and **looser on availability**: it would pass a writer that held up every write meanwhile. The old one demanded more than the manual did. |
