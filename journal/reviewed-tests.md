@@ -185,3 +185,4 @@ Each was read by a model that had not written it.
 | W11306's script, and `snapshots_of_an_encrypted_archive…`, give `--to-lsn` for a stopped parent | As strict, since such a clone is now refused on purpose. The test also waits for health before its read, which is stricter. |
 | `Tuning::tiny` limited the archive's backlog | **Weaker**, since overdue merges could satisfy the test of ordinary ones. The limit now applies only in its own scenario. |
 | W13402's script no longer demands a write beside a node of 0.3.0, where the indexes differ | As strict on wrong answers, and **looser on availability**: it would pass a writer that held up every write meanwhile. The old one demanded more than the manual did. |
+| The regions' `site.rs`, the simulator's `archive.rs`, and `restore.rs` | As strict. Each only gains an option that is off by default, or follows a signature. |
