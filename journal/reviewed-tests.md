@@ -186,3 +186,4 @@ Each was read by a model that had not written it.
 | `Tuning::tiny` limited the archive's backlog | **Weaker**, since overdue merges could satisfy the test of ordinary ones. The limit now applies only in its own scenario. |
 | W13402's script no longer demands a write beside a node of 0.3.0, where the indexes differ | As strict on wrong answers, and **looser on availability**: it would pass a writer that held up every write meanwhile. The old one demanded more than the manual did. |
 | The regions' `site.rs`, the simulator's `archive.rs`, and `restore.rs` | As strict. Each only gains an option that is off by default, or follows a signature. |
+| Planted bugs 43 and 113 follow the code | The same mutations, by reading. The function that 43 changes now also feeds the backlog's limit. |

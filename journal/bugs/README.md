@@ -656,7 +656,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13401: an insert took a live row's unique entry away](W13401-an-insert-took-a-live-rows-entry.md) | Mended |
 | [W13402: a rebuild during the upgrade misled the nodes of 0.3.0](W13402-a-rebuild-misled-the-last-release.md) | **Partly open** |
 | [W13405: the upgrade turned a stored time zone into UTC](W13405-a-stored-zone-became-utc.md) | Mended |
-| [W13902: `--accept-loss` still hung after a move with a way back](W13902-accept-loss-hung-on-a-slot.md) | Mended |
+| [W13901: a view of 0.3.0 kept its lost collation, and refused its own text](W13901-an-earlier-view-kept-its-lost-collation.md) | Mended |
 
 ## Routines and cursors
 | Bug | Status |
@@ -909,6 +909,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13400: A login with a hidden password passed for another server's login with none](W13400-a-hidden-password-passed-for-none.md) | Mended |
 | [W13403: `--accept-loss` closed a database of the same name in another cluster](W13403-accept-loss-closed-a-namesake.md) | Mended |
 | [W13404: `--accept-loss` hung if Ledgerline took logins but could not commit](W13404-accept-loss-hung-on-a-writer-that-cannot-commit.md) | Mended |
+| [W13902: `--accept-loss` still hung after a move with a way back](W13902-accept-loss-hung-on-a-slot.md) | Mended |
 
 ## Backups
 | Bug | Status |
@@ -990,7 +991,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W11600: a snapshot lacked commits if the operator's clock was behind](W11600-a-snapshot-trusted-the-operators-clock.md) | Mended |
 | [W11601: a stopping writer did not wait for the archive after its clock had stepped back](W11601-a-stopping-writer-trusted-its-clock.md) | Mended |
 | [W11609: `AWS_ENDPOINT_URL_S3` overrode the endpoint in the archive's URL](W11609-a-variable-overrode-the-urls-endpoint.md) | Mended |
-| [W11805: After an upgrade from 0.2.0 and a power cut, that release can no longer restore an earlier moment](W11805-the-way-back-from-an-upgrade-closes-after-a-power-cut.md) | **Open** |
+| [W11805: After an upgrade from 0.2.0 and a power cut, that release can no longer restore an earlier moment](W11805-after-an-upgrade-from-0-2-0-and-a.md) | **Open** |
 | [W13203: a snapshot whose record was lost vanished in silence](W13203-a-snapshot-that-lost-its-record-vanished.md) | Mended |
 | [W13204: stopping the database nodes together left commits out of the backup](W13204-stopping-all-database-nodes-left-commits-out.md) | Mended |
 | [W13800: a snapshot's name was given twice after its record had been lost](W13800-a-snapshots-name-was-given-twice.md) | Mended |
@@ -1222,8 +1223,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13104: the documented change of the authority stopped logins through gateways](W13104-changing-the-authority-stopped-logins-through-gateways.md) | Mended |
 | [W13105: strangers who never logged in filled a gateway](W13105-strangers-filled-a-gateway.md) | Mended |
 | [W13110: a switchover dropped an unnamed statement whose meaning was the same](W13110-a-switchover-dropped-an-unnamed-statement.md) | Mended |
-| [W13116: a cancel that reached the node with its request was lost](W13116-a-cancel-overtook-its-request.md) | **Partly open** |
-| [W13117: a gateway that had been renewed outlived its revocation](W13117-a-renewed-gateway-outlived-its-revocation.md) | **Partly open** |
+| [W13116: a cancel that reached the node with its request was lost](W13116-a-cancel-overtook-its-request.md) | Mended |
+| [W13117: a gateway that had been renewed outlived its revocation](W13117-a-renewed-gateway-outlived-its-revocation.md) | Mended |
 | [W13118: after an outage, a session's own ghost took its place](W13118-a-sessions-ghost-took-its-place.md) | Mended |
 | [W13500: the timeout of what a session had left behind ended the session](W13500-a-ghosts-timeout-ended-the-moved-session.md) | Mended |
 | [W13501: a cancelled BEGIN split a transaction during the upgrade](W13501-a-cancelled-begin-split-a-transaction-during-the-upgrade.md) | Mended |
@@ -1267,6 +1268,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13702: an upgraded standby takes over beside a resumed source of 0.3.0](W13702-an-upgraded-standby-takes-over-beside-a-resumed-source-of-0.3.0.md) | **Partly open** |
 | [W13703: a source with an emptied bucket is never told of its successor](W13703-a-source-with-an-emptied-bucket-is-never-told-of-its-successor.md) | Mended |
 | [W13704: forcing a successor that was replaced leaves two writers](W13704-forcing-a-replaced-successor-leaves-two-writers.md) | **Partly open** |
+| [W13705: over a slow store, a planned move never ends](W13705-over-a-slow-store-a-planned-move-never-ends.md) | Mended |
 
 ## Grouped calls
 | Bug | Status |
@@ -1296,3 +1298,5 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13602: a repaired update copied a time that was later than the next call's `now()`](W13602-a-repaired-update-copied-a-later-time.md) | Mended |
 | [W13603: other clients' grouped calls used up a short call's timeout](W13603-other-calls-used-up-a-timeout.md) | Mended |
 | [W13604: Slow pipelined calls hold up the other clients of their lane](W13604-slow-pipelined-calls-hold-up-their-lane.md) | **Partly open** |
+| [W13900: A repaired update came after the `now()` of its connection's next call](W13900-a-repaired-update-came-after-its-next-calls-now.md) | Mended |
+| [W14000: A time in a document or an array can be later than a pipelined call's `now()`](W14000-a-time-in-a-document-can-be-later-than-now.md) | Allowed |

@@ -10,4 +10,4 @@ Found by a model testing upgrades and the operator's tools.
 - **Cause.** crates/protocol/src/leader/upkeep.rs sets `Cut::is_unproven`, and every later manifest carries that history. `collect_manifests` in crates/archive/src/collect.rs then deletes the last manifests that the earlier release can read.
 
 ## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11805-the-way-back-from-an-upgrade-closes-after-a-power-cut.py) is expected to fail.
+Open, with no attempt at a fix. It has no test yet.
