@@ -53,6 +53,7 @@ from benchmark_delay import delay_ports
 from benchmark_neighbours import NEIGHBOURS, run_neighbour
 from benchmark_rig import ROOT, Ledgerline, Meter, Peer, check_options, describe_stages, disk_reads_per_second, measure, output
 from benchmark_schemas import SCRIPTS, run_aged, run_linked
+from benchmark_threads import describe_threads
 from benchmark_timeline import LEGEND, Timeline
 
 FAREPATH = ROOT / "workloads/farepath"
@@ -520,7 +521,7 @@ def parse_arguments():
     parser.add_argument("--round-trip-ms", type=float, default=0, help="delay packets between nodes by this much, there and back; needs root")
     parser.add_argument("--uuid-keys", action="store_true", help="payments also have a random unique key, and an index on (rider, paid_at)")
     parser.add_argument("--warm-storage", action="store_true", help="with --rides, leave the data files in the kernel's cache")
-    parser.add_argument("--stages", action="store_true", help="after each scenario, show the time in each stage of a commit")
+    parser.add_argument("--stages", action="store_true", help="after each scenario, show the time in each stage of a commit, and in each kind of thread")
     parser.add_argument("--timeline", type=int, default=0, metavar="SECONDS", help=f"during each scenario, print a row this often. {LEGEND}")
     parser.add_argument("--skip-check", action="store_true", help="leave out the final check; each run's payments are still compared")
     parser.add_argument("--full-check", action="store_true", help="with --rides, end with check.sql, which reads all the history")
@@ -592,7 +593,7 @@ def run_scenario(args, target, name):
         line, rate, costs = run(args, target, target.dsn, name)
     print(f"{name}: {line}{describe_costs(costs, rate)}", flush=True)
     if args.stages and costs:
-        print(describe_stages(sum(costs.values(), Counter())), flush=True)
+        print(describe_stages(sum(costs.values(), Counter())), describe_threads(costs, max(rate, 1)), sep="\n", flush=True)
 
 
 def check(args, target):

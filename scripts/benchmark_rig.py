@@ -13,6 +13,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from benchmark_threads import thread_counters
 from cluster_rig import ROOT, LocalCluster, metrics, output
 
 STAGES = "execution batching planning page_wait shipping quorum storage_queue storage_fsync counting waking reply".split()
@@ -104,7 +105,7 @@ class Ledgerline(LocalCluster, Target):
 
     def counters(self, node):
         found = metrics(node)
-        return process_counters([node["pid"]]) + Counter(
+        return process_counters([node["pid"]]) + thread_counters(node["pid"]) + Counter(
             misses=found["cache_misses_total"], hedges=found["page_read_hedges_total"],
             unpacks=found["cache_unpacks_total"], log_bytes=found["engine_log_bytes_total"],
             probes=found["engine_probes_total"], filtered=found['storage_probes_total{by="filter"}'],
