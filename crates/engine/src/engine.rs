@@ -83,6 +83,8 @@ pub struct Stats {
     /// The misses of inner pages while the cache was full.
     pub inner_page_misses: u64,
     pub cache_unpacks: u64,
+    /// How often the cache's clock has gone round.
+    pub clock_passes: u64,
     pub cached_bytes: u64,
     /// The old versions of pages that snapshots keep, beside the cache.
     pub old_version_bytes: u64,
@@ -298,6 +300,7 @@ impl Engine {
             cache_misses: counters.cache_misses.get(),
             inner_page_misses: counters.inner_page_misses.get(),
             cache_unpacks: counters.cache_unpacks.get(),
+            clock_passes: view.base.cache.clock_passes() as u64,
             cached_bytes: view.base.cache.cached_bytes() as u64,
             old_version_bytes: view.base.cache.kept_bytes() as u64,
             lock_waits: counters.lock_waits.get(),

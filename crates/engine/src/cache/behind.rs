@@ -97,7 +97,8 @@ impl Cache {
         }
         self.settle(behind)?;
         behind.lsn = lsn;
-        self.apply_to(behind.frame(), (lsn, self.undo.take_turn()), change)
+        let turn = self.undo.take_turn();
+        self.change_frame(behind.frame(), |frame| self.apply_to(frame, (lsn, turn), change))
     }
 
     /// Applies the waiting records.
@@ -107,6 +108,8 @@ impl Cache {
         prefetch::start_of(waiting, usize::MAX);
         frame.page.prefetch_search();
         frame.page.prefetch_cells(records(waiting).map(|(_, change)| change));
-        records(waiting).try_for_each(|(lsn, change)| self.catch_up(frame, lsn, change))
+        self.change_frame(frame, |frame| {
+            records(waiting).try_for_each(|(lsn, change)| self.catch_up(frame, lsn, change))
+        })
     }
 }

@@ -1,6 +1,7 @@
 //! A clock over the cache's buckets. A frame that has not been used for some passes (`usage.rs`) is
 //! packed, or dropped at once if packing would not pay (`admission.rs`). A page that has stayed packed
 //! for many passes is dropped. A leaf that is dropped may leave a filter of its keys (`filter.rs`).
+//! Inner pages age at a pace of their own (`pace.rs`).
 //!
 //! The bound is soft: a page with changes that are not yet durable (R6), or one that the applier
 //! has pinned, stays whatever the cache's size. So nobody ever waits for room, and half-served
@@ -13,8 +14,10 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use ledgerline_log::{PAGE_SIZE, PageId, prefetch};
 
 use super::behind::Behind;
+use super::charge::Charge;
 use super::filter::KeyFilter;
-use super::packed::{Packed, Reason};
+use super::pace::Findings;
+use super::packed::{Packed, Reason, is_mostly_one_prefix};
 use super::usage::Class;
 use super::{BUCKETS_PER_BLOCK, Cache, Entry, Frame, State};
 
@@ -26,14 +29,13 @@ const SWEEPS_PER_PAGE: usize = 16;
 const MAX_PASSES_FOR_ROOM: usize = 16;
 /// The applier leaves this fraction of the bound to readers, who make room for their own misses.
 const READERS_SHARE: usize = 32;
-/// Frames keep this fraction of the cache, not counting the *sheltered* ones: inner pages, and those
-/// that are held. So however many those are, a pass takes long enough for a hot leaf to be used in it.
+/// The frames of leaves that are not held keep this fraction of the cache. So however many the other pages
+/// are, a pass takes long enough for a hot leaf to be used in it.
 const LEAST_FRAMES_SHARE: usize = 12;
-/// Sheltered frames leave this fraction of the cache to the others.
-const UNSHELTERED_SHARE: usize = 4;
-/// Inner pages are packed early unless they, the held frames and the filters leave this fraction of the cache.
-/// Otherwise the clock would spin over the few other frames, until it had run the inner pages out too.
-const LEAVES_SHARE: usize = 6;
+/// Held leaves leave this fraction of the cache to the others.
+const UNHELD_SHARE: usize = 4;
+/// The cache is crowded unless inner pages, held leaves and filters leave this fraction of it.
+const LEAVES_SHARE: usize = 4;
 /// Packed inner pages may take this fraction of the cache before they age as quickly as packed leaves do.
 const PACKED_INNER_SHARE: usize = 2;
 /// Packed pages are looked at in one pass of so many, or in each once frames are down to their share.
@@ -42,14 +44,15 @@ pub(super) const PACKED_STRIDE: usize = 8;
 
 /// One move of the clock's hand.
 struct Sweep {
-    ages_frames: bool,
+    ages_leaves: bool,
     ages_packed: bool,
     ages_packed_inner: bool,
     ages_filters: bool,
-    has_excess_sheltered: bool,
+    inner_toll: u8,
     filter_look_cost: u8,
     freed_bytes: usize,
-    sheltered_frames: usize,
+    found: Findings,
+    held_leaves: usize,
 }
 
 /// What becomes of a frame that the hand comes to.
@@ -99,7 +102,7 @@ impl Cache {
                 return true;
             }
             let filter = self.filter_for(leaf, &frame.page);
-            self.count_eviction(0);
+            self.count_eviction(frame, 0);
             entry.keep_only(filter)
         });
     }
@@ -128,7 +131,8 @@ impl Cache {
         // Pages that are pinned or not yet durable stay however often the hand comes round.
         let most_sweeps = MAX_PASSES_FOR_ROOM * self.buckets / SWEEP_BUCKETS;
         for _ in 0..(pages * SWEEPS_PER_PAGE).min(most_sweeps) {
-            if wanted == 0 || self.charged_bytes() <= bound {
+            let least_bound = self.pace.least_bound(self.capacity, self.round.load(Relaxed));
+            if wanted == 0 || self.charged_bytes() <= bound.max(least_bound) {
                 return;
             }
             wanted = wanted.saturating_sub(self.sweep());
@@ -137,34 +141,37 @@ impl Cache {
 
     /// Moves the clock's hand once, and returns how many bytes that freed.
     fn sweep(&self) -> usize {
-        // Take the next run of buckets. A new pass publishes the last one's counts of sheltered
+        // Take the next run of buckets. A new pass publishes the last one's counts of held
         // and retained frames.
         let hand = self.tally.hand.fetch_add(SWEEP_BUCKETS, Relaxed);
         let passes = hand / self.buckets;
         let first = hand & (self.buckets - 1);
         if first == 0 {
-            self.tally.sheltered.store(self.tally.sheltered_so_far.swap(0, Relaxed), Relaxed);
+            self.tally.held.store(self.tally.held_so_far.swap(0, Relaxed), Relaxed);
+            let inner_bytes = self.tally.inner_bytes.load(Relaxed);
+            self.pace.begin_pass(inner_bytes, self.capacity, self.round.load(Relaxed));
             self.deadlines.begin_pass();
         }
         let Some(bucket_block) = self.bucket_blocks[first / BUCKETS_PER_BLOCK].get() else {
             return 0;
         };
         // Decide which kinds of entry age in this sweep.
-        let ages_frames = self.frames_exceed_their_share();
+        let ages_leaves = self.leaves_exceed_their_share();
         let is_stride = (passes + first / SWEEP_BUCKETS).is_multiple_of(PACKED_STRIDE);
         let (ages_packed, filter_look_cost) =
-            (is_stride || !ages_frames, self.cost_of_filter_look());
+            (is_stride || !ages_leaves, self.cost_of_filter_look());
         let mut sweep = Sweep {
-            ages_frames,
+            ages_leaves,
             ages_packed,
             // While leaves have no frame to spare, room comes from packing inner pages, and not from dropping them.
             ages_packed_inner: ages_packed
-                && (ages_frames || self.packed_inner_bytes() > self.capacity / PACKED_INNER_SHARE),
+                && (ages_leaves || self.packed_inner_bytes() > self.capacity / PACKED_INNER_SHARE),
             ages_filters: is_stride,
-            has_excess_sheltered: self.tally.sheltered.load(Relaxed) > self.most_sheltered_frames(),
+            inner_toll: self.pace.toll(),
             filter_look_cost,
             freed_bytes: 0,
-            sheltered_frames: 0,
+            found: Findings::default(),
+            held_leaves: 0,
         };
 
         // Age the entries, and skip any bucket that is in use. Unless packed pages age too, only
@@ -185,45 +192,33 @@ impl Cache {
                 framed.fetch_and(!(1 << at), Relaxed);
             }
         }
-        self.tally.sheltered_so_far.fetch_add(sweep.sheltered_frames, Relaxed);
+        self.tally.held_so_far.fetch_add(sweep.held_leaves, Relaxed);
+        self.pace.count(&sweep.found);
         sweep.freed_bytes
     }
 
-    fn frames_exceed_their_share(&self) -> bool {
+    fn leaves_exceed_their_share(&self) -> bool {
         let frames =
-            self.tally.frames.load(Relaxed).saturating_sub(self.deadlines.retained_pages());
+            self.tally.leaf_frames.load(Relaxed).saturating_sub(self.deadlines.retained_pages());
         let pages = self.capacity_in_pages();
-        let sheltered = self.tally.sheltered.load(Relaxed).min(pages - pages / UNSHELTERED_SHARE);
-        frames.saturating_sub(sheltered) * LEAST_FRAMES_SHARE > pages
+        let held = self.tally.held.load(Relaxed).min(pages - pages / UNHELD_SHARE);
+        frames.saturating_sub(held) * LEAST_FRAMES_SHARE > pages
     }
 
-    fn most_sheltered_frames(&self) -> usize {
-        let taken = self.tally.filter_bytes.load(Relaxed) + self.packed_inner_bytes();
-        (self.capacity - self.capacity / LEAVES_SHARE).saturating_sub(taken) / PAGE_SIZE
-    }
-
-    /// An inner page packs to about half of its size.
-    fn packed_inner_bytes(&self) -> usize {
-        self.tally.packed_inner_pages.load(Relaxed) * PAGE_SIZE / 2
-    }
-
-    /// Whether inner pages and filters leave so little room that no leaf can stay for long.
+    /// Whether the inner pages do not fit, or they and the filters leave so little room that no leaf can
+    /// stay for long.
     #[inline]
     pub fn is_crowded(&self) -> bool {
-        let most = self.most_sheltered_frames();
-        self.tally.sheltered.load(Relaxed) > most - most / 8
-    }
-
-    /// Counts one sheltered frame as gone, if there are too many.
-    fn take_excess_sheltered_frame(&self) -> bool {
-        let most = self.most_sheltered_frames();
-        let one_fewer = |frames: usize| (frames > most).then(|| frames - 1);
-        self.tally.sheltered.fetch_update(Relaxed, Relaxed, one_fewer).is_ok()
+        let taken = self.tally.inner_bytes.load(Relaxed)
+            + self.packed_inner_bytes()
+            + self.tally.filter_bytes.load(Relaxed)
+            + self.tally.held.load(Relaxed) * PAGE_SIZE;
+        taken > self.capacity - self.capacity / LEAVES_SHARE || self.pace.is_dropping_inner_pages()
     }
 
     /// Says whether the entry stays.
     fn age(&self, entry: &mut Entry, sweep: &mut Sweep) -> bool {
-        let usage = match &mut entry.state {
+        let frame = match &mut entry.state {
             State::Loading(_) => return true,
             State::Packed(_) if !sweep.ages_packed => return true,
             State::Packed(packed) if packed.reason == Reason::Inner && !sweep.ages_packed_inner => {
@@ -238,23 +233,22 @@ impl Cache {
                 }
                 return stays;
             }
-            State::Behind(behind) => &mut behind.frame().usage,
-            State::Ready(frame) => &mut frame.usage,
+            State::Behind(behind) => behind.frame(),
+            State::Ready(frame) => frame,
         };
-        if usage.is_held() && self.count_if_retained(entry.id) {
-            return true;
+        if self.is_pinned(frame) {
+            sweep.found.pinned_bytes += frame.charge().bytes();
         }
-        if usage.is_idle_inner_page() && self.take_excess_sheltered_frame() {
-            self.pack_early(entry, sweep);
+        let usage = &mut frame.usage;
+        let (is_inner, is_held) = (usage.class == Class::Inner, usage.is_held());
+        if is_held && !is_inner && self.count_if_retained(entry.id) {
             return true;
         }
         // A hold runs down in every pass, or those that are never released would pile up.
-        // Inner pages that are too many age too, or none would ever be found idle.
-        let ages = sweep.ages_frames
-            || usage.is_held()
-            || sweep.has_excess_sheltered && usage.is_recent_inner_page();
-        if !ages || usage.survive_pass() {
-            sweep.sheltered_frames += usize::from(usage.is_held() || usage.class == Class::Inner);
+        let ages = sweep.ages_leaves || is_inner || is_held;
+        let toll = if is_inner && !is_held { sweep.inner_toll } else { 1 };
+        if !ages || usage.survive_pass(toll) {
+            sweep.held_leaves += usize::from(is_held && !is_inner);
             return true;
         }
         self.evict_frame(entry, sweep)
@@ -264,15 +258,16 @@ impl Cache {
     fn evict_frame(&self, entry: &mut Entry, sweep: &mut Sweep) -> bool {
         // A record that does not fit leaves the page of no use.
         if self.bring_up(entry).is_err() {
+            let State::Behind(behind) = &mut entry.state else { unreachable!("records waited") };
             self.tally.waiting_bytes.fetch_sub(Behind::BYTES, Relaxed);
-            sweep.freed_bytes += self.count_eviction(0);
+            sweep.freed_bytes += self.count_eviction(behind.frame(), 0);
             return false;
         }
         let State::Ready(frame) = &mut entry.state else { unreachable!("it has a frame") };
         match self.judge(entry.id, frame) {
             Verdict::Keep => true,
             Verdict::Pack(packed) => {
-                sweep.freed_bytes += self.count_eviction(packed.chain.size());
+                sweep.freed_bytes += self.count_eviction(frame, packed.chain.size());
                 entry.state = State::Packed(packed);
                 true
             }
@@ -280,28 +275,16 @@ impl Cache {
                 if frame.usage.class == Class::Probation {
                     self.admission.remember(entry.id);
                 }
+                match frame.charge() {
+                    Charge::Leaf => sweep.found.dropped_leaf_bytes += PAGE_SIZE,
+                    Charge::Inner { bytes } => sweep.found.dropped_inner_bytes += bytes,
+                }
                 let filter = self.filter_for(entry.id, &frame.page);
                 sweep.freed_bytes +=
-                    self.count_eviction(filter.as_ref().map_or(0, KeyFilter::bytes));
+                    self.count_eviction(frame, filter.as_ref().map_or(0, KeyFilter::bytes));
                 entry.keep_only(filter)
             }
         }
-    }
-
-    /// Packs an inner page that still has credit, unless it cannot be. The entry stays either way.
-    fn pack_early(&self, entry: &mut Entry, sweep: &mut Sweep) {
-        if let State::Ready(frame) = &mut entry.state {
-            if !self.is_pinned(frame)
-                && let Some(packed) = self.pack(entry.id, frame)
-            {
-                sweep.freed_bytes += self.count_eviction(packed.chain.size());
-                entry.state = State::Packed(packed);
-                return;
-            }
-            // It is not tried again at once.
-            frame.touch();
-        }
-        sweep.sheltered_frames += 1;
     }
 
     fn is_pinned(&self, frame: &Frame) -> bool {
@@ -324,7 +307,8 @@ impl Cache {
                 false
             }
             Class::Probation => self.admission.packing_pays(),
-            Class::Proven | Class::Inner => true,
+            Class::Proven => true,
+            Class::Inner => is_mostly_one_prefix(&frame.page),
             Class::Dense => false,
         };
         if is_worth_packing {
@@ -357,29 +341,15 @@ impl Cache {
         }
         self.free_packed(packed);
         sweep.freed_bytes += packed.chain.size();
+        sweep.found.dropped_leaf_bytes += packed.chain.size();
         entry.keep_only(filter)
-    }
-
-    /// Notes that the page has been given a frame, under its bucket's latch.
-    pub(super) fn count_frame(&self, id: PageId, frame: &Frame) {
-        self.tally.frames.fetch_add(1, Relaxed);
-        // If only the next pass counted an inner page, the rest of this one would find nothing to pack in its place.
-        if frame.usage.class == Class::Inner {
-            self.tally.sheltered.fetch_add(1, Relaxed);
-            let in_pass = |place: usize| place & (self.buckets - 1);
-            if in_pass(id.0 as usize) < in_pass(self.tally.hand.load(Relaxed)) {
-                self.tally.sheltered_so_far.fetch_add(1, Relaxed);
-            }
-        }
-        let (bucket_block, index) = self.bucket_block(id);
-        bucket_block.framed[index / SWEEP_BUCKETS].fetch_or(1 << (index % SWEEP_BUCKETS), Relaxed);
     }
 
     /// Accounts for a frame that has gone and left `left_bytes` behind. Returns how many bytes that
     /// freed.
-    fn count_eviction(&self, left_bytes: usize) -> usize {
-        self.tally.frames.fetch_sub(1, Relaxed);
+    fn count_eviction(&self, frame: &Frame, left_bytes: usize) -> usize {
+        self.refund(frame.charge());
         self.evictions.fetch_add(1, Relaxed);
-        PAGE_SIZE - left_bytes
+        frame.charge().bytes().saturating_sub(left_bytes)
     }
 }

@@ -1,13 +1,14 @@
-//! Following the log, on a replica. A record is set aside for a page that is cached or on its way,
-//! and is otherwise dropped.
+//! Following the log, on a replica. A record is applied to a cached inner page. It is set aside for any
+//! other page that is cached or on its way, and is otherwise dropped.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_log::page::{frees_page, starts_afresh};
+use ledgerline_log::page::{formatted_leaf_tree, frees_page, starts_afresh};
 use ledgerline_log::{Lsn, Malformed, Record, prefetch};
 
 use super::behind::Behind;
+use super::usage::Class;
 use super::warm::Warming;
 use super::{APPLY_STRIDE, Cache, Entry, State};
 
@@ -35,6 +36,7 @@ impl Cache {
             }
         }
         self.warm(warming);
+        self.trim();
     }
 
     #[inline]
@@ -59,10 +61,11 @@ impl Cache {
     ) -> bool {
         let mut bucket = self.bucket(record.page).write();
         let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
-            // Free room is better used to be warm for readers, and for taking over.
+            // Free room is better used to be warm for readers, and for taking over. A new
+            // inner page is worth a leaf's room too.
             let wanted = starts_afresh(record.change)
                 && !frees_page(record.change)
-                && self.has_room()
+                && (self.has_room() || formatted_leaf_tree(record.change).is_none())
                 && !self.is_closed();
             return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
         };
@@ -82,7 +85,13 @@ impl Cache {
         (lsn, change): (Lsn, &[u8]),
         scratch: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
-        if let State::Ready(_) = state {
+        if let State::Ready(frame) = state {
+            // The room for waiting records would add a sixth to each parent. And one that the writer
+            // changes at all is one that this node would need in its place.
+            if frame.usage.class == Class::Inner {
+                frame.touch();
+                return self.change_frame(frame, |frame| self.catch_up(frame, lsn, change));
+            }
             self.tally.waiting_bytes.fetch_add(Behind::BYTES, Relaxed);
             replace_with::replace_with_or_abort(state, |state| match state {
                 State::Ready(frame) => State::Behind(Behind::new(frame)),

@@ -127,7 +127,8 @@ impl Cache {
         let applied = match &mut entry.state {
             State::Ready(frame) => {
                 frame.usage.note_write();
-                self.apply_to(frame, (lsn, self.undo.take_turn()), record.change)
+                let turn = self.undo.take_turn();
+                self.change_frame(frame, |frame| self.apply_to(frame, (lsn, turn), record.change))
             }
             _ => self.add_record(entry, (lsn, record.change), scratch),
         };

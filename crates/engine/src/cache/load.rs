@@ -282,15 +282,15 @@ impl Cache {
             }
             frame.usage.hold_for_reader();
             frame.usage.note_fetch();
-            if !self.has_room() {
+            if frame.usage.class != Class::Inner && !self.has_room() {
                 self.retain(id);
             }
             Ok(frame)
         });
         // Install the page, or give the waiters the error.
         match frame {
-            Ok(frame) => {
-                self.count_frame(id, &frame);
+            Ok(mut frame) => {
+                self.count_frame(id, &mut frame);
                 bucket.push(Entry { id, state: State::Ready(frame) });
             }
             // Anyone who began to wait after the read was dropped finds no page, and asks again.

@@ -1,10 +1,12 @@
 //! The page cache. A cached page has every applied batch in it; records change it in place.
-//! Once it is full, the pages that were used least lately are packed or dropped.
+//! Inner pages are held compact (`charge.rs`). Once the cache is full, the pages that were used least lately
+//! are packed or dropped.
 //! [`Base`] reads pages as they were at some earlier point.
 
 mod admission;
 mod base;
 mod behind;
+mod charge;
 mod chunks;
 mod deadlines;
 mod evict;
@@ -13,6 +15,7 @@ mod follow;
 mod in_flight;
 mod inherited;
 mod load;
+mod pace;
 mod packed;
 mod probe;
 mod undo;
@@ -36,6 +39,7 @@ use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::Pages;
 use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record, prefetch};
 use load::Load;
+use pace::Pace;
 use packed::Packed;
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use probe::Probing;
@@ -56,7 +60,7 @@ const MIN_PAGES: usize = 16;
 const MAX_UNDO_BYTES: usize = 64 << 20;
 /// Buckets are allocated this many at a time, so that a large empty cache costs nothing.
 const BUCKETS_PER_BLOCK: usize = 512;
-/// There are more buckets than the cache has room for whole pages, since most pages may be packed.
+/// There are more buckets than the cache has room for whole pages, since most pages may be packed or compact.
 const BUCKETS_PER_PAGE: usize = 2;
 /// What one bucket is charged: its own size, and half as much again for the buckets that hold
 /// several pages and so allocate.
@@ -96,7 +100,7 @@ enum State {
 
 const _: () = assert!(size_of::<Bucket>() == 64, "a bucket is one cache line");
 
-/// One whole page in the cache. It is read and changed under its bucket's latch.
+/// One page in the cache that is ready to be searched. It is read and changed under its bucket's latch.
 pub(crate) struct Frame {
     pub page: Page,
     /// The page has not been split, formatted or robbed of a cell after this batch.
@@ -158,6 +162,7 @@ pub(crate) struct Cache {
     /// pinned to a value of this.
     round: AtomicU32,
     tally: Padded<Tally>,
+    pace: Padded<Pace>,
     /// How many frames have been packed or dropped.
     evictions: Padded<AtomicU64>,
     /// Locked before any bucket, and only by the task that follows the log.
@@ -172,7 +177,9 @@ pub(crate) struct Cache {
 /// The counts that every miss changes, kept apart from the fields that every reader needs.
 #[derive(Default)]
 struct Tally {
-    frames: AtomicUsize,
+    leaf_frames: AtomicUsize,
+    /// What the frames of inner pages take.
+    inner_bytes: AtomicUsize,
     /// The bytes of the records that wait beside frames.
     waiting_bytes: AtomicUsize,
     filter_bytes: AtomicUsize,
@@ -185,12 +192,9 @@ struct Tally {
     short_until_round: AtomicU32,
     /// The clock's next bucket.
     hand: AtomicUsize,
-    /// The frames that are inner pages or are held, as the clock's last whole pass counted them, and the inner
-    /// pages that have come since.
-    sheltered: AtomicUsize,
-    /// The frames that are inner pages or are held, as counted so far in the pass that is under
-    /// way.
-    sheltered_so_far: AtomicUsize,
+    /// The leaves that are held, as the clock's last whole pass counted them, and so far in this one.
+    held: AtomicUsize,
+    held_so_far: AtomicUsize,
 }
 
 impl Cache {
@@ -232,6 +236,7 @@ impl Cache {
             progress: Notify::new(),
             round: AtomicU32::new(0),
             tally: Padded::default(),
+            pace: Padded::default(),
             evictions: Padded::default(),
             warming: Mutex::default(),
             inner_misses: Mutex::default(),
@@ -241,11 +246,17 @@ impl Cache {
     }
 
     pub fn cached_bytes(&self) -> usize {
-        let Tally { frames, waiting_bytes, filter_bytes, .. } = &*self.tally;
-        frames.load(Relaxed) * PAGE_SIZE
+        let Tally { leaf_frames, inner_bytes, waiting_bytes, filter_bytes, .. } = &*self.tally;
+        leaf_frames.load(Relaxed) * PAGE_SIZE
+            + inner_bytes.load(Relaxed)
             + waiting_bytes.load(Relaxed)
             + filter_bytes.load(Relaxed)
             + self.chunks.bytes()
+    }
+
+    /// Returns how often the clock's hand has gone round.
+    pub fn clock_passes(&self) -> usize {
+        self.tally.hand.load(Relaxed) / self.buckets
     }
 
     /// Returns how many whole pages there is room for.
@@ -384,7 +395,8 @@ impl Cache {
         if let Some(Entry { state: State::Ready(frame), .. }) =
             bucket.iter_mut().find(|entry| entry.id == record.page)
         {
-            let applied = self.apply_to(frame, (lsn, turn), record.change);
+            let applied =
+                self.change_frame(frame, |frame| self.apply_to(frame, (lsn, turn), record.change));
             frame.usage.note_write();
             drop(bucket);
             if let Err(error) = applied {
@@ -412,8 +424,8 @@ impl Cache {
     ) -> Result<(), Malformed> {
         let mut page = Page::zeroed();
         page.apply(lsn, record.change)?;
-        let frame = Frame::new(page, Class::Probation);
-        self.count_frame(record.page, &frame);
+        let mut frame = Frame::new(page, Class::Probation);
+        self.count_frame(record.page, &mut frame);
         bucket.push(Entry { id: record.page, state: State::Ready(frame) });
         Ok(())
     }
@@ -443,6 +455,7 @@ impl Cache {
         self.closed.load(Acquire)
     }
 
+    /// Applies a record. A frame that is in the cache must be given by way of [`Cache::change_frame`].
     #[inline]
     fn apply_to(
         &self,
@@ -508,9 +521,9 @@ impl Cache {
         let Some(index) = bucket.iter().position(|entry| entry.id == id) else { return };
         match bucket.swap_remove(index).state {
             State::Loading(_) => {}
-            State::Ready(_) => _ = self.tally.frames.fetch_sub(1, Relaxed),
-            State::Behind(_) => {
-                self.tally.frames.fetch_sub(1, Relaxed);
+            State::Ready(frame) => self.refund(frame.charge()),
+            State::Behind(mut behind) => {
+                self.refund(behind.frame().charge());
                 self.tally.waiting_bytes.fetch_sub(Behind::BYTES, Relaxed);
             }
             State::Packed(packed) => self.free_packed(&packed),

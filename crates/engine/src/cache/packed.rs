@@ -11,8 +11,8 @@ use super::undo::Link;
 use super::usage::{Class, PACKED_INNER_PASSES, STORAGE_PASSES, WRITTEN_PASSES};
 use super::{Cache, Frame};
 
-/// A page that packs to more than this is not worth the trouble.
-const MAX_PACKED_BYTES: usize = PAGE_SIZE * 3 / 4;
+/// A page that packs to more quarters of its frame than this is not worth the trouble.
+const MAX_PACKED_QUARTERS: usize = 3;
 /// A replica's records wait behind a packed page until it is read, or they take this much.
 const MAX_WAITING_BYTES: usize = 512;
 /// A packed page starts with its frame's `reshaped` and `undo`, which take this much.
@@ -60,12 +60,30 @@ impl Packed {
     }
 }
 
+/// Whether a prefix that all its keys share takes half of an inner page, as it may if they are URLs.
+/// No other inner page packs to much less than its compact form, so no other is tried.
+pub(super) fn is_mostly_one_prefix(page: &Page) -> bool {
+    if page.len() < 3 {
+        return false;
+    }
+    // The key in an inner page's first cell means nothing.
+    let (first, last) = (page.cell(1).key, page.cell(page.len() - 1).key);
+    let prefix = first.iter().zip(last).take_while(|(left, right)| left == right).count();
+    2 * prefix * page.len() > page.used()
+}
+
 impl Cache {
+    /// Returns roughly what the packed inner pages take, each having shrunk by half or more.
+    pub(super) fn packed_inner_bytes(&self) -> usize {
+        self.tally.packed_inner_pages.load(Relaxed) * PAGE_SIZE / 2
+    }
+
     /// Compresses a frame's page. Gives `None` if that would save too little.
     pub(super) fn pack(&self, id: PageId, frame: &Frame) -> Option<Packed> {
-        let packed = frame
-            .page
-            .pack(|page| (page.len() <= MAX_PACKED_BYTES).then(|| self.keep(id, frame, page)))?;
+        let packed = frame.page.pack(|page| {
+            let is_worth_it = page.len() <= frame.charge().bytes() * MAX_PACKED_QUARTERS / 4;
+            is_worth_it.then(|| self.keep(id, frame, page))
+        })?;
         if packed.reason == Reason::Inner {
             self.tally.packed_inner_pages.fetch_add(1, Relaxed);
         }
@@ -99,9 +117,9 @@ impl Cache {
     /// Returns the frame that is to take the packed page's place.
     pub(super) fn unpack(&self, id: PageId, packed: &Packed) -> Result<Frame, Malformed> {
         self.counters.cache_unpacks.inc();
-        let frame = self.frame_of(packed)?;
+        let mut frame = self.frame_of(packed)?;
         self.free_packed(packed);
-        self.count_frame(id, &frame);
+        self.count_frame(id, &mut frame);
         if packed.reason == Reason::MayReturn {
             self.admission.count_return();
         }

@@ -7,9 +7,9 @@ use ledgerline_log::Page;
 /// Passes for which a page is kept from storage, if it takes its full size, and in proportion more
 /// if it takes less. About what a read from storage costs, in packings and unpackings.
 pub(super) const STORAGE_PASSES: u8 = 48;
-/// An inner page is kept for this many passes. Without it, every key under it costs a second read,
-/// which cannot overlap the first.
-const INNER_PASSES: u8 = 64;
+/// An inner page is kept for this many passes, unless the cache is short (`pace.rs`). Without it, every key
+/// under it costs a second read, which cannot overlap the first.
+const INNER_PASSES: u8 = u8::MAX;
 /// A packed inner page is kept for this many passes, in place of [`STORAGE_PASSES`].
 pub(super) const PACKED_INNER_PASSES: u8 = u8::MAX;
 /// A leaf that has been used in [`HOT_USES`] passes or batches is kept for this many, and others for one.
@@ -138,16 +138,6 @@ impl Usage {
         self.touch();
     }
 
-    /// Whether it is an inner page that nobody has used since the last pass that aged it. Random keys use
-    /// all the parents alike, so to ask for more passes would only make the clock turn faster.
-    pub fn is_idle_inner_page(&self) -> bool {
-        self.class == Class::Inner && !self.is_held() && self.credit.load(Relaxed) < INNER_PASSES
-    }
-
-    pub fn is_recent_inner_page(&self) -> bool {
-        self.class == Class::Inner && !self.is_idle_inner_page()
-    }
-
     pub fn is_held(&self) -> bool {
         self.hold.load(Relaxed) != NOT_HELD
     }
@@ -156,10 +146,13 @@ impl Usage {
         self.hold.load(Relaxed) == HELD_FOR_APPLIER
     }
 
-    /// Takes one pass's credit. False if there was none left.
-    pub fn survive_pass(&mut self) -> bool {
-        let Some(credit) = self.credit.get_mut().checked_sub(1) else { return false };
-        *self.credit.get_mut() = credit;
+    /// Takes `toll` from the credit. False if there was none left.
+    pub fn survive_pass(&mut self, toll: u8) -> bool {
+        let credit = self.credit.get_mut();
+        if *credit == 0 {
+            return false;
+        }
+        *credit = credit.saturating_sub(toll);
         if !self.is_held() {
             self.count_use();
         }

@@ -18,7 +18,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::edit::{MISFIT, slot_at};
-use super::{CAPACITY, CELLS, Cell, CellBounds, HEAP, PAGE_SIZE, Page, SLOT_BYTES, compare_keys};
+use super::{CELLS, Cell, CellBounds, HEAP, PAGE_SIZE, Page, SLOT_BYTES, compare_keys};
 use crate::prefetch::PrefetchBatch;
 use crate::{Lsn, Malformed, prefetch, varint};
 
@@ -419,13 +419,13 @@ impl Page {
 
     /// A shortcut for filling a new page, which every replica does and storage does for many reads.
     /// Appends up to `most` cells for as long as they have the lengths of `last`, the cell just
-    /// added at the end, and need no compaction. Each is a copy of the one before, with new endings.
+    /// added at the end, and fit the gap. Each is a copy of the one before, with new endings.
     #[inline]
     fn append_lookalikes(&mut self, last: &CellBounds, most: usize, input: &mut &[u8]) -> usize {
         let bytes = last.value.end - last.start;
         let cells = self.len();
         let heap = self.field(HEAP);
-        let most = most.min((CAPACITY - cells * SLOT_BYTES - heap) / (SLOT_BYTES + bytes));
+        let most = most.min(self.gap() / (SLOT_BYTES + bytes));
         let mut added = 0;
         while added < most
             && let [shared_key, shared_value, key, tagged, ref rest @ ..] = **input

@@ -13,7 +13,11 @@ pub(super) const MISFIT: Malformed = Malformed("record for this page");
 
 impl Page {
     pub(super) fn format(&mut self, tree: u64, level: u8) {
-        self.0.fill(0);
+        if self.is_compact() {
+            *self = Self::zeroed();
+        } else {
+            self.0.fill(0);
+        }
         self.0[TREE..CELLS].copy_from_slice(&tree.to_le_bytes());
         self.0[LEVEL] = level;
         self.0[FORMAT] = CURRENT_FORMAT;
@@ -32,11 +36,14 @@ impl Page {
         if slot > count || self.used() + SLOT_BYTES + bytes > CAPACITY {
             return Err(MISFIT);
         }
-        if (count + 1) * SLOT_BYTES + self.field(HEAP) + bytes > CAPACITY {
-            self.compact()?;
+        if SLOT_BYTES + bytes > self.gap() {
+            self.expand();
+            if SLOT_BYTES + bytes > self.gap() {
+                self.defragment()?;
+            }
         }
         let heap = self.field(HEAP) + bytes;
-        let start = PAGE_SIZE - heap;
+        let start = self.0.len() - heap;
         self.0.copy_within(slot_bytes(slot..count), slot_at(slot + 1));
         self.set_field(slot_at(slot), start);
         self.set_field(CELLS, count + 1);
@@ -105,11 +112,19 @@ impl Page {
 
     /// A cell that can be changed without harm to the header or the slots.
     pub(super) fn heap_place(&self, slot: usize) -> Result<CellBounds, Malformed> {
-        self.place(slot).filter(|place| place.start + self.field(HEAP) >= PAGE_SIZE).ok_or(MISFIT)
+        self.place(slot)
+            .filter(|place| place.start + self.field(HEAP) >= self.0.len())
+            .ok_or(MISFIT)
+    }
+
+    /// The free bytes between the slots and the heap.
+    #[inline]
+    pub(super) fn gap(&self) -> usize {
+        self.0.len() - slot_at(self.len()) - self.field(HEAP)
     }
 
     /// Squeezes out dead space. Cells keep their order in the heap, and so their ages.
-    fn compact(&mut self) -> Result<(), Malformed> {
+    pub(super) fn defragment(&mut self) -> Result<(), Malformed> {
         // No two cells start within two bytes, so halves of offsets sort them without comparing.
         const HALVES: usize = PAGE_SIZE / 2;
         let mut starts = [0_u64; HALVES / 64];
@@ -126,7 +141,8 @@ impl Page {
             cells[half] = (slot as u16, place.value.end as u16);
         }
         // Neighbours move together: `run` has yet to be moved to `top`.
-        let (mut run, mut top) = (PAGE_SIZE..PAGE_SIZE, PAGE_SIZE);
+        let size = self.0.len();
+        let (mut run, mut top) = (size..size, size);
         for (word, mut bits) in starts.into_iter().enumerate().rev() {
             while let Some(bit) = bits.checked_ilog2() {
                 bits ^= 1 << bit;
@@ -146,12 +162,12 @@ impl Page {
             }
         }
         self.0.copy_within(run, top);
-        if PAGE_SIZE - top + self.field(DEAD) != self.field(HEAP) {
+        if size - top + self.field(DEAD) != self.field(HEAP) {
             return Err(BAD_PAGE);
         }
         let slots_end = slot_at(self.len());
         self.0[slots_end..top].fill(0);
-        self.set_field(HEAP, PAGE_SIZE - top);
+        self.set_field(HEAP, size - top);
         self.set_field(DEAD, 0);
         Ok(())
     }

@@ -6,8 +6,11 @@
 //!
 //! A slot is the offset of a cell in the heap; slots are in key order. A cell is two lengths, a key
 //! and a value. Every byte that is not in use is zero, so that images compress.
+//!
+//! In memory a page may be held without its free space (`compact.rs`). Its heap then ends sooner.
 
 mod change;
+mod compact;
 mod edit;
 mod keys;
 mod packed;
@@ -46,7 +49,7 @@ const CURRENT_FORMAT: u8 = 1;
 const BAD_PAGE: Malformed = Malformed("page");
 
 #[derive(Clone, PartialEq, Eq)]
-pub struct Page(Box<[u8; PAGE_SIZE]>);
+pub struct Page(Box<[u8]>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cell<'a> {
@@ -84,14 +87,16 @@ struct CellBounds {
 impl Page {
     /// A page that was never written.
     pub fn zeroed() -> Self {
-        Self(Box::new([0; PAGE_SIZE]))
+        Self(vec![0; PAGE_SIZE].into())
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
-        Ok(Self(Box::<[u8]>::from(bytes).try_into().map_err(|_| BAD_PAGE)?))
+        if bytes.len() == PAGE_SIZE { Ok(Self(bytes.into())) } else { Err(BAD_PAGE) }
     }
 
-    pub fn as_bytes(&self) -> &[u8; PAGE_SIZE] {
+    /// The bytes that the page is held in. A compact page has too few for [`Page::from_bytes`].
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
 
@@ -139,7 +144,7 @@ impl Page {
     /// Counts the bytes added to the heap since this cell was, which tells ascending inserts from
     /// random ones.
     pub fn age(&self, slot: usize) -> usize {
-        (self.offset(slot) + self.field(HEAP)).saturating_sub(PAGE_SIZE)
+        (self.offset(slot) + self.field(HEAP)).saturating_sub(self.0.len())
     }
 
     /// Searches the slots from `first` on, answering as [`slice::binary_search`] does.
@@ -162,7 +167,7 @@ impl Page {
     /// Where a change to the cell in `slot`, or else a new cell, would be in the heap.
     #[inline]
     pub fn heap_offset(&self, slot: Option<usize>) -> usize {
-        slot.map_or(PAGE_SIZE.saturating_sub(self.field(HEAP) + 32), |slot| self.offset(slot))
+        slot.map_or(self.0.len().saturating_sub(self.field(HEAP) + 32), |slot| self.offset(slot))
     }
 
     /// Notes for prefetching what a change at `slot` and near `offset` will touch.
@@ -197,7 +202,7 @@ impl Page {
     ) {
         let slots = SLOTS + slot * SLOT_BYTES..SLOTS + (slot + 2) * SLOT_BYTES;
         for range in [0..SLOTS, slots].into_iter().chain(ranges) {
-            let lines = range.start / 64..range.end.min(PAGE_SIZE).div_ceil(64);
+            let lines = range.start / 64..range.end.min(self.0.len()).div_ceil(64);
             lines.for_each(|line| prefetches.add(self.byte(line * 64)));
         }
     }
@@ -220,7 +225,7 @@ impl Page {
     /// Verifies that the header adds up and that every slot holds a cell.
     pub fn check(&self) -> Result<(), Malformed> {
         self.check_header()?;
-        let heap_start = PAGE_SIZE - self.field(HEAP);
+        let heap_start = self.0.len() - self.field(HEAP);
         let mut live = 0;
         let slots = self.0[SLOTS..].as_chunks().0[..self.len()].iter();
         for (slot, start) in slots.map(|&it| usize::from(u16::from_le_bytes(it))).enumerate() {
@@ -230,7 +235,7 @@ impl Page {
                 }
                 _ => self.place(slot).ok_or(BAD_PAGE)?.value.end,
             };
-            if start < heap_start || end > PAGE_SIZE {
+            if start < heap_start || end > self.0.len() {
                 return Err(BAD_PAGE);
             }
             live += end - start;
@@ -241,7 +246,7 @@ impl Page {
     #[inline]
     fn check_header(&self) -> Result<(), Malformed> {
         let sound = self.0[FORMAT] <= CURRENT_FORMAT
-            && self.len() * SLOT_BYTES + self.field(HEAP) <= CAPACITY
+            && self.len() * SLOT_BYTES + self.field(HEAP) <= self.0.len() - SLOTS
             && self.field(DEAD) <= self.field(HEAP);
         if sound { Ok(()) } else { Err(BAD_PAGE) }
     }
@@ -262,17 +267,17 @@ impl Page {
 
     #[inline(always)]
     fn byte(&self, at: usize) -> &u8 {
-        &self.0[at % PAGE_SIZE]
+        self.0.get(at).unwrap_or(&0)
     }
 
     #[inline]
     fn field(&self, at: usize) -> usize {
-        usize::from(u16::from_le_bytes([self.0[at], self.0[at + 1]]))
+        usize::from(u16::from_le_bytes(self.0[at..at + 2].try_into().expect("two bytes")))
     }
 
     #[inline(always)]
     fn place(&self, slot: usize) -> Option<CellBounds> {
-        if slot >= self.len().min(CAPACITY / SLOT_BYTES) {
+        if slot >= self.len().min((self.0.len() - SLOTS) / SLOT_BYTES) {
             return None;
         }
         let start = self.offset(slot);
@@ -288,7 +293,7 @@ impl Page {
         };
         let (key, tagged) = (length()?, length()?);
         let (key, value) = (at..at + key, at + key..at + key + (tagged >> 1));
-        (value.end <= PAGE_SIZE).then_some(CellBounds {
+        (value.end <= self.0.len()).then_some(CellBounds {
             start,
             key,
             value,

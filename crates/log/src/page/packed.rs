@@ -32,8 +32,12 @@ const LOW_BYTES: [u64; 16] = {
 };
 
 impl Page {
-    /// Gives `take` at most [`PAGE_SIZE`] bytes, from which [`Page::unpack`] makes the same page.
+    /// Gives `take` at most [`PAGE_SIZE`] bytes, from which [`Page::unpack`] makes the same page,
+    /// at its full size.
     pub fn pack<R>(&self, take: impl FnOnce(&[u8]) -> R) -> R {
+        if self.is_compact() {
+            return self.resized(PAGE_SIZE).pack(take);
+        }
         // The page is likely to be cold, and its cells are not read in the order that they lie.
         prefetch::start_of(&self.0[..], PAGE_SIZE);
         let mut buffer = [0; BUFFER_BYTES];

@@ -85,6 +85,41 @@ proptest! {
     }
 
     #[test]
+    fn a_compact_page_takes_the_same_records_as_a_whole_one(
+        records in vec((vec(operation(), 1..4), any::<bool>()), 1..120),
+    ) {
+        let (mut whole, mut compact, mut model) = (Page::zeroed(), Page::zeroed(), Model::new());
+        for (operations, shrinks) in records {
+            let before = model.clone();
+            let (mut change, mut undo) = (Vec::new(), Vec::new());
+            for operation in operations {
+                operate(&mut model, operation, Change(&mut change));
+            }
+            whole.apply(Lsn(9), &change).unwrap();
+            compact.apply_reversibly(Lsn(9), &change, &mut undo).unwrap();
+            if shrinks {
+                compact.shrink();
+                prop_assert!(compact.as_bytes().len() <= (whole.used() + 88) * 5 / 4);
+            }
+            compact.check().unwrap();
+            prop_assert_eq!(&cells(&compact), &model);
+            let header = |page: &Page| (page.lsn(), page.tree(), page.used());
+            prop_assert_eq!(header(&compact), header(&whole));
+            // Splits tell rising keys by the order of the cells' ages.
+            let by_age = |page: &Page| {
+                let mut slots = Vec::from_iter(0..page.len());
+                slots.sort_by_key(|&slot| page.age(slot));
+                slots
+            };
+            prop_assert_eq!(by_age(&compact), by_age(&whole));
+            prop_assert_eq!(&cells(&Page::unpack(&packed(&compact)).unwrap()), &model);
+            let mut undone = compact.clone();
+            undone.apply(Lsn(8), &undo).unwrap();
+            prop_assert_eq!(cells(&undone), before);
+        }
+    }
+
+    #[test]
     fn a_patch_turns_a_value_into_any_other(old in vec(0..2u8, 0..80), flips in vec(0..80usize, 0..6)) {
         let mut new = old.clone();
         for at in flips.into_iter().filter(|&at| at < old.len()) {

@@ -165,7 +165,7 @@ impl GroupDescents {
                 None => missing.push((id, run)),
             }
         }
-        pages.iter().for_each(|(_, held, _)| prefetch::for_reading(held.page().as_bytes()));
+        pages.iter().for_each(|(_, held, _)| prefetch::start_of(held.page().as_bytes(), 1));
         let mut searches = SmallVec::<[(u32, PageId, &Page, Search); 2 * STRIDE]>::new();
         for (id, held, run) in &pages {
             let (page, (first, _)) = (held.page(), &descents[run[0] as usize]);
