@@ -19,6 +19,7 @@ and with its data files dropped from the kernel's cache each second. These defau
     scripts/benchmark.py --rides 600 --seconds 60 archive restore
     scripts/benchmark.py --rides 600 --uuid-keys steady@40000
     scripts/benchmark.py --rides 600 --keys random --round-trip-ms 2 steady steady-links
+    scripts/benchmark.py --rides 600 --keys random --gateway-threads 8 --writer-cores 8 steady-wide@120000
     scripts/benchmark.py --rides 600 --peer --clients 128 flat
 
 `aged` does the same with the other schemas in workloads/aged, and with stock pgbench.
@@ -50,6 +51,7 @@ from pathlib import Path
 
 from benchmark_backup import run_archive, run_restore
 from benchmark_delay import delay_ports
+from benchmark_front import through_gateway
 from benchmark_neighbours import NEIGHBOURS, run_neighbour
 from benchmark_rig import ROOT, Ledgerline, Meter, Peer, check_options, describe_stages, disk_reads_per_second, measure, output
 from benchmark_schemas import SCRIPTS, run_aged, run_linked
@@ -183,12 +185,13 @@ def drive(args, target, name, options, at_start=None):
     # Each login costs PostgreSQL a process, and either server a password hash.
     logins = sum(int(count) for option, count in zip(options, options[1:]) if str(option).endswith("clients"))
     start = int(time.time()) + 4 + logins // (250 if args.peer else 1000)
-    command = [args.bench_binary, "bench", "--dsn", target.dsn, "--quiet", "--json", "-", "--check", "payments", *key_options(args),
+    command = [args.bench_binary, "bench", "--quiet", "--json", "-", "--check", "payments", *key_options(args),
                "--start-at", start, "--warmup", args.warmup, "--seconds", args.seconds, *options]
     if at_start:
         at_start(start + args.warmup)
-    with Timeline(target, args.timeline) if args.timeline else nullcontext():
-        text, costs = measure(target, command, start + args.warmup, args.seconds)
+    way = through_gateway(args.gateway_threads, args.port, target) if args.gateway_threads else nullcontext(["--dsn", target.dsn])
+    with way as address, Timeline(target, args.timeline) if args.timeline else nullcontext():
+        text, costs = measure(target, [*command, *address], start + args.warmup, args.seconds)
     report = json.loads(text[text.index("{"):])
     if (late := report["started_unix"] - start) > 0.5:
         print(f"{name}: the load began {late:.1f} s late, so its costs were sampled that much too early", file=sys.stderr)
@@ -527,11 +530,13 @@ def parse_arguments():
     parser.add_argument("--full-check", action="store_true", help="with --rides, end with check.sql, which reads all the history")
     numbers = dict(riders=40_000_000, rides=0, seconds=20, warmup=WARMUP, clients=600, rate=60_000, lookups=100_000, replicas=2,
                    storage_nodes=9, cache_mb=8192, load_cache_mb=16_384, loaders=1, settle=60, neighbour_percent=100,
-                   aged_rows=20_000_000, port=5440)
+                   aged_rows=20_000_000, port=5440, gateway_threads=0, writer_cores=0)
     aged = dict(riders=200_000, lookups=20_000, cache_mb=150)
     meanings = dict(rides="past payments for each rider; ", loaders="connections for each of the history's four parts; ",
                     load_cache_mb="with --rides, the caches while loading and for all cached; ",
                     settle="the longest wait for merges after loading rides or a neighbour's table, in seconds; ",
+                    gateway_threads="if not 0, Farepath's payments go through a gateway with so many threads; ",
+                    writer_cores="if not 0, the first writer has so many cores to itself, and all else has the others; ",
                     neighbour_percent="the size of a neighbour's work; ", aged_rows="the size of each schema in workloads/aged; ")
     for name, default in numbers.items():
         otherwise = f", or {aged[name]} with --rides" if name in aged else ""
@@ -546,8 +551,8 @@ def parse_arguments():
             parser.error(f"there is no scenario {scenario}")
         if args.peer and scenario in ("switchover", "kill", "small-cache", "disk", "archive", "restore", *NEIGHBOURS) or args.peer and "commutative" in scenario:
             parser.error(f"{scenario} is not for the peer")
-    if args.peer and (args.round_trip_ms or args.timeline):
-        parser.error("--round-trip-ms and --timeline are not for the peer")
+    if args.peer and (args.round_trip_ms or args.timeline or args.gateway_threads or args.writer_cores):
+        parser.error("--round-trip-ms, --timeline, --gateway-threads and --writer-cores are not for the peer")
     args.bench_binary = args.bench_binary or args.binary
     args.cold = args.rides > 0 and not args.warm_storage
     return args

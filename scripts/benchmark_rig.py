@@ -11,8 +11,10 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
+from benchmark_front import writer_held_to
 from benchmark_threads import thread_counters
 from cluster_rig import ROOT, LocalCluster, metrics, output
 
@@ -82,7 +84,8 @@ class Ledgerline(LocalCluster, Target):
         self.shape = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes, *args.up.split()]
 
     def start_with(self, cache_mb):
-        self.up("--cache-mb", cache_mb, *([] if (self.folder / "cluster.toml").exists() else self.shape))
+        with writer_held_to(self.args.writer_cores, self) if self.args.writer_cores else nullcontext():
+            self.up("--cache-mb", cache_mb, *([] if (self.folder / "cluster.toml").exists() else self.shape))
         return self.status()["dsn"]
 
     def writer(self):
