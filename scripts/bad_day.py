@@ -17,6 +17,7 @@ On separate machines, as for machines.py. Each plays its own part of one timelin
     scripts/bad_day.py play --host s1 --data DATA --results RESULTS --at UNIX_TIME         (on every machine, a minute or more before that time)
     scripts/bad_day.py report FOLDER                                                       (which has a copy of each machine's results)
 
+A light floor runs beside the load. It meets the hosts' noise and the load's own queues, and none of the faults.
 The lost zone's processes are paused, so that they fall silent and close no connection. Its storage nodes return with empty directories,
 and its member of etcd with its data. The slow disk stays slow, at 100 ms for each fsync, and the dead node stays dead.
 """
@@ -43,6 +44,7 @@ from cluster_rig import ROOT, output, sleep_until
 
 WRITER_ADDRESS, REPLICAS_ADDRESS = "127.0.0.1:6432", "127.0.0.1:6433"
 CLUSTER = ["--config", "cluster.toml"]
+FLOOR_PORT = 7601
 STATUS_PERIOD = 2
 LOG_TAIL_BYTES = 200_000
 # For each size: its default on separate machines, its default on one machine, and its meaning.
@@ -54,6 +56,7 @@ SIZES = {
     "clients": (2500, 100, "connections that pay, in all"),
     "lookups": (100_000, 1500, "look-ups a second, in all"),
     "lookup_clients": (1500, 50, "connections that look up, in all"),
+    "floor_rate": (50, 0, "requests a second of scripts/floor, all day, through each machine that may be the writer"),
     "interval": (60, 6, "the seconds of each of the 30 intervals. Faults are five intervals apart"),
 }
 
@@ -117,9 +120,24 @@ class Part:
         """Returns a descriptor that goes on meaning this process, even if it ends and its id is used again."""
         return os.pidfd_open(int((self.data / f"{self.program()}.pid").read_text()))
 
+    def floor_hosts(self) -> list[str]:
+        return self.day.db[:machines.LARGE_DATABASE_NODES] if self.day.floor_rate else []
+
+    def start_floors(self) -> list[subprocess.Popen[bytes]]:
+        """Waits until every machine has had time to begin its part."""
+        day = self.day
+        sleep_until(self.at - 5)
+        timing = f"-start-at {self.at} -warmup {day.interval}s -time {day.seconds - day.interval}s -every {day.interval}s"
+        flags = f"-shared -clients 1 -rate {day.floor_rate} {timing}"
+        return [machines.spawn(["floor", "client", "-writer", f"{host}:{FLOOR_PORT}", *flags.split()], self.data, self.results / f"floor-{host}.log", {})
+                for host in self.floor_hosts()]
+
     def suffer(self) -> None:
         """The part of a machine with a node or a member of etcd."""
         process, should_run = self.open_process(), True
+        if self.host in self.floor_hosts():
+            stores = ",".join(f"{host}:7600" for host in self.day.storage[:len(self.day.storage) // 6 * 6])
+            machines.spawn(["floor", "writer", "-listen", f":{FLOOR_PORT}", "-stores", stores], self.data, self.data / "floor-writer.log", {})
         for fault in FAULT_INTERVALS:
             if self.host not in self.day.victims(fault):
                 continue
@@ -178,6 +196,7 @@ class Part:
             (self.data / f"{name}.json").unlink(missing_ok=True)
             command = ["ledgerline", "bench", *f"{flags} {timing} --json {name}.json".split()]
             running[name] = machines.spawn(command, self.data, self.results / f"{name}.log", login)
+        floors = self.start_floors() if watches else []
         while watches and time.time() < self.at + day.seconds:
             self.note("status", **self.status())
             time.sleep(STATUS_PERIOD)
@@ -185,6 +204,8 @@ class Part:
             self.note("bench", name=name, code=process.wait())
             if (report := self.data / f"{name}.json").exists():
                 (self.results / f"{name}.day.json").write_text(json.dumps(condense(json.loads(report.read_text()), day.interval), separators=(",", ":")))
+        for floor in floors:
+            floor.wait()
         self.note("end")
 
 
@@ -230,7 +251,7 @@ def main() -> None:
     options["play"].add_argument("--at", type=int, required=True, help="the Unix time at which the load begins, the same on every machine")
     options["report"].add_argument("results", type=Path)
     for command in (options["here"], options["report"]):
-        command.add_argument("--p99-ms", type=float, default=20, help="the target for an interval without a failover")
+        command.add_argument("--p99-ms", type=float, default=20, help="the target for an interval without a failover, unless 1.5 times the floor is more")
     args = parser.parse_args()
     # A trace of every batch would make too long a log for a whole day.
     os.environ.setdefault("LEDGERLINE_LOG", "warn,ledgerline=info")

@@ -25,6 +25,7 @@ class Day:
     clients: int
     lookups: int
     lookup_clients: int
+    floor_rate: int
     interval: int
     zone_loss: str
     check: str

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import sys
 from collections import Counter
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ KINDS = ("payments", "lookups", "lag")
 STALL_TARGET_MS, LAG_TARGET_MS = 2000, 1000
 # A machine that acts later than this has not played the day that was planned.
 LATE_SECONDS = 1
+TIMES_THE_FLOOR = 1.5
 
 Json = dict[str, Any]
 
@@ -27,12 +29,16 @@ class Results:
     # The reports of the clients behind gateways, and of the one that measures the lag, by their hosts.
     loads: dict[str, Json]
     lags: dict[str, Json]
+    # The floor's p99 in each interval after the warm-up, by the host that it went through.
+    floors: dict[str, list[float]]
 
     @classmethod
     def read(cls, folder: Path) -> "Results":
         events = [json.loads(line) for path in folder.glob("*/events.jsonl") for line in path.read_text().split("\n")[:-1]]
         loads, lags = ({path.parent.name: json.loads(path.read_text()) for path in folder.glob(f"*/{name}.day.json")} for name in ("load", "lag"))
-        return cls(Day.read(next(folder.glob("*/day.json")).parent), sorted(events, key=lambda event: event["second"]), loads, lags)
+        floors = {path.stem.removeprefix("floor-"): [float(p99) for p99 in re.findall(r"span .* p99 (\S+)", path.read_text())]
+                  for path in folder.glob("*/floor-*.log")}
+        return cls(Day.read(next(folder.glob("*/day.json")).parent), sorted(events, key=lambda event: event["second"]), loads, lags, floors)
 
     def noted(self, what: str) -> list[Json]:
         return [event for event in self.events if event["what"] == what]
@@ -68,19 +74,20 @@ def show_intervals(results: Results, target_ms: float) -> list[str]:
         before, after = map(results.status_at, span)
         failover = before.get("epoch") != after.get("epoch")
         p50, p99 = (results.percentile("payments", number, share) for share in (0.5, 0.99))
-        if p99 > target_ms and not failover:
+        floor = next((spans[number - 1] for host in after.get("writers", []) if (spans := results.floors.get(host))), None)
+        if p99 > max(target_ms, TIMES_THE_FLOOR * (floor or 0)) and not failover:
             missed.append(p99)
         paid, looked = (sum(results.figures(kind, "done", *span)) / day.interval for kind in ("payments", "lookups"))
         refused = [round(sum(results.figures(kind, "refused", *span))) for kind in ("payments", "lookups")]
         standbys, archive = after.get("standbys") or {}, after.get("archive") or {}
-        rows.append([number, paid, p50, p99, max(results.figures("payments", "longest_stall_ms", *span), default=0.0), looked,
+        rows.append([number, paid, p50, p99, floor or "", max(results.figures("payments", "longest_stall_ms", *span), default=0.0), looked,
                      results.percentile("lookups", number, 0.99), "{}; {}".format(*refused), results.percentile("lag", number, 1.0),
                      " ".join(f"{count}×{copies}" for copies, count in after.get("copies", {}).items()),
                      f"{standbys.get('ready')}/{standbys.get('total')}", archive.get("lag_ms"),
                      faults.get(number, "") + " (failover)" * failover])
-    table(f"Interval of {day.interval} s | Payments a second | p50, ms | p99 | Longest stall | Look-ups a second | p99 | Refused payments; look-ups | "
-          "Most lag | Groups × copies | Standbys ready | Archive's lag | Event", rows)
-    return [f"the p99 was over {target_ms:g} ms in {len(missed)} intervals without a failover, and at worst {max(missed):,.0f} ms"] if missed else []
+    table(f"Interval of {day.interval} s | Payments a second | p50, ms | p99 | The floor's | Longest stall | Look-ups a second | p99 | "
+          "Refused payments; look-ups | Most lag | Groups × copies | Standbys ready | Archive's lag | Event", rows)
+    return [f"the p99 missed its target in {len(missed)} intervals without a failover, and at worst {max(missed):,.0f} ms"] if missed else []
 
 
 def phases(day: Day) -> list[tuple[str, int, int]]:
