@@ -9,7 +9,7 @@ use ledgerline_host::Instant;
 
 use super::MAX_OUTSTANDING;
 
-/// Each answered read earns one token, so one read in this many can be hedged.
+/// Each page that is received earns one token, so one read in this many can be hedged.
 const TOKENS_PER_HEDGE: u64 = 25;
 /// A database node that reads little still has to get past a storage node that is gone.
 const TIME_PER_TOKEN: Duration = Duration::from_millis(2);

@@ -14,6 +14,10 @@
 //! *home*, which is the same for every database node. So each filter is kept once, all nodes' memory
 //! serves, and a writer in another zone finds the filters in place. A node that mostly probes sends its page reads
 //! to the homes too. Those are mostly for splits, after which the home must read the leaf anyway.
+//!
+//! Any other copy has to read its disk for a probe. A busy writer sends a node hundreds of probes in the few
+//! milliseconds for which that may be descheduled, and their disk reads would delay the next node in turn. So probes
+//! earn no hedges, and leave their home together only once it has *lapsed*: given no prompt answer for a long time.
 
 pub mod asking;
 mod budget;
@@ -62,8 +66,6 @@ const MOST_BACKOFF_DOUBLINGS: u32 = 4;
 /// A probe at a node that is answering others is not hedged before this, since another copy would most
 /// likely have to read its disk. One that takes longer is waiting for a slow disk itself.
 const PROBE_PATIENCE: Duration = Duration::from_millis(8);
-/// A probe stays with a copy that reads avoid for no longer than this, since that one has the filters.
-const PROBE_LOYALTY: Duration = Duration::from_millis(50);
 /// A node mostly probes while it makes more than so many probes for each page read.
 const PROBES_PER_READ: i32 = 4;
 /// Bounds the score that says so, which therefore soon follows a new workload.
@@ -325,8 +327,9 @@ impl Reads {
         id: u64,
         answer: Result<Fetched, Refusal>,
     ) -> Option<Finished> {
+        let patience = self.patience();
         let source = &mut self.sources[*self.places.get(&from)?];
-        let sent = source.note_answer(now, id);
+        let sent = source.note_answer(now, id, patience);
         let read = self.reads.get_mut(&id)?;
         let is_apt = |fetched: &Fetched| match (fetched, &read.request) {
             (Fetched::Page(page), _) => page.lsn() <= read.upto,
@@ -336,7 +339,9 @@ impl Reads {
             Ok(fetched) if is_apt(&fetched) => {
                 let latency = now.since(sent.map_or(read.began, |sent| sent.at));
                 self.usual_latency = (self.usual_latency * 63 + latency.min(MOST_PATIENCE)) / 64;
-                self.budget.earn_for_read();
+                if matches!(fetched, Fetched::Page(_)) {
+                    self.budget.earn_for_read();
+                }
                 return self.finish(now, id, Ok(fetched));
             }
             Err(Refusal::TooOld) => read.too_old = true,
@@ -395,7 +400,8 @@ impl Reads {
     fn send_waiting_probes(&mut self, now: Instant, actions: &mut Actions) {
         let is_busy = |reads: &Self, node| {
             let source = reads.places.get(&node).map(|&place| &reads.sources[place]);
-            source.is_some_and(|source| source.is_worth_asking() && !source.has_room(true))
+            let patience = reads.patience();
+            source.is_some_and(|source| !source.has_lapsed(now, patience) && !source.has_room(true))
         };
         let nodes: Vec<NodeId> = self.waiting_probes.keys().copied().collect();
         for node in nodes {
@@ -480,6 +486,7 @@ impl Reads {
     /// Sends a read to a copy, has it back off, or ends it. Returns false if the read has to stay
     /// at the head of its queue.
     fn try_send(&mut self, now: Instant, id: u64, actions: &mut Actions) -> bool {
+        let patience = self.patience();
         let Some(read) = self.reads.get_mut(&id) else { return true };
         let Some(map) = &self.map else { return false };
         let ((page, at), key) = (read.request.place(), read.request.key());
@@ -492,7 +499,7 @@ impl Reads {
                 let homes = self.homes[group.index()];
                 let first = if self.probing_score > 0 { homes[0].into() } else { 0 };
                 match key {
-                    Some(_) => choose_for_probe(now, copies, homes, read.asked),
+                    Some(_) => choose_for_probe((now, patience), copies, homes, read.asked),
                     None => choose(now, copies, first, read.asked),
                 }
             }
@@ -529,7 +536,7 @@ impl Reads {
                     ReadPage { id, group, page, upto: read.upto },
                     key,
                 ));
-                self.next_lateness_check = self.next_lateness_check.min(now + self.patience());
+                self.next_lateness_check = self.next_lateness_check.min(now + patience);
                 return true;
             }
         };
@@ -554,17 +561,16 @@ fn choose(now: Instant, copies: [&Source; COPIES], first: usize, asked: u8) -> C
     }
 }
 
-/// Chooses the first of a group's `homes` that answers and has not been asked. Any other copy would have to
+/// Chooses the first of a group's `homes` that has neither lapsed nor been asked. Any other copy would have to
 /// read the page from its disk, to make a filter of its own. To spread an overload would therefore add to it.
 fn choose_for_probe(
-    now: Instant,
+    (now, patience): (Instant, Duration),
     copies: [&Source; COPIES],
     homes: [u8; COPIES],
     asked: u8,
 ) -> Choice {
     let unasked = || homes.into_iter().map(usize::from).filter(|rank| asked >> rank & 1 == 0);
-    let answering = unasked().filter(|&rank| copies[rank].is_worth_asking());
-    match answering.min_by_key(|&rank| copies[rank].is_avoided(now + PROBE_LOYALTY)) {
+    match unasked().find(|&rank| !copies[rank].has_lapsed(now, patience)) {
         Some(rank) if copies[rank].has_room(true) => Choice::Copy(rank),
         Some(rank) => Choice::HomeBusy(copies[rank].node),
         None => unasked()

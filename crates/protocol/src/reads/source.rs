@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 
+use super::MOST_SILENCE;
 use crate::NodeId;
 
 /// Bounds the requests outstanding at one node. It is enough to keep a disk busy across a round
@@ -30,6 +31,8 @@ const AVOID_AFTER_REFUSAL: Duration = Duration::from_millis(10);
 /// is always slow gets few reads, and one that was descheduled for a moment is soon used again.
 const AVOID_FACTOR: u32 = 4;
 const MOST_AVOIDANCE: Duration = Duration::from_millis(500);
+/// An answer within this time is prompt, however fast the others are. So a node in a distant zone keeps its probes.
+const ALWAYS_PROMPT: Duration = Duration::from_millis(20);
 
 pub(super) struct Source {
     pub node: NodeId,
@@ -46,6 +49,10 @@ pub(super) struct Source {
     /// The node had requests and answered none for too long, and it has not answered since.
     is_silent: bool,
     avoided_until: Instant,
+    /// The time of the node's last prompt answer, or of a later request that found it prompt and idle.
+    prompt_at: Instant,
+    /// Its last answer was not prompt.
+    is_slow: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +74,8 @@ impl Source {
             quiet_since: Instant::default(),
             is_silent: false,
             avoided_until: Instant::default(),
+            prompt_at: Instant::default(),
+            is_slow: false,
         }
     }
 
@@ -92,6 +101,12 @@ impl Source {
         !self.is_silent || self.outstanding.is_empty()
     }
 
+    /// Says whether new probes should go elsewhere, as the node has long been silent or slow. It is still sent
+    /// one at a time, and has them all back with its first prompt answer.
+    pub fn has_lapsed(&self, now: Instant, patience: Duration) -> bool {
+        self.probes > 0 && now.since(self.prompt_at) >= patience + MOST_SILENCE
+    }
+
     pub fn is_avoided(&self, now: Instant) -> bool {
         self.is_silent || now < self.avoided_until
     }
@@ -112,21 +127,28 @@ impl Source {
     pub fn note_request(&mut self, now: Instant, id: u64, is_probe: bool) {
         if self.outstanding.is_empty() {
             self.quiet_since = now;
+            if !self.is_silent && !self.is_slow {
+                self.prompt_at = now;
+            }
         }
         self.probes += usize::from(is_probe);
         self.outstanding.push_back(Sent { id, at: now, is_probe, is_watched: true });
     }
 
     /// Gives the request that is answered, unless it was taken for lost or the answer is a repeat.
-    pub fn note_answer(&mut self, now: Instant, id: u64) -> Option<Sent> {
+    pub fn note_answer(&mut self, now: Instant, id: u64, patience: Duration) -> Option<Sent> {
         if std::mem::take(&mut self.is_silent) {
             let avoidance = MOST_AVOIDANCE.min(now.since(self.quiet_since) * AVOID_FACTOR);
             self.avoided_until = now + avoidance;
         }
         self.quiet_since = now;
+        self.is_slow = true;
         let sent =
             self.outstanding.remove(self.outstanding.iter().position(|sent| sent.id == id)?)?;
         self.probes -= usize::from(sent.is_probe);
+        if now.since(sent.at) < patience.max(ALWAYS_PROMPT) {
+            (self.prompt_at, self.is_slow) = (now, false);
+        }
         Some(sent)
     }
 

@@ -375,3 +375,58 @@ fn questions_are_spaced_further_while_their_answers_are_slow() {
     let [quick, slow, stalled] = counts;
     assert!(quick >= 490 && (200..300).contains(&slow) && stalled >= 160, "{counts:?}");
 }
+
+/// Sends 240,000 probes a second, which the nodes answer together once they are `delay` old. Counts those
+/// that went elsewhere than to their homes.
+fn count_strays(
+    fleet: &mut Fleet,
+    duration: Duration,
+    delay: impl Fn(NodeId) -> Duration,
+) -> usize {
+    const PER_STEP: u32 = 3 * GROUPS;
+    let homes = probe_each_group(&mut Fleet::new(STEP));
+    let (end, sent_before) = (fleet.now + duration, fleet.sent.len());
+    while fleet.now < end {
+        (0..PER_STEP).for_each(|_| fleet.begin_probe());
+        fleet.poll();
+        fleet.now = fleet.now + STEP;
+        for (&id, node) in &mut fleet.nodes {
+            let began = |read: &ReadPage| at(0) + STEP * ((read.id - 1) as u32 / PER_STEP);
+            let is_due = |(read, _): &mut (ReadPage, _)| fleet.now.since(began(read)) >= delay(id);
+            while let Some((read, _)) = node.queue.pop_front_if(is_due) {
+                fleet.reads.handle_answer(fleet.now, id, read.id, Ok(Fetched::Absent));
+            }
+        }
+    }
+    let home_of = |page: PageId| homes[(page.0 + u64::from(GROUPS) - 1) as usize % homes.len()];
+    fleet.sent[sent_before..].iter().filter(|&&(_, node, page)| node != home_of(page)).count()
+}
+
+#[test]
+fn a_busy_writers_probes_stay_with_homes_that_stall_for_moments() {
+    let homes = probe_each_group(&mut Fleet::new(STEP));
+    let (mut fleet, mut strays) = (Fleet::new(STEP), 0);
+    for &stalled in homes.iter().cycle().take(20) {
+        let delay = |node| if node == stalled { Duration::MAX } else { STEP };
+        strays += count_strays(&mut fleet, 15 * MILLISECOND, delay);
+        strays += count_strays(&mut fleet, 15 * MILLISECOND, |_| STEP);
+    }
+    assert!(strays * 200 < fleet.sent.len(), "{strays} of {}", fleet.sent.len());
+}
+
+#[test]
+fn probes_leave_a_home_that_stays_silent_or_slow_and_return_with_its_first_prompt_answers() {
+    let home = probe_each_group(&mut Fleet::new(STEP))[0];
+    for slowness in [Duration::MAX, 200 * MILLISECOND, 40 * MILLISECOND] {
+        let mut fleet = Fleet::new(STEP);
+        let delay = |node| if node == home { slowness } else { STEP };
+        count_strays(&mut fleet, 100 * MILLISECOND, delay);
+        let sent_before = fleet.sent.len();
+        count_strays(&mut fleet, 1200 * MILLISECOND, delay);
+        let at_home = fleet.sent[sent_before..].iter().filter(|&&(_, node, _)| node == home);
+        assert!(at_home.count() < 100, "at {slowness:?}");
+
+        count_strays(&mut fleet, MILLISECOND, |_| STEP);
+        assert_eq!(count_strays(&mut fleet, 10 * MILLISECOND, |_| STEP), 0);
+    }
+}
