@@ -97,7 +97,7 @@ pub fn answer_probes_at_once(store: &Store, link: &Link, probes: &mut Vec<(ReadP
     let absent: Vec<u64> = probes.extract_if(.., is_absent).map(|(read, _)| read.id).collect();
     if !absent.is_empty() {
         store.metrics.probes_by_filter.inc_by(absent.len() as u64);
-        link.send_soon(store.encode_reply(ReplyBody::Absent(absent)));
+        store.reply(link, ReplyBody::Absent(absent));
     }
 }
 
