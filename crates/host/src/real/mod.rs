@@ -12,6 +12,7 @@ mod listings;
 mod memo;
 mod mounts;
 mod network;
+mod object_file;
 mod objects;
 mod pending;
 mod processor;

@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 
 use super::lazy_runtime::LazyRuntime;
 use super::listings::{CheckedListings, failure, list_files};
+use super::object_file;
 use crate::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 
 /// Signing and encrypting a large upload takes milliseconds, which must not be spent on a thread
@@ -167,26 +168,19 @@ impl ObjectStore for Store {
     }
 
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, ObjectResult<()>> {
-        let (path, file) = (Path::from(name), self.folder.as_ref().map(|root| root.join(name)));
-        let root = self.folder.clone();
+        let (path, root) = (Path::from(name), self.folder.clone());
+        let place = root.map(|root| (root.join(name), root));
         self.run(|objects| async move {
-            if let Some((root, file)) = root.zip(file.clone()) {
-                let make = move || {
-                    make_root(&root).map_err(|it| failure(&root, &it))?;
-                    make_folder_of(&file).map_err(|it| failure(&file, &it))
-                };
-                let made = spawn_blocking(make).await;
-                made.map_err(|it| ObjectError::Unavailable(it.to_string()))??;
+            if let Some((file, root)) = place {
+                let put = spawn_blocking(move || put_file(&root, &file, &bytes)).await;
+                return put.map_err(|it| ObjectError::Unavailable(it.to_string()))?;
             }
             match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
                 Ok(_) => Ok(()),
-                Err(Error::AlreadyExists { .. }) => Err(match file {
-                    Some(file) => taken_file(file).await,
-                    // S3 also refuses a put that races with another, and neither need have made it.
-                    None => match objects.head(&path).await {
-                        Ok(_) => ObjectError::Exists,
-                        Err(error) => ObjectError::Unavailable(describe(&error)),
-                    },
+                // S3 also refuses a put that races with another, and neither need have made it.
+                Err(Error::AlreadyExists { .. }) => Err(match objects.head(&path).await {
+                    Ok(_) => ObjectError::Exists,
+                    Err(error) => ObjectError::Unavailable(describe(&error)),
                 }),
                 Err(error) => Err(without_object(error)),
             }
@@ -265,6 +259,19 @@ impl ObjectStore for Store {
     }
 }
 
+fn put_file(root: &std::path::Path, file: &std::path::Path, bytes: &[u8]) -> ObjectResult<()> {
+    make_root(root).map_err(|it| failure(root, &it))?;
+    make_folder_of(file).map_err(|it| failure(file, &it))?;
+    match object_file::create(file, bytes) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(ObjectError::Exists),
+        Err(error) if error.kind() == std::io::ErrorKind::ReadOnlyFilesystem => {
+            Err(ObjectError::Refused(format!("{}: {error}", file.display())))
+        }
+        Err(error) => Err(failure(file, &error)),
+    }
+}
+
 /// Makes the folder if there is none, closed to all but its owner and group. One that exists is the operator's.
 fn make_root(root: &std::path::Path) -> std::io::Result<()> {
     let missing = root.ancestors().take_while(|it| !it.exists()).count();
@@ -283,16 +290,6 @@ fn make_folder_of(file: &std::path::Path) -> std::io::Result<()> {
     // Only root may give a folder away.
     lchown(folder, Some(owner.uid()), Some(owner.gid())).ok();
     above.sync_all()
-}
-
-/// Decides what a put that collided may say. `Exists` lets the caller count the object as durable.
-async fn taken_file(file: PathBuf) -> ObjectError {
-    // Whoever made the file may have died before it synced the name.
-    let sync = move || std::fs::File::open(file.parent().unwrap_or(&file))?.sync_all();
-    match spawn_blocking(sync).await.map_err(std::io::Error::other).flatten() {
-        Ok(()) => ObjectError::Exists,
-        Err(error) => ObjectError::Unavailable(error.to_string()),
-    }
 }
 
 /// Sorts the error of a call that names no existing object, so that what is missing is the bucket.
