@@ -22,10 +22,11 @@ pub(super) fn create(path: &Path, bytes: &[u8]) -> io::Result<bool> {
     // Listings leave out a name that has this mark.
     let mut draft = path.as_os_str().to_owned();
     draft.push(format!("#{}", rand::random::<u64>()));
-    let linked = write_draft(draft.as_ref(), bytes).and_then(|()| match fs::hard_link(&draft, path) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
-        outcome => outcome.map(|()| true),
-    });
+    let linked =
+        write_draft(draft.as_ref(), bytes).and_then(|()| match fs::hard_link(&draft, path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            outcome => outcome.map(|()| true),
+        });
     fs::remove_file(&draft).ok();
     let is_new = linked?;
     // Whoever made an older file may have died before it synced the name.
