@@ -283,6 +283,7 @@ fn keep_filter(
     let filter = Filter::of(page);
     let Contents { tail, filters, .. } = &mut *segment.contents.lock();
     filters.keep((&store.filter_room, tail), read.page, filter, read.upto);
+    filters.expect_split(tail, read.page, page, read.upto);
     Ok(())
 }
 

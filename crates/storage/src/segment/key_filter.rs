@@ -3,7 +3,7 @@
 //! A leaf gets a filter when it is first probed, or when its neighbours are (`background/filters.rs`), or when
 //! a split makes it in a tree that is being probed. The filter then takes in the keys of each later record for the leaf.
 //! Keys are never taken out, so it is true at every point from its start on. It is
-//! made anew whenever the leaf is read, as it is for a false positive.
+//! made anew whenever the leaf is read, as it is for a false positive, and when the leaf is split (`full_leaves.rs`).
 //!
 //! A filter is a cache entry of about a twentieth of its page's size, and nothing relies on keeping it.
 //! Each segment holds its own under its own lock, and all draw on one [`FilterRoom`].
@@ -16,9 +16,10 @@ use ledgerline_log::page::{KeyHash, formatted_leaf_tree};
 use ledgerline_log::{Lsn, Page, PageId};
 
 use crate::layer::ClockMap;
-use crate::layer::changes::Changes;
+use crate::layer::changes::{Changes, Version};
 use crate::segment::Segment;
 use crate::segment::bloom::Filter;
+use crate::segment::full_leaves::FullLeaves;
 use crate::segment::tail::{self, Tail};
 
 /// About what a filter takes beside its words, in a table that is two thirds full.
@@ -63,6 +64,8 @@ struct Series {
     trial: Trial,
     /// The new leaves of these get filters.
     trees: Trees,
+    /// These have taken their records up to `covered` too.
+    full_leaves: FullLeaves,
     /// It has had all that the segment's saved filters can give it.
     is_restored: bool,
     room: Arc<FilterRoom>,
@@ -252,6 +255,20 @@ impl Filters {
         series.insert(page, filter);
     }
 
+    /// Takes a page that has been read as of the durable slice `upto`, in case that was in order to split it.
+    pub fn expect_split(&mut self, tail: &mut Tail, id: PageId, page: &Page, upto: Lsn) {
+        let is_wanted = upto >= tail.base() && FullLeaves::wants(page);
+        let Some(series) = self.0.as_mut().filter(|_| is_wanted) else { return };
+        let (mut version, mut later) =
+            (Version { page: page.clone(), lsn: upto }, Changes::default());
+        if upto < series.covered {
+            tail.read(id, upto, series.covered, &mut later);
+        }
+        if version.advance(&later, later.len()).is_ok() {
+            series.full_leaves.add(id, version);
+        }
+    }
+
     /// Keeps a filter that no probe has asked for yet, as [`Self::keep`] does, unless there is no room or
     /// it comes too late. Says whether it did.
     pub fn keep_unasked(
@@ -308,6 +325,7 @@ impl Series {
             idle_flushes: 0,
             trial: Trial::default(),
             trees: Trees::default(),
+            full_leaves: FullLeaves::default(),
             is_restored: false,
             room,
         }
@@ -319,7 +337,9 @@ impl Series {
         }
         for (lsn, records) in tail.between(self.covered, upto) {
             for record in tail::records(records) {
-                if let Some(filter) = self.filters.peek(record.page) {
+                if let Some(filter) = self.full_leaves.apply(record.page, lsn, record.change) {
+                    self.insert(record.page, filter);
+                } else if let Some(filter) = self.filters.peek(record.page) {
                     filter.add_record(record.change);
                 } else if let Some(filter) = self.trees.filter_of_record(lsn, record.change) {
                     self.trial.made += 1;

@@ -1,6 +1,7 @@
 //! One copy of one group: layers on disk, and the slices after them in memory.
 
 pub mod bloom;
+mod full_leaves;
 pub mod key_filter;
 pub mod rebuild;
 pub mod stack;

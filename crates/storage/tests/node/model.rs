@@ -152,6 +152,20 @@ impl Model {
         self.push(BTreeMap::from([(page, change)]))
     }
 
+    /// Adds `added` random keys to a leaf, after taking out its first `removed`, as a split does.
+    pub fn edit_leaf(&mut self, id: PageId, removed: usize, added: usize) -> Shipment {
+        let (page, mut change) = (self.pages.entry(id).or_insert_with(Page::zeroed), Vec::new());
+        if page.is_empty() {
+            Change(&mut change).format(1, 0);
+        }
+        Change(&mut change).remove(0..removed);
+        for _ in 0..added {
+            Change(&mut change).put(&self.rng.next_u64().to_be_bytes(), &[0; 16]);
+        }
+        page.apply(self.next, &change).unwrap();
+        self.push(BTreeMap::from([(id, change)]))
+    }
+
     /// Empties the pages, as the writer does those of a dropped table.
     pub fn free(&mut self, pages: impl Iterator<Item = PageId>) -> Shipment {
         let mut change = Vec::new();

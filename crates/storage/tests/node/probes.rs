@@ -163,3 +163,53 @@ fn a_damaged_layer_denies_no_key_and_filters_are_true_after_its_repair() {
         });
     }
 }
+
+async fn edit_leaf(fleet: &mut Fleet, page: PageId, removed: usize, added: usize) -> Lsn {
+    let batch = fleet.model.edit_leaf(page, removed, added);
+    let head = batch.header.lsn;
+    fleet.send(0, fleet.append(vec![batch]));
+    fleet.until_it_has(0, head).await;
+    fleet.durable = head;
+    head
+}
+
+#[test]
+fn a_leaf_that_is_read_and_then_split_has_a_filter_of_just_the_keys_that_stay() {
+    // The read comes before or after the filters have taken in a later record, or is itself ahead of them.
+    let orders = [(false, false), (false, true), (true, false)];
+    // Finding a key renews the filter, so each run asks for the key of just one record.
+    for ((reads_at_head, is_probed_first), record) in
+        orders.into_iter().flat_map(|order| (1..6).map(move |it| (order, it)))
+    {
+        simulate(1, 1, async |fleet| {
+            fleet.limits.unfiltered_probes = u64::MAX;
+            fleet.machines[0].kill();
+            fleet.start_and_admit(0).await;
+            let page = PageId(1);
+            let first = edit_leaf(fleet, page, 0, 100).await;
+            fleet.probe(0, (page, KeyHash(7)), first).await.unwrap();
+            let full = edit_leaf(fleet, page, 0, 160).await;
+            let head = edit_leaf(fleet, page, 0, 10).await;
+            if is_probed_first {
+                fleet.probe(0, (page, KeyHash(7)), head).await.unwrap();
+            }
+            fleet.read(0, page, if reads_at_head { head } else { full }).await.unwrap();
+            let before_split = edit_leaf(fleet, page, 0, 10).await;
+            edit_leaf(fleet, page, 140, 1).await;
+            let head = edit_leaf(fleet, page, 0, 10).await;
+
+            let keys_at = |lsn| Vec::from_iter(fleet.model.page(page, lsn).key_hashes());
+            let (old, new) = (keys_at(before_split), keys_at(head));
+            let [earlier, later] =
+                [record - 1, record].map(|it| keys_at(fleet.model.batches[it].lsn()));
+            let key = *new.iter().find(|it| later.contains(it) && !earlier.contains(it)).unwrap();
+            let reads_before = fleet.metric(0, PROBES_BY_PAGE);
+            for &key in &old[..20] {
+                assert_eq!(fleet.probe(0, (page, key), head).await, Ok(false));
+            }
+            assert_eq!(fleet.metric(0, PROBES_BY_PAGE), reads_before);
+            assert_eq!(fleet.probe(0, (page, key), head).await, Ok(true));
+            assert_eq!(fleet.probe(0, (page, old[0]), before_split).await, Ok(true));
+        });
+    }
+}
