@@ -71,7 +71,7 @@ pub struct Limits {
     pub scrub_pause: Duration,
     /// How many copies and repairs run at once, unless they are urgent.
     pub copies: usize,
-    /// Threads that serve page reads.
+    /// Threads that serve page reads. As many make key filters.
     pub readers: usize,
     /// The cache has this many bytes for recent records of the pages that are read, and for layers'
     /// indexes. Those also get a thousandth of what the node holds.

@@ -49,9 +49,10 @@ struct Earlier {
     filters: VecDeque<(PageId, Filter)>,
 }
 
-pub async fn run(store: Arc<Store>) {
+/// Runs one of the tasks. Commits are slow until the filters are there, so several share the segments.
+pub async fn run(store: Arc<Store>, task: usize) {
     let (mut trees, mut laps) = (Trees::default(), FxHashMap::<GroupId, Lap>::default());
-    let mut files = SavedFiles::find(&store).await;
+    let mut files = SavedFiles::find(&store, task).await;
     for segment in store.segments().values() {
         files.restore(segment).await;
     }
@@ -62,9 +63,9 @@ pub async fn run(store: Arc<Store>) {
             files.bring_up_to_date().await;
             looked = store.host.now();
         }
-        let next = store.host.timeout(look_every, store.unfiltered.leaves.pop()).await;
+        let next = store.host.timeout(look_every, store.unfiltered.leaves[task].pop()).await;
         let Some(UnfilteredLeaf { group, tree }) = next.flatten() else { continue };
-        let Some(segment) = store.segment(group) else { continue };
+        let Some(segment) = store.segment(group).filter(|it| files.is_for(it.id)) else { continue };
         if files.restore(&segment).await {
             continue;
         }

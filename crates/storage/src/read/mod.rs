@@ -263,7 +263,10 @@ async fn serve_probe(
         let has_key = page.key_hashes().any(|held| held == key);
         if by_filter.is_none() {
             store.metrics.unfiltered_probes.inc();
-            store.note_unfiltered(UnfilteredLeaf { group: read.group, tree: page.tree() });
+            store.note_unfiltered(
+                segment.id,
+                UnfilteredLeaf { group: read.group, tree: page.tree() },
+            );
         } else if !has_key {
             store.metrics.false_positives.inc();
         }

@@ -760,8 +760,10 @@ fn spawn_tasks(
     }
     store.spawn("merger", Priority::Background, merge::run(store.clone()));
     store.spawn("freer", Priority::Background, free::run(store.clone()));
-    // Inserts wait for disks until it has made their filters, and it takes locks that the journal needs.
-    store.spawn("filters", Priority::Foreground, filters::run(store.clone()));
+    // Inserts wait for disks until these have made their filters, and they take locks that the journal needs.
+    for task in 0..store.unfiltered.leaves.len() {
+        store.spawn("filters", Priority::Foreground, filters::run(store.clone(), task));
+    }
     store.spawn("preloader", Priority::Background, preload::run(store.clone()));
     store.spawn("sweeper", Priority::Background, predecessors::run(store.clone(), meta.clone()));
     store.spawn("room", Priority::Foreground, room::run(store.clone()));

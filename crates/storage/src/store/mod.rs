@@ -165,7 +165,7 @@ impl Store {
             metrics: Metrics::new(&host.metrics),
             bad_frames: BadFrames::new(&host),
             filter_room: FilterRoom::new(cache.room_for_filters() + limits.filter_bytes),
-            unfiltered: Unfiltered::default(),
+            unfiltered: Unfiltered::new(limits.readers),
             cache,
             read_credit: AtomicU64::new(0),
             idle_at: AtomicU64::new(u64::MAX),
@@ -389,7 +389,7 @@ impl Store {
         self.events.close();
         self.preloads.close();
         self.removed_files.close();
-        self.unfiltered.leaves.close();
+        self.unfiltered.leaves.iter().for_each(Queue::close);
         self.flush_wanted.notify_one();
         self.stacks_changed.notify_one();
         self.tasks.end().await;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::GroupId;
+use ledgerline_protocol::SegmentId;
 use parking_lot::Mutex;
 
 use super::Store;
@@ -22,10 +23,23 @@ pub struct UnfilteredLeaf {
     pub tree: u64,
 }
 
-#[derive(Default)]
 pub struct Unfiltered {
-    pub leaves: Queue<UnfilteredLeaf>,
+    /// There is one for each task that makes filters.
+    pub leaves: Vec<Queue<UnfilteredLeaf>>,
     window: Mutex<Window>,
+}
+
+impl Unfiltered {
+    pub fn new(tasks: usize) -> Self {
+        Self { leaves: (0..tasks).map(|_| Queue::default()).collect(), window: Mutex::default() }
+    }
+
+    /// Returns the number of the one task that makes, saves and restores the segment's filters.
+    pub fn task_of(&self, segment: SegmentId) -> usize {
+        // A node's segments may be numbered in steps of any size.
+        (u64::from(segment.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize
+            % self.leaves.len()
+    }
 }
 
 #[derive(Default)]
@@ -39,7 +53,7 @@ struct Window {
 impl Store {
     /// Counts the leaf, and queues it if such leaves are coming fast. A few cost the disk little, and are
     /// more likely the busy leaves of a large tree than a sample of them all.
-    pub fn note_unfiltered(&self, leaf: UnfilteredLeaf) {
+    pub fn note_unfiltered(&self, segment: SegmentId, leaf: UnfilteredLeaf) {
         let (now, filtered) = (self.host.now(), self.metrics.probes_by_filter.get());
         let window = &mut *self.unfiltered.window.lock();
         if now.since(window.began) >= WINDOW {
@@ -48,7 +62,9 @@ impl Store {
         window.unfiltered += 1;
         let probes = filtered.saturating_sub(window.filtered_before) + window.unfiltered;
         if window.unfiltered > self.limits.unfiltered_probes.max(probes / PROBES_PER_UNFILTERED) {
-            self.unfiltered.leaves.offer(leaf, 1, MAX_WAITING).ok();
+            self.unfiltered.leaves[self.unfiltered.task_of(segment)]
+                .offer(leaf, 1, MAX_WAITING)
+                .ok();
         }
     }
 }

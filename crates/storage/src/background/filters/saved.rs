@@ -37,8 +37,10 @@ const SPARE_SHARE: u64 = 8;
 /// The journal's task waits for a segment's lock, so no more filters than this are visited under it.
 const FILTERS_PER_LOCK: usize = 256;
 
+/// The files of one task's segments.
 pub struct SavedFiles<'a> {
     store: &'a Store,
+    task: usize,
     files: BTreeMap<SegmentId, Saved>,
 }
 
@@ -51,15 +53,21 @@ struct Saved {
 
 impl<'a> SavedFiles<'a> {
     /// The start has removed the files that are ahead of their segments' layers.
-    pub async fn find(store: &'a Store) -> Self {
-        let mut found = Self { store, files: BTreeMap::new() };
+    pub async fn find(store: &'a Store, task: usize) -> Self {
+        let mut found = Self { store, task, files: BTreeMap::new() };
         for name in store.disk.list().await.unwrap_or_default() {
             // The names are sorted, so a segment's newest file comes last.
-            if let Some((segment, upto)) = store.identity.filter_file_of(&name) {
+            if let Some((segment, upto)) = store.identity.filter_file_of(&name)
+                && found.is_for(segment)
+            {
                 found.replace(segment, Some(Saved { upto, bytes: 0 })).await;
             }
         }
         found
+    }
+
+    pub fn is_for(&self, segment: SegmentId) -> bool {
+        self.store.unfiltered.task_of(segment) == self.task
     }
 
     /// Restores the segment's filters, unless it has no file or they are restored already. Says whether it tried.
@@ -92,6 +100,9 @@ impl<'a> SavedFiles<'a> {
         let weight = |segment: &Segment| segment.contents.lock().filters.weight();
         let most_weight = segments.values().map(|segment| weight(segment)).max().unwrap_or(0);
         for segment in segments.values() {
+            if !self.is_for(segment.id) {
+                continue;
+            }
             let saved = self.files.get(&segment.id).copied();
             let (stack, bytes, is_restored) = {
                 let Contents { stack, filters, .. } = &*segment.contents.lock();
