@@ -2,14 +2,14 @@
 //! merges do not change a snapshot, so it can give any page as of any LSN between its fold point and
 //! its end.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use ledgerline_log::{Lsn, PageId};
 
-use crate::layer::{ALL_PAGES, BadBlock, Cursor, Key, Layer, PageInput};
-use crate::segment::{Segment, tail};
+use crate::layer::{ALL_PAGES, BadBlock, Cursor, Layer, PageInput};
+use crate::segment::Segment;
+use crate::segment::tail::{SortedRecord, Tail};
 use crate::store::Store;
 
 pub struct Snapshot {
@@ -20,28 +20,19 @@ pub struct Snapshot {
     pub folded: Lsn,
     pub upto: Lsn,
     layers: Vec<Arc<Layer>>,
-    /// The tail's records in key order, each with its place in `recent_bytes`.
-    recent: Vec<(Key, Range<usize>)>,
-    recent_bytes: Vec<u8>,
+    /// The copy of the tail, and its records in key order.
+    slices: Tail,
+    order: Vec<SortedRecord>,
 }
 
 impl Snapshot {
     pub fn take(store: &Store, segment: Arc<Segment>, after: Lsn) -> Self {
-        let mut slices = tail::Tail::default();
+        let mut slices = Tail::default();
         let stack = segment.copy_tail(after, store.known().durable, &mut slices);
-        let mut recent = Vec::new();
-        let mut recent_bytes = Vec::new();
-        for (lsn, encoded) in slices.between(after, Lsn::MAX) {
-            for record in tail::records(encoded) {
-                let start = recent_bytes.len();
-                recent_bytes.extend_from_slice(record.change);
-                recent.push((Key { page: record.page, lsn }, start..recent_bytes.len()));
-            }
-        }
-        recent.sort_unstable_by_key(|(key, _)| *key);
+        let order = slices.sort_by_page();
         let layers = stack.layers().iter().filter(|it| it.info.upto > after).cloned().collect();
         let (folded, upto) = (stack.folded(), slices.end());
-        Self { segment, after, folded, upto, layers, recent, recent_bytes }
+        Self { segment, after, folded, upto, layers, slices, order }
     }
 
     /// Begins to go through the pages, with a cursor in each layer that begins before `upto`.
@@ -51,8 +42,8 @@ impl Snapshot {
         let opening = layers.map(|layer| Cursor::open(layer, access, step_bytes, ALL_PAGES));
         Ok(Scan {
             cursors: try_join_all(opening.collect::<Vec<_>>()).await?,
-            recent: &self.recent,
-            recent_bytes: &self.recent_bytes,
+            recent: &self.order,
+            slices: &self.slices,
             input: PageInput::default(),
             most_bytes: step_bytes,
         })
@@ -63,8 +54,8 @@ impl Snapshot {
 /// the archive, one page can have gigabytes of records.
 pub struct Scan<'a> {
     cursors: Vec<Cursor<'a>>,
-    recent: &'a [(Key, Range<usize>)],
-    recent_bytes: &'a [u8],
+    recent: &'a [SortedRecord],
+    slices: &'a Tail,
     input: PageInput,
     most_bytes: usize,
 }
@@ -72,7 +63,7 @@ pub struct Scan<'a> {
 impl Scan<'_> {
     /// The lowest page of which something has not been taken.
     pub fn page(&self) -> Option<PageId> {
-        let next_recent = self.recent.first().map(|(key, _)| key.page);
+        let next_recent = self.recent.first().map(|record| record.page);
         self.cursors.iter().filter_map(Cursor::page).chain(next_recent).min()
     }
 
@@ -83,11 +74,12 @@ impl Scan<'_> {
         for cursor in self.cursors.iter_mut().filter(|cursor| cursor.page() == Some(page)) {
             cursor.take(page, &mut self.input, self.most_bytes).await?;
         }
-        while let [(key, place), rest @ ..] = self.recent
-            && key.page == page
+        while let [record, rest @ ..] = self.recent
+            && record.page == page
             && self.input.bytes() < self.most_bytes
         {
-            self.input.changes.push(key.lsn, &self.recent_bytes[place.clone()]);
+            let (lsn, change) = self.slices.get(*record);
+            self.input.changes.push(lsn, change);
             self.recent = rest;
         }
         Ok(Some(&self.input).filter(|input| !input.is_empty()))

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use ledgerline_log::page::frees_page;
+use ledgerline_log::page::{frees_page, starts_afresh};
 use ledgerline_log::{Lsn, PageId};
 use smallvec::SmallVec;
 
@@ -42,7 +42,8 @@ const MAX_SPARE_BYTES: usize = 16 << 10;
 /// [`PageInput`].
 struct Verdict {
     page: PageId,
-    /// The gaps in which it has something, each with whether to make an image at its end.
+    /// The gaps in which it has something, each with whether to make an image at its end. What is in
+    /// none of these is kept as it is.
     stretches: SmallVec<[(Stretch, bool); 2]>,
     /// The newest image, if it is above the horizon.
     extra: Option<usize>,
@@ -163,6 +164,13 @@ impl<'a, 's> PageFolder<'a, 's> {
     fn judge(&self, page: PageId, input: &PageInput) -> Verdict {
         let PageInput { images, changes } = input;
         let (mut stretches, mut reads_below) = (SmallVec::new(), None);
+        // Under random keys nearly every page has just a record or two, and no gap has anything to fold or drop.
+        if images.is_empty()
+            && input.bytes() < self.fold_bytes
+            && !(0..changes.len()).any(|at| starts_afresh(changes.get(at).1))
+        {
+            return Verdict { page, stretches, extra: None, adds_head: false, reads_below };
+        }
         // Once the page has a base, this is the first record after it.
         let mut after_base = None;
         let all = (0..self.gaps.len()).map(|gap| self.gaps.stretch(gap, input));
@@ -311,6 +319,11 @@ impl<'a, 's> PageFolder<'a, 's> {
     fn add_all(&mut self, written: &mut Written, input: &PageInput, lsns: Range<Lsn>) {
         if lsns.is_empty() {
             return;
+        }
+        if input.images.is_empty() {
+            let changes = &input.changes;
+            let records = changes.count_before(lsns.start)..changes.count_before(lsns.end);
+            return self.add_records(written, changes, records);
         }
         for item in in_order(input, lsns) {
             match item {

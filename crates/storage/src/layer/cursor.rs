@@ -88,6 +88,8 @@ pub struct Cursor<'a> {
     records: VecDeque<(Key, Range<usize>)>,
     /// The open block's records, to which those ranges refer.
     plain: Vec<u8>,
+    /// The lowest page in those two. A merge asks each of its cursors for this at every page.
+    page: Option<PageId>,
 }
 
 impl<'a> Cursor<'a> {
@@ -111,6 +113,7 @@ impl<'a> Cursor<'a> {
             images: VecDeque::new(),
             records: VecDeque::new(),
             plain: Vec::new(),
+            page: None,
         };
         cursor.refill().await?;
         Ok(cursor)
@@ -119,11 +122,16 @@ impl<'a> Cursor<'a> {
     /// The lowest page that has not been taken.
     #[inline]
     pub fn page(&self) -> Option<PageId> {
-        match (self.images.front(), self.records.front()) {
+        self.page
+    }
+
+    #[inline]
+    fn find_page(&mut self) {
+        self.page = match (self.images.front(), self.records.front()) {
             (Some((page, _)), Some((key, _))) => Some(key.page.min(*page)),
             (Some((page, _)), None) => Some(*page),
             (None, record) => record.map(|(key, _)| key.page),
-        }
+        };
     }
 
     /// Adds what the layer has for `page`, which must be no later than [`Self::page`]. It stops
@@ -141,6 +149,7 @@ impl<'a> Cursor<'a> {
             while let Some((key, place)) = self.records.pop_front_if(|(key, _)| key.page == page) {
                 input.changes.push(key.lsn, &self.plain[place]);
             }
+            self.find_page();
             if self.page().is_none() {
                 self.refill().await?;
             }
@@ -154,6 +163,7 @@ impl<'a> Cursor<'a> {
         {
             let block = self.read(extent).await?;
             self.open_block(&block).map_err(|error| self.layer.bad(error))?;
+            self.find_page();
         }
         Ok(())
     }

@@ -19,6 +19,10 @@ const RECENT_SLICES: usize = 32;
 /// The journal's task waits while a tail is locked, and one busy segment's may have all of the journal.
 /// So long work on a tail is done in steps of about this much, a fraction of a millisecond each.
 const STEP_BYTES: usize = 128 << 10;
+/// A small record takes about this much.
+const USUAL_RECORD_BYTES: usize = 12;
+/// Records are sorted by so many bits of their pages at a time. Fewer records than those have values are compared.
+const RADIX_BITS: u32 = 11;
 
 #[derive(Default)]
 pub struct Tail {
@@ -184,7 +188,7 @@ impl Tail {
 
     /// Lists the records by page, and each page's in the order of the log.
     pub fn sort_by_page(&self) -> Vec<SortedRecord> {
-        let mut sorted = Vec::new();
+        let mut sorted = Vec::with_capacity(self.bytes.len() / USUAL_RECORD_BYTES);
         for (slice, &(_, end)) in (0..).zip(&self.slices) {
             let mut rest = Records(&self.bytes[self.start(slice as usize)..end]);
             let mut start = end - rest.0.len();
@@ -194,8 +198,7 @@ impl Tail {
                 start = end - rest.0.len();
             }
         }
-        sorted.sort_by_key(|record| record.page);
-        sorted
+        sort_by_page(sorted)
     }
 
     #[inline]
@@ -295,6 +298,37 @@ impl Tail {
     }
 }
 
+/// A stable radix sort. A segment's pages differ in some twenty bits, so it takes two passes where comparing
+/// takes sixteen, and every copy sorts every record.
+fn sort_by_page(mut records: Vec<SortedRecord>) -> Vec<SortedRecord> {
+    const VALUES: usize = 1 << RADIX_BITS;
+    if records.len() < VALUES {
+        records.sort_by_key(|record| record.page);
+        return records;
+    }
+    let mut differing = records.iter().fold(0, |bits, it| bits | (it.page.0 ^ records[0].page.0));
+    let mut moved = records.clone();
+    while differing != 0 {
+        let shift = differing.trailing_zeros();
+        differing &= !((VALUES as u64 - 1) << shift);
+        let digit = |record: &SortedRecord| (record.page.0 >> shift) as usize % VALUES;
+        let (mut places, mut next) = ([0; VALUES], 0);
+        for record in &records {
+            places[digit(record)] += 1;
+        }
+        for place in &mut places {
+            next += std::mem::replace(place, next);
+        }
+        for record in &records {
+            let place = &mut places[digit(record)];
+            moved[*place] = *record;
+            *place += 1;
+        }
+        std::mem::swap(&mut records, &mut moved);
+    }
+    records
+}
+
 /// The slices from the one that holds the byte at `offset`. The records of a busy page lie close
 /// together, so the search starts at the front and doubles its steps.
 #[inline]
@@ -331,4 +365,27 @@ pub fn records(encoded: &[u8]) -> impl Iterator<Item = Record<'_>> {
 #[inline]
 pub fn well_formed(encoded: &[u8]) -> bool {
     Records(encoded).all(|record| record.is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_simhost::Rng;
+
+    use super::*;
+
+    #[test]
+    fn records_are_sorted_by_page_and_then_as_in_the_log_whichever_bits_differ() {
+        let mut rng = Rng::new(1);
+        for mask in [0, 1, 0xff, 0xf_ffff, 0x3_0000_0f00, 1 << 63 | 7, u64::MAX] {
+            for count in [0, 100, 5000] {
+                let page = |_| PageId(rng.next_u64() & mask | 1 << 40);
+                let numbered = (0..count).map(page).zip(0..);
+                let records =
+                    numbered.map(|(page, offset)| SortedRecord { page, slice: 0, offset });
+                let sorted = sort_by_page(records.collect());
+                assert_eq!(sorted.len(), count);
+                assert!(sorted.is_sorted_by(|a, b| (a.page, a.offset) < (b.page, b.offset)));
+            }
+        }
+    }
 }
