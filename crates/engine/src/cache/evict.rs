@@ -118,6 +118,11 @@ impl Cache {
         self.evictions.load(Relaxed) * 2 / frames as u64
     }
 
+    /// Returns how often the clock's hand has gone round.
+    pub fn clock_passes(&self) -> usize {
+        self.tally.hand.load(Relaxed) / self.buckets
+    }
+
     /// Brings the cache within its bound.
     pub fn trim(&self) {
         self.make_room(self.excess());

@@ -254,11 +254,6 @@ impl Cache {
             + self.chunks.bytes()
     }
 
-    /// Returns how often the clock's hand has gone round.
-    pub fn clock_passes(&self) -> usize {
-        self.tally.hand.load(Relaxed) / self.buckets
-    }
-
     /// Returns how many whole pages there is room for.
     pub fn capacity_in_pages(&self) -> usize {
         self.capacity / PAGE_SIZE
