@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 /// A lane starts a group at most this often, unless it has a full one.
-const LONGEST_GATHERING: Duration = Duration::from_micros(500);
+const USUAL_GATHERING: Duration = Duration::from_micros(500);
+/// Clients that pause between their calls fill a group slowly, and can wait longer for it. A loop in use gets
+/// 10,000 to 15,000 such calls a second, so its groups then have about twenty.
+const LONGEST_GATHERING: Duration = Duration::from_micros(1500);
 /// A gathering may have to be ended by a timer, which is up to a millisecond late. Clients that can bear less
 /// than this would notice.
 const SHORTEST_GATHERING: Duration = Duration::from_micros(250);
@@ -40,10 +43,12 @@ impl Load {
         {
             return None;
         }
-        let gathering = LONGEST_GATHERING.min(turnaround / TURNAROUND_SHARE);
+        let gathering = USUAL_GATHERING.min(turnaround / TURNAROUND_SHARE);
         let calls = f64::from(self.requests) * gathering.div_duration_f64(interval);
         let share = if is_open { 2 } else { 1 };
         let can_wait = gathering >= SHORTEST_GATHERING / share;
+        let between_calls = interval * self.visitors / self.requests.max(1);
+        let gathering = gathering.max(LONGEST_GATHERING.min(between_calls / TURNAROUND_SHARE));
         if can_wait && calls >= WORTHWHILE_CALLS / f64::from(share) {
             return Some(gathering);
         }
@@ -90,8 +95,9 @@ mod tests {
         assert_eq!(gathering(100, 100, 0, false), None);
         // A few clients that each wait for every reply would be slowed, however fast they are.
         assert_eq!(gathering(8, 4000, 0, true), None);
-        assert_eq!(gathering(8, 4000, 3990, false), Some(LONGEST_GATHERING));
+        assert_eq!(gathering(8, 4000, 3990, false), Some(USUAL_GATHERING));
         assert_eq!(gathering(1000, 2400, 0, false), Some(LONGEST_GATHERING));
+        assert_eq!(gathering(1000, 5000, 0, false), Some(Duration::from_millis(1)));
         assert_eq!(gathering(100, 5000, 0, true), None);
         assert_eq!(gathering(600, 10000, 0, false), Some(Duration::from_micros(300)));
         assert_eq!(gathering(400, 400, 0, false), None);
