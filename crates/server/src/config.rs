@@ -88,7 +88,7 @@ impl Config {
             max_connections: 10_000 + SUPERUSER_RESERVED_CONNECTIONS,
             max_sockets: usize::MAX,
             login_timeout: Duration::from_secs(10),
-            threads: cores.min(4).max(cores / 2),
+            threads: cores.min(6).max(cores / 2),
         }
     }
 
