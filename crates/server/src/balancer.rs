@@ -77,12 +77,16 @@ impl Balancer {
         self.width.load(Relaxed)
     }
 
+    pub fn loops_in_use(&self) -> &[Loop] {
+        &self.loops[..self.width()]
+    }
+
     /// Keeps the width in line with the load.
     pub async fn govern(self: Arc<Self>) {
         let mut governor = Governor::new(self.loops.len());
         let mut nap = Duration::ZERO;
         loop {
-            let in_use = &self.loops[..self.width()];
+            let in_use = self.loops_in_use();
             let started = Instant::now();
             let before = cpu_time_of(in_use);
             tokio::time::sleep(REVIEW_EVERY).await;

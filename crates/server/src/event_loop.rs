@@ -58,6 +58,8 @@ pub struct EventLoop {
     /// The reactor is `None` only while the loop is being dropped.
     reactor: Option<Runtime>,
     queue: Mutex<Queue>,
+    /// Wakes the loop from a nap when the queue gets a task.
+    scheduled: Condvar,
     /// Rises as each poll starts and as it ends, so it is odd during one. Whoever makes it even
     /// again, the polling thread or the watchdog, decides who runs the loop from then on.
     turn: AtomicU64,
@@ -120,6 +122,7 @@ impl EventLoop {
             niceness,
             reactor: Some(reactor.build()?),
             queue: Mutex::default(),
+            scheduled: Condvar::new(),
             turn: AtomicU64::new(0),
             spares: Mutex::new(Spares { is_vacant: true, ..Spares::default() }),
             vacancy: Condvar::new(),
@@ -178,6 +181,7 @@ impl EventLoop {
             queue.is_closed = true;
             queue.sleeper.take()
         };
+        self.scheduled.notify_one();
         for waker in wakers.into_iter().chain(sleeper) {
             waker.wake();
         }
@@ -235,6 +239,7 @@ impl EventLoop {
         }
         let sleeper = queue.sleeper.take();
         drop(queue);
+        self.scheduled.notify_one();
         let Some(sleeper) = sleeper else { return };
         // Events may wake several loops, as a slow task's socket stays with its first. One can wait.
         let due_now =
@@ -288,8 +293,16 @@ impl EventLoop {
         // Each task that will not yield costs those behind it a hand-over, and there may be hundreds
         // in the queue. So every other holder begins with the newest tasks, and the rest with the oldest.
         let mut newest_first = self.queue.lock().count_holder().is_multiple_of(2);
-        while self.wait_for_events() {
+        let (mut nap_end, mut looked) = (None, Instant::now());
+        loop {
+            let is_napping = nap_end.is_some_and(|end| self.wait_for_tasks(end));
+            if !is_napping && !self.wait_for_events() {
+                return;
+            }
             let woke = Instant::now();
+            if !is_napping {
+                (nap_end, looked) = (None, woke);
+            }
             let mut jumps = MAX_QUEUE_JUMPS;
             for _ in 0..POLLS_BETWEEN_EVENTS {
                 let Some(task) = self.queue.lock().take_ready(newest_first) else { break };
@@ -298,12 +311,25 @@ impl EventLoop {
                 }
             }
             newest_first = false;
-            let awake = woke.elapsed();
-            self.cpu.note_awake(awake);
-            if self.queue.lock().is_idle() {
-                self.naps.take(awake);
+            self.cpu.note_awake(woke.elapsed());
+            // A nap is never prolonged, so busy tasks cannot keep the loop from its sockets.
+            if nap_end.is_none() && self.queue.lock().is_idle() {
+                nap_end = self.naps.take(looked);
             }
         }
+    }
+
+    /// Sleeps until there is a task to run, whatever happens to sockets and timers. False once the nap has
+    /// come to its `end`, or the loop is closed.
+    fn wait_for_tasks(&self, end: Instant) -> bool {
+        let mut queue = self.queue.lock();
+        self.scheduled.wait_while_until(&mut queue, |queue| queue.is_idle(), end);
+        if queue.is_closed || Instant::now() >= end {
+            return false;
+        }
+        let Queue { ready, yielded, .. } = &mut *queue;
+        ready.extend(yielded.drain(..));
+        true
     }
 
     /// Says whether this thread still has the loop.
@@ -428,6 +454,24 @@ mod tests {
         drop(closed);
         event_loop.close();
         assert_eq!(order, [8, 1, 7, 2, 6, 3, 5, 4]);
+    }
+
+    #[test]
+    fn a_napping_loop_runs_the_tasks_that_other_threads_wake() {
+        let event_loop = EventLoop::start("test", 0, Arc::default()).unwrap();
+        let (hour, (sender, ran)) = (Duration::from_secs(3600), mpsc::channel());
+        event_loop.naps.note_visitor();
+        event_loop.naps.review(Duration::ZERO, 8 * hour, &mut Default::default());
+        event_loop.naps.note_gathering(Instant::now(), hour);
+        for number in 0..100 {
+            let sender = sender.clone();
+            event_loop.spawn(async move {
+                tokio::task::yield_now().await;
+                sender.send(number).unwrap()
+            });
+            assert_eq!(ran.recv(), Ok(number));
+        }
+        event_loop.close();
     }
 
     #[test]

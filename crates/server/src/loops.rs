@@ -76,8 +76,7 @@ impl Loop {
     fn new(events: &Arc<EventLoop>, node: &Arc<SharedState>) -> Self {
         let read_waiters = Arc::<ReadWaiters>::default();
         events.spawn_urgent_while(|| true, read_waiters.clone().run());
-        let lane = Arc::<GroupLane>::default();
-        events.spawn(lane.clone().run(events.clone(), node.clone()));
+        let lane = Arc::new(GroupLane::new(events.clone(), node.clone()));
         Self { events: events.clone(), counters: Counters::default(), read_waiters, lane }
     }
 }
@@ -98,6 +97,9 @@ pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops
     let (fast, lanes) = threads.loops.split_at(count);
     let (slow, logins) = lanes.split_at(count);
     let balancer = Balancer::new(fast.iter().map(|events| Loop::new(events, &node)).collect());
+    for Loop { events, lane, .. } in &balancer.loops {
+        events.spawn(lane.clone().run(balancer.clone()));
+    }
     let (slow_pool, logins) = (Lane(slow.into()), Lane(logins.into()));
     // Weak, since the pool's tasks hold the node.
     let pool = Arc::downgrade(&slow_pool.0);

@@ -1,12 +1,14 @@
 //! Lanes, which run many connections' calls as groups. The crate's README argues that they are right.
 //!
 //! Each event loop has a lane, which is one of its tasks. So a call's bytes and its reply stay on one
-//! core, and there are as many lanes at work as the balancer has loops in use.
+//! core, and there are as many lanes at work as the balancer has loops in use. Only a loop that has far more
+//! than its share of the calls has others run its groups (`sharing.rs`).
 
 mod batch;
 mod caller;
 mod load;
 mod requests;
+mod sharing;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -22,9 +24,11 @@ use ledgerline_host::{Counter, Metrics};
 use ledgerline_sql::group::GroupRunner;
 use ledgerline_sql::session::SharedState;
 use parking_lot::Mutex;
+use sharing::Work;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::balancer::Balancer;
 use crate::event_loop::EventLoop;
 
 pub use caller::{Caller, Next};
@@ -46,11 +50,12 @@ const MAX_ROOM_WAIT: Duration = Duration::from_millis(50);
 /// If storage takes longer, each connection is woken to wait, and to time out, in its own outbox.
 const MAX_QUIET_WAIT: Duration = Duration::from_millis(20);
 
-#[derive(Default)]
 pub struct GroupLane {
     queue: Mutex<Queue>,
     /// For how long calls are gathered, in microseconds. It is zero while the load is too light for groups.
     gathering: AtomicU32,
+    work: Work,
+    runners: Arc<Runners>,
 }
 
 #[derive(Default)]
@@ -65,8 +70,9 @@ struct Queue {
     waker: Option<Waker>,
 }
 
-/// What a lane's task shares with the tasks of its parked groups.
+/// What the groups that run on one loop share.
 struct Runners {
+    events: Arc<EventLoop>,
     node: Arc<SharedState>,
     idle: Mutex<Vec<Box<GroupRunner>>>,
     /// Each group that has parked calls holds a permit for each of its calls.
@@ -79,6 +85,7 @@ struct Counters {
     answered: Counter,
     left: Counter,
     parked: Counter,
+    shared: Counter,
 }
 
 /// Batches whose calls one runner has.
@@ -86,16 +93,37 @@ struct Group {
     runner: Box<GroupRunner>,
     /// Those that are not decided yet.
     batches: Vec<SharedBatch>,
+    /// The loop of the batches' connections.
+    home: Arc<EventLoop>,
+}
+
+/// The batches that a lane has taken for one group.
+struct Taken {
+    batches: Vec<SharedBatch>,
+    calls: usize,
+    modifies: bool,
+    /// They had all arrived by this time.
+    arrived: ledgerline_host::Instant,
 }
 
 impl GroupLane {
+    pub fn new(events: Arc<EventLoop>, node: Arc<SharedState>) -> Self {
+        let counters = Counters::new(&node.engine.host().metrics);
+        let parking = Arc::new(Semaphore::new(MAX_PARKED_CALLS));
+        let runners = Arc::new(Runners { events, node, idle: Mutex::default(), parking, counters });
+        let (queue, gathering, work) = Default::default();
+        Self { queue, gathering, work, runners }
+    }
+
     /// Whether sessions that group their calls only under load should do so now.
     #[inline]
     pub fn is_open(&self) -> bool {
         self.gathering.load(Relaxed) > 0
     }
 
+    /// Call at each review of the load.
     pub fn set_gathering(&self, gathering: Option<Duration>) {
+        self.work.reset();
         let micros = gathering.map_or(0, |time| time.as_micros().max(1) as u32);
         self.gathering.store(micros, Relaxed);
     }
@@ -117,27 +145,31 @@ impl GroupLane {
     }
 
     /// Runs the lane's groups, for as long as its loop lasts.
-    pub async fn run(self: Arc<Self>, events: Arc<EventLoop>, node: Arc<SharedState>) {
-        let (client, counters) =
-            (node.engine.connect(0), Counters::new(&node.engine.host().metrics));
-        let parking = Arc::new(Semaphore::new(MAX_PARKED_CALLS));
-        let runners = Arc::new(Runners { node, idle: Mutex::default(), parking, counters });
+    pub async fn run(self: Arc<Self>, balancer: Arc<Balancer>) {
+        let client = self.runners.node.engine.connect(0);
         loop {
             self.gather().await;
-            let (batches, modifies, arrived) = self.take_batches();
+            let Taken { batches, calls, modifies, arrived } = self.take_batches();
             if modifies {
                 _ = timeout(MAX_ROOM_WAIT, client.wait_for_room()).await;
             }
-            if let Some(may_run) = client.engine().admit_arrivals(arrived).now_or_never() {
-                Group::start(batches, may_run, &runners, &events).await;
+            let loops = balancer.loops_in_use();
+            let helper = self.work.share(calls, loops.iter().map(|it| &it.lane.work));
+            let runners = helper.map_or(&self.runners, |place| &loops[place].lane.runners);
+            self.runners.counters.shared.inc_by(helper.is_some().into());
+            let home = self.runners.events.clone();
+            if helper.is_none()
+                && let Some(may_run) = client.engine().admit_arrivals(arrived).now_or_never()
+            {
+                Group::start(batches, may_run, runners, home).await;
                 continue;
             }
-            // The lane goes on meanwhile, or it could serve only one group for each round trip to the writer.
-            let (runners, own_loop) = (runners.clone(), events.clone());
-            events.spawn(async move {
-                let admitted =
-                    timeout(MAX_FRESHNESS_WAIT, runners.node.engine.admit_arrivals(arrived));
-                Group::start(batches, admitted.await == Ok(true), &runners, &own_loop).await;
+            // The lane goes on meanwhile. A replica's could otherwise serve only one group for each round trip to
+            // the writer.
+            let own = runners.clone();
+            runners.events.spawn(async move {
+                let admitted = timeout(MAX_FRESHNESS_WAIT, own.node.engine.admit_arrivals(arrived));
+                Group::start(batches, admitted.await == Ok(true), &own, home).await;
             });
         }
     }
@@ -163,9 +195,8 @@ impl GroupLane {
         tokio::task::yield_now().await;
     }
 
-    /// Takes the oldest batch, and the others that can share its group. Says too whether they may write, and by
-    /// when they had all arrived.
-    fn take_batches(&self) -> (Vec<SharedBatch>, bool, ledgerline_host::Instant) {
+    /// Takes the oldest batch, and the others that can share its group.
+    fn take_batches(&self) -> Taken {
         // A connection locks its batch before the queue, so the batches are looked at outside that.
         let mut waiting = std::mem::take(&mut self.queue.lock().batches);
         let (mut taken, mut kind, mut calls) = (Vec::with_capacity(waiting.len()), None, 0);
@@ -186,12 +217,21 @@ impl GroupLane {
             false
         });
         let gathering = Duration::from_micros(self.gathering.load(Relaxed).into());
+        let now = Instant::now();
+        if waiting.is_empty() && calls < MAX_GROUP_CALLS {
+            self.runners.events.naps.note_gathering(now.into_std(), gathering);
+        }
         let mut queue = self.queue.lock();
-        queue.due = waiting.is_empty().then(|| Instant::now() + gathering);
+        queue.due = waiting.is_empty().then_some(now + gathering);
         waiting.append(&mut queue.batches);
         queue.calls = if waiting.is_empty() { 0 } else { queue.calls.saturating_sub(calls) };
         queue.batches = waiting;
-        (taken, kind.is_some_and(|(_, modifies)| modifies), arrived)
+        Taken {
+            batches: taken,
+            calls,
+            modifies: kind.is_some_and(|(_, modifies)| modifies),
+            arrived,
+        }
     }
 }
 
@@ -208,19 +248,19 @@ impl Group {
         batches: Vec<SharedBatch>,
         may_run: bool,
         runners: &Arc<Runners>,
-        events: &Arc<EventLoop>,
+        home: Arc<EventLoop>,
     ) {
-        let mut group = Group { runner: runners.take(), batches };
+        let mut group = Group { runner: runners.take(), batches, home };
         if may_run {
-            let Group { runner, batches } = &mut group;
+            let Group { runner, batches, .. } = &mut group;
             runner.take_calls(|intake| batches.iter().for_each(|it| it.lock().add_to(intake)));
         }
         let ticket = group.runner.run().await;
         runners.counters.groups.inc();
         let permit = group.permit_to_park(runners);
-        if let Some(group) = group.deliver(ticket, permit.is_some(), runners, events) {
+        if let Some(group) = group.deliver(ticket, permit.is_some(), runners) {
             runners.counters.parked.inc();
-            events.spawn(group.finish(runners.clone(), events.clone(), permit));
+            runners.events.spawn(group.finish(runners.clone(), permit));
         }
     }
 
@@ -235,15 +275,10 @@ impl Group {
     }
 
     /// Runs the parked calls as their rows come. `_permit` counts them among those that wait.
-    async fn finish(
-        mut self,
-        runners: Arc<Runners>,
-        events: Arc<EventLoop>,
-        _permit: Option<OwnedSemaphorePermit>,
-    ) {
+    async fn finish(mut self, runners: Arc<Runners>, _permit: Option<OwnedSemaphorePermit>) {
         loop {
             let ticket = self.runner.resume().await;
-            match self.deliver(ticket, true, &runners, &events) {
+            match self.deliver(ticket, true, &runners) {
                 Some(group) => self = group,
                 None => return,
             }
@@ -252,13 +287,7 @@ impl Group {
 
     /// Writes the replies of the calls that a run has answered, and hands back the batches that are decided.
     /// Returns the group if some calls are parked.
-    fn deliver(
-        mut self,
-        ticket: Ticket,
-        may_park: bool,
-        runners: &Runners,
-        events: &Arc<EventLoop>,
-    ) -> Option<Self> {
+    fn deliver(mut self, ticket: Ticket, may_park: bool, runners: &Runners) -> Option<Self> {
         let (mut urgent, mut sleepers, mut answered, mut left) = (Vec::new(), Vec::new(), 0, 0);
         self.batches.retain(|shared| {
             let mut batch = shared.lock();
@@ -274,7 +303,7 @@ impl Group {
         runners.counters.left.inc_by(left as u64);
         urgent.into_iter().for_each(Waker::wake);
         if !sleepers.is_empty() {
-            events.spawn(wake_when_settled(ticket, sleepers));
+            self.home.spawn(wake_when_settled(ticket, sleepers));
         }
         if !self.batches.is_empty() {
             return Some(self);
@@ -318,6 +347,8 @@ impl Counters {
                 "parked_groups",
                 "Groups in which some calls waited for pages from storage.",
             ),
+            shared: metrics
+                .counter("shared_groups", "Groups that a busy event loop had another one run."),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use ledgerline_engine::Config;
 
-use crate::node::{Node, until};
+use crate::node::{Node, PATIENCE, until};
 use crate::raw::{Raw, bind, execute, message, parse, query, sync};
 
 const SCHEMA: &str = "
@@ -430,4 +430,33 @@ async fn the_wait_for_other_groups_does_not_count_against_a_timeout() {
         ahead.end(&txn);
     };
     assert_eq!(tokio::join!(raw.exchange(&request), delay).0, answer(0));
+}
+
+#[tokio::test]
+async fn a_loop_that_has_all_the_calls_has_others_run_groups_and_keeps_their_order() {
+    let node = Node::writer_with(|config| config.threads = 4);
+    assert!(!node.raw().await.query(SCHEMA).await.contains("ERROR"));
+    let is_done = || metric(&node, "ledgerline_shared_groups_total") >= 3;
+    // These bring more loops into use, and give them no group.
+    let others = (0..4).map(async |_| {
+        let mut raw = client_in(&node, "off").await;
+        while !is_done() {
+            raw.send(&query("SELECT 1").repeat(50)).await;
+            for _ in 0..50 {
+                raw.replies().await;
+            }
+        }
+    });
+    let credits = async {
+        let (mut raw, mut expected) = (client(&node).await, 100..);
+        assert_eq!(raw.exchange(&[credit(7, 0)]).await, answer(expected.next().unwrap()));
+        while !is_done() {
+            raw.send(&credit(7, 1).repeat(256)).await;
+            for balance in expected.by_ref().take(256) {
+                assert_eq!(raw.replies().await, answer(balance));
+            }
+        }
+    };
+    let both = async { tokio::join!(futures::future::join_all(others), credits) };
+    tokio::time::timeout(PATIENCE, both).await.expect("no group was shared");
 }
