@@ -13,7 +13,7 @@ use ledgerline_log::PageId;
 use ledgerline_log::page::Cell;
 use parking_lot::Mutex;
 
-use super::split::{Child, load_fill_bytes};
+use super::split::{Child, load_fill_bytes, separator};
 use super::summary::{Detail, Encoded, FirstColumn, summarize};
 use super::{Backlog, External, Records, Row, TreeId, child_value};
 use crate::Key;
@@ -38,7 +38,7 @@ pub(crate) struct PrebuiltRun {
     /// The run's positions among the commit's sorted rows. The rows just outside are the run's two
     /// ends.
     pub rows: Range<usize>,
-    /// Each leaf's first key, and its summary.
+    /// The key that each leaf's cell in its parent will have, and its summary.
     leaves: Vec<(Key, Encoded)>,
     pub pages: Arc<Reservation>,
 }
@@ -105,7 +105,8 @@ impl PrebuiltRun {
             assert!((rest.start..=rest.start + cells.len()).all(in_order), "a run's keys rise");
             let detail =
                 Detail::without_window(first.hint.is_checked()).before(next, &cells, columns);
-            self.leaves.push((Key::from_slice(first.key), summarize(&cells, detail, columns)));
+            let key = separator(row(rest.start - 1).key, first.key);
+            self.leaves.push((Key::from_slice(key), summarize(&cells, detail, columns)));
             records.format(PageId(0), first.tree.0, 0, &cells);
             rest.start += cells.len();
         }

@@ -33,8 +33,6 @@ const RANDOM_KEY_BYTES: usize = 8;
 const RANDOM_GROWTH: Range<usize> = 40..800;
 /// The end of a run of rising keys is looked for within so many cells after its latest key.
 const MAX_LATE_CELLS: usize = 32;
-/// Shorter separators are left whole, as whole words compare fastest.
-const SHORT_KEY_BYTES: usize = 16;
 
 /// A new page, as its parent's cell will hold it.
 pub(super) type Child = (Key, ChildValue);
@@ -334,9 +332,9 @@ fn common_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(a, b)| a == b).count()
 }
 
-/// Returns a short key above `left` and not above `right`.
+/// Returns the shortest key above `left` and not above `right`.
 pub(super) fn separator<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
-    &right[..right.len().min(SHORT_KEY_BYTES.max(common_bytes(left, right) + 1))]
+    &right[..right.len().min(common_bytes(left, right) + 1)]
 }
 
 #[cfg(test)]
