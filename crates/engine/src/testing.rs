@@ -91,6 +91,14 @@ struct Stored {
     records: Vec<(Lsn, Change)>,
 }
 
+/// What some pages hold, and how many records they have ever had.
+#[derive(Debug, Default)]
+pub struct Census {
+    pub cells: usize,
+    pub bytes: usize,
+    pub records: usize,
+}
+
 struct EpochLog(Arc<MemoryVolume>);
 
 fn point(lsn: Lsn) -> ReadPoint {
@@ -316,6 +324,19 @@ impl MemoryVolume {
     pub fn pages_with_contents(&self) -> usize {
         let store = self.store.pages.lock();
         store.values().filter(|it| !it.newest.is_empty() || it.newest.tree() != 0).count()
+    }
+
+    /// Returns the totals over the pages of one level of a tree.
+    pub fn census(&self, tree: crate::TreeId, level: u8) -> Census {
+        let mut census = Census::default();
+        for Stored { newest, records } in self.store.pages.lock().values() {
+            if newest.tree() == tree.0 && newest.level() == level {
+                census.cells += newest.len();
+                census.bytes += newest.used();
+                census.records += records.len();
+            }
+        }
+        census
     }
 
     /// Returns how many pages have ever been written.

@@ -47,6 +47,7 @@ use usage::{Class, Usage};
 use warm::{Hurry, InnerMisses, Warming};
 
 use crate::counters::Counters;
+use crate::tree::SummaryFormat;
 use crate::{Config, FirstColumn, Padded};
 
 /// The least size of a cache, which is enough for a few paths from root to leaf.
@@ -176,6 +177,7 @@ struct Tally {
     /// The bytes of the records that wait beside frames.
     waiting_bytes: AtomicUsize,
     filter_bytes: AtomicUsize,
+    noted_bytes: AtomicUsize,
     packed_inner_pages: AtomicUsize,
     /// The old versions that all bases keep.
     kept_pages: AtomicUsize,
@@ -240,12 +242,22 @@ impl Cache {
         })
     }
 
+    pub fn summary_format(&self) -> SummaryFormat {
+        SummaryFormat { columns: self.first_column, may_be_short: self.host.wire.is_at_least(13) }
+    }
+
     pub fn cached_bytes(&self) -> usize {
         let Tally { frames, waiting_bytes, filter_bytes, .. } = &*self.tally;
         frames.load(Relaxed) * PAGE_SIZE
             + waiting_bytes.load(Relaxed)
             + filter_bytes.load(Relaxed)
+            + self.tally.noted_bytes.load(Relaxed)
             + self.chunks.bytes()
+    }
+
+    /// Counts memory that the writer keeps about leaves until its term ends, which also ends this cache.
+    pub fn charge_for_notes(&self, bytes: usize) {
+        self.tally.noted_bytes.fetch_add(bytes, Relaxed);
     }
 
     /// Returns how many whole pages there is room for.

@@ -297,15 +297,17 @@ impl Applier {
         Ok((shares, chores))
     }
 
-    /// Tells the transactions that are staging leaves which pages the last batch changed or unlinked.
+    /// Tells those who keep notes on leaves which pages the last batch changed or unlinked.
     fn note_changes(&mut self, shares: &PlannedShares, chores: &Plan) {
         let (batch, replaced) = (self.point.lsn(), self.replaced.take());
+        let plans = || shares.plans.iter().map(|it| &it.plan).chain([chores]);
         let pages = || {
-            let records =
-                shares.plans.iter().map(|it| &it.plan).chain([chores]).flat_map(Plan::records);
+            let records = plans().flat_map(Plan::records);
             let unlinked = replaced.iter().flat_map(|it| &it.leaves).map(|leaf| leaf.first);
             records.map(|record| record.page).chain(unlinked)
         };
+        let balances = plans().flat_map(|plan| &plan.balances).copied();
+        self.notes.prepaid.end_round(&self.cache, pages(), balances);
         self.watches.retain(|watch| {
             let Some(watch) = watch.upgrade() else { return false };
             pages().for_each(|page| watch.note(page, batch));

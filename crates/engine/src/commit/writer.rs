@@ -256,7 +256,7 @@ impl Writer {
             key_updates: Box::default(),
             escrow: Escrow::new(),
             staging_turn: Arc::default(),
-            notes: Arc::default(),
+            notes: Arc::new(LeafNotes::new(cut.base.cache.capacity_in_pages())),
             spares: Padded::default(),
             host: host.clone(),
             log: log.clone(),

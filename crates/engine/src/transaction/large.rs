@@ -271,7 +271,7 @@ impl Transaction {
                     &mut rest,
                     PAGES_PER_STEP,
                     row,
-                    self.view.base.cache.first_column,
+                    self.view.base.cache.summary_format(),
                 );
                 steps.log(leaves, &prebuilt_run.pages).await?;
             }

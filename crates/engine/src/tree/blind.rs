@@ -15,8 +15,10 @@ use super::path::{Fences, Path, is_between};
 use super::plan::BAD_EDIT;
 use super::presplit::least_room;
 use super::staging::gallop;
-use super::summary::{FirstColumn, Summary};
-use super::{AsRow, ChildValue, External, Row, TreeId, child, child_value, route};
+use super::summary::{Summary, SummaryFormat};
+use super::{
+    AsRow, CHILD_ID_BYTES, ChildValue, External, LeafNotes, Row, TreeId, child, child_value, route,
+};
 use crate::Result;
 use crate::cache::{Cache, Frame};
 
@@ -27,6 +29,8 @@ pub(crate) const HEADROOM: usize = 128;
 /// A key that comes too late widens its leaf's window only if so many keys in a row came in time for
 /// theirs just before it. Random keys hardly ever do, and no window would help them.
 const TIMELY_KEYS_TO_WIDEN: usize = 3;
+/// A leaf's prepaid bytes are prefetched so many rows early.
+const ROWS_AHEAD: usize = 8;
 
 /// The rows for one leaf that is not known to be cached.
 struct Run {
@@ -34,9 +38,17 @@ struct Run {
     slot: u16,
     /// The number of rows in the run, which is also the position after its last one.
     end: usize,
-    /// The value of the leaf's cell in its parent after the rows, if they can be logged blind.
+    /// `None` if the rows cannot be logged blind.
+    debit: Option<Debit>,
+}
+
+/// What is known of a leaf after a run of blind rows.
+struct Debit {
+    /// The value of the leaf's cell in its parent, if that must change.
     new_value: Option<ChildValue>,
-    /// The room that the leaf should have, if the rows leave it with less.
+    /// The room that the leaf has beyond what that cell says (`prepaid.rs`).
+    prepaid: u16,
+    /// The room that the leaf should have, if the rows leave its summary with less.
     lacks_room: Option<usize>,
 }
 
@@ -81,10 +93,14 @@ impl<'a> Merger<'a> {
         let mut look_ahead = LookAhead::new(Target::Parents);
         let blind_hints = rows.iter().filter(|row| row.as_row().hint.is_blind()).count();
         self.plan.unheld.reserve(blind_hints);
-        self.lifts.reserve(blind_hints);
+        self.plan.balances.reserve(blind_hints);
         let mut streak = Streak::new(self.cache);
         while next < rows.len() {
             look_ahead.reach(self.cache, rows, next);
+            if let Some(leaf) = rows.get(next + ROWS_AHEAD).and_then(|row| row.as_row().hint.leaf())
+            {
+                self.notes.prepaid.prefetch(leaf);
+            }
             // Keep the row if its leaf is known to be cached, or has no parent to hold a summary.
             // Otherwise find all the rows that go to its leaf, and ask the summary whether they fit.
             let first = rows[next];
@@ -97,7 +113,7 @@ impl<'a> Merger<'a> {
                 true => None,
                 false => self.run_at(last_kept, &rows[next..], &mut streak).await?,
             };
-            let Some((parent, Run { leaf, slot, end, new_value, lacks_room })) = run else {
+            let Some((parent, Run { leaf, slot, end, debit })) = run else {
                 rows[kept] = first;
                 kept += 1;
                 next += 1;
@@ -108,15 +124,15 @@ impl<'a> Merger<'a> {
             // Keep those rows too if the summary will not do, the batch is full, or the leaf is
             // cached after all. A leaf that takes a prebuilt run is pinned by now, so it goes the
             // usual way too.
-            let new_value = new_value
+            let debit = debit
                 .filter(|_| self.has_room_in_batch() && !self.cache.peek_if_ready(leaf, |_| ()));
-            let Some(new_value) = new_value else {
+            let Some(Debit { new_value, prepaid, lacks_room }) = debit else {
                 self.cache.prefetch_for_applier(leaf);
                 rows.copy_within(run.clone(), kept);
                 kept += run.len();
                 continue;
             };
-            // Log the rows by key, and put the leaf's new summary in its parent in the same batch.
+            // Log the rows by key, and put any new summary of the leaf in its parent in the same batch.
             self.plan.unheld.change(leaf, |mut change| {
                 for Row { key, value, .. } in rows[run.clone()].iter().map(AsRow::as_row) {
                     match value {
@@ -130,7 +146,10 @@ impl<'a> Merger<'a> {
             }
             self.blind_rows += run.len() as u64;
             self.notes.note_leaf(leaf);
-            self.set_edge(first.as_row().key, Edge { parent, slot, value: new_value });
+            self.plan.balances.push((leaf, prepaid));
+            if let Some(value) = new_value {
+                self.set_edge(first.as_row().key, Edge { parent, slot, value });
+            }
         }
         rows.truncate(kept);
         Ok(())
@@ -145,14 +164,15 @@ impl<'a> Merger<'a> {
         rows: &[impl AsRow],
         streak: &mut Streak,
     ) -> Result<Option<(TreePage, Run)>> {
-        let (Row { tree, key, hint, .. }, columns) = (rows[0].as_row(), self.columns);
+        let Row { tree, key, hint, .. } = rows[0].as_row();
+        let rules = (self.notes, self.format);
         if let Some(ParentHint { id, slot, .. }) = hint.parent()
             && !self.notes.relinks.may_have_strays(tree)
             && self.is_live(tree).await?
         {
             let run = |Frame { page, .. }: &Frame| {
                 let slot = inner_slot(page, tree, key, slot)?;
-                Some(find_run((page, &Fences::default(), slot), last_kept, rows, streak, columns))
+                Some(find_run((page, &Fences::default(), slot), last_kept, rows, streak, rules))
             };
             if let Some(run) = self.cache.peek_and_pin(id, run).flatten() {
                 return Ok(Some((TreePage { tree, id }, run?)));
@@ -165,7 +185,7 @@ impl<'a> Merger<'a> {
         };
         let run = |page: &Page| {
             parent.check(page, 1)?;
-            find_run((page, fences, route(page, key)), last_kept, rows, streak, columns)
+            find_run((page, fences, route(page, key)), last_kept, rows, streak, rules)
         };
         Ok(Some((parent, read_pinned(cache, parent.id, run).await??)))
     }
@@ -202,7 +222,7 @@ fn find_run(
     last_kept: Option<Row<'_>>,
     rows: &[impl AsRow],
     streak: &mut Streak,
-    columns: FirstColumn,
+    rules: (&LeafNotes, SummaryFormat),
 ) -> Result<Run> {
     let first = rows[0].as_row();
     let (leaf, [low, high]) = (child(parent, slot)?, fences.of_child(parent, slot));
@@ -218,27 +238,53 @@ fn find_run(
     }
 
     // A page has one record in a batch, so either all of its rows go blind or none does.
-    let summary =
-        Summary::decode(parent.cell(slot).value)?.filter(|_| !last_kept.is_some_and(belongs));
-    let old_room = summary.as_ref().map_or(0, |summary| usize::from(summary.room));
-    let summary = summary.and_then(|summary| after_blind(summary, &rows[..end], streak, columns));
-    let lacks_room = summary.as_ref().and_then(|summary| {
-        let room = usize::from(summary.room);
-        Some(least_room(old_room - room)).filter(|&least_room| room < least_room)
-    });
-    let new_value = summary.map(|summary| child_value(leaf, &summary.encode()));
-    Ok(Run { leaf, slot: slot as u16, end, new_value, lacks_room })
+    let debit = match last_kept.is_some_and(belongs) {
+        true => None,
+        false => debit(leaf, parent.cell(slot).value, &rows[..end], streak, rules)?,
+    };
+    Ok(Run { leaf, slot: slot as u16, end, debit })
 }
 
-/// Returns a summary that is true after the rows, whichever of their keys the leaf has, or `None`
-/// if they might not fit the leaf or might leave it empty.
+/// Takes the rows' room from the leaf's prepaid bytes, and from its summary if those are too few. `old_value` is
+/// that of the leaf's cell in its parent. Returns `None` if the rows cannot be logged blind.
 #[inline]
-fn after_blind<'s>(
-    mut summary: Summary<'s>,
+fn debit(
+    leaf: PageId,
+    old_value: &[u8],
+    rows: &[impl AsRow],
+    streak: &mut Streak,
+    rules @ (notes, format): (&LeafNotes, SummaryFormat),
+) -> Result<Option<Debit>> {
+    let Some(mut summary) = Summary::decode(old_value)? else { return Ok(None) };
+    let logged_room = summary.room;
+    let old_room = logged_room.saturating_add(notes.prepaid.of(leaf));
+    summary.room = old_room;
+    let Some(is_any_timely) = add_rows(&mut summary, rows, streak, rules) else { return Ok(None) };
+    let (room, growth) = (summary.room, usize::from(old_room - summary.room));
+    summary.room = match is_any_timely {
+        // The parent has a record in any case, as it will have for the leaf's next rising key.
+        true => room.min(logged_room),
+        false => notes.prepaid.room_to_log(leaf, logged_room, room, growth),
+    };
+    let encoded = summary.encode(format);
+    Ok(Some(Debit {
+        new_value: (encoded[..] != old_value[CHILD_ID_BYTES..])
+            .then(|| child_value(leaf, &encoded)),
+        prepaid: room - summary.room,
+        lacks_room: Some(least_room(growth)).filter(|&least| usize::from(summary.room) < least),
+    }))
+}
+
+/// Makes a summary true after the rows, whichever of their keys the leaf has, and says whether any key came in
+/// time for its window. Returns `None` if they might not fit the leaf or might leave it empty.
+#[inline]
+fn add_rows<'s>(
+    summary: &mut Summary<'s>,
     rows: &'s [impl AsRow],
     streak: &mut Streak,
-    columns: FirstColumn,
-) -> Option<Summary<'s>> {
+    (notes, format): (&LeafNotes, SummaryFormat),
+) -> Option<bool> {
+    let mut is_any_timely = false;
     for Row { tree, key, value, hint } in rows.iter().map(AsRow::as_row) {
         let Some(value) = value else {
             summary.cells = summary.cells.checked_sub(1).filter(|&cells| cells > 0)?;
@@ -250,11 +296,15 @@ fn after_blind<'s>(
         summary.room = summary.room.checked_sub(Cell::new(key, value).size() as u16)?;
         if !hint.is_checked() {
             summary.forget_keys();
-        } else if streak.count(tree, summary.add_key(key, columns)) {
+            continue;
+        }
+        let is_timely = notes.add_key(tree, summary, key, format.columns);
+        is_any_timely |= is_timely;
+        if streak.count(tree, is_timely) {
             summary.widen_window();
         }
     }
-    Some(summary)
+    Some(is_any_timely)
 }
 
 #[cfg(test)]
@@ -281,9 +331,16 @@ mod tests {
         let end_of_run = |keys: &str| {
             let row = |key| Row { tree, key, value: Some(b""), hint: Hint::default() };
             let rows: Vec<_> = keys.as_bytes().chunks(1).map(row).collect();
+            let format = SummaryFormat { columns: |_| None, may_be_short: true };
             let mut streak = Streak { tree: None, timely_keys: 0, enough: 0 };
-            find_run((&parent, &Fences::default(), 0), None, &rows, &mut streak, |_| None)
-                .map(|run| run.end)
+            find_run(
+                (&parent, &Fences::default(), 0),
+                None,
+                &rows,
+                &mut streak,
+                (&LeafNotes::new(0), format),
+            )
+            .map(|run| run.end)
         };
         assert_eq!(end_of_run("abcx"), Ok(3));
         for keys in ["abbc", "acb", "abxd"] {

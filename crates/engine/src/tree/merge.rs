@@ -17,7 +17,7 @@ use super::plan::{
 use super::presplit::FullLeaf;
 use super::split::is_small_change_to_root;
 use super::staging::Prepared;
-use super::summary::FirstColumn;
+use super::summary::SummaryFormat;
 use super::upkeep::Effect;
 use super::{
     Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Shares, Space, TreeId,
@@ -109,7 +109,7 @@ pub(crate) struct Merger<'a> {
     pub(super) cache: &'a Arc<Cache>,
     pub(super) space: &'a Mutex<Space>,
     pub(super) notes: &'a LeafNotes,
-    pub(super) columns: FirstColumn,
+    pub(super) format: SummaryFormat,
     /// The batch before this one.
     pub(super) last_batch: Lsn,
     shares: Shares,
@@ -163,7 +163,7 @@ impl<'a> Merger<'a> {
             cache,
             space,
             notes,
-            columns: cache.first_column,
+            format: cache.summary_format(),
             last_batch,
             shares,
             plan: Plan::default(),

@@ -7,6 +7,7 @@
 mod blind;
 mod check;
 mod external;
+mod futility;
 mod gap;
 mod hint;
 mod key_prefetch;
@@ -18,6 +19,7 @@ mod path;
 mod plan;
 mod prebuilt;
 mod prefetch;
+mod prepaid;
 mod presplit;
 mod sample;
 mod scan;
@@ -66,6 +68,7 @@ pub(crate) use staging::{
 pub use stride::Stride;
 pub(crate) use stride::key_after;
 pub use summary::FirstColumn;
+pub(crate) use summary::SummaryFormat;
 pub use survey::TreeSize;
 pub(crate) use survey::{Rank, detach_root, estimate_size, list_pages};
 pub(crate) use unerased::Backlog;

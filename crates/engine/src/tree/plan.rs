@@ -8,6 +8,7 @@ use ledgerline_log::page::{CAPACITY, Cell, Change, compare_keys};
 use ledgerline_log::{Lsn, Malformed, Page, PageId, Record};
 
 use super::External;
+use super::prepaid::Balance;
 use crate::Result;
 use crate::cache::Cache;
 
@@ -27,6 +28,8 @@ pub(crate) struct Plan {
     pub unheld: Records,
     /// The records for existing pages, each of which is pinned in the cache.
     pub changes: Records,
+    /// What is prepaid for leaves once the records are applied. Other pages with a record then have nothing prepaid.
+    pub balances: Vec<Balance>,
 }
 
 impl Plan {

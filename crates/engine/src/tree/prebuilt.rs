@@ -14,7 +14,7 @@ use ledgerline_log::page::Cell;
 use parking_lot::Mutex;
 
 use super::split::{Child, load_fill_bytes, separator};
-use super::summary::{Detail, Encoded, FirstColumn, summarize};
+use super::summary::{Detail, Encoded, SummaryFormat, summarize};
 use super::{Backlog, External, Records, Row, TreeId, child_value};
 use crate::Key;
 
@@ -85,14 +85,14 @@ impl PrebuiltRun {
         rest: &mut Range<usize>,
         leaves: usize,
         row: impl Fn(usize) -> Row<'r>,
-        columns: FirstColumn,
+        format: SummaryFormat,
     ) -> Records {
         let mut records = Records::default();
         let mut cells = Vec::new();
         for _ in 0..leaves {
             let Some(first) = rest.clone().next().map(&row) else { break };
             // The run's end is a row too, so there is always a next one.
-            let fill = load_fill_bytes(first.key, row(rest.start + 1).key, columns);
+            let fill = load_fill_bytes(first.key, row(rest.start + 1).key, format.columns);
             let mut bytes = 0;
             cells.clear();
             cells.extend(rest.clone().map(&row).map_while(|row| {
@@ -103,10 +103,13 @@ impl PrebuiltRun {
             let next = row(rest.start + cells.len()).key;
             let in_order = |at| (row(at - 1).tree, row(at - 1).key) < (row(at).tree, row(at).key);
             assert!((rest.start..=rest.start + cells.len()).all(in_order), "a run's keys rise");
-            let detail =
-                Detail::without_window(first.hint.is_checked()).before(next, &cells, columns);
+            let detail = Detail::without_window(first.hint.is_checked()).before(
+                next,
+                &cells,
+                format.columns,
+            );
             let key = separator(row(rest.start - 1).key, first.key);
-            self.leaves.push((Key::from_slice(key), summarize(&cells, detail, columns)));
+            self.leaves.push((Key::from_slice(key), summarize(&cells, detail, format)));
             records.format(PageId(0), first.tree.0, 0, &cells);
             rest.start += cells.len();
         }

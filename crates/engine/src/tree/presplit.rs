@@ -13,6 +13,7 @@ use ledgerline_log::{Lsn, PageId};
 use parking_lot::Mutex;
 
 use super::merge::{Merger, Open, TreePage};
+use super::summary::ROOM_UNIT;
 use super::upkeep::Effect;
 use super::{HEADROOM, Row, TreeId};
 use crate::{Error, Key, Result};
@@ -21,6 +22,8 @@ use crate::{Error, Key, Result};
 const WRITES_AHEAD: usize = 2;
 /// Bounds the room that is given up for them, so that a leaf which a split has filled is not nearly full.
 const MAX_BYTES_AHEAD: usize = 512;
+/// A summary's room is rounded down, so a leaf that it calls nearly full may have this much more.
+const ROUNDING_BYTES: usize = 2 * ROOM_UNIT as usize;
 /// Bounds the leaves that wait for their split, and so the reads that are under way for them.
 const MAX_WAITING_LEAVES: usize = 256;
 /// A leaf stops waiting after so many batches. Its read has failed, or its tree is no longer written to.
@@ -113,13 +116,14 @@ impl Merger<'_> {
             }
             let FullLeaf { place, ref key, is_checked, least_room, .. } = leaf;
             let effect = Effect::of_no_edits(&page, is_checked);
-            if page.used() + least_room > CAPACITY {
+            if page.used() + least_room + ROUNDING_BYTES > CAPACITY {
                 tracing::debug!("splitting a leaf ahead");
                 self.restructure(Open { place, key, is_checked }, &page, &[], effect, true).await?;
                 self.cache.counters.splits_ahead.inc();
                 splits += 1;
             } else {
-                // A summary understates the room once blind writes have replaced or deleted cells.
+                // A summary understates the room once blind writes have replaced or deleted cells, or its
+                // prepaid bytes have been forgotten.
                 self.maintain_summary(place, key, &[], effect).await?;
             }
         }

@@ -134,8 +134,8 @@ impl Merger<'_> {
             true => detail,
             false => Detail::without_window(detail != Detail::RoomOnly),
         };
-        let detail = next.map_or(detail, |next| detail.before(next, cells, self.columns));
-        summarize(cells, detail, self.columns)
+        let detail = next.map_or(detail, |next| detail.before(next, cells, self.format.columns));
+        summarize(cells, detail, self.format)
     }
 
     /// Keeps the first cells in place, and moves the others to new pages. Returns the old page's new
@@ -236,7 +236,7 @@ impl Merger<'_> {
         let is_load = level == 0 && cells.iter().map(Cell::size).sum::<usize>() > LEAST_LOAD_BYTES;
         while let [first, rest @ ..] = cells {
             let fill = match rest.first().filter(|_| is_load) {
-                Some(next) => load_fill_bytes(first.key, next.key, self.columns),
+                Some(next) => load_fill_bytes(first.key, next.key, self.format.columns),
                 None => FILL_BYTES,
             };
             // Fill a page, and end it early at the first end of a prebuilt run.

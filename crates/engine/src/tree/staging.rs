@@ -26,7 +26,7 @@ use super::plan::{
     write_in_place,
 };
 use super::split::{Child, FILL_BYTES, separator};
-use super::summary::{Detail, Encoded, FirstColumn, summarize};
+use super::summary::{Detail, Encoded, SummaryFormat, summarize};
 use super::{
     ChildValue, Extent, External, Records, Reservation, Row, Shares, TreeId, child, child_value,
     route,
@@ -314,7 +314,7 @@ impl<'r> Stager<'r> {
             let tree = self.sorted.row(rows.start).tree;
             tree.check(&page, Some(1))?;
             let dropped_before = self.staged.dropped.len();
-            let outcome = self.prepare(&page, rows.clone(), base.cache.first_column)?;
+            let outcome = self.prepare(&page, rows.clone(), base.cache.summary_format())?;
             let (as_of, dropped) = (base.lsn(), dropped_before..self.staged.dropped.len());
             self.staged.leaves.push(StagedLeaf { rows, tree, id, as_of, outcome, dropped });
         }
@@ -364,14 +364,14 @@ impl<'r> Stager<'r> {
         &mut self,
         page: &Page,
         rows: Range<usize>,
-        columns: FirstColumn,
+        format: SummaryFormat,
     ) -> Result<Outcome> {
         let sorted = self.sorted;
         let references: Vec<_> =
             rows.clone().filter_map(|at| sorted.logged_value(at)).map(External::encode).collect();
         let mut references = references.iter();
         let detail = Detail::without_window(sorted.row(rows.start).hint.is_checked());
-        let summary_of = |cells: &[Cell<'_>]| summarize(cells, detail, columns);
+        let summary_of = |cells: &[Cell<'_>]| summarize(cells, detail, format);
         let mut edits = Vec::with_capacity(rows.len());
         let (mut next, mut last_key) = (0, None);
         for Row { key, value, .. } in rows.clone().map(|at| sorted.row(at)) {

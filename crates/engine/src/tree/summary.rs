@@ -17,6 +17,11 @@
 //! ```
 //!
 //! `top`, `middle` and `floor` are each a length and so many bytes. The last three fields are the window's.
+//! Most summaries say nothing of keys, and have a short form that is known by its length:
+//!
+//! ```text
+//! | child 4 | room in units of 32 bytes 1 | cells 1 |
+//! ```
 
 use std::borrow::Cow;
 
@@ -29,6 +34,14 @@ use super::CHILD_ID_BYTES;
 /// Gives the length of a key's first column, or `None` if it has no whole one. Summaries depend on it,
 /// so it is part of the stored format: a volume must always be opened with the same one.
 pub type FirstColumn = fn(&[u8]) -> Option<usize>;
+
+/// How summaries are written.
+#[derive(Clone, Copy)]
+pub(crate) struct SummaryFormat {
+    pub columns: FirstColumn,
+    /// Whether every node reads the short form, which release 0.3.0 does not.
+    pub may_be_short: bool,
+}
 
 /// A summary as it is stored. It is empty for a leaf that has none.
 pub(super) type Encoded = SmallVec<[u8; 64]>;
@@ -47,6 +60,9 @@ const MAX_STORED_GENERATION: usize = 128;
 /// A key that comes more than this many generations late is taken for a random one, which no window
 /// of a useful size would cover.
 const MAX_LATE_GENERATIONS: usize = 4;
+/// The short form can give only a multiple of this as the room.
+pub(super) const ROOM_UNIT: u16 = 32;
+const _: () = assert!(CAPACITY / ROOM_UNIT as usize <= u8::MAX as usize);
 const FINGERPRINT_BYTES: usize = 2;
 const BAD_SUMMARY: Malformed = Malformed("summary of a leaf");
 
@@ -117,6 +133,9 @@ impl<'a> Summary<'a> {
     pub fn decode(child: &'a [u8]) -> Result<Option<Self>, Malformed> {
         match child.get(CHILD_ID_BYTES..) {
             Some([]) | None => Ok(None),
+            Some(&[units, cells]) => {
+                Ok(Some(Self { room: u16::from(units) * ROOM_UNIT, cells, ceiling: None }))
+            }
             Some(encoded) => Self::take(encoded).map(Some).ok_or(BAD_SUMMARY),
         }
     }
@@ -148,18 +167,24 @@ impl<'a> Summary<'a> {
         Some(Self { room: u16::from_le_bytes([room_low, room_high]), cells, ceiling })
     }
 
-    pub fn encode(&self) -> Encoded {
+    #[inline]
+    pub fn encode(&self, format: SummaryFormat) -> Encoded {
+        let [room_low, room_high] = self.room.to_le_bytes();
+        let Some(Ceiling { skipped, top, window }) = &self.ceiling else {
+            return match format.may_be_short && self.room.is_multiple_of(ROOM_UNIT) {
+                true => Encoded::from_slice(&[(self.room / ROOM_UNIT) as u8, self.cells]),
+                false => Encoded::from_slice(&[0, 0, room_low, room_high, 0, self.cells]),
+            };
+        };
         let put_suffix = |out: &mut Encoded, suffix: &[u8]| {
             out.push(suffix.len() as u8);
             out.extend_from_slice(suffix);
         };
-        let ceiling = self.ceiling.as_ref();
-        let window = ceiling.and_then(|ceiling| ceiling.window.as_ref());
         let mut out = Encoded::new();
-        out.push(ceiling.map_or(0, |ceiling| ceiling.skipped));
-        put_suffix(&mut out, ceiling.map_or(&[], |ceiling| ceiling.top));
-        out.extend_from_slice(&self.room.to_le_bytes());
-        out.extend_from_slice(&[window.map_or(0, |window| window.next), self.cells]);
+        out.push(*skipped);
+        put_suffix(&mut out, top);
+        let next = window.as_ref().map_or(0, |window| window.next);
+        out.extend_from_slice(&[room_low, room_high, next, self.cells]);
         if let Some(window) = window {
             put_suffix(&mut out, window.middle);
             put_suffix(&mut out, window.floor);
@@ -238,6 +263,11 @@ impl<'a> Summary<'a> {
         window.middle = window.floor;
     }
 
+    #[inline]
+    pub fn has_ceiling(&self) -> bool {
+        self.ceiling.is_some()
+    }
+
     pub fn forget_keys(&mut self) {
         self.ceiling = None;
     }
@@ -285,8 +315,14 @@ impl<'a> Summary<'a> {
 }
 
 /// The summary of a leaf with exactly these cells.
-pub(super) fn summarize(cells: &[Cell<'_>], detail: Detail, columns: FirstColumn) -> Encoded {
-    Summary::of(cells, detail, columns).map_or_else(Encoded::new, |summary| summary.encode())
+pub(super) fn summarize(cells: &[Cell<'_>], detail: Detail, format: SummaryFormat) -> Encoded {
+    let Some(mut summary) = Summary::of(cells, detail, format.columns) else {
+        return Encoded::new();
+    };
+    if !summary.has_ceiling() {
+        summary.room -= summary.room % ROOM_UNIT;
+    }
+    summary.encode(format)
 }
 
 impl<'a> Ceiling<'a> {
@@ -417,12 +453,14 @@ mod tests {
         (key.len() >= 2).then_some(2)
     }
 
+    const FORMAT: SummaryFormat = SummaryFormat { columns: two_bytes, may_be_short: true };
+
     fn key(columns: &[u16]) -> Vec<u8> {
         columns.iter().flat_map(|column| column.to_be_bytes()).collect()
     }
 
     fn stored(summary: &Summary<'_>) -> Vec<u8> {
-        [&[0; CHILD_ID_BYTES], &summary.encode()[..]].concat()
+        [&[0; CHILD_ID_BYTES], &summary.encode(FORMAT)[..]].concat()
     }
 
     fn summarize(keys: &BTreeSet<Vec<u8>>, generation: usize) -> Vec<u8> {
@@ -487,6 +525,23 @@ mod tests {
         assert!(has_ceiling(|row| key(&[row / 100, row])));
         assert!(has_ceiling(|row| key(&[row / 60, row])));
         assert!(has_ceiling(|row| key(&[1, row / 60, row])));
+    }
+
+    #[test]
+    fn the_stored_forms_are_pinned_and_the_short_one_waits_for_the_upgrade() {
+        let (key, old) = (key(&[1, 2]), SummaryFormat { may_be_short: false, ..FORMAT });
+        let cells = [Cell::new(&key, &[0; 20])];
+        let forms: [(_, _, &[u8], _); 3] = [
+            (Detail::RoomOnly, FORMAT, &[254, 1], 8128),
+            (Detail::RoomOnly, old, &[0, 0, 0xc0, 0x1f, 0, 1], 8128),
+            (Detail::without_window(true), FORMAT, &[1, 2, 0, 2, 0xcc, 0x1f, 0, 1], 8140),
+        ];
+        for (detail, format, bytes, room) in forms {
+            assert_eq!(super::summarize(&cells, detail, format)[..], *bytes);
+            let child = [&[0; CHILD_ID_BYTES], bytes].concat();
+            let summary = Summary::decode(&child).unwrap().unwrap();
+            assert!(summary.room == room && summary.cells == 1 && summary.detail() == detail);
+        }
     }
 
     #[test]

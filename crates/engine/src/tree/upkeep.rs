@@ -11,12 +11,14 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use ledgerline_log::page::CAPACITY;
 use ledgerline_log::{Page, PageId};
 
+use super::futility::CeilingScores;
 use super::merge::{Merger, TreePage, read_pinned};
 use super::parents::Edge;
 use super::plan::{Action, Edit, edited_cells};
+use super::prepaid::Prepaid;
 use super::presplit::{FullLeaves, least_room};
 use super::summary::{Detail, Encoded, FirstColumn, Summary, summarize};
-use super::{CHILD_ID_BYTES, child_id, child_value};
+use super::{CHILD_ID_BYTES, TreeId, child_id, child_value};
 use crate::Result;
 
 /// A leaf that changed within so many batches is sure to stay cached, so it is spared a summary.
@@ -40,17 +42,18 @@ pub(crate) struct LeafNotes {
     highest_leaf: AtomicU32,
     pub full_leaves: FullLeaves,
     pub relinks: super::Relinks,
-}
-
-impl Default for LeafNotes {
-    fn default() -> Self {
-        let unsummarized = (0..(1 << 32) / PAGES_PER_BLOCK).map(|_| OnceLock::new()).collect();
-        let (full_leaves, relinks) = Default::default();
-        Self { unsummarized, highest_leaf: AtomicU32::new(0), full_leaves, relinks }
-    }
+    pub prepaid: Prepaid,
+    ceilings: CeilingScores,
 }
 
 impl LeafNotes {
+    pub fn new(cache_pages: usize) -> Self {
+        let unsummarized = (0..(1 << 32) / PAGES_PER_BLOCK).map(|_| OnceLock::new()).collect();
+        let (highest_leaf, full_leaves, relinks, ceilings) = Default::default();
+        let prepaid = Prepaid::new(cache_pages);
+        Self { unsummarized, highest_leaf, full_leaves, relinks, prepaid, ceilings }
+    }
+
     #[inline]
     fn bit(&self, leaf: PageId) -> (&AtomicU64, u64) {
         let block = leaf.0 as usize / PAGES_PER_BLOCK;
@@ -76,6 +79,22 @@ impl LeafNotes {
             word.fetch_xor(bit, Relaxed);
         }
         self.note_leaf(leaf);
+    }
+
+    /// Does what [`Summary::add_key`] does, and then takes the ceiling away if it has proved to be futile.
+    #[inline]
+    pub(super) fn add_key<'s>(
+        &self,
+        tree: TreeId,
+        summary: &mut Summary<'s>,
+        key: &'s [u8],
+        columns: FirstColumn,
+    ) -> bool {
+        let is_timely = summary.add_key(key, columns);
+        if summary.has_ceiling() && self.ceilings.shows_futility(tree, is_timely) {
+            summary.forget_keys();
+        }
+        is_timely
     }
 
     #[inline]
@@ -175,13 +194,15 @@ impl Merger<'_> {
         edits: &[Edit<'_>],
         effect: Effect,
     ) -> Result<()> {
-        let (edge, columns) = (self.edge_to(place, key).await?, self.columns);
+        let (edge, columns) = (self.edge_to(place, key).await?, self.format.columns);
         let old = Summary::decode(&edge.value)?;
         let mut summary = Encoded::new();
         let is_kept = effect.is_cold || !self.last_batch.0.is_multiple_of(BATCHES_PER_REMOVAL);
         if is_kept && old.is_some() || effect.deserves_summary() {
-            let revise = |leaf: &Page| revised(old.clone(), leaf, edits, effect, columns);
-            summary = read_pinned(self.cache, place.id, revise).await?;
+            let revise = |leaf: &Page| self.revised(old.clone(), (place, leaf), edits, effect);
+            let prepaid;
+            (summary, prepaid) = read_pinned(self.cache, place.id, revise).await?;
+            self.plan.balances.push((place.id, prepaid));
         }
         let value = child_value(place.id, &summary);
         if effect.will_be_evicted && effect.is_checked && needs_filter(old, &value, edits, columns)?
@@ -193,6 +214,56 @@ impl Merger<'_> {
             false => self.set_edge(key, Edge { value, ..edge }),
         }
         Ok(())
+    }
+
+    /// Works out the summary of `leaf` after edits that fit it, and the bytes that are then prepaid. It takes
+    /// a pass over the leaf only if there was none before, or if the old one's window should change its size.
+    fn revised<'s>(
+        &self,
+        old: Option<Summary<'s>>,
+        (place, leaf): (TreePage, &Page),
+        edits: &[Edit<'s>],
+        effect: Effect,
+    ) -> (Encoded, u16) {
+        let columns = self.format.columns;
+        let afresh = |detail| (summarize(&edited_cells(leaf, edits), detail, self.format), 0);
+        let Some(mut summary) = old else {
+            return afresh(Detail::without_window(effect.is_checked));
+        };
+        if !effect.is_checked {
+            summary.forget_keys();
+        }
+        let (mut cells, mut is_any_timely) = (leaf.len(), false);
+        for edit in edits {
+            match edit.action {
+                Action::Update(_) => {}
+                Action::Remove => cells -= 1,
+                Action::Insert(cell) if cell.external => return (Encoded::new(), 0),
+                Action::Insert(cell) => {
+                    let before = effect.is_idle.then(|| summary.clone());
+                    let is_timely = self.notes.add_key(place.tree, &mut summary, cell.key, columns);
+                    if let Some(before) = before.filter(|_| summary.has_ceiling())
+                        && let Some(detail) = before.detail_for_late(cell.key, leaf, columns)
+                    {
+                        return afresh(detail);
+                    }
+                    is_any_timely |= is_timely;
+                    cells += 1;
+                }
+            }
+        }
+        let (logged_room, logged_cells) = (summary.room, summary.cells);
+        summary.set_size(effect.used_after, cells);
+        let room = summary.room;
+        // A key that came in time has changed the summary in any case.
+        if !is_any_timely {
+            let growth = effect.used_after.saturating_sub(leaf.used());
+            summary.room = self.notes.prepaid.room_to_log(place.id, logged_room, room, growth);
+            if summary.room == logged_room && !edits.is_empty() {
+                summary.cells = summary.cells.min(logged_cells);
+            }
+        }
+        (summary.encode(self.format), room - summary.room)
     }
 }
 
@@ -211,39 +282,4 @@ fn needs_filter(
     let old_detail = old.as_ref().map_or(Detail::RoomOnly, Summary::detail);
     Ok(edits.iter().any(is_unproven)
         && Summary::decode(revised)?.is_some_and(|new| new.detail() <= old_detail))
-}
-
-/// Works out the summary of `leaf` after edits that fit it. It takes a pass over the leaf only if
-/// there was none before, or if the old one's window should change its size.
-fn revised<'s>(
-    old: Option<Summary<'s>>,
-    leaf: &Page,
-    edits: &[Edit<'s>],
-    effect: Effect,
-    columns: FirstColumn,
-) -> Encoded {
-    let afresh = |detail| summarize(&edited_cells(leaf, edits), detail, columns);
-    let Some(mut summary) = old else { return afresh(Detail::without_window(effect.is_checked)) };
-    if !effect.is_checked {
-        summary.forget_keys();
-    }
-    let mut cells = leaf.len();
-    for edit in edits {
-        match edit.action {
-            Action::Update(_) => {}
-            Action::Remove => cells -= 1,
-            Action::Insert(cell) if cell.external => return Encoded::new(),
-            Action::Insert(cell) => {
-                if effect.is_idle
-                    && let Some(detail) = summary.detail_for_late(cell.key, leaf, columns)
-                {
-                    return afresh(detail);
-                }
-                summary.add_key(cell.key, columns);
-                cells += 1;
-            }
-        }
-    }
-    summary.set_size(effect.used_after, cells);
-    summary.encode()
 }

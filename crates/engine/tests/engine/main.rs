@@ -17,6 +17,7 @@ mod locks;
 mod mixed;
 mod model;
 mod pacing;
+mod parents;
 mod probes;
 mod replica_groups;
 mod room;

@@ -9,7 +9,7 @@ use ledgerline_log::page::{CAPACITY, Cell};
 use super::{NewLeaf, Shadower};
 use crate::spill::{Merged, Record, Value, successor};
 use crate::tree::split::{FILL_BYTES, load_fill_bytes};
-use crate::tree::summary::{Detail, FirstColumn, summarize};
+use crate::tree::summary::{Detail, SummaryFormat, summarize};
 use crate::tree::{External, Rows, TreeId};
 use crate::{Error, Key, Result};
 
@@ -23,7 +23,7 @@ const ROWS_BETWEEN_YIELDS: usize = 1024;
 struct Output {
     tree: TreeId,
     detail: Detail,
-    columns: FirstColumn,
+    format: SummaryFormat,
     pages: Vec<NewLeaf>,
     waiting: Rows,
     /// For each waiting cell, whether it is from the old leaf.
@@ -48,12 +48,12 @@ impl Shadower {
         leaf: &Page,
         end: Option<&[u8]>,
         rows: &mut Merged<'_>,
-        columns: FirstColumn,
+        format: SummaryFormat,
     ) -> Result<()> {
         let tree = self.replacements[index].tree;
         let detail = Detail::without_window(rows.record().is_some_and(|row| row.is_checked));
         let (pages, waiting, is_old) = Default::default();
-        let mut output = Output { tree, detail, columns, pages, waiting, is_old, bytes: 0 };
+        let mut output = Output { tree, detail, format, pages, waiting, is_old, bytes: 0 };
         let mut slot = 0;
         let mut freed = Vec::new();
         self.next_serial += 1;
@@ -63,7 +63,7 @@ impl Shadower {
         for step in 1.. {
             if output.bytes > MAX_WAITING_BYTES {
                 let key = |nth| output.waiting.iter().nth(nth).map_or(&[][..], |it| it.key);
-                let fill = load_fill_bytes(key(0), key(1), columns);
+                let fill = load_fill_bytes(key(0), key(1), format.columns);
                 self.cut_page(&mut output, fill, fill).await?;
             }
             if step % ROWS_BETWEEN_YIELDS == 0 {
@@ -183,7 +183,7 @@ impl Shadower {
             }
         }
         let detail = match output.waiting.iter().next() {
-            Some(next) => output.detail.before(next.key, &cells, output.columns),
+            Some(next) => output.detail.before(next.key, &cells, output.format.columns),
             None => output.detail,
         };
         // Record the page, charge for it, and log it.
@@ -191,7 +191,7 @@ impl Shadower {
             id,
             first_key: Key::from_slice(cells[0].key),
             last_key: Key::from_slice(cells[cells.len() - 1].key),
-            summary: summarize(&cells, detail, output.columns)[..].into(),
+            summary: summarize(&cells, detail, output.format)[..].into(),
             externals: externals.into(),
             has_old_rows,
             serial: self.next_serial,

@@ -162,8 +162,8 @@ impl Shadower {
             self.supply.steps.client.pause().await?;
             let base = handle.newest_base()?;
             let window = self.next_window(&mut search, &base).await?;
-            let (leaves, columns) =
-                (self.read_leaves(window, &base).await?, base.cache.first_column);
+            let (leaves, format) =
+                (self.read_leaves(window, &base).await?, base.cache.summary_format());
             drop(base);
             for (index, end, page) in leaves {
                 let Replacement { tree, ref first_key, .. } = self.replacements[index];
@@ -171,7 +171,7 @@ impl Shadower {
                     rows = Merged::new(spill)?;
                 }
                 rows.skip_to(tree, first_key)?;
-                self.replace(index, &page, end.as_deref(), &mut rows, columns).await?;
+                self.replace(index, &page, end.as_deref(), &mut rows, format).await?;
             }
         }
         assert!(search.earlier.is_empty(), "every replacement has a row");
