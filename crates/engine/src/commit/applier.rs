@@ -25,14 +25,14 @@ use crate::cache::{Base, Cache};
 use crate::changes::Appender;
 use crate::tree::{
     CATALOG_STAMP, ChangedPages, Extent, Hint, LeafNotes, Merger, Plan, Records, Replaced, Shares,
-    Space, Staged, Watch, read_pinned,
+    Space, Staged, Watch, most_splits_ahead, read_pinned,
 };
 use crate::{Config, Error, Result, TreeId};
 
 /// How many batches of new pages that go ahead of a round's last may be in flight (R3).
 const EARLY_BATCHES_IN_FLIGHT: usize = 8;
-/// What the few splits ahead of [`Shares::USUAL`] shares may log, with the splits above them.
-const SPLITS_AHEAD_BYTES: usize = 1 << 20;
+/// What one split ahead may log, with the splits above it.
+const SPLIT_AHEAD_BYTES: usize = 16 << 10;
 /// A message has this much for records. The rest is for the headers of the batch and of its slices.
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
 
@@ -241,7 +241,8 @@ impl Applier {
         let room = if is_bounded && is_light { limits.0.saturating_sub(row_bytes) } else { 0 };
         let division = Division { rows, sorted_rows, threads: self.threads.len(), most_shares };
         let ranges = self.grain.divide(&mut merger, (&self.samples, &self.costs), division).await?;
-        let splits_ahead_bytes = SPLITS_AHEAD_BYTES * ranges.shares().div_ceil(Shares::USUAL);
+        let splits_ahead_bytes =
+            SPLIT_AHEAD_BYTES * most_splits_ahead(ranges.shares().max(Shares::USUAL), rows);
         let round = Arc::new(Round {
             runtime: self.writer.host.runtime.clone(),
             cache: self.cache.clone(),

@@ -224,6 +224,7 @@ impl<'a> Merger<'a> {
             large_values,
             has_blind_hints,
         } = work;
+        let all_rows = rows.len();
         self.freed.extend(superseded);
         if self.cache.lacks_inner_pages() {
             Box::pin(self.send_for_parents(&rows)).await?;
@@ -253,7 +254,7 @@ impl<'a> Merger<'a> {
             self.link_staged(candidate);
         }
         if !full_leaves.is_empty() {
-            Box::pin(self.split_ahead(full_leaves)).await?;
+            Box::pin(self.split_ahead(full_leaves, all_rows)).await?;
         }
         // Blind, merged and staged leaves are each in order already, which the sort makes use of.
         self.lifts.sort_by(|a, b| a.tree.cmp(&b.tree).then_with(|| compare_keys(&a.key, &b.key)));

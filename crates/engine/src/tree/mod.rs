@@ -54,6 +54,7 @@ pub(crate) use parents::Lifts;
 pub(crate) use plan::{Plan, Records, check_new_page};
 pub(crate) use prebuilt::{Anchored, PrebuiltRun, Reservation};
 pub(crate) use prefetch::prefetch_inner_pages;
+pub(crate) use presplit::most_splits_ahead;
 pub(crate) use sample::sample_leaves;
 pub use sample::spread;
 pub use scan::Direction;

@@ -28,8 +28,15 @@ const ROUNDING_BYTES: usize = 2 * ROOM_UNIT as usize;
 const MAX_WAITING_LEAVES: usize = 256;
 /// A leaf stops waiting after so many batches. Its read has failed, or its tree is no longer written to.
 const MAX_WAITING_BATCHES: u64 = 512;
-/// Bounds one worker's splits in a round, since every commit of the round waits for them.
-const MAX_SPLITS_PER_ROUND: usize = 8;
+/// Every commit of a round waits for its splits. So a worker makes only this many, and one more for each so many
+/// of its rows. That keeps up with a wave of splits however long the rounds are.
+const SPLITS_PER_SHARE: usize = 8;
+const ROWS_PER_SPLIT: usize = 16;
+
+/// The most leaves that so many shares split ahead, if they have `rows` between them.
+pub(crate) fn most_splits_ahead(shares: usize, rows: usize) -> usize {
+    MAX_WAITING_LEAVES.min(shares * SPLITS_PER_SHARE + rows / ROWS_PER_SPLIT)
+}
 
 /// The room below which a leaf that has just grown by `growth` bytes is nearly full.
 #[inline]
@@ -93,13 +100,13 @@ impl Merger<'_> {
         }
     }
 
-    /// Splits those of the leaves that have arrived, and puts the others back. All of the worker's rows
+    /// Splits those of the leaves that have arrived, and puts the others back. All of the worker's `rows`
     /// must have been planned.
-    pub(super) async fn split_ahead(&mut self, leaves: Vec<FullLeaf>) -> Result<()> {
-        let mut splits = 0;
+    pub(super) async fn split_ahead(&mut self, leaves: Vec<FullLeaf>, rows: usize) -> Result<()> {
+        let (mut splits, most_splits) = (0, most_splits_ahead(1, rows));
         for leaf in leaves {
             let id = leaf.place.id;
-            let may_split = splits < MAX_SPLITS_PER_ROUND && self.has_room_in_batch();
+            let may_split = splits < most_splits && self.has_room_in_batch();
             // A page has one record in a batch.
             let page = (self.cache.peek_and_pin(id, |frame| may_split.then(|| frame.page.clone())))
                 .flatten()
