@@ -27,8 +27,8 @@ const FILL_SPREAD: usize = CAPACITY * 6 / 100;
 /// More new rows than this in one place count as a bulk load. The applier merges those of a new index itself.
 const LEAST_LOAD_BYTES: usize = 2 * CAPACITY;
 /// Keys are taken for random if neighbours differ so far before the end of their first column, as UUIDs,
-/// hashes and names do, and numbers that were counted do not.
-const RANDOM_KEY_BYTES: usize = 8;
+/// hashes, names and random numbers of 64 bits do, and numbers that were counted do not.
+const RANDOM_KEY_BYTES: usize = 5;
 /// By how many thousandths a loaded leaf of random keys can grow before it is full.
 const RANDOM_GROWTH: Range<usize> = 40..800;
 /// The end of a run of rising keys is looked for within so many cells after its latest key.
