@@ -7,6 +7,7 @@
 mod blind;
 mod check;
 mod external;
+mod fill;
 mod futility;
 mod gap;
 mod hint;

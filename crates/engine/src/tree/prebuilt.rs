@@ -13,7 +13,8 @@ use ledgerline_log::PageId;
 use ledgerline_log::page::Cell;
 use parking_lot::Mutex;
 
-use super::split::{Child, load_fill_bytes, separator};
+use super::fill::LoadFill;
+use super::split::{Child, separator};
 use super::summary::{Detail, Encoded, SummaryFormat, summarize};
 use super::{Backlog, External, Records, Row, TreeId, child_value};
 use crate::Key;
@@ -89,10 +90,11 @@ impl PrebuiltRun {
     ) -> Records {
         let mut records = Records::default();
         let mut cells = Vec::new();
+        let mut load = LoadFill::of(self.rows.clone(), |at| row(at).key, format.columns);
         for _ in 0..leaves {
             let Some(first) = rest.clone().next().map(&row) else { break };
             // The run's end is a row too, so there is always a next one.
-            let fill = load_fill_bytes(first.key, row(rest.start + 1).key, format.columns);
+            let fill = load.bytes(first.key, row(rest.start + 1).key, format.columns);
             let mut bytes = 0;
             cells.clear();
             cells.extend(rest.clone().map(&row).map_while(|row| {

@@ -1,14 +1,13 @@
 //! Sharing cells out when they no longer fit one page.
 
-use std::ops::Range;
-
 use ledgerline_log::page::{CAPACITY, Cell};
 use ledgerline_log::{Malformed, Page};
 
+use super::fill::LoadFill;
 use super::merge::{Merger, Open, TreePage};
 use super::parents::{Fate, Lift, replace_with};
 use super::plan::{Action, Edit, edited_cells, sources_of, used_after, write_edits};
-use super::summary::{Detail, Encoded, FirstColumn, Summary, summarize};
+use super::summary::{Detail, Encoded, Summary, summarize};
 use super::upkeep::Effect;
 use super::{ChildValue, Extent, TreeId, child_id, child_value, inner_cell};
 use crate::{Key, Result};
@@ -22,15 +21,8 @@ const MIN_CHILDREN: usize = 2;
 const MAX_LEVEL: u8 = u8::MAX - 1;
 /// What a root's record may add to a batch that is full.
 const SMALL_ROOT_BYTES: usize = 64;
-/// A bulk load fills each leaf to within this much of [`FILL_BYTES`], either way.
-const FILL_SPREAD: usize = CAPACITY * 6 / 100;
 /// More new rows than this in one place count as a bulk load. The applier merges those of a new index itself.
 const LEAST_LOAD_BYTES: usize = 2 * CAPACITY;
-/// Keys are taken for random if neighbours differ so far before the end of their first column, as UUIDs,
-/// hashes, names and random numbers of 64 bits do, and numbers that were counted do not.
-const RANDOM_KEY_BYTES: usize = 5;
-/// By how many thousandths a loaded leaf of random keys can grow before it is full.
-const RANDOM_GROWTH: Range<usize> = 40..800;
 /// The end of a run of rising keys is looked for within so many cells after its latest key.
 const MAX_LATE_CELLS: usize = 32;
 
@@ -234,9 +226,11 @@ impl Merger<'_> {
     ) -> Result<Vec<Child>> {
         let mut children = Vec::new();
         let is_load = level == 0 && cells.iter().map(Cell::size).sum::<usize>() > LEAST_LOAD_BYTES;
+        let columns = self.format.columns;
+        let mut load = is_load.then(|| LoadFill::of(0..cells.len(), |at| cells[at].key, columns));
         while let [first, rest @ ..] = cells {
-            let fill = match rest.first().filter(|_| is_load) {
-                Some(next) => load_fill_bytes(first.key, next.key, self.format.columns),
+            let fill = match load.as_mut().zip(rest.first()) {
+                Some((load, next)) => load.bytes(first.key, next.key, columns),
                 None => FILL_BYTES,
             };
             // Fill a page, and end it early at the first end of a prebuilt run.
@@ -297,21 +291,6 @@ pub(super) fn is_small_change_to_root(root: &Page, edits: &[Edit<'_>]) -> bool {
         || root.level() > 0 && edited_cells(root, edits).len() < MIN_CHILDREN
 }
 
-/// How full a bulk load leaves the leaf that starts with `key` and `next_key`. Leaves that were equally
-/// full would all split at about the same time, under inserts that are spread evenly over them.
-///
-/// Random keys are sure to be spread so. Their leaves are therefore filled as years of inserts would have
-/// left them, and split at an even rate from the start.
-pub(super) fn load_fill_bytes(key: &[u8], next_key: &[u8], columns: FirstColumn) -> usize {
-    let draw = xxhash_rust::xxh3::xxh3_64(key) as usize;
-    let first_column = columns(key).unwrap_or(key.len());
-    if first_column < common_bytes(key, next_key) + RANDOM_KEY_BYTES {
-        return FILL_BYTES - FILL_SPREAD + draw % (2 * FILL_SPREAD);
-    }
-    let growth = RANDOM_GROWTH.start + draw % RANDOM_GROWTH.len();
-    CAPACITY * 1000 / (1000 + growth)
-}
-
 /// If keys arrive here in rising order, or nearly so, how many of the edited page's `cells` lead up to
 /// the end of their run. The page is then cut there rather than in half: little moves, and what stays
 /// behind is full. The run may be in the middle of the tree, as one account's entries are.
@@ -328,7 +307,7 @@ fn ascending_run_end(page: &Page, cells: &[Cell<'_>], latest: &[u8]) -> Option<u
     (after..=cells.len().min(after + MAX_LATE_CELLS)).filter(|_| ascending).min_by_key(in_common)
 }
 
-fn common_bytes(left: &[u8], right: &[u8]) -> usize {
+pub(super) fn common_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(a, b)| a == b).count()
 }
 

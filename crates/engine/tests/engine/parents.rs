@@ -103,7 +103,7 @@ impl Ledger {
 #[tokio::test]
 async fn random_keys_seldom_change_their_leaves_parents() {
     let mut ledger = Ledger::load(Ids::Random, Wire::upgraded()).await;
-    // The load leaves little room in each leaf, so this takes them past their first split.
+    // This takes the ceilings away that the load has made.
     ledger.insert(15_000, 10).await;
     let before = ledger.volume.census(ledger.tree, 1).records;
     ledger.insert(5_000, 1).await;
@@ -170,5 +170,18 @@ async fn prepaid_room_does_not_outlive_another_kind_of_change_to_its_leaf() {
         }
         ledger.insert(15_000, 10).await;
         ledger.check().await;
+    }
+}
+
+#[tokio::test]
+async fn loaded_leaves_split_at_an_even_rate_if_a_later_column_is_random() {
+    let mut ledger = Ledger::load(Ids::Random, Wire::upgraded()).await;
+    let leaves = |ledger: &Ledger| ledger.volume.census(ledger.tree, 1).cells;
+    let loaded = leaves(&ledger);
+    // Each step adds a twentieth. Leaves that were all about 90% full would split within three of them.
+    for _ in 0..6 {
+        let before = leaves(&ledger);
+        ledger.insert(ACCOUNTS as usize * HISTORY / 20, 10).await;
+        assert!(leaves(&ledger) - before < loaded / 7, "{before} of {loaded}, {}", leaves(&ledger));
     }
 }

@@ -8,7 +8,8 @@ use ledgerline_log::page::{CAPACITY, Cell};
 
 use super::{NewLeaf, Shadower};
 use crate::spill::{Merged, Record, Value, successor};
-use crate::tree::split::{FILL_BYTES, load_fill_bytes};
+use crate::tree::fill::LoadFill;
+use crate::tree::split::FILL_BYTES;
 use crate::tree::summary::{Detail, SummaryFormat, summarize};
 use crate::tree::{External, Rows, TreeId};
 use crate::{Error, Key, Result};
@@ -54,7 +55,7 @@ impl Shadower {
         let detail = Detail::without_window(rows.record().is_some_and(|row| row.is_checked));
         let (pages, waiting, is_old) = Default::default();
         let mut output = Output { tree, detail, format, pages, waiting, is_old, bytes: 0 };
-        let mut slot = 0;
+        let (mut slot, mut load) = (0, LoadFill::default());
         let mut freed = Vec::new();
         self.next_serial += 1;
         self.work += 1;
@@ -63,7 +64,7 @@ impl Shadower {
         for step in 1.. {
             if output.bytes > MAX_WAITING_BYTES {
                 let key = |nth| output.waiting.iter().nth(nth).map_or(&[][..], |it| it.key);
-                let fill = load_fill_bytes(key(0), key(1), format.columns);
+                let fill = load.bytes(key(0), key(1), format.columns);
                 self.cut_page(&mut output, fill, fill).await?;
             }
             if step % ROWS_BETWEEN_YIELDS == 0 {
