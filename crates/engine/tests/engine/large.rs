@@ -354,16 +354,18 @@ fn leaves_that_another_large_commit_has_changed_are_staged_again() {
     }
 }
 
-/// Does `work` while small commits keep changing the leaves of `model`.
+/// Does `work` while the small commits of so many `clients` keep changing the leaves of `model`.
 async fn while_spoiled<T>(
     writer: &Arc<Engine>,
     tree: TreeId,
     model: &Model,
+    clients: usize,
     work: impl Future<Output = T>,
 ) -> T {
-    // Each of these changes seven leaves, too few to be staged.
-    let spoil = async {
-        for (turn, keys) in Vec::from_iter(model.keys().step_by(4)).chunks(7).cycle().enumerate() {
+    // Each commit changes seven leaves, too few to be staged.
+    let keys = Vec::from_iter(model.keys().step_by(4));
+    let client = async |own: &[&Vec<u8>]| {
+        for (turn, keys) in own.chunks(7).cycle().enumerate() {
             let mut small = begin(writer);
             for key in keys {
                 small.put(tree, key, &[turn as u8; 1500]).await.unwrap();
@@ -371,10 +373,11 @@ async fn while_spoiled<T>(
             commit(small).await;
         }
     };
+    let spoil = futures::future::join_all(keys.chunks(keys.len().div_ceil(clients)).map(client));
     tokio::select! {
         biased;
         outcome = work => outcome,
-        () = spoil => unreachable!("it goes on for ever"),
+        _ = spoil => unreachable!("it goes on for ever"),
     }
 }
 
@@ -389,7 +392,8 @@ fn leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one() {
                 large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
             }
             writer.memory().set_limit(budget);
-            match while_spoiled(&writer, tree, &model, large.commit()).await {
+            // The passes of staging could outrun one client, and leave nothing to charge for.
+            match while_spoiled(&writer, tree, &model, 4, large.commit()).await {
                 Ok(ticket) if fits => ticket.wait().await.unwrap(),
                 Err(Error::OutOfMemory(_)) if !fits => {}
                 outcome => panic!("{:?} on a budget of {budget}", outcome.err()),
@@ -409,7 +413,7 @@ fn leaves_that_small_commits_keep_spoiling_hold_up_no_later_commit() {
         for row in 0..4000 {
             large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
         }
-        let _ordered = while_spoiled(&writer, tree, &model, large.commit()).await.unwrap();
+        let _ordered = while_spoiled(&writer, tree, &model, 1, large.commit()).await.unwrap();
         let before = writer.stats().cache_misses;
         put(&writer, tree, "later", "").await;
         let reads = writer.stats().cache_misses - before;
@@ -431,7 +435,7 @@ fn a_commit_that_is_staged_in_several_passes_keeps_every_row_and_leaks_no_page()
             large.put(tree, &key, &value).await.unwrap();
             added.insert(key, value);
         }
-        while_spoiled(&writer, tree, &model, commit(large)).await;
+        while_spoiled(&writer, tree, &model, 1, commit(large)).await;
         let mut rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
         assert_eq!(rows.len(), model.len() + added.len());
         rows.retain(|(key, _)| !model.contains_key(key));
@@ -458,7 +462,7 @@ fn leaves_that_are_spoiled_faster_than_they_are_staged_hold_up_no_later_commit()
         }
         let rows = Vec::from_iter(model);
         let shares: Vec<Model> = rows.chunks(250).map(|it| it.iter().cloned().collect()).collect();
-        let spoil = |share| while_spoiled(&writer, tree, share, std::future::pending::<()>());
+        let spoil = |share| while_spoiled(&writer, tree, share, 1, std::future::pending::<()>());
         let _ordered = tokio::select! {
             biased;
             ordered = large.commit() => ordered.unwrap(),
