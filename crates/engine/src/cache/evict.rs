@@ -48,7 +48,7 @@ struct Sweep {
     ages_packed: bool,
     ages_packed_inner: bool,
     ages_filters: bool,
-    inner_toll: u8,
+    toll: u8,
     filter_look_cost: u8,
     freed_bytes: usize,
     found: Findings,
@@ -154,7 +154,8 @@ impl Cache {
         if first == 0 {
             self.tally.held.store(self.tally.held_so_far.swap(0, Relaxed), Relaxed);
             let inner_bytes = self.tally.inner_bytes.load(Relaxed);
-            self.pace.begin_pass(inner_bytes, self.capacity, self.round.load(Relaxed));
+            let taken = (inner_bytes, self.chunks.bytes());
+            self.pace.begin_pass(taken, self.capacity, self.round.load(Relaxed));
             self.deadlines.begin_pass();
         }
         let Some(bucket_block) = self.bucket_blocks[first / BUCKETS_PER_BLOCK].get() else {
@@ -172,7 +173,7 @@ impl Cache {
             ages_packed_inner: ages_packed
                 && (ages_leaves || self.packed_inner_bytes() > self.capacity / PACKED_INNER_SHARE),
             ages_filters: is_stride,
-            inner_toll: self.pace.toll(),
+            toll: self.pace.toll(),
             filter_look_cost,
             freed_bytes: 0,
             found: Findings::default(),
@@ -251,7 +252,7 @@ impl Cache {
         }
         // A hold runs down in every pass, or those that are never released would pile up.
         let ages = sweep.ages_leaves || is_inner || is_held;
-        let toll = if is_inner && !is_held { sweep.inner_toll } else { 1 };
+        let toll = if is_inner && !is_held { sweep.toll } else { 1 };
         if !ages || usage.survive_pass(toll) {
             sweep.held_leaves += usize::from(is_held && !is_inner);
             return true;
@@ -332,7 +333,7 @@ impl Cache {
     fn age_packed(&self, entry: &mut Entry, sweep: &mut Sweep) -> bool {
         let State::Packed(packed) = &mut entry.state else { unreachable!("it is packed") };
         if packed.credit > 0 || packed.lsn > self.durable() {
-            packed.credit = packed.credit.saturating_sub(1);
+            packed.credit = packed.credit.saturating_sub(sweep.toll);
             return true;
         }
         if packed.reason == Reason::MayReturn {

@@ -6,7 +6,7 @@
 //!
 //! So a look costs an inner page a *toll* of credit. It doubles after each pass that finds few leaves to
 //! drop, and halves after any other. At its highest, inner pages last about as long as hot leaves do, and
-//! whichever are used most stay.
+//! whichever are used most stay. Packed pages pay it too, or they would outlast the inner ones.
 //!
 //! No toll frees a page that the applier has pinned. So while a round pins most of the cache, the other
 //! pages keep a share of it beyond the bound, which they give back when that round ends.
@@ -70,8 +70,13 @@ impl Pace {
         self.pinned_bytes.fetch_add(found.pinned_bytes, Relaxed);
     }
 
-    /// Sets the pace by how the last pass went. The inner pages take `inner_bytes` of the `capacity`.
-    pub fn begin_pass(&self, inner_bytes: usize, capacity: usize, round: u32) {
+    /// Sets the pace by how the last pass went, and by what the inner and the packed pages take.
+    pub fn begin_pass(
+        &self,
+        (inner_bytes, packed_bytes): (usize, usize),
+        capacity: usize,
+        round: u32,
+    ) {
         let [leaves, inner, pinned] =
             [&self.dropped_leaf_bytes, &self.dropped_inner_bytes, &self.pinned_bytes]
                 .map(|sum| sum.swap(0, Relaxed));
@@ -79,8 +84,9 @@ impl Pace {
         let is_in_one_round = self.round.swap(round, Relaxed) == round;
         self.pinned_in_round.store(if is_in_one_round { pinned } else { 0 }, Relaxed);
 
-        let is_short =
-            leaves < capacity / FEW_LEAVES_SHARE && inner_bytes > capacity / FEW_INNER_SHARE;
+        // Many packed pages give way at their own pace, and passes that only swap them drop nothing.
+        let is_short = leaves < capacity / FEW_LEAVES_SHARE
+            && inner_bytes > (capacity / FEW_INNER_SHARE).max(2 * packed_bytes);
         let old = self.doublings.load(Relaxed);
         let new = if is_short { MAX_DOUBLINGS.min(old + 1) } else { old.saturating_sub(1) };
         self.doublings.store(new, Relaxed);
