@@ -85,9 +85,33 @@ pub trait Recipient: Send {
     fn receive(self: Box<Self>, outcome: Result<Page, ReadError>);
 }
 
-/// The pages that may hold their key, each with that key's place among those asked for, in any order.
+/// How far storage goes to answer a probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeDepth {
+    /// It reads the leaf unless a filter shows that the key is absent.
+    Leaf,
+    /// It may stop at the filter, so that the answer waits for no disk.
+    Filter,
+}
+
+/// Why storage's filters do not show that a key is absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub enum Doubt {
+    /// The key is there, unless this is a false positive.
+    FilterMatches,
+    NoFilter,
+}
+
+/// The answer to a probe whose key may be there.
+pub enum ProbeHit {
+    Leaf(Page),
+    /// Only for [`ProbeDepth::Filter`]. It shows nothing, so whoever needs the key must ask again.
+    Maybe(Doubt),
+}
+
+/// The answers for the keys that may be there, each with that key's place among those asked for, in any order.
 /// All the other keys are absent.
-pub type ProbedPages = Vec<(usize, Page)>;
+pub type ProbedPages = Vec<(usize, ProbeHit)>;
 
 /// Page reads, for writer and replicas alike.
 pub trait Pages: Send + Sync {
@@ -112,12 +136,13 @@ pub trait Pages: Send + Sync {
         &self,
         keys: Vec<(PageId, KeyHash)>,
         at: ReadPoint,
+        _depth: ProbeDepth,
     ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
         let probes = keys.into_iter().map(|(page, key)| self.probe(page, key, at.clone()));
         let answers = futures::future::try_join_all(probes);
         Box::pin(async move {
             let answers = answers.await?.into_iter().enumerate();
-            Ok(answers.filter_map(|(place, page)| Some((place, page?))).collect())
+            Ok(answers.filter_map(|(place, page)| Some((place, ProbeHit::Leaf(page?)))).collect())
         })
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_host::Instant;
 use ledgerline_log::page::KeyHash;
+use ledgerline_log::port::Doubt;
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,7 @@ impl Message for Request {
             RequestBody::Append(_)
             | RequestBody::ReadPage(_)
             | RequestBody::Probes(_)
+            | RequestBody::FilterProbes(_)
             | RequestBody::Relay(_)
             | RequestBody::Echo(_)
             | RequestBody::Peer(_) => Encoding::Positional,
@@ -124,6 +126,10 @@ pub enum RequestBody {
         read: ReadPage,
         start: Bytes,
     },
+
+    /// From any database node, since wire version 13: probes that need not wait for a disk. Each is answered in a
+    /// [`ReplyBody::Filtered`], or else as one of [`RequestBody::Probes`] is.
+    FilterProbes(Vec<(ReadPage, KeyHash)>),
 }
 
 impl RequestBody {
@@ -157,6 +163,7 @@ impl Message for Reply {
             ReplyBody::Ack(_)
             | ReplyBody::Page { .. }
             | ReplyBody::Absent(_)
+            | ReplyBody::Filtered { .. }
             | ReplyBody::Relayed(_)
             | ReplyBody::Echoed { .. }
             | ReplyBody::Peer(_) => Encoding::Positional,
@@ -226,6 +233,11 @@ pub enum ReplyBody {
     PageFrom {
         id: u64,
         page: Result<Bytes, Refusal>,
+    },
+    /// The ids of probes whose keys filters show to be absent, and of those that only the page could settle.
+    Filtered {
+        absent: Vec<u64>,
+        doubts: Vec<(u64, Doubt)>,
     },
 }
 

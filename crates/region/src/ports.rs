@@ -45,8 +45,9 @@ impl Pages for StandbyPages {
         &self,
         keys: Vec<(PageId, KeyHash)>,
         at: ReadPoint,
+        depth: ledgerline_log::port::ProbeDepth,
     ) -> BoxFuture<'static, Result<ledgerline_log::port::ProbedPages, ReadError>> {
-        self.inner.probe_all(keys, at)
+        self.inner.probe_all(keys, at, depth)
     }
 
     fn request(&self, host: &Host, request: PageRequest) {

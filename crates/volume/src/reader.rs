@@ -15,7 +15,9 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Instant, Link, Priority};
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{PageRequest, Pages, ProbedPages, ReadError, Recipient};
+use ledgerline_log::port::{
+    PageRequest, Pages, ProbeDepth, ProbeHit, ProbedPages, ReadError, Recipient,
+};
 use ledgerline_log::{GroupId, Page, PageId, ReadPoint};
 use ledgerline_protocol::message::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use ledgerline_protocol::reads::feed::{Map, MapVersion};
@@ -191,6 +193,12 @@ impl Reader {
                 self.handle_answer(from, id, page.and_then(unpack).map(Fetched::Page));
             }
             ReplyBody::Absent(ids) => self.handle_absent(from, ids),
+            ReplyBody::Filtered { absent, doubts } => {
+                for (id, doubt) in doubts {
+                    self.handle_answer(from, id, Ok(Fetched::Maybe(doubt)));
+                }
+                self.handle_absent(from, absent);
+            }
             ReplyBody::Changes { id, .. }
             | ReplyBody::Hearing { id, .. }
             | ReplyBody::PageFrom { id, .. } => {
@@ -259,8 +267,12 @@ impl Prober for Awaited<Option<Page>> {
         !self.0.is_closed()
     }
 
-    fn receive(self: Box<Self>, outcome: Result<Option<Page>, ReadError>) {
-        _ = self.0.send(outcome);
+    fn receive(self: Box<Self>, outcome: Result<Option<ProbeHit>, ReadError>) {
+        let leaf = |hit| match hit {
+            ProbeHit::Leaf(page) => page,
+            ProbeHit::Maybe(_) => unreachable!("only a probe of a filter is left in doubt"),
+        };
+        _ = self.0.send(outcome.map(|hit| hit.map(leaf)));
     }
 }
 
@@ -289,7 +301,8 @@ impl Pages for Reader {
         at: ReadPoint,
     ) -> BoxFuture<'static, Result<Option<Page>, ReadError>> {
         let (sender, outcome) = oneshot::channel();
-        self.enqueue(Wanted::Probe { page, key, at, prober: Box::new(Awaited(sender)) });
+        let prober = Box::new(Awaited(sender));
+        self.enqueue(Wanted::Probe { page, key, depth: ProbeDepth::Leaf, at, prober });
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
     }
 
@@ -297,11 +310,15 @@ impl Pages for Reader {
         &self,
         keys: Vec<(PageId, KeyHash)>,
         at: ReadPoint,
+        depth: ProbeDepth,
     ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
+        let depth = if self.0.host.wire.is_at_least(13) { depth } else { ProbeDepth::Leaf };
         let (probers, outcome) = gathering::probers(keys.len());
         let (now, mut state) = (self.0.host.now(), self.0.state.lock());
         for ((page, key), prober) in keys.into_iter().zip(probers) {
-            state.reads.handle_request(now, Wanted::Probe { page, key, at: at.clone(), prober });
+            state
+                .reads
+                .handle_request(now, Wanted::Probe { page, key, depth, at: at.clone(), prober });
         }
         self.unlock_and_wake_sender(state);
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI16, Ordering::Relaxed};
 
 use ledgerline_host::BoxFuture;
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{ProbedPages, ReadError};
+use ledgerline_log::port::{ProbeDepth, ProbedPages, ReadError};
 use ledgerline_log::{Lsn, Page, PageId, ReadPoint};
 
 use super::in_flight::MissSource;
@@ -150,6 +150,7 @@ impl Base {
     pub fn probe_all<T>(
         &self,
         mut keys: Vec<T>,
+        depth: ProbeDepth,
         name: impl Fn(&T) -> (PageId, KeyHash),
     ) -> Option<Probes<T>> {
         let cache = &self.cache;
@@ -166,7 +167,8 @@ impl Base {
             }
         }
         cache.counters.probes.inc_by(names.len() as u64);
-        (!names.is_empty()).then(|| Probes { asked, answer: cache.pages.probe_all(names, at) })
+        (!names.is_empty())
+            .then(|| Probes { asked, answer: cache.pages.probe_all(names, at, depth) })
     }
 
     fn point_to_probe(&self, source: &MissSource) -> Option<ReadPoint> {

@@ -33,7 +33,7 @@ use std::time::Duration;
 use budget::HedgeBudget;
 use ledgerline_host::{Instant, jitter};
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{PageRequest, ReadError};
+use ledgerline_log::port::{Doubt, PageRequest, ProbeDepth, ProbeHit, ReadError};
 use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint};
 use rustc_hash::FxHashMap;
 use source::Source;
@@ -74,12 +74,14 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Whoever waits for the answer to a probe. The methods are as those of a page's `Recipient`.
 pub trait Prober: Send {
     fn is_waiting(&self) -> bool;
-    fn receive(self: Box<Self>, outcome: Result<Option<Page>, ReadError>);
+    fn receive(self: Box<Self>, outcome: Result<Option<ProbeHit>, ReadError>);
 }
+
+pub type ProbedKey = (KeyHash, ProbeDepth);
 
 pub enum Wanted {
     Page(PageRequest),
-    Probe { page: PageId, key: KeyHash, at: ReadPoint, prober: Box<dyn Prober> },
+    Probe { page: PageId, key: KeyHash, depth: ProbeDepth, at: ReadPoint, prober: Box<dyn Prober> },
 }
 
 impl Wanted {
@@ -89,10 +91,10 @@ impl Wanted {
         }
     }
 
-    fn key(&self) -> Option<KeyHash> {
+    fn key(&self) -> Option<ProbedKey> {
         match self {
             Self::Page(_) => None,
-            Self::Probe { key, .. } => Some(*key),
+            Self::Probe { key, depth, .. } => Some((*key, *depth)),
         }
     }
 
@@ -104,10 +106,11 @@ impl Wanted {
     }
 }
 
-/// What a copy has answered. Only a probe ever ends with `Absent`.
+/// What a copy has answered. Only a probe ever ends with `Absent` or `Maybe`.
 pub enum Fetched {
     Page(Page),
     Absent,
+    Maybe(Doubt),
 }
 
 /// A read that has ended. The driver tells its recipient, outside any lock.
@@ -122,10 +125,13 @@ impl Finished {
         match self.request {
             Wanted::Page(request) => request.recipient.receive(self.outcome.map(|it| match it {
                 Fetched::Page(page) => page,
-                Fetched::Absent => unreachable!("a read of a page ends only with a page"),
+                Fetched::Absent | Fetched::Maybe(_) => {
+                    unreachable!("a read of a page ends only with a page")
+                }
             })),
             Wanted::Probe { prober, .. } => prober.receive(self.outcome.map(|it| match it {
-                Fetched::Page(page) => Some(page),
+                Fetched::Page(page) => Some(ProbeHit::Leaf(page)),
+                Fetched::Maybe(doubt) => Some(ProbeHit::Maybe(doubt)),
                 Fetched::Absent => None,
             })),
         }
@@ -136,7 +142,7 @@ impl Finished {
 #[derive(Default)]
 pub struct Actions {
     /// The requests to send. Those with a key are probes.
-    pub sends: Vec<(NodeId, ReadPage, Option<KeyHash>)>,
+    pub sends: Vec<(NodeId, ReadPage, Option<ProbedKey>)>,
     pub finished: Vec<Finished>,
     /// How many of `sends` are for a read that is still outstanding at another copy.
     pub hedges: u64,
@@ -331,6 +337,7 @@ impl Reads {
         let is_apt = |fetched: &Fetched| match (fetched, &read.request) {
             (Fetched::Page(page), _) => page.lsn() <= read.upto,
             (Fetched::Absent, request) => request.key().is_some(),
+            (Fetched::Maybe(_), request) => matches!(request.key(), Some((_, ProbeDepth::Filter))),
         };
         match answer {
             Ok(fetched) if is_apt(&fetched) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{PageRequest, ReadError, Recipient, Tails};
+use ledgerline_log::port::{PageRequest, ProbeDepth, ProbeHit, ReadError, Recipient, Tails};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint};
 use ledgerline_protocol::message::{ReadPage, Refusal};
 use ledgerline_protocol::reads::feed::Map;
@@ -39,7 +39,7 @@ impl Prober for Client {
         self.0.load(Relaxed)
     }
 
-    fn receive(self: Box<Self>, _: Result<Option<Page>, ReadError>) {}
+    fn receive(self: Box<Self>, _: Result<Option<ProbeHit>, ReadError>) {}
 }
 
 #[derive(Default)]
@@ -94,7 +94,10 @@ impl Fleet {
         self.pages += 1;
         let (page, prober) = (PageId(self.pages % 8000), Box::new(Client(Arc::new(true.into()))));
         let at = ReadPoint(Arc::new(Tails { lsn: Lsn(1), groups: vec![Lsn(1); GROUPS as usize] }));
-        self.reads.handle_request(self.now, Wanted::Probe { page, key: KeyHash(1), at, prober });
+        self.reads.handle_request(
+            self.now,
+            Wanted::Probe { page, key: KeyHash(1), depth: ProbeDepth::Leaf, at, prober },
+        );
     }
 
     /// Keeps `clients` reads pending.
@@ -121,7 +124,7 @@ impl Fleet {
             if node.queue.is_empty() {
                 node.busy_since = self.now;
             }
-            node.queue.push_back((read, key));
+            node.queue.push_back((read, key.map(|(hash, _)| hash)));
             self.sent.push((self.now, to, read.page));
         }
     }

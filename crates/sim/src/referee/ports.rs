@@ -8,7 +8,8 @@ use std::time::Duration;
 use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{
-    Compute, LEASE, Log, PageRequest, Pages, ProbedPages, ReadError, Recipient, Room,
+    Compute, LEASE, Log, PageRequest, Pages, ProbeDepth, ProbeHit, ProbedPages, ReadError,
+    Recipient, Room,
 };
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use ledgerline_simhost::Machine;
@@ -58,15 +59,21 @@ impl Pages for WatchedPages {
         &self,
         keys: Vec<(PageId, KeyHash)>,
         at: ReadPoint,
+        depth: ProbeDepth,
     ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
         let watch = |&(id, key)| (WatchedRead::begin(&self.world, id, at.lsn()), key);
         let watches: Vec<_> = keys.iter().map(watch).collect();
-        let probes = self.inner.probe_all(keys, at);
+        let probes = self.inner.probe_all(keys, at, depth);
         Box::pin(async move {
             let pages = probes.await?;
             for (place, (watch, key)) in watches.iter().enumerate() {
-                let page = pages.iter().find(|(asked, _)| *asked == place);
-                watch.check_probe(*key, page.map(|(_, page)| page));
+                match pages.iter().find(|(asked, _)| *asked == place) {
+                    None => watch.check_probe(*key, None),
+                    Some((_, ProbeHit::Leaf(page))) => watch.check_probe(*key, Some(page)),
+                    Some((_, ProbeHit::Maybe(_))) => {
+                        watch.world.events.count("probes left in doubt");
+                    }
+                }
                 watch.world.events.count("checked: keys that were probed together");
             }
             Ok(pages)

@@ -139,6 +139,15 @@ fn bypass_journal(
                 return Some(request);
             }
         }
+        RequestBody::FilterProbes(ref mut probes) => {
+            read::answer_filter_probes(store, link, probes);
+            for (page, key) in probes.extract_if(.., |&mut (page, _)| is_due(page)) {
+                read::enqueue(store, &queues.queries, Query::Probe(link.clone(), page, key));
+            }
+            if !probes.is_empty() {
+                return Some(request);
+            }
+        }
         RequestBody::Peer(ref ask) if theirs.history_len == ours.history_len => {
             match codec::decode(ask) {
                 Ok(PeerRequest::Copy {

@@ -112,6 +112,13 @@ impl StorageNode {
                     );
                 }
             }
+            RequestBody::FilterProbes(mut probes) => {
+                read::answer_filter_probes(&self.store, &link, &mut probes);
+                for (page, key) in probes {
+                    let query = Query::Probe(link.clone(), page, key);
+                    read::enqueue(&self.store, &self.queues.queries, query);
+                }
+            }
             RequestBody::ReadPageFrom { read, start } => {
                 read::enqueue(&self.store, &self.queues.queries, Query::PageFrom(link, read, start))
             }

@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::page::KeyHash;
+use ledgerline_log::port::Doubt;
 use ledgerline_log::{Lsn, Page, PageId};
 use ledgerline_protocol::message::{ListChanges, ReadPage, Refusal, ReplyBody};
 use parking_lot::Mutex;
@@ -98,6 +99,27 @@ pub fn answer_probes_at_once(store: &Store, link: &Link, probes: &mut Vec<(ReadP
     if !absent.is_empty() {
         store.metrics.probes_by_filter.inc_by(absent.len() as u64);
         link.send_soon(store.encode_reply(ReplyBody::Absent(absent)));
+    }
+}
+
+/// Does the same for probes that want no page, and answers too those that only a page could settle. There stay
+/// in `probes` those whose filters are behind.
+pub fn answer_filter_probes(store: &Store, link: &Link, probes: &mut Vec<(ReadPage, KeyHash)>) {
+    let segments = store.segments();
+    let (mut absent, mut doubts) = (Vec::with_capacity(probes.len()), Vec::new());
+    probes.retain(|&(read, key)| {
+        let Some(segment) = segments.get(&read.group) else { return true };
+        match ask_filter(segment, read, key, MAX_SLICES_AT_ONCE) {
+            Some(false) => absent.push(read.id),
+            Some(true) => doubts.push((read.id, Doubt::FilterMatches)),
+            None if segment.contents.lock().filters.has(read.page) => return true,
+            None => doubts.push((read.id, Doubt::NoFilter)),
+        }
+        false
+    });
+    if !absent.is_empty() || !doubts.is_empty() {
+        store.metrics.probes_by_filter.inc_by(absent.len() as u64);
+        link.send_soon(store.encode_reply(ReplyBody::Filtered { absent, doubts }));
     }
 }
 

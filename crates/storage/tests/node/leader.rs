@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_host::{Host, Link};
 use ledgerline_log::page::KeyHash;
+use ledgerline_log::port::Doubt;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{Epoch, GroupId, Lsn, Page, PageId};
 use ledgerline_meta::Store;
@@ -414,6 +415,22 @@ impl Leader {
             "{page:?} at {at} is wrong"
         );
         Ok(())
+    }
+
+    /// Asks only the filter for a key. Gives `None` if that shows the key to be absent.
+    pub async fn probe_filter(&mut self, (page, key): (PageId, KeyHash), at: Lsn) -> Option<Doubt> {
+        self.serial += 1;
+        let group = group_of(page);
+        let read = ReadPage { id: self.serial, group, page, upto: self.model.tail(group, at) };
+        let pick = |answer: &ReplyBody| match answer {
+            ReplyBody::Filtered { absent, doubts } => {
+                let doubt = doubts.iter().find(|(id, _)| *id == read.id).map(|(_, doubt)| *doubt);
+                (absent.contains(&read.id) != doubt.is_some()).then_some(Ok::<_, Refusal>(doubt))
+            }
+            _ => None,
+        };
+        let body = RequestBody::FilterProbes(vec![(read, key)]);
+        self.call(0, self.request(0, body), pick).await.unwrap()
     }
 
     /// Probes for a key, and fails the test unless the answer is right.

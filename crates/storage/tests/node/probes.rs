@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_log::page::KeyHash;
+use ledgerline_log::port::Doubt;
 use ledgerline_log::{Lsn, PageId};
 
 use crate::fleet::{Fleet, simulate};
@@ -52,6 +53,28 @@ fn a_page_is_read_for_its_first_probe_only_and_its_filter_follows_it_through_flu
         }
         assert_eq!(fleet.metric(0, "storage_unfiltered_probes"), PAGES);
         assert_eq!(fleet.metric(0, "storage_false_positives"), all_reads - PAGES);
+    });
+}
+
+#[test]
+fn a_probe_of_a_filter_reads_no_page_and_never_takes_a_key_that_is_there_for_absent() {
+    simulate(1, 1, async |fleet| {
+        fleet.limits.unfiltered_probes = u64::MAX;
+        start_with_keys(fleet).await;
+        let head = fleet.durable;
+        let doubt = fleet.probe_filter((PageId(0), KeyHash(7)), head).await;
+        assert_eq!((doubt, fleet.metric(0, PROBES_BY_PAGE)), (Some(Doubt::NoFilter), 0));
+        probe_all(fleet, head).await;
+        let (before, mut absent) = (fleet.metric(0, PROBES_BY_PAGE), 0);
+        for page in (0..PAGES).map(PageId) {
+            let new_key = KeyHash(fleet.sim.rng().next_u64());
+            absent += u64::from(fleet.probe_filter((page, new_key), head).await.is_none());
+            for key in Vec::from_iter(fleet.model.page(page, head).key_hashes().take(3)) {
+                assert_eq!(fleet.probe_filter((page, key), head).await, Some(Doubt::FilterMatches));
+            }
+        }
+        assert!(absent > PAGES * 8 / 10, "{absent}");
+        assert_eq!(fleet.metric(0, PROBES_BY_PAGE), before);
     });
 }
 

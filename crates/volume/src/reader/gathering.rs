@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_log::Page;
-use ledgerline_log::port::{ProbedPages, ReadError};
+use ledgerline_log::port::{ProbeHit, ProbedPages, ReadError};
 use ledgerline_protocol::reads::Prober;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -43,7 +42,7 @@ impl Prober for GatheredProber {
         self.gathering.asker.as_ref().is_some_and(|asker| !asker.is_closed())
     }
 
-    fn receive(self: Box<Self>, outcome: Result<Option<Page>, ReadError>) {
+    fn receive(self: Box<Self>, outcome: Result<Option<ProbeHit>, ReadError>) {
         let mut answers = self.gathering.answers.lock();
         match outcome {
             Ok(page) => {
@@ -76,7 +75,7 @@ mod tests {
     fn a_probe_that_fails_or_is_dropped_never_passes_for_an_absent_key() {
         let outcome_after = |last: fn(Box<dyn Prober>)| {
             let (mut probers, mut outcome) = probers(3);
-            probers.remove(1).receive(Ok(Some(Page::zeroed())));
+            probers.remove(1).receive(Ok(Some(ProbeHit::Leaf(ledgerline_log::Page::zeroed()))));
             probers.remove(0).receive(Ok(None));
             assert!(outcome.try_recv().is_err());
             last(probers.remove(0));

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::page::KeyHash;
+use ledgerline_log::port::ProbeDepth;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{ReadPage, RequestBody};
 use ledgerline_protocol::reads::feed::Map;
@@ -105,11 +106,12 @@ impl Sender {
                 self.reader.handle_loss(node);
                 continue;
             };
-            // All of a node's probes share one message.
-            let mut probes = Vec::new();
+            // All of a node's probes of one depth share one message.
+            let (mut probes, mut filter_probes) = (Vec::new(), Vec::new());
             for &(_, read, key) in reads {
                 match key {
-                    Some(key) => probes.push((read, key)),
+                    Some((key, ProbeDepth::Leaf)) => probes.push((read, key)),
+                    Some((key, ProbeDepth::Filter)) => filter_probes.push((read, key)),
                     None => {
                         self.frames.push(encode_request(map, node, RequestBody::ReadPage(read)))
                     }
@@ -117,6 +119,13 @@ impl Sender {
             }
             if !probes.is_empty() {
                 self.frames.push(encode_request(map, node, RequestBody::Probes(probes)));
+            }
+            if !filter_probes.is_empty() {
+                self.frames.push(encode_request(
+                    map,
+                    node,
+                    RequestBody::FilterProbes(filter_probes),
+                ));
             }
             link.send_all(&mut self.frames);
         }
@@ -145,7 +154,7 @@ impl Sender {
     }
 }
 
-type Outgoing = (NodeId, ReadPage, Option<KeyHash>);
+type Outgoing = (NodeId, ReadPage, Option<(KeyHash, ProbeDepth)>);
 
 fn is_for_same_node(a: &Outgoing, b: &Outgoing) -> bool {
     a.0 == b.0

@@ -8,7 +8,7 @@
 //! that commit's value. So the answer holds for a row that is still cold, and is ignored for any other.
 
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::ProbedPages;
+use ledgerline_log::port::{ProbeDepth, ProbeHit, ProbedPages};
 use ledgerline_log::{Lsn, PageId};
 use parking_lot::Mutex;
 
@@ -50,7 +50,7 @@ impl RowProbes {
         rows.truncate(MAX_PROBES - self.count);
         if !rows.is_empty()
             && matches!(view.state, State::Writer(_))
-            && let Some(probes) = view.base.probe_all(rows, |row| (row.leaf, row.key))
+            && let Some(probes) = view.base.probe_all(rows, ProbeDepth::Leaf, |row| (row.leaf, row.key))
         {
             self.count += probes.asked.len();
             self.sent.get_mut().push(probes);
@@ -99,6 +99,11 @@ impl Answers {
                 if row.stage != Stage::Cold {
                     continue;
                 }
+                let page = match page {
+                    None => None,
+                    Some(ProbeHit::Leaf(page)) => Some(page),
+                    Some(ProbeHit::Maybe(_)) => continue,
+                };
                 cache.count_used_probe(asked.leaf);
                 let Some(probed) = coverage.judge(row.key(keys).key, page)? else {
                     (row.is_needed, row.needs_leaf, is_settled) = (true, true, false);
