@@ -40,7 +40,7 @@ pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
 pub use lock::{LockInfo, LockMode, LockName, LockWait, RowLock, Wait};
 pub use transaction::{
     Checked, Counter, Cursor, Followed, Foreseen, ForkReads, Group, GroupRow, Increments,
-    Isolation, Loader, Savepoint, StepMark, Transaction, Unavailable,
+    Isolation, Loader, Readiness, Savepoint, StepMark, Transaction, Unavailable,
 };
 pub use tree::{
     BadPage, Direction, FirstColumn, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Stretch,

@@ -2,14 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
-use ledgerline_log::page::Cell;
 use ledgerline_log::page::starts_afresh;
-use ledgerline_log::port::{Compute, Log, MAX_BATCH_BYTES, Pages, ReadError, Room, Tails};
+use ledgerline_log::page::{Cell, KeyHash};
+use ledgerline_log::port::{
+    Compute, Doubt, Log, MAX_BATCH_BYTES, Pages, ProbeDepth, ProbeHit, ProbedPages, ReadError,
+    Room, Tails,
+};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -70,6 +73,12 @@ struct Store {
     pages: Mutex<BTreeMap<PageId, Stored>>,
     /// No read is answered while this is true. Each unanswered one has a receiver.
     holds_reads: watch::Sender<bool>,
+    /// The same for all but the probes that filters answer.
+    holds_disk: watch::Sender<bool>,
+    /// How many pages have been read from that disk.
+    disk_reads: AtomicU64,
+    /// Unless it is zero, one key in so many finds no filter, and as many get a false positive.
+    doubts_one_in: AtomicU64,
     /// Reads before this LSN are too old.
     floor: AtomicU64,
     /// In a clone, its parent and the batch at which it left that.
@@ -241,6 +250,21 @@ impl MemoryVolume {
     /// Holds back the answers to page reads and probes, or lets them go.
     pub fn hold_reads(&self, holds: bool) {
         self.store.holds_reads.send_replace(holds);
+    }
+
+    /// Does the same, except for the probes that stop at filters.
+    pub fn hold_disk(&self, holds: bool) {
+        self.store.holds_disk.send_replace(holds);
+    }
+
+    /// Returns how many pages storage has read, for page reads and for probes.
+    pub fn disk_reads(&self) -> u64 {
+        self.store.disk_reads.load(Relaxed)
+    }
+
+    /// Has one key in so many find no filter, and as many get a false positive.
+    pub fn spoil_filters(&self, one_in: u64) {
+        self.store.doubts_one_in.store(one_in, Relaxed);
     }
 
     /// Has the page reads and probes that begin from now on fail, or succeed again.
@@ -455,15 +479,15 @@ impl Stored {
     }
 }
 
-impl Pages for Store {
-    fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+impl Store {
+    fn page(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
         if at.lsn().0 < self.floor.load(Acquire) {
             return Box::pin(async { Err(ReadError::TooOld) });
         }
         let page =
             self.pages.lock().get(&id).map_or_else(Page::zeroed, |stored| stored.at(at.lsn()));
         if let Some((parent, upto)) = self.parent.as_ref().filter(|_| page.lsn() == Lsn::ZERO) {
-            return parent.read(id, point(*upto));
+            return parent.page(id, point(*upto));
         }
         let mut holds = self.holds_reads.subscribe();
         Box::pin(async move {
@@ -471,6 +495,51 @@ impl Pages for Store {
             // Lets batches overtake the read.
             tokio::task::yield_now().await;
             Ok(page)
+        })
+    }
+
+    fn wait_for_disk(&self) -> impl Future<Output = ()> + use<> {
+        self.disk_reads.fetch_add(1, Relaxed);
+        let mut holds = self.holds_disk.subscribe();
+        async move { _ = holds.wait_for(|holds| !holds).await }
+    }
+}
+
+impl Pages for Store {
+    fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        let (disk, page) = (self.wait_for_disk(), self.page(id, at));
+        Box::pin(async move {
+            disk.await;
+            page.await
+        })
+    }
+
+    fn probe_all(
+        &self,
+        keys: Vec<(PageId, KeyHash)>,
+        at: ReadPoint,
+        depth: ProbeDepth,
+    ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
+        let read = |&(id, _): &(PageId, KeyHash)| match depth {
+            ProbeDepth::Leaf => self.read(id, at.clone()),
+            ProbeDepth::Filter => self.page(id, at.clone()),
+        };
+        let pages = futures::future::try_join_all(keys.iter().map(read));
+        let one_in = self.doubts_one_in.load(Relaxed);
+        let answer = move |page: Page, key: KeyHash| {
+            let may_hold = page.check().is_err() || page.key_hashes().any(|held| held == key);
+            match (depth, key.0.checked_rem(one_in)) {
+                (ProbeDepth::Leaf, _) => may_hold.then_some(ProbeHit::Leaf(page)),
+                (ProbeDepth::Filter, Some(0)) => Some(ProbeHit::Maybe(Doubt::NoFilter)),
+                (ProbeDepth::Filter, rest) => {
+                    (may_hold || rest == Some(1)).then_some(ProbeHit::Maybe(Doubt::FilterMatches))
+                }
+            }
+        };
+        Box::pin(async move {
+            let answers =
+                pages.await?.into_iter().zip(keys).map(|(page, (_, key))| answer(page, key));
+            Ok(answers.enumerate().filter_map(|(place, hit)| Some((place, hit?))).collect())
         })
     }
 

@@ -32,6 +32,9 @@ pub async fn run(
     let (world, mut group, mut made) = (session.world.clone(), Group::default(), Vec::new());
     let mut waiting: Vec<usize> = (0..calls.count()).collect();
     group.begin(transaction, is_read_only)?;
+    if session.rng.chance(0.6) {
+        group.let_calls_overtake();
+    }
     session.pause_briefly().await;
     let mut forecasts = !is_read_only && session.rng.chance(0.4);
     if !forecasts && session.rng.chance(0.3) {

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use ledgerline_catalog::row_format::Rows;
+use ledgerline_engine::Readiness;
 use ledgerline_value::Value;
 use rustc_hash::FxHashMap;
 
@@ -34,6 +36,8 @@ pub(super) struct Calls {
     pub params: Vec<Value>,
     /// The calls' rows, as [`super::Answer`] has them.
     pub results: Vec<u8>,
+    /// How often any transaction has been run since the group began, not counting rehearsals.
+    pub runs: usize,
 }
 
 pub(super) struct Call {
@@ -53,6 +57,8 @@ pub(super) struct Transaction {
     pub calls: Range<usize>,
     pub state: State,
     pub has_written: bool,
+    /// Its place among the rows that were rehearsed, if those can tell whether it has to wait.
+    pub rehearsed: Option<Range<usize>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,10 +86,22 @@ pub(super) struct Caller {
 struct Pass {
     /// What has become of its first transaction that has not run.
     halt: Option<Halt>,
+    /// Whether that transaction waits for the rows that it has rehearsed, and was not run.
+    waits_as_foreseen: bool,
     /// Whether any of its calls has begun.
     has_begun: bool,
     /// It includes the replies of the earlier waves.
     reply_bytes: usize,
+}
+
+impl Transaction {
+    #[inline]
+    fn readiness(&self, machine: &mut Machine<'_>) -> Readiness {
+        match &self.rehearsed {
+            Some(rows) if machine.group.has_found_cold_rows() => machine.readiness(rows.clone()),
+            _ => Readiness::Unsure,
+        }
+    }
 }
 
 impl Caller {
@@ -99,7 +117,8 @@ impl Caller {
 
 impl Calls {
     pub fn clear(&mut self) {
-        let Calls { all, transactions, callers, caller_of, params, results } = self;
+        let Calls { all, transactions, callers, caller_of, params, results, runs } = self;
+        *runs = 0;
         all.clear();
         transactions.clear();
         callers.clear();
@@ -143,6 +162,12 @@ impl Calls {
         }
     }
 
+    /// Whether every transaction that has not run is known to lack rows, so that a pass would run none.
+    pub fn are_all_waiting(&self, machine: &mut Machine<'_>) -> bool {
+        let mut unrun = self.transactions.iter().filter(|it| it.state == State::Waiting).peekable();
+        unrun.peek().is_some() && unrun.all(|it| it.readiness(machine) == Readiness::Waiting)
+    }
+
     /// Runs the transactions that wait, in their order.
     pub fn run<'c>(
         &mut self,
@@ -154,7 +179,7 @@ impl Calls {
         for caller in &mut self.callers {
             let halt = caller.reason_to_leave(now).map(Halt::Leave);
             caller.pass =
-                Pass { halt, has_begun: false, reply_bytes: caller.committed_reply_bytes };
+                Pass { halt, reply_bytes: caller.committed_reply_bytes, ..Pass::default() };
         }
         machine.begin_pass();
         let (mut rows, mut clock) = (Rows::default(), Clock::new());
@@ -176,11 +201,30 @@ impl Calls {
                 (_, Some(Halt::Cold)) if mode == Mode::Real => Mode::Scouting,
                 _ => mode,
             };
-            let before = (self.results.len(), self.callers[caller].pass.reply_bytes);
+            let pass = &mut self.callers[caller].pass;
+            if mode != Mode::Rehearsal {
+                match transaction.readiness(machine) {
+                    Readiness::Waiting => {
+                        pass.waits_as_foreseen |= pass.halt.replace(Halt::Cold).is_none();
+                        continue;
+                    }
+                    // If a run has found what no rehearsal did, the calls that follow may lack such rows too.
+                    Readiness::Ready if pass.waits_as_foreseen => continue,
+                    Readiness::Ready | Readiness::Unsure => self.runs += 1,
+                }
+            }
+            let (before, first_row) =
+                ((self.results.len(), pass.reply_bytes), machine.rehearsed_rows());
             let outcome =
                 self.run_transaction(number, mode, machine, statements, &mut clock, &mut rows);
             let (transaction, pass) =
                 (&mut self.transactions[number], &mut self.callers[caller].pass);
+            if mode == Mode::Rehearsal {
+                let is_known =
+                    |call: &Call| !statements[call.statement].has_hidden_keys.load(Relaxed);
+                let are_known = self.all[transaction.calls.clone()].iter().all(is_known);
+                transaction.rehearsed = are_known.then(|| first_row..machine.rehearsed_rows());
+            }
             match machine.end(outcome) {
                 Ok(has_written) => {
                     (transaction.state, transaction.has_written) = (State::Ran, has_written)

@@ -81,6 +81,7 @@ impl Intake<'_> {
                 calls: number..number,
                 state,
                 has_written,
+                rehearsed: None,
             });
         }
         let place = calls.transactions.len() - 1;

@@ -3,9 +3,11 @@
 //! The calls are rehearsed, so that their rows can be read together, and then run in their order. Those
 //! that lack a row are parked, with their connections' later calls, and the rest commit. That is one
 //! *wave*. The missing rows are then fetched, and the next wave runs the calls that were parked.
+//! A call whose rehearsal shows that it lacks a row is parked without being run.
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use ledgerline_catalog::DatabaseId;
@@ -28,6 +30,9 @@ use crate::session::{Session, SharedState, Tag};
 /// wait would only add to the load of slow storage, since the calls then ask for their rows again.
 const MAX_WAVES: usize = 8;
 const MAX_PARKED: Duration = Duration::from_millis(400);
+/// A cold row that no rehearsal has named costs its call a round trip, unless the call is run before it is parked. That
+/// run is worth its cost once one call in so many has such a row.
+const CALLS_PER_HIDDEN_KEY: usize = 4;
 /// How soon the parked calls leave if one of them is canceled, or nears its timeout.
 const INTERRUPT_POLL: Duration = Duration::from_millis(20);
 
@@ -39,7 +44,7 @@ pub struct GroupRunner {
     group: Group,
     spare: Spare,
     statements: Vec<Arc<Compiled>>,
-    calls: Calls,
+    pub(super) calls: Calls,
     required: Vec<Ticket>,
     entropy: Entropy,
     /// How many waves the group has had.
@@ -167,6 +172,10 @@ impl GroupRunner {
         }
         let is_read_only = !is_writer || self.statements.iter().all(|it| !it.needs.modifies);
         self.group.begin(&mut cx.txn, is_read_only)?;
+        // One connection's calls wait for each other anyway, and a second round trip would halve its rate.
+        if self.calls.callers.len() > 1 {
+            self.group.let_calls_overtake();
+        }
         // This catalog is no older than the group's snapshot, and those of the statements are no newer.
         refresh_catalog(cx)?;
         for (compiled, refusal) in self.statements.iter().zip(&mut refusals) {
@@ -218,6 +227,9 @@ impl GroupRunner {
             timer.time(|| calls.run(machine, statements, Mode::Rehearsal));
             machine.group.read_cached()?;
         }
+        if calls.are_all_waiting(machine) {
+            return Ok(());
+        }
         let results = calls.results.len();
         let mut wave = Wave { machine, calls, statements, entropy, timer, results };
         self.ticket = wave.run_and_commit(turns).await?;
@@ -247,11 +259,21 @@ impl GroupRunner {
 
     /// Ends the group. The calls that have not committed leave, for the reason `why`.
     fn finish(&mut self, why: Reason) {
+        if self.group.has_found_cold_rows() {
+            let are_hidden =
+                self.group.late_cold_rows() * CALLS_PER_HIDDEN_KEY > self.calls.all.len();
+            for flag in self.statements.iter().map(|compiled| &compiled.has_hidden_keys) {
+                if flag.load(Relaxed) != are_hidden {
+                    flag.store(are_hidden, Relaxed);
+                }
+            }
+        }
         let cx = &mut self.session.cx;
         self.group.end(&cx.txn);
         cx.txn.rollback_in_place();
         self.cold_counter = None;
         self.spare.wanted_locks.clear();
+        self.spare.rehearsed.clear();
         self.calls.replace_state(State::Waiting, State::Left(why));
         self.calls.replace_state(State::Ran, State::Left(why));
 

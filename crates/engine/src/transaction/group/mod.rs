@@ -15,6 +15,7 @@
 
 mod calls;
 mod checking;
+mod cold_rows;
 mod committing;
 mod forecast;
 mod locking;
@@ -30,12 +31,13 @@ use row::{Reliance, Row, Span, Stage, Use};
 
 use super::Transaction;
 use super::rows::Source;
-use crate::changes::{Description, StoredRow};
+use crate::changes::Description;
 use crate::commit::{RowKey, Writes};
 use crate::tree::Hint;
 use crate::{MAX_KEY_BYTES, Purpose, Result, Snapshot, TreeId};
 
 pub use checking::Checked;
+pub use cold_rows::Readiness;
 pub use forecast::Foreseen;
 pub(crate) use turn::Turns;
 
@@ -89,6 +91,7 @@ pub struct Group {
     named: Vec<u32>,
     descents: crate::tree::GroupDescents,
     probes: probing::RowProbes,
+    cold: cold_rows::ColdRows,
     /// The running call's changes to `rows`, and the lengths of the two lists below when it began.
     undo: Vec<(u32, Use)>,
     call_start: (usize, usize),
@@ -147,7 +150,7 @@ impl Group {
         self.sorted.clear();
         self.merged = 0;
         self.named.clear();
-        self.probes = Default::default();
+        (self.probes, self.cold) = Default::default();
         self.descriptions.clear();
         (self.failed_checks, self.lock_waits, self.call) = (0, 0, 0);
         self.forget_calls();
@@ -185,6 +188,7 @@ impl Group {
             stage: if is_refused { Stage::Refused } else { Stage::Named },
             is_needed: false,
             is_repeat: false,
+            is_probed: false,
             needs_leaf: false,
             is_stale: false,
             hint: Hint::default(),
@@ -205,22 +209,6 @@ impl Group {
     #[inline]
     pub fn key(&self, row: GroupRow) -> &[u8] {
         self.rows[row.0 as usize].key(&self.keys).key
-    }
-
-    /// Has the next [`Group::read_needed`] fetch the row if it is cold, though no call has come to it yet.
-    /// This passes over the inserts that seem to belong to a retry.
-    #[inline]
-    pub fn need(&mut self, row: GroupRow) {
-        let row = &mut self.rows[row.0 as usize];
-        row.is_needed |= row.stage == Stage::Cold && !row.is_repeat;
-    }
-
-    /// Returns the row's value as the calls so far have left it, without resting the call on it. It
-    /// serves only to guess at other keys.
-    #[inline]
-    pub fn guess(&self, row: GroupRow) -> Option<StoredRow<'_>> {
-        let row = Some(&self.rows[row.0 as usize]).filter(|row| row.stage == Stage::Read)?;
-        Some((row.key(&self.keys).key, row.value().of(&self.values)?))
     }
 
     /// About how much memory it takes.

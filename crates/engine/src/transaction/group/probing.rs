@@ -1,14 +1,15 @@
 //! Probing a group's cold keys all together, as soon as their descents have ended (R14).
 //!
 //! A payment with a random id inserts four keys into four cold leaves, so a group has hundreds of probes.
-//! They leave as one request, and are under way while the calls first run.
+//! They leave as one request. If the calls are of several clients, the probes stop at storage's filters, so that none waits
+//! for a disk. A row that is left in doubt stays cold, and is fetched once a call has come to it.
 //!
 //! A probe shows what its key had at the base of the snapshot that the group had when it was sent. The
 //! snapshot moves on only by [`super::Group::catch_up`], which gives each cold row that a commit has written
 //! that commit's value. So the answer holds for a row that is still cold, and is ignored for any other.
 
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{ProbeDepth, ProbeHit, ProbedPages};
+use ledgerline_log::port::{Doubt, ProbeDepth, ProbeHit, ProbedPages};
 use ledgerline_log::{Lsn, PageId};
 use parking_lot::Mutex;
 
@@ -46,37 +47,49 @@ pub(super) struct Answers(Vec<(Vec<(Unproven, Coverage)>, ProbedPages)>);
 impl RowProbes {
     /// Probes rows to which descents of the view's own pages have led.
     #[inline]
-    pub fn send(&mut self, view: &View, mut rows: Vec<Unproven>) {
-        rows.truncate(MAX_PROBES - self.count);
-        if !rows.is_empty()
+    pub fn send(
+        &mut self,
+        view: &View,
+        mut asked: Vec<Unproven>,
+        depth: ProbeDepth,
+        rows: &mut [Row],
+    ) {
+        asked.truncate(MAX_PROBES - self.count);
+        if !asked.is_empty()
             && matches!(view.state, State::Writer(_))
-            && let Some(probes) = view.base.probe_all(rows, ProbeDepth::Leaf, |row| (row.leaf, row.key))
+            && let Some(probes) = view.base.probe_all(asked, depth, |row| (row.leaf, row.key))
         {
             self.count += probes.asked.len();
+            for (asked, _) in &probes.asked {
+                rows[asked.row as usize].is_probed = true;
+            }
             self.sent.get_mut().push(probes);
         }
     }
 
-    /// Marks the probed rows as needing no other fetch, and waits for storage. Probes that no call has come to
-    /// need are dropped.
+    /// Marks the probed rows as needing no other fetch, and gives the wait for storage, if there is any. Probes that
+    /// no call has come to need are dropped.
     pub fn answers<'c>(
         self,
         cache: &'c Cache,
         rows: &mut [Row],
-    ) -> impl Future<Output = Result<Answers>> + use<'c> {
+    ) -> Option<impl Future<Output = Result<Answers>> + use<'c>> {
         let mut sent = self.sent.into_inner();
+        for (asked, _) in sent.iter().flat_map(|probes| &probes.asked) {
+            rows[asked.row as usize].is_probed = false;
+        }
         sent.retain(|probes| probes.asked.iter().any(|(it, _)| rows[it.row as usize].is_needed));
         for (asked, _) in sent.iter().flat_map(|probes| &probes.asked) {
             let row = &mut rows[asked.row as usize];
             row.is_needed &= row.needs_leaf;
         }
-        async move {
+        (!sent.is_empty()).then_some(async move {
             let mut answers = Vec::with_capacity(sent.len());
             for Probes { asked, answer } in sent {
                 answers.push((asked, cache.wait_for_storage(answer).await?));
             }
             Ok(Answers(answers))
-        }
+        })
     }
 }
 
@@ -102,7 +115,11 @@ impl Answers {
                 let page = match page {
                     None => None,
                     Some(ProbeHit::Leaf(page)) => Some(page),
-                    Some(ProbeHit::Maybe(_)) => continue,
+                    Some(ProbeHit::Maybe(doubt)) => {
+                        row.is_repeat = doubt == Doubt::FilterMatches;
+                        row.is_needed |= doubt == Doubt::NoFilter;
+                        continue;
+                    }
                 };
                 cache.count_used_probe(asked.leaf);
                 let Some(probed) = coverage.judge(row.key(keys).key, page)? else {

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use ledgerline_log::page::{KeyHash, compare_keys};
+use ledgerline_log::port::ProbeDepth;
 
 use super::probing::Unproven;
 use super::{Group, MAX_BYTES, Row, Source, Span, Stage};
 use crate::commit::{RowKey, Written};
 use crate::transaction::Transaction;
 use crate::transaction::cold_keys::ColdKeys;
-use crate::tree::{Arrival, External, Found, Hint, Need, lookup_short};
+use crate::tree::{Arrival, External, Found, Hint, Need, first_uncached_page, lookup_short};
 use crate::view::View;
 use crate::{Error, Purpose, Result, TreeId};
 
@@ -82,8 +83,19 @@ impl Group {
         if self.named.is_empty() {
             return Ok(());
         }
-        let Self { snapshot, rows, keys, values, named, descents, sorted, merged, probes, .. } =
-            self;
+        let Self {
+            snapshot,
+            rows,
+            keys,
+            values,
+            named,
+            descents,
+            sorted,
+            merged,
+            probes,
+            cold,
+            ..
+        } = self;
         let snapshot = snapshot.as_ref().expect("the group has begun");
         let (view, overlay) = (&**snapshot.view, snapshot.overlay());
         // Rows that are named for the first time join the order. The others are few.
@@ -127,14 +139,20 @@ impl Group {
                 probes.blocked.push((at, page));
             }
             row.take_found(arrival, values);
+            if row.stage == Stage::Cold {
+                cold.found += 1;
+                cold.found_late += usize::from((1..=at as usize).contains(&known));
+            }
         });
-        probes.send(view, unproven);
+        let depth = if cold.may_overtake { ProbeDepth::Filter } else { ProbeDepth::Leaf };
+        probes.send(view, unproven, depth, rows);
         Ok(())
     }
 
     /// Fetches the rows that calls have found cold, all in one round trip, and gives the holders of busy
     /// rows a moment to finish. It first frees the group's
     /// locks and forgets its calls, so commit those that can go on. The future may be dropped.
+    /// After [`Group::let_calls_overtake`], some of the rows may take another call of this.
     pub async fn read_needed(&mut self, txn: &mut Transaction) -> Result<()> {
         self.unlock();
         self.forget_calls();
@@ -156,13 +174,25 @@ impl Group {
         if !self.is_read_only {
             self.pass_inner_pages(txn).await?;
         }
-        let Self { snapshot, rows, keys, values, probes, .. } = self;
+        let Self { snapshot, rows, keys, values, probes, cold, .. } = self;
         let view = &**snapshot.as_ref().expect("the group has begun").view;
-        let answers = std::mem::take(probes).answers(&view.base.cache, rows);
-        let fetched = fetch_needed(view, rows, keys, values);
-        let (answers, ()) = try_join(answers, fetched).await?;
-        if !answers.settle(&view.base.cache, rows, keys, values)? {
-            fetch_needed(view, rows, keys, values).await?;
+        let (cache, all) = (&view.base.cache, |_: RowKey<'_>| true);
+        let Some(answers) = std::mem::take(probes).answers(cache, rows) else {
+            return fetch_needed(view, rows, keys, values, all).await;
+        };
+        if cold.may_overtake {
+            // The leaves are sent for beside the probes, and only those that have come by then are used.
+            let lacking = |row: RowKey<'_>| first_uncached_page(&view.base, row.tree, row.key);
+            let awaited = rows.iter().filter(|row| row.is_awaited());
+            for page in awaited.filter_map(|row| lacking(row.key(keys))) {
+                cache.prefetch(page);
+            }
+            answers.await?.settle(cache, rows, keys, values)?;
+            return fetch_needed(view, rows, keys, values, |row| lacking(row).is_none()).await;
+        }
+        let (answers, ()) = try_join(answers, fetch_needed(view, rows, keys, values, all)).await?;
+        if !answers.settle(cache, rows, keys, values)? {
+            fetch_needed(view, rows, keys, values, all).await?;
         }
         Ok(())
     }
@@ -223,8 +253,9 @@ async fn fetch_needed(
     rows: &mut [Row],
     keys: &[u8],
     values: &mut Vec<u8>,
+    is_due: impl Fn(RowKey<'_>) -> bool,
 ) -> Result<()> {
-    let is_needed = |row: &&mut Row| row.is_needed && row.stage != Stage::Refused;
+    let is_needed = |row: &&mut Row| row.is_awaited() && is_due(row.key(keys));
     let mut needed: Vec<_> = rows.iter_mut().filter(is_needed).collect();
     let fetches = needed.iter().map(|row| fetch(view, row.key(keys), row.need(), row.purpose));
     let fetched = try_join_all(fetches.collect::<Vec<_>>()).await?;

@@ -54,8 +54,11 @@ pub(super) struct Row {
     pub stage: Stage,
     /// Whether a call has found it cold.
     pub is_needed: bool,
-    /// Whether it is cold, and seems to be for a retry's insert which no call will come to.
+    /// Whether it is cold, and a filter or a summary seems to have its key. Such a row is mostly a retry's, which
+    /// stops at the first of them.
     pub is_repeat: bool,
+    /// Whether a probe has been sent for it, and the group has not yet begun to wait for the answer.
+    pub is_probed: bool,
     /// Whether the leaf itself must be read, since a blind write would not fit.
     pub needs_leaf: bool,
     /// Whether `committed` has changed since the row's amendments were made.

@@ -10,6 +10,7 @@ mod statements;
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use ledgerline_catalog::{DatabaseId, Function, Oid, SearchPath, Sequence};
 use ledgerline_engine::Isolation;
@@ -47,6 +48,8 @@ pub(crate) struct Compiled {
     pub(crate) rests: Rests,
     pub(super) forecast_rests: Rests,
     pub(super) contention: Contention,
+    /// Whether the rehearsals of its last cold group missed many of the cold rows, as when one row gives another's key.
+    pub(super) has_hidden_keys: AtomicBool,
 }
 
 pub(super) enum Entry {
@@ -207,6 +210,7 @@ impl Compiled {
             rests: Rests::default(),
             forecast_rests: Rests::default(),
             contention: Contention::default(),
+            has_hidden_keys: AtomicBool::new(false),
         })
     }
 

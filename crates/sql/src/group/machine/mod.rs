@@ -11,11 +11,12 @@ mod routines;
 mod rows;
 mod writes;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_engine::{Group, GroupRow, Purpose, RowLock, TreeId, Unavailable};
+use ledgerline_engine::{Group, GroupRow, Purpose, Readiness, RowLock, TreeId, Unavailable};
 use ledgerline_planner::Body;
 use ledgerline_planner::expr::{Expr, Kind, Scope};
 use ledgerline_planner::logical::SubqueryTest;
@@ -101,6 +102,8 @@ pub(super) struct Spare {
     pub names: Arc<NoNames>,
     /// The locks that the next wave must have before it runs: see [`Machine::require_guards`].
     pub wanted_locks: Vec<(GroupRow, RowLock)>,
+    /// The rows that rehearsals have named, one transaction after another.
+    pub rehearsed: Vec<GroupRow>,
     frames: Vec<Buffers>,
     values: Vec<Vec<Value>>,
     rows: Vec<Rows>,
@@ -194,6 +197,18 @@ impl<'c> Machine<'c> {
 
     pub fn begin_pass(&mut self) {
         self.has_free_space = self.cx.txn.check_room().is_ok();
+    }
+
+    /// How many rows have been rehearsed so far.
+    #[inline]
+    pub fn rehearsed_rows(&self) -> usize {
+        self.spare.rehearsed.len()
+    }
+
+    /// Says whether the transaction that has rehearsed these rows can run yet.
+    #[inline]
+    pub fn readiness(&mut self, rehearsed: Range<usize>) -> Readiness {
+        self.group.readiness(&self.spare.rehearsed[rehearsed])
     }
 
     /// Begins one client's transaction, which has one call or several. `number` tells it from the others.
@@ -409,6 +424,7 @@ impl<'c> Machine<'c> {
         let row = self.group.row(tree, key, purpose);
         if self.mode == Mode::Rehearsal {
             self.has_guessed = true;
+            self.spare.rehearsed.push(row);
             if let Some(lock) = self.rehearsed_lock {
                 self.note_guard(row, lock);
             }

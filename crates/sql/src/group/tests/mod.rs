@@ -1,6 +1,7 @@
 //! Groups against the ordinary path, with the runner driven by hand.
 
 mod admission;
+mod cold;
 mod crossings;
 mod locks;
 mod races;
