@@ -119,7 +119,7 @@ pub fn answer_filter_probes(store: &Store, link: &Link, probes: &mut Vec<(ReadPa
     });
     if !absent.is_empty() || !doubts.is_empty() {
         store.metrics.probes_by_filter.inc_by(absent.len() as u64);
-        link.send_soon(store.encode_reply(ReplyBody::Filtered { absent, doubts }));
+        store.reply(link, ReplyBody::Filtered { absent, doubts });
     }
 }
 

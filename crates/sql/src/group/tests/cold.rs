@@ -19,7 +19,7 @@ const CALLS: [&str; 7] = [
     PAY,
     PAY_BY_CARD,
     "SELECT refund(scramble($1), $2)",
-    "SELECT note, $2::int FROM payments WHERE id = scramble($1)",
+    "SELECT note, $2::int FROM payments WHERE id = ($1::int + 2) * 2654435761 % 4294967291",
     "INSERT INTO payments VALUES (scramble($1), $2, 'plain')",
     "INSERT INTO payments VALUES (scramble($1), $2, repeat('x', 900)), (scramble($1 + 1), $2, 'second')
         ON CONFLICT (id) DO UPDATE SET amount = payments.amount + 1 RETURNING amount",
@@ -113,9 +113,11 @@ async fn a_retry_reads_one_leaf_and_the_other_clients_do_not_wait_for_it() {
     cold.volume.hold_disk(true);
     let before = cold.volume.disk_reads();
     cold.runner.run().await;
-    cold.runner.resume().await;
-    assert_eq!(cold.answered(), [0, 2, 3]);
+    let ticket = cold.runner.resume().await;
+    assert_eq!((cold.answered(), cold.volume.disk_reads()), (vec![0, 2, 3], before));
     cold.volume.hold_disk(false);
+    ticket.wait().await.unwrap();
+    let before = cold.volume.disk_reads();
     cold.runner.resume().await;
     let call = cold.clients[1].group_call(PAY).unwrap();
     assert_eq!(cold.clients[1].take(&cold.runner, &call, 1).unwrap()[0], "f");
@@ -143,7 +145,7 @@ async fn cold_groups_equal_their_calls_whatever_the_filters_say() {
                     OLD_PAYMENTS..OLD_PAYMENTS + 200
                 };
                 let params = params(&[&rng.random_range(numbers), &rng.random_range(1..9)]);
-                let call = grouped.clients[client].group_call(text).unwrap();
+                let call = grouped.clients[client].group_call(text).expect(text);
                 calls.push(Request { client, text, call, params });
             }
             let twins = [&mut grouped.clients[..], &mut ordinary.clients[..]];
