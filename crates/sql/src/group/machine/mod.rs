@@ -158,6 +158,8 @@ pub(super) struct Machine<'c> {
     mode: Mode,
     /// Whether the call has gone on without a row, so that what it computes may be nonsense.
     has_guessed: bool,
+    /// Whether that row seems to exist. The call is then probably a retry, and will not branch as others do.
+    seems_to_repeat: bool,
     work: usize,
 }
 
@@ -191,6 +193,7 @@ impl<'c> Machine<'c> {
             compiled: None,
             mode: Mode::Real,
             has_guessed: false,
+            seems_to_repeat: false,
             work: 0,
         }
     }
@@ -217,6 +220,7 @@ impl<'c> Machine<'c> {
         (self.mode, self.has_guessed, self.number) = (mode, false, number);
         self.start = (self.effects.counts.len(), self.effects.draws.len());
         self.cx.env.transaction_time = time;
+        self.seems_to_repeat = false;
         self.guards.clear();
         (self.required_guards, self.has_guessed_guard) = (0, false);
         Entropy::start_transaction(number);
@@ -440,6 +444,7 @@ impl<'c> Machine<'c> {
             Ok(false) => Ok(Found::Absent(row)),
             Err(why) => {
                 self.has_guessed = true;
+                self.seems_to_repeat |= self.group.seems_present(row);
                 self.tolerate_cold(Err(why)).map(|()| Found::Unknown)
             }
         }

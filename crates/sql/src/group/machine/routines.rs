@@ -246,7 +246,7 @@ impl<'c> Machine<'c> {
         // Naming a row costs little, but fetching one for a branch that is not taken holds the group up.
         match self.mode {
             _ if matches!(body.steps[next], Step::Leave) => Ok(true),
-            Mode::Scouting if !branch.is_predictable() => Err(Halt::Cold),
+            Mode::Scouting if self.seems_to_repeat || !branch.is_predictable() => Err(Halt::Cold),
             _ => Ok(branch.usually_jumps()),
         }
     }

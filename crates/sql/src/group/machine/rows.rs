@@ -15,15 +15,6 @@ use crate::session::TreeEvent;
 
 const CHANGES_KEY: Halt = Halt::Leave(Reason::KeyChange);
 
-/// What is in the way of a new row.
-pub(super) enum Obstacle {
-    None,
-    /// The row with this key.
-    Row(Vec<u8>),
-    /// A row that is cold, so that the call is only scouting.
-    Likely,
-}
-
 impl<'c> Machine<'c> {
     /// Runs the `BEFORE` triggers. Returns false if one skips the row.
     #[inline]
@@ -47,7 +38,7 @@ impl<'c> Machine<'c> {
         Ok(true)
     }
 
-    /// Finds the row that `ON CONFLICT` meets, if any. `found` is what has the new one's own key.
+    /// Returns the key of the row that `ON CONFLICT` meets, if any. `found` is what has the new one's own key.
     #[inline]
     pub(super) fn row_in_the_way(
         &mut self,
@@ -55,7 +46,7 @@ impl<'c> Machine<'c> {
         insert: &Insert,
         (found, key): (Found, &[u8]),
         new: &[Value],
-    ) -> Outcome<Obstacle> {
+    ) -> Outcome<Option<Vec<u8>>> {
         let (arbiters, mut is_unknown) = (insert.arbiters_in(target), false);
         // The secondary arbiters come first, since a conflict there excuses a duplicate anywhere else.
         for index in target.indexes.iter().filter(|index| arbiters.contains(&index.tree)) {
@@ -67,10 +58,7 @@ impl<'c> Machine<'c> {
                             Some(_) => self.group.lock(entry, RowLock::NoKeyUpdate)?,
                             None => self.group.await_writers(entry)?,
                         }
-                        return Ok(Obstacle::Row(self.group.get(entry)?.ok_or(FAILS)?.1.to_vec()));
-                    }
-                    Found::Unknown if self.expects_conflict(insert, index.tree, &entry) => {
-                        return Ok(Obstacle::Likely);
+                        return Ok(self.group.get(entry)?.map(|(_, holder)| holder.to_vec()));
                     }
                     entry => is_unknown |= entry == Found::Unknown,
                 }
@@ -79,26 +67,10 @@ impl<'c> Machine<'c> {
         }
         match found {
             Found::Present(_) if arbiters.contains(&target.layout.tree) && !is_unknown => {
-                Ok(Obstacle::Row(key.to_vec()))
+                Ok(Some(key.to_vec()))
             }
             Found::Present(_) => Err(FAILS),
-            Found::Unknown
-                if arbiters.contains(&target.layout.tree)
-                    && self.expects_conflict(insert, target.layout.tree, key) =>
-            {
-                Ok(Obstacle::Likely)
-            }
-            Found::Absent(_) | Found::Unknown => Ok(Obstacle::None),
-        }
-    }
-
-    /// Whether a cold key will probably make `DO NOTHING` skip its row. A retry mostly ends there, so to guess that it
-    /// goes on would fetch the leaves of all its other keys.
-    #[inline]
-    fn expects_conflict(&mut self, insert: &Insert, tree: TreeId, key: &[u8]) -> bool {
-        self.mode == Mode::Scouting && insert.update.is_none() && {
-            let row = self.group.row(tree, key, Purpose::Insert);
-            self.group.seems_present(row)
+            Found::Absent(_) | Found::Unknown => Ok(None),
         }
     }
 

@@ -15,7 +15,6 @@ use ledgerline_value::Value;
 use smallvec::SmallVec;
 
 use super::queries::encode_key;
-use super::rows::Obstacle;
 use super::{FAILS, Found, Halt, Machine, Mode, Outcome, Site};
 use crate::exec::Run;
 use crate::exec::modify::{computed_columns, encode_hidden_key, prepare_row_at_once, route};
@@ -128,7 +127,7 @@ impl<'c> Machine<'c> {
         }
         let found = self.find(target.layout.tree, &key, Purpose::Insert)?;
         let obstacle = self.row_in_the_way(target, insert, (found, &key), new)?;
-        if matches!(obstacle, Obstacle::None) {
+        if obstacle.is_none() {
             // An upsert may well meet its row, and then wants none of the other keys.
             let row = if let Found::Absent(row) = found { Some(row) } else { None };
             if row.is_some() || insert.update.is_none() {
@@ -138,16 +137,13 @@ impl<'c> Machine<'c> {
         }
         self.spare.key = key;
         match (obstacle, &insert.update) {
-            (Obstacle::None, _) => self.wrote(writing, new, out),
-            (Obstacle::Likely, _) => Ok(()),
+            (None, _) => self.wrote(writing, new, out),
             // The ordinary path waits for whoever is changing that row, so the call leaves if anyone is.
-            (Obstacle::Row(key), None) => {
+            (Some(key), None) => {
                 let row = self.group.row(target.layout.tree, &key, Purpose::Read);
                 Ok(self.group.await_writers(row)?)
             }
-            (Obstacle::Row(key), Some(update)) => {
-                self.upsert(writing, (target, update), (&key, new), out)
-            }
+            (Some(key), Some(update)) => self.upsert(writing, (target, update), (&key, new), out),
         }
     }
 
