@@ -1297,6 +1297,6 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13601: ids were out of order under a key that the same group had freed](W13601-ids-under-a-freed-key-were-out-of-order.md) | Mended |
 | [W13602: a repaired update copied a time that was later than the next call's `now()`](W13602-a-repaired-update-copied-a-later-time.md) | Mended |
 | [W13603: other clients' grouped calls used up a short call's timeout](W13603-other-calls-used-up-a-timeout.md) | Mended |
-| [W13604: Slow pipelined calls hold up the other clients of their lane](W13604-slow-pipelined-calls-hold-up-their-lane.md) | **Partly open** |
+| [W13604: Slow pipelined calls hold up the other clients of their lane](W13604-slow-pipelined-calls-hold-up-their-lane.md) | Mended |
 | [W13900: A repaired update came after the `now()` of its connection's next call](W13900-a-repaired-update-came-after-its-next-calls-now.md) | Mended |
 | [W14000: A time in a document or an array can be later than a pipelined call's `now()`](W14000-a-time-in-a-document-can-be-later-than-now.md) | Allowed |

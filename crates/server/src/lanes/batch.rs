@@ -56,6 +56,8 @@ pub struct Batch {
     pub parked_at: Option<Instant>,
     /// Whether some of the calls have had to wait for their rows.
     pub was_parked: bool,
+    /// Whether calls have left because those before them held up the lane.
+    pub is_too_slow: bool,
     /// How many of the answered requests wrote.
     pub commits: u32,
     pub replies: Replies,
@@ -93,6 +95,7 @@ impl Batch {
             answered: 0,
             parked_at: None,
             was_parked: false,
+            is_too_slow: false,
             commits: 0,
             replies: Replies::default(),
             ticket: Ticket::default(),
@@ -104,7 +107,7 @@ impl Batch {
     pub fn clear(&mut self) {
         self.input.clear();
         self.calls.clear();
-        self.parked_at = None;
+        (self.parked_at, self.is_too_slow) = (None, false);
         self.input.shrink_to(MAX_IDLE_BYTES);
         self.replies.0.shrink_to(MAX_IDLE_BYTES);
         (self.added, self.answered, self.commits, self.was_parked) = (0, 0, 0, false);
@@ -150,6 +153,10 @@ impl Batch {
                     break;
                 }
                 Fate::Left => break,
+                Fate::TooSlow => {
+                    self.is_too_slow = true;
+                    break;
+                }
             };
             let call = &self.calls[self.answered];
             write_reply(call, &answer, &mut self.replies);

@@ -258,6 +258,9 @@ impl Caller {
         if batch.answered == batch.calls.len() {
             self.next_pause /= 2;
         } else {
+            if batch.is_too_slow {
+                self.next_pause = MAX_PAUSE;
+            }
             // A failure now and then costs only its own request a run of its own.
             self.pause = if is_always(session) { 1 } else { self.next_pause.max(1) };
             if batch.answered == 0 {

@@ -171,6 +171,21 @@ async fn by_default_a_lone_call_runs_by_itself_and_a_backlog_in_groups() {
 }
 
 #[tokio::test]
+async fn a_pipeline_of_slow_calls_leaves_the_lane_after_its_first_few() {
+    let node = ledger().await;
+    let mut raw = client_in(&node, "under_load").await;
+    // Each call multiplies two numbers of 15,000 digits, which takes milliseconds.
+    let slow = "SELECT sign((round($1::int, 15000) / 7) * (round($1::int, 15000) / 7))::int";
+    raw.exchange(&[parse("slow", slow), sync()]).await;
+    raw.send(&[call("slow", &[1]), sync()].concat().repeat(40)).await;
+    for _ in 0..40 {
+        assert_eq!(raw.replies().await, answer(1));
+    }
+    assert!(metric(&node, "ledgerline_calls_left_group_total") > 0);
+    assert!(grouped(&node) < 20, "{}", grouped(&node));
+}
+
+#[tokio::test]
 async fn a_statement_rests_also_for_a_connection_whose_calls_never_leave() {
     let node = ledger().await;
     let (mut steady, mut spoiler) = (client_in(&node, "under_load").await, client(&node).await);

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::clock::Clock;
 use super::compile::Compiled;
-use super::limits::MAX_PASS;
+use super::limits::{Excess, MAX_PASS, Meter};
 use super::machine::{Halt, MAX_BYTES, Machine, Mode, TOO_LARGE};
 use crate::group::Reason;
 use crate::monitor::GroupTally;
@@ -90,6 +90,7 @@ struct Pass {
     waits_as_foreseen: bool,
     /// Whether any of its calls has begun.
     has_begun: bool,
+    excess: Excess,
     /// It includes the replies of the earlier waves.
     reply_bytes: usize,
 }
@@ -183,6 +184,8 @@ impl Calls {
         }
         machine.begin_pass();
         let (mut rows, mut clock) = (Rows::default(), Clock::new());
+        let has_pipelines = self.transactions.len() > self.callers.len();
+        let mut meter = has_pipelines.then(|| Meter::new(now));
         for number in 0..self.transactions.len() {
             let transaction = &mut self.transactions[number];
             let caller = transaction.caller;
@@ -194,7 +197,8 @@ impl Calls {
                     continue;
                 }
                 (_, Some(Halt::Leave(why))) => {
-                    let is_own = matches!(why, Reason::Canceled | Reason::Timeout);
+                    let is_own =
+                        matches!(why, Reason::Canceled | Reason::Timeout | Reason::SlowCalls);
                     transaction.state = State::Left(if is_own { why } else { Reason::Follows });
                     continue;
                 }
@@ -236,6 +240,11 @@ impl Calls {
                         transaction.state = State::Left(why);
                     }
                 }
+            }
+            if meter.as_mut().is_some_and(|it| it.charge(transaction.calls.len(), &mut pass.excess))
+                && !matches!(pass.halt, Some(Halt::Leave(_)))
+            {
+                pass.halt = Some(Halt::Leave(Reason::SlowCalls));
             }
             // The call that has used up a rehearsal's time has left, and the others get a pass without it.
             if mode == Mode::Rehearsal && transaction.state == State::Left(Reason::Time) {

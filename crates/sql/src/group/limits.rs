@@ -9,10 +9,49 @@ use ledgerline_memory::Account;
 use ledgerline_value::interrupt::Watch;
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{ObjectNames, Oid, Result, SqlError, Type};
+use rustix::time::{ClockId, clock_gettime};
 
 /// A pass over a group's calls takes about a millisecond. No client can cancel one, and it may hold the
 /// turn that all groups wait for, so after this long its calls leave.
 pub(crate) const MAX_PASS: Duration = Duration::from_millis(250);
+
+/// A pass is not metered until it has lasted this long. From then on, each connection may use as much again...
+const UNMETERED_TIME: Duration = Duration::from_millis(2);
+/// ...and this much for each of its calls. A longer call gains next to nothing from a group.
+const TIME_FOR_CALL: Duration = Duration::from_micros(500);
+
+/// Finds the pipelines whose calls would hold the lane for long, and are better run by their own connections.
+///
+/// It counts the thread's time on a core, since a crowded machine must not empty the groups. That clock takes a system call,
+/// so only a pass that has become long reads it.
+pub(super) struct Meter {
+    began: Instant,
+    /// The thread's time at the last reading, once there has been one.
+    last: Option<Duration>,
+}
+
+/// What one connection's calls have used of a pass, beyond [`TIME_FOR_CALL`] for each.
+#[derive(Default)]
+pub(super) struct Excess(Duration);
+
+impl Meter {
+    pub fn new(began: Instant) -> Meter {
+        Meter { began, last: None }
+    }
+
+    /// Charges the time since the last reading to a transaction of so many calls. Says whether its connection has used too much.
+    #[inline]
+    pub fn charge(&mut self, calls: usize, excess: &mut Excess) -> bool {
+        if self.last.is_none() && self.began.elapsed() < UNMETERED_TIME {
+            return false;
+        }
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        let now = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
+        let used = now - self.last.replace(now).unwrap_or(now);
+        excess.0 = (excess.0 + used).saturating_sub(TIME_FOR_CALL * calls as u32);
+        excess.0 > UNMETERED_TIME
+    }
+}
 
 /// The time limit of one runner's pass.
 #[derive(Default)]

@@ -96,6 +96,8 @@ pub enum Fate<'a> {
     Parked,
     /// Nothing of it remains, and it must be run in the ordinary way.
     Left,
+    /// The same, because its connection's calls are so slow that its next ones should stay out of groups too.
+    TooSlow,
 }
 
 /// What a call gave in its group. It may be sent once the ticket of the wave that ran it is ready (R2).

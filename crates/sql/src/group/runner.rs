@@ -143,6 +143,7 @@ impl GroupRunner {
         match transaction.state {
             State::Committed => {}
             State::Waiting | State::Ran => return Fate::Parked,
+            State::Left(Reason::SlowCalls) => return Fate::TooSlow,
             State::Left(_) => return Fate::Left,
         }
         let compiled = &self.statements[call.statement];
