@@ -11,6 +11,7 @@ use crate::Purpose;
 pub(super) struct ColdRows {
     /// See [`Group::let_calls_overtake`].
     pub may_overtake: bool,
+    pub has_fetched: bool,
     /// How many rows were cold when they were first read, and how many of those were not in the group's first read.
     pub found: usize,
     pub found_late: usize,
@@ -29,8 +30,8 @@ pub enum Readiness {
 
 impl Group {
     /// Says that the calls are of several clients, so that one's wait for a disk should not hold up the others. Until the
-    /// group ends, its probes then stop at storage's filters, and a fetch that has probes to wait for waits for no leaf.
-    /// A call that needs a leaf takes a further fetch.
+    /// group ends, its probes then stop at storage's filters, and a fetch that has probes to wait for waits for no page.
+    /// A call that needs one takes a further fetch.
     pub fn let_calls_overtake(&mut self) {
         self.cold.may_overtake = true;
     }

@@ -67,14 +67,21 @@ impl RowProbes {
         }
     }
 
+    /// Whether a call waits for any of them.
+    pub fn are_needed(&mut self, rows: &[Row]) -> bool {
+        let mut asked = self.sent.get_mut().iter().flat_map(|probes| &probes.asked);
+        asked.any(|(it, _)| rows[it.row as usize].is_needed)
+    }
+
     /// Marks the probed rows as needing no other fetch, and gives the wait for storage, if there is any. Probes that
     /// no call has come to need are dropped.
     pub fn answers<'c>(
-        self,
+        &mut self,
         cache: &'c Cache,
         rows: &mut [Row],
     ) -> Option<impl Future<Output = Result<Answers>> + use<'c>> {
-        let mut sent = self.sent.into_inner();
+        let mut sent = std::mem::take(self.sent.get_mut());
+        self.count = 0;
         for (asked, _) in sent.iter().flat_map(|probes| &probes.asked) {
             rows[asked.row as usize].is_probed = false;
         }

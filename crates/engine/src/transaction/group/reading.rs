@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
+use ledgerline_log::PageId;
 use ledgerline_log::page::{KeyHash, compare_keys};
 use ledgerline_log::port::ProbeDepth;
 
@@ -171,30 +172,48 @@ impl Group {
             self.catch_up(txn)?;
         }
         self.read_cached()?;
-        if !self.is_read_only {
+        // Rows that lack inner pages are overtaken only once, since they have a probe to wait for after that.
+        let is_first = !std::mem::replace(&mut self.cold.has_fetched, true);
+        let overtakes = is_first && self.cold.may_overtake && self.probes.are_needed(&self.rows);
+        if !self.is_read_only && !overtakes {
             self.pass_inner_pages(txn).await?;
         }
         let Self { snapshot, rows, keys, values, probes, cold, .. } = self;
         let view = &**snapshot.as_ref().expect("the group has begun").view;
-        let (cache, all) = (&view.base.cache, |_: RowKey<'_>| true);
-        let Some(answers) = std::mem::take(probes).answers(cache, rows) else {
+        let (cache, all) = (&view.base.cache, |_| true);
+        let Some(answers) = probes.answers(cache, rows) else {
             return fetch_needed(view, rows, keys, values, all).await;
         };
         if cold.may_overtake {
-            // The leaves are sent for beside the probes, and only those that have come by then are used.
-            let lacking = |row: RowKey<'_>| first_uncached_page(&view.base, row.tree, row.key);
-            let awaited = rows.iter().filter(|row| row.is_awaited());
-            for page in awaited.filter_map(|row| lacking(row.key(keys))) {
-                cache.prefetch(page);
-            }
+            let mut asked = ask_for_pages(view, rows, keys);
             answers.await?.settle(cache, rows, keys, values)?;
-            return fetch_needed(view, rows, keys, values, |row| lacking(row).is_none()).await;
+            // Only the leaves that have come by now are used.
+            asked.retain(|&(_, page)| cache.peek(page, |frame| frame.page.level()) == Some(0));
+            return self.fetch_arrived(txn, &asked).await;
         }
         let (answers, ()) = try_join(answers, fetch_needed(view, rows, keys, values, all)).await?;
         if !answers.settle(cache, rows, keys, values)? {
             fetch_needed(view, rows, keys, values, all).await?;
         }
         Ok(())
+    }
+
+    /// Reads the rows whose leaves have come, from a new snapshot, since their parents have changed meanwhile.
+    async fn fetch_arrived(
+        &mut self,
+        txn: &mut Transaction,
+        arrived: &[(usize, PageId)],
+    ) -> Result<()> {
+        if arrived.is_empty() {
+            return Ok(());
+        }
+        if !self.is_read_only {
+            self.catch_up(txn)?;
+        }
+        let Self { snapshot, rows, keys, values, .. } = self;
+        let view = &**snapshot.as_ref().expect("the group has begun").view;
+        let has_arrived = |at| arrived.binary_search_by_key(&at, |&(row, _)| row).is_ok();
+        fetch_needed(view, rows, keys, values, has_arrived).await
     }
 
     /// Loads the inner pages at which the needed rows' descents have stopped, and starts those again from a new
@@ -248,15 +267,25 @@ impl Group {
     }
 }
 
+/// Sends for the first page that each needed row lacks, and gives those with the rows' places, in order.
+fn ask_for_pages(view: &View, rows: &[Row], keys: &[u8]) -> Vec<(usize, PageId)> {
+    let ask = |(at, row): (usize, &Row)| {
+        let page = first_uncached_page(&view.base, row.tree, row.key(keys).key)?;
+        view.base.cache.prefetch(page);
+        Some((at, page))
+    };
+    rows.iter().enumerate().filter(|(_, row)| row.is_awaited()).filter_map(ask).collect()
+}
+
 async fn fetch_needed(
     view: &View,
     rows: &mut [Row],
     keys: &[u8],
     values: &mut Vec<u8>,
-    is_due: impl Fn(RowKey<'_>) -> bool,
+    is_due: impl Fn(usize) -> bool,
 ) -> Result<()> {
-    let is_needed = |row: &&mut Row| row.is_awaited() && is_due(row.key(keys));
-    let mut needed: Vec<_> = rows.iter_mut().filter(is_needed).collect();
+    let needed = rows.iter_mut().enumerate().filter(|(at, row)| row.is_awaited() && is_due(*at));
+    let mut needed: Vec<_> = needed.map(|(_, row)| row).collect();
     let fetches = needed.iter().map(|row| fetch(view, row.key(keys), row.need(), row.purpose));
     let fetched = try_join_all(fetches.collect::<Vec<_>>()).await?;
     for (row, found) in needed.iter_mut().zip(fetched) {

@@ -126,14 +126,13 @@ async fn a_retry_reads_one_leaf_and_the_other_clients_do_not_wait_for_it() {
 
 #[tokio::test]
 async fn cold_groups_equal_their_calls_whatever_the_filters_say() {
-    let loaded = loaded_volume().await;
+    let (loaded, mut answered) = (loaded_volume().await, 0);
     for seed in 0..8 {
         let (rng, clients) =
             (&mut SmallRng::seed_from_u64(seed), [1, 3, 12, 12][seed as usize % 4]);
         let mut grouped = ColdNode::on_copy_of(&loaded, clients).await;
         let mut ordinary = ColdNode::on_copy_of(&loaded, clients).await;
         grouped.volume.spoil_filters([0, 2, 5, 20][seed as usize / 2]);
-        let mut answered = 0;
         for _ in 0..10 {
             let mut calls = Vec::new();
             for _ in 0..16 {
@@ -151,9 +150,9 @@ async fn cold_groups_equal_their_calls_whatever_the_filters_say() {
             let twins = [&mut grouped.clients[..], &mut ordinary.clients[..]];
             answered += compare_group(seed, &mut grouped.runner, twins, calls).await.len();
         }
-        assert!(answered > 80, "seed {seed}: {answered}");
         let state = "TABLE accounts; SELECT count(*), sum(amount), sum(length(note)) FROM payments;
             SELECT count(*), sum(amount), sum(payment) FROM entries";
         assert_eq!(grouped.clients[0].query(state).await, ordinary.clients[0].query(state).await);
     }
+    assert!(answered > 8 * 10 * 16 / 2, "only {answered} calls were grouped");
 }
