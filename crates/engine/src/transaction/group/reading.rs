@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
+use ledgerline_log::PageId;
 use ledgerline_log::page::{KeyHash, compare_keys};
+use ledgerline_log::port::ProbeDepth;
 
 use super::probing::Unproven;
 use super::{Group, MAX_BYTES, Row, Source, Span, Stage};
 use crate::commit::{RowKey, Written};
 use crate::transaction::Transaction;
 use crate::transaction::cold_keys::ColdKeys;
-use crate::tree::{Arrival, External, Found, Hint, Need, lookup_short};
+use crate::tree::{Arrival, External, Found, Hint, Need, first_uncached_page, lookup_short};
 use crate::view::View;
 use crate::{Error, Purpose, Result, TreeId};
 
@@ -82,8 +84,19 @@ impl Group {
         if self.named.is_empty() {
             return Ok(());
         }
-        let Self { snapshot, rows, keys, values, named, descents, sorted, merged, probes, .. } =
-            self;
+        let Self {
+            snapshot,
+            rows,
+            keys,
+            values,
+            named,
+            descents,
+            sorted,
+            merged,
+            probes,
+            cold,
+            ..
+        } = self;
         let snapshot = snapshot.as_ref().expect("the group has begun");
         let (view, overlay) = (&**snapshot.view, snapshot.overlay());
         // Rows that are named for the first time join the order. The others are few.
@@ -127,14 +140,20 @@ impl Group {
                 probes.blocked.push((at, page));
             }
             row.take_found(arrival, values);
+            if row.stage == Stage::Cold {
+                cold.found += 1;
+                cold.found_late += usize::from((1..=at as usize).contains(&known));
+            }
         });
-        probes.send(view, unproven);
+        let depth = if cold.may_overtake { ProbeDepth::Filter } else { ProbeDepth::Leaf };
+        probes.send(view, unproven, depth, rows);
         Ok(())
     }
 
     /// Fetches the rows that calls have found cold, all in one round trip, and gives the holders of busy
     /// rows a moment to finish. It first frees the group's
     /// locks and forgets its calls, so commit those that can go on. The future may be dropped.
+    /// After [`Group::let_calls_overtake`], some of the rows may take another call of this.
     pub async fn read_needed(&mut self, txn: &mut Transaction) -> Result<()> {
         self.unlock();
         self.forget_calls();
@@ -153,18 +172,48 @@ impl Group {
             self.catch_up(txn)?;
         }
         self.read_cached()?;
-        if !self.is_read_only {
+        // Rows that lack inner pages are overtaken only once, since they have a probe to wait for after that.
+        let is_first = !std::mem::replace(&mut self.cold.has_fetched, true);
+        let overtakes = is_first && self.cold.may_overtake && self.probes.are_needed(&self.rows);
+        if !self.is_read_only && !overtakes {
             self.pass_inner_pages(txn).await?;
         }
-        let Self { snapshot, rows, keys, values, probes, .. } = self;
+        let Self { snapshot, rows, keys, values, probes, cold, .. } = self;
         let view = &**snapshot.as_ref().expect("the group has begun").view;
-        let answers = std::mem::take(probes).answers(&view.base.cache, rows);
-        let fetched = fetch_needed(view, rows, keys, values);
-        let (answers, ()) = try_join(answers, fetched).await?;
-        if !answers.settle(&view.base.cache, rows, keys, values)? {
-            fetch_needed(view, rows, keys, values).await?;
+        let (cache, all) = (&view.base.cache, |_| true);
+        let Some(answers) = probes.answers(cache, rows) else {
+            return fetch_needed(view, rows, keys, values, all).await;
+        };
+        if cold.may_overtake {
+            let mut asked = ask_for_pages(view, rows, keys);
+            answers.await?.settle(cache, rows, keys, values)?;
+            // Only the leaves that have come by now are used.
+            asked.retain(|&(_, page)| cache.peek(page, |frame| frame.page.level()) == Some(0));
+            return self.fetch_arrived(txn, &asked).await;
+        }
+        let (answers, ()) = try_join(answers, fetch_needed(view, rows, keys, values, all)).await?;
+        if !answers.settle(cache, rows, keys, values)? {
+            fetch_needed(view, rows, keys, values, all).await?;
         }
         Ok(())
+    }
+
+    /// Reads the rows whose leaves have come, from a new snapshot, since their parents have changed meanwhile.
+    async fn fetch_arrived(
+        &mut self,
+        txn: &mut Transaction,
+        arrived: &[(usize, PageId)],
+    ) -> Result<()> {
+        if arrived.is_empty() {
+            return Ok(());
+        }
+        if !self.is_read_only {
+            self.catch_up(txn)?;
+        }
+        let Self { snapshot, rows, keys, values, .. } = self;
+        let view = &**snapshot.as_ref().expect("the group has begun").view;
+        let has_arrived = |at| arrived.binary_search_by_key(&at, |&(row, _)| row).is_ok();
+        fetch_needed(view, rows, keys, values, has_arrived).await
     }
 
     /// Loads the inner pages at which the needed rows' descents have stopped, and starts those again from a new
@@ -218,14 +267,25 @@ impl Group {
     }
 }
 
+/// Sends for the first page that each needed row lacks, and gives those with the rows' places, in order.
+fn ask_for_pages(view: &View, rows: &[Row], keys: &[u8]) -> Vec<(usize, PageId)> {
+    let ask = |(at, row): (usize, &Row)| {
+        let page = first_uncached_page(&view.base, row.tree, row.key(keys).key)?;
+        view.base.cache.prefetch(page);
+        Some((at, page))
+    };
+    rows.iter().enumerate().filter(|(_, row)| row.is_awaited()).filter_map(ask).collect()
+}
+
 async fn fetch_needed(
     view: &View,
     rows: &mut [Row],
     keys: &[u8],
     values: &mut Vec<u8>,
+    is_due: impl Fn(usize) -> bool,
 ) -> Result<()> {
-    let is_needed = |row: &&mut Row| row.is_needed && row.stage != Stage::Refused;
-    let mut needed: Vec<_> = rows.iter_mut().filter(is_needed).collect();
+    let needed = rows.iter_mut().enumerate().filter(|(at, row)| row.is_awaited() && is_due(*at));
+    let mut needed: Vec<_> = needed.map(|(_, row)| row).collect();
     let fetches = needed.iter().map(|row| fetch(view, row.key(keys), row.need(), row.purpose));
     let fetched = try_join_all(fetches.collect::<Vec<_>>()).await?;
     for (row, found) in needed.iter_mut().zip(fetched) {
