@@ -12,6 +12,7 @@ mod metrics;
 mod net;
 mod objects;
 pub mod real;
+pub mod slack;
 mod stages;
 mod temporary;
 mod time;
@@ -27,6 +28,7 @@ pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
 pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route, Transfer};
 pub use objects::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
+pub use slack::Slack;
 pub use stages::{STAGE_SAMPLE, Stage};
 pub use temporary::write_temporary;
 pub use time::Instant;
@@ -90,6 +92,7 @@ pub struct Host {
     pub runtime: Arc<dyn Runtime>,
     pub network: Arc<dyn Network>,
     pub wire: Wire,
+    pub slack: Slack,
     pub metrics: Metrics,
 }
 

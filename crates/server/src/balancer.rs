@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use ledgerline_host::Slack;
 use ledgerline_host::real::client_socket::SocketHandle;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -77,8 +78,8 @@ impl Balancer {
         self.width.load(Relaxed)
     }
 
-    /// Keeps the width in line with the load.
-    pub async fn govern(self: Arc<Self>) {
+    /// Keeps the width and the node's slack in line with the load.
+    pub async fn govern(self: Arc<Self>, slack: Slack) {
         let mut governor = Governor::new(self.loops.len());
         let mut nap = Duration::ZERO;
         loop {
@@ -94,6 +95,7 @@ impl Balancer {
             let is_saturated = ran + waited > CROWDED * self.loops.len() as f64;
             let mut load = Load { is_saturated, ..Load::default() };
             self.loops.iter().for_each(|it| it.events.naps.review(nap, interval, &mut load));
+            slack.note_load(load.visitors, load.requests, interval);
             let gathering = load.gathering(interval, self.loops[0].lane.is_open());
             self.loops.iter().for_each(|it| it.lane.set_gathering(gathering));
             self.review.fetch_add(1, Relaxed);

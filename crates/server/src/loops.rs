@@ -112,7 +112,7 @@ pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("sql-accept").thread_stack_size(STACK_BYTES).enable_all();
     let chores = threads.chores.insert(builder.build()?).handle().clone();
-    chores.spawn(balancer.clone().govern());
+    chores.spawn(balancer.clone().govern(node.engine.host().slack.clone()));
     Ok((threads, Loops { balancer, slow_pool, logins, chores }))
 }
 

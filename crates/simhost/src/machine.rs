@@ -4,7 +4,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ledgerline_host::{Disk, Host, Instant, Metrics, Priority, ProcessorTimes, Runtime, Wire};
+use ledgerline_host::{
+    Disk, Host, Instant, Metrics, Priority, ProcessorTimes, Runtime, Slack, Wire,
+};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::clock::Clock;
@@ -224,6 +226,7 @@ impl Process {
             runtime: self.runtime.clone(),
             network: self.port.network(),
             wire: self.wire.clone(),
+            slack: Slack::default(),
             metrics,
         }
     }

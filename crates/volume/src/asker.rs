@@ -109,7 +109,7 @@ impl Asker {
     fn advance(&self, mut state: MutexGuard<'_, State>) {
         let (confirmed, sent) = (state.asking.poll_confirmed(), self.host.now());
         let mut echoes = None;
-        match state.asking.poll(sent) {
+        match state.asking.poll(sent, self.host.slack.get()) {
             Turn::Idle => {}
             Turn::Wait(until) => self.alarm.set(until),
             Turn::Ask => {

@@ -243,7 +243,7 @@ impl Writer {
             catalog_commit: CommitNumber::ZERO,
             idle: true,
             pending: Pending::default(),
-            lingering: Lingering::new(Duration::ZERO),
+            lingering: Lingering::new(Duration::ZERO, Duration::ZERO),
             refusing: false,
             gated: None,
         };
@@ -548,7 +548,7 @@ impl Writer {
         let chunks = order.chunks.clone();
         self.start_chunk(&mut order, next);
         order.idle = true;
-        order.lingering = Lingering::new(self.progress.storage_wait());
+        order.lingering = Lingering::new(self.progress.storage_wait(), self.host.slack.get());
         let pending = std::mem::take(&mut order.pending);
         let Order { last_commit, weight, transactions, .. } = *order;
         Closed { chunks, last_commit, weight, transactions, pending }

@@ -38,7 +38,7 @@ pub use revocations::{Revocations, Serial};
 pub use runtime::{HALT_TARGET, TokioRuntime, background_threads, strangers_thread};
 pub use tls::{Credentials, GATEWAY_NAME, NODE_NAME, Tls, crypto_provider};
 
-use crate::{Host, Metrics, Wire};
+use crate::{Host, Metrics, Slack, Wire};
 
 /// Returns a host on the current tokio runtime. With `tls`, it talks only to holders of a
 /// certificate from the same authority.
@@ -48,6 +48,7 @@ pub fn host(tls: Option<Current<Tls>>) -> Host {
         runtime: Arc::new(TokioRuntime::current()),
         network: Arc::new(TcpNetwork::new(tls, &metrics, wire.clone())),
         wire,
+        slack: Slack::default(),
         metrics,
     }
 }

@@ -8,10 +8,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ledgerline_host::Instant;
+use ledgerline_host::{Instant, slack};
 
 use super::confirmation::{Answer, Echoed, Panel};
 use super::demand::{Demand, Turn};
+use crate::layout::COPIES;
 use crate::message::Reply;
 
 /// Each further request that shared a question puts the next one off by this much. So a lone client never
@@ -44,11 +45,13 @@ impl Asking {
     }
 
     /// Says whether to ask the writer now, and to send the echoes of [`Self::panel`].
-    pub fn poll(&mut self, now: Instant) -> Turn {
+    pub fn poll(&mut self, now: Instant, slack: Duration) -> Turn {
         let turn = self.demand.poll(now, self.gather_until);
         if turn == Turn::Ask {
             let further = std::mem::take(&mut self.gathered).saturating_sub(1);
-            self.gather_until = now + LONGEST_GATHERING.min(GATHERING_PER_REQUEST * further);
+            let bearable = LONGEST_GATHERING.min(GATHERING_PER_REQUEST * further).max(slack);
+            // A question is one message, and calls for an echo of each copy.
+            self.gather_until = now + slack::round(bearable, 1 + COPIES);
         }
         turn
     }

@@ -18,6 +18,8 @@
 //! Any other copy has to read its disk for a probe. A busy writer sends a node hundreds of probes in the few
 //! milliseconds for which that may be descheduled, and their disk reads would delay the next node in turn. So probes
 //! earn no hedges, and leave their home together only once it has *lapsed*: given no prompt answer for a long time.
+//!
+//! A probe that stops at the filter costs far less than its message, so those leave in rounds (`host::slack`).
 
 pub mod asking;
 mod budget;
@@ -35,7 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use budget::HedgeBudget;
-use ledgerline_host::{Instant, jitter};
+use ledgerline_host::{Instant, jitter, slack};
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{Doubt, PageRequest, ProbeDepth, ProbeHit, ReadError};
 use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint};
@@ -170,6 +172,12 @@ pub struct Reads {
     second_queue: VecDeque<u64>,
     /// The probes that have not been sent yet. May name reads that have ended.
     probe_queue: VecDeque<u64>,
+    /// The probes of filters that wait for the next round. May name reads that have ended.
+    gathered: VecDeque<u64>,
+    /// No round begins before this time.
+    next_round: Instant,
+    /// The last poll has asked for the next by `next_round`, so a probe that is gathered calls for none.
+    is_gathering: bool,
     /// The probes that wait for room at a node, so that it holds up no other's. May name reads that have ended.
     waiting_probes: BTreeMap<NodeId, VecDeque<u64>>,
     backing_off: BTreeSet<(Instant, u64)>,
@@ -224,6 +232,9 @@ impl Reads {
             first_queue: VecDeque::new(),
             second_queue: VecDeque::new(),
             probe_queue: VecDeque::new(),
+            gathered: VecDeque::new(),
+            next_round: Instant::default(),
+            is_gathering: false,
             waiting_probes: BTreeMap::new(),
             backing_off: BTreeSet::new(),
             probing_score: 0,
@@ -243,6 +254,16 @@ impl Reads {
         self.reads.len()
     }
 
+    /// How many of those are not merely waiting for their round.
+    pub fn under_way(&self) -> usize {
+        self.pending().saturating_sub(self.gathered.len())
+    }
+
+    /// Whether probes are gathering for a round that the last poll has asked for.
+    pub fn is_gathering(&self) -> bool {
+        self.is_gathering
+    }
+
     pub fn usual_latency(&self) -> Duration {
         self.usual_latency
     }
@@ -258,6 +279,7 @@ impl Reads {
             || !self.second_queue.is_empty()
             || !self.probe_queue.is_empty()
             || !self.waiting_probes.is_empty()
+            || !self.gathered.is_empty() && !self.is_gathering
     }
 
     pub fn handle_map(&mut self, map: Arc<Map>) {
@@ -309,6 +331,7 @@ impl Reads {
         let queue = match request {
             Wanted::Page(PageRequest { is_urgent: true, .. }) => &mut self.first_queue,
             Wanted::Page(_) => &mut self.second_queue,
+            Wanted::Probe { depth: ProbeDepth::Filter, .. } => &mut self.gathered,
             Wanted::Probe { .. } => &mut self.probe_queue,
         };
         queue.push_back(self.last_id);
@@ -375,7 +398,12 @@ impl Reads {
 
     /// Expires, hedges and sends reads. Says when to call this again, if no read begins and no
     /// answer comes before then.
-    pub fn poll(&mut self, now: Instant, actions: &mut Actions) -> Option<Instant> {
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        slack: Duration,
+        actions: &mut Actions,
+    ) -> Option<Instant> {
         if now >= self.next_expiry {
             self.expire(now, actions);
         }
@@ -394,13 +422,23 @@ impl Reads {
             self.first_queue.pop_front().or_else(|| self.second_queue.pop_front());
         }
         self.send_waiting_probes(now, actions);
+        let begins_round = now >= self.next_round && !self.gathered.is_empty();
+        if begins_round {
+            self.probe_queue.append(&mut self.gathered);
+        }
         while let Some(&id) = self.probe_queue.front()
             && self.try_send(now, id, actions)
         {
             self.probe_queue.pop_front();
         }
+        if begins_round {
+            let messages = self.sources.iter().filter(|source| source.was_asked_at(now)).count();
+            self.next_round = now + slack::round(slack, messages);
+        }
+        self.is_gathering = now < self.next_round;
         let next_retry = self.backing_off.first().map_or(self.next_expiry, |&(due, _)| due);
-        (!self.reads.is_empty()).then(|| self.next_lateness_check.min(next_retry))
+        let for_reads = (!self.reads.is_empty()).then(|| self.next_lateness_check.min(next_retry));
+        for_reads.into_iter().chain(self.is_gathering.then_some(self.next_round)).min()
     }
 
     /// Sends the probes whose node has room for them by now, or is no longer worth waiting for.

@@ -95,6 +95,10 @@ impl Source {
         if self.is_silent { 0 } else { self.outstanding.len() }
     }
 
+    pub fn was_asked_at(&self, time: Instant) -> bool {
+        self.outstanding.back().is_some_and(|sent| sent.at == time)
+    }
+
     /// Says whether the node should be sent a read. A silent node is sent one request at a time,
     /// which finds out when it is back.
     pub fn is_worth_asking(&self) -> bool {

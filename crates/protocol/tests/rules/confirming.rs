@@ -88,12 +88,12 @@ fn a_replica_judges_its_echoes_by_the_panel_in_the_writers_answer() {
         };
         let mut asking = Asking::default();
         asking.handle_request(at(1));
-        assert_eq!(asking.poll(at(2)), Turn::Ask);
+        assert_eq!(asking.poll(at(2), Duration::ZERO), Turn::Ask);
         asking.handle_answer(answer(2, false, &old));
         assert!(asking.poll_confirmed().is_some());
 
         asking.handle_request(at(3));
-        assert_eq!(asking.poll(at(4)), Turn::Ask);
+        assert_eq!(asking.poll(at(4), Duration::ZERO), Turn::Ask);
         assert_eq!(asking.panel(at(4)), Some(&old));
         asking.handle_answer(answer(4, true, current));
         for (node, sent) in [(1, 4), (2, 4), (3, 4), (4, 2)] {
@@ -146,4 +146,22 @@ fn a_round_waits_briefly_to_serve_a_third_as_many_as_are_busy() {
     assert_eq!(nine_busy.clone().poll(at(1010)), Turn::Ask);
     nine_busy.handle_read(at(23));
     assert_eq!(nine_busy.poll(at(24)), Turn::Ask);
+}
+
+#[test]
+fn a_replica_whose_clients_have_slack_asks_less_often() {
+    // The requests come too seldom to share a question, which is answered at once.
+    let questions_in_a_second = |slack| {
+        let (mut asking, mut questions) = (Asking::default(), 0);
+        for micros in (100..1_000_000).step_by(150) {
+            asking.handle_request(at(micros - 1));
+            if asking.poll(at(micros), slack) == Turn::Ask {
+                asking.handle_probe_answer(at(micros), at(micros));
+                questions += 1;
+            }
+        }
+        questions
+    };
+    assert!(questions_in_a_second(Duration::ZERO) > 6000);
+    assert!(questions_in_a_second(Duration::from_millis(2)) < 600);
 }

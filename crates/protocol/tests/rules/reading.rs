@@ -55,6 +55,7 @@ struct Node {
 struct Fleet {
     reads: Reads,
     now: Instant,
+    slack: Duration,
     /// When the scheduler asked to be polled.
     next_poll: Option<Instant>,
     nodes: BTreeMap<NodeId, Node>,
@@ -76,7 +77,16 @@ impl Fleet {
         let map = Map { epoch: Epoch::default(), history: History::default(), layout };
         reads.handle_map(Arc::new(map));
         let (sent, finished) = Default::default();
-        Self { reads, now: at(0), next_poll: None, nodes, sent, finished, pages: 0 }
+        Self {
+            reads,
+            now: at(0),
+            slack: Duration::ZERO,
+            next_poll: None,
+            nodes,
+            sent,
+            finished,
+            pages: 0,
+        }
     }
 
     /// Gives the page, and the flag that says whether its reader is still waiting.
@@ -91,13 +101,15 @@ impl Fleet {
     }
 
     fn begin_probe(&mut self) {
+        self.begin_probe_of(ProbeDepth::Leaf);
+    }
+
+    fn begin_probe_of(&mut self, depth: ProbeDepth) {
         self.pages += 1;
         let (page, prober) = (PageId(self.pages % 8000), Box::new(Client(Arc::new(true.into()))));
         let at = ReadPoint(Arc::new(Tails { lsn: Lsn(1), groups: vec![Lsn(1); GROUPS as usize] }));
-        self.reads.handle_request(
-            self.now,
-            Wanted::Probe { page, key: KeyHash(1), depth: ProbeDepth::Leaf, at, prober },
-        );
+        self.reads
+            .handle_request(self.now, Wanted::Probe { page, key: KeyHash(1), depth, at, prober });
     }
 
     /// Keeps `clients` reads pending.
@@ -117,7 +129,7 @@ impl Fleet {
 
     fn poll(&mut self) {
         let mut actions = Actions::default();
-        self.next_poll = self.reads.poll(self.now, &mut actions);
+        self.next_poll = self.reads.poll(self.now, self.slack, &mut actions);
         self.finished.append(&mut actions.finished);
         for (to, read, key) in actions.sends {
             let node = self.nodes.get_mut(&to).unwrap();
@@ -335,6 +347,48 @@ fn probes_do_not_wait_behind_page_reads() {
     (0..10).for_each(|_| fleet.begin_probe());
     fleet.poll();
     assert_eq!(fleet.sent.len(), 10);
+}
+
+#[test]
+fn probes_of_filters_leave_in_rounds_as_long_as_the_slack_allows() {
+    let rounds_in_a_second = |slack| {
+        let mut fleet = Fleet { slack, ..Fleet::new(Duration::ZERO) };
+        for _ in 0..10_000 {
+            (0..GROUPS).for_each(|_| fleet.begin_probe_of(ProbeDepth::Filter));
+            if fleet.reads.has_queued() || fleet.next_poll.is_some_and(|due| due <= fleet.now) {
+                fleet.poll();
+            }
+            while fleet.nodes.values().any(|node| !node.queue.is_empty()) {
+                fleet.serve();
+            }
+            fleet.now = fleet.now + STEP;
+        }
+        fleet.run(0, 3 * MILLISECOND);
+        assert_eq!(fleet.reads.pending(), 0);
+        assert!(fleet.longest_wait() <= slack + MILLISECOND, "{:?}", fleet.longest_wait());
+        BTreeSet::from_iter(fleet.sent.iter().map(|&(at, ..)| at)).len()
+    };
+    assert_eq!(rounds_in_a_second(Duration::ZERO), 10_000);
+    assert_eq!(rounds_in_a_second(MILLISECOND / 2), 2001);
+    assert!(rounds_in_a_second(100 * MILLISECOND) <= 1001);
+}
+
+#[test]
+fn no_round_holds_up_a_read_that_may_need_the_disk_or_a_probe_after_a_pause() {
+    let mut fleet = Fleet { slack: 3 * MILLISECOND, ..Fleet::new(STEP) };
+    let sends = |fleet: &mut Fleet, begin: fn(&mut Fleet)| {
+        fleet.sent.clear();
+        begin(fleet);
+        fleet.poll();
+        fleet.sent.len()
+    };
+    let probe_filter = |fleet: &mut Fleet| fleet.begin_probe_of(ProbeDepth::Filter);
+    assert_eq!(sends(&mut fleet, probe_filter), 1);
+    assert_eq!(sends(&mut fleet, probe_filter), 0);
+    assert_eq!(sends(&mut fleet, Fleet::begin_probe), 1);
+    assert_eq!(sends(&mut fleet, |fleet| _ = fleet.begin(false)), 1);
+    fleet.run(0, 10 * MILLISECOND);
+    assert_eq!(sends(&mut fleet, probe_filter), 1);
 }
 
 #[test]
