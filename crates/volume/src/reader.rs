@@ -6,7 +6,6 @@
 //! its recipient.
 
 mod from_start;
-mod gathering;
 mod rounds;
 mod sender;
 
@@ -16,7 +15,7 @@ use bytes::Bytes;
 use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Instant, Link, Priority};
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{
-    PageRequest, Pages, ProbeDepth, ProbeHit, ProbedPages, ReadError, Recipient,
+    Doubt, PageRequest, Pages, ProbeDepth, ProbeHit, ProbedPages, ReadError, Recipient,
 };
 use ledgerline_log::{GroupId, Page, PageId, ReadPoint};
 use ledgerline_protocol::message::{Refusal, Reply, ReplyBody, Request, RequestBody};
@@ -190,15 +189,10 @@ impl Reader {
         match body {
             ReplyBody::Page { id, page } => {
                 let unpack = |bytes: Bytes| Page::unpack(&bytes).map_err(|_| Refusal::TryAnother);
-                self.handle_answer(from, id, page.and_then(unpack).map(Fetched::Page));
+                self.handle_answers(from, [(id, page.and_then(unpack).map(Fetched::Page))]);
             }
-            ReplyBody::Absent(ids) => self.handle_absent(from, ids),
-            ReplyBody::Filtered { absent, doubts } => {
-                for (id, doubt) in doubts {
-                    self.handle_answer(from, id, Ok(Fetched::Maybe(doubt)));
-                }
-                self.handle_absent(from, absent);
-            }
+            ReplyBody::Absent(absent) => self.handle_filtered(from, absent, Vec::new()),
+            ReplyBody::Filtered { absent, doubts } => self.handle_filtered(from, absent, doubts),
             ReplyBody::Changes { id, .. }
             | ReplyBody::Hearing { id, .. }
             | ReplyBody::PageFrom { id, .. } => {
@@ -217,21 +211,22 @@ impl Reader {
         }
     }
 
-    /// Gives an answer to the state machine, and delivers it if that ends the read. The recipient
-    /// runs on this thread, after the lock has been released.
-    fn handle_answer(&self, from: NodeId, id: u64, answer: Result<Fetched, Refusal>) {
-        let (now, mut state) = (self.0.host.now(), self.0.state.lock());
-        let finished = state.reads.handle_answer(now, from, id, answer);
-        self.unlock_and_wake_sender(state);
-        if let Some(finished) = finished {
-            self.deliver(finished);
-        }
+    fn handle_filtered(&self, from: NodeId, absent: Vec<u64>, doubts: Vec<(u64, Doubt)>) {
+        let absent = absent.into_iter().map(|id| (id, Ok(Fetched::Absent)));
+        let doubts = doubts.into_iter().map(|(id, doubt)| (id, Ok(Fetched::Maybe(doubt))));
+        self.handle_answers(from, doubts.chain(absent));
     }
 
-    fn handle_absent(&self, from: NodeId, ids: Vec<u64>) {
+    /// Gives answers to the state machine, and delivers the requests that they end. The recipients
+    /// run on this thread, after the lock has been released.
+    fn handle_answers(
+        &self,
+        from: NodeId,
+        answers: impl IntoIterator<Item = (u64, Result<Fetched, Refusal>)>,
+    ) {
         let (now, mut state) = (self.0.host.now(), self.0.state.lock());
-        let answer = |id| state.reads.handle_answer(now, from, id, Ok(Fetched::Absent));
-        let finished: Vec<_> = ids.into_iter().filter_map(answer).collect();
+        let handle = |(id, answer)| state.reads.handle_answer(now, from, id, answer);
+        let finished: Vec<_> = answers.into_iter().filter_map(handle).collect();
         self.unlock_and_wake_sender(state);
         for finished in finished {
             self.deliver(finished);
@@ -239,15 +234,17 @@ impl Reader {
     }
 
     fn deliver(&self, finished: Finished) {
-        match (&finished.outcome, &finished.request) {
-            (Ok(_), Wanted::Page(_)) => self.0.waits.observe(finished.waited),
-            (Ok(_), Wanted::Probe { .. }) => self.0.probe_waits.observe(finished.waited),
-            (Err(_), _) => {}
+        let waits = match finished.request {
+            Wanted::Page(_) => &self.0.waits,
+            Wanted::Probes { .. } => &self.0.probe_waits,
+        };
+        if finished.outcome.is_ok() {
+            waits.observe_many(finished.waited, finished.request.reads() as u64);
         }
         finished.deliver();
     }
 
-    /// Queues a page read or a probe for the sender's thread.
+    /// Queues a page read or some probes for the sender's thread.
     fn enqueue(&self, request: Wanted) {
         let (now, mut state) = (self.0.host.now(), self.0.state.lock());
         state.reads.handle_request(now, request);
@@ -259,20 +256,16 @@ fn encode_request(map: &Map, to: NodeId, body: RequestBody) -> Bytes {
     codec::encode(&Request { to, view: map.history.view(map.epoch), body })
 }
 
-/// A future that waits for a page, or for the answer to a probe.
+/// A future that waits for a page, or for the answers to some probes.
 struct Awaited<T>(oneshot::Sender<Result<T, ReadError>>);
 
-impl Prober for Awaited<Option<Page>> {
+impl Prober for Awaited<ProbedPages> {
     fn is_waiting(&self) -> bool {
         !self.0.is_closed()
     }
 
-    fn receive(self: Box<Self>, outcome: Result<Option<ProbeHit>, ReadError>) {
-        let leaf = |hit| match hit {
-            ProbeHit::Leaf(page) => page,
-            ProbeHit::Maybe(_) => unreachable!("only a probe of a filter is left in doubt"),
-        };
-        _ = self.0.send(outcome.map(|hit| hit.map(leaf)));
+    fn receive(self: Box<Self>, outcome: Result<ProbedPages, ReadError>) {
+        _ = self.0.send(outcome);
     }
 }
 
@@ -300,10 +293,13 @@ impl Pages for Reader {
         key: KeyHash,
         at: ReadPoint,
     ) -> BoxFuture<'static, Result<Option<Page>, ReadError>> {
-        let (sender, outcome) = oneshot::channel();
-        let prober = Box::new(Awaited(sender));
-        self.enqueue(Wanted::Probe { page, key, depth: ProbeDepth::Leaf, at, prober });
-        Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
+        let hits = self.probe_all(vec![(page, key)], at, ProbeDepth::Leaf);
+        Box::pin(async {
+            Ok(hits.await?.pop().map(|(_, hit)| match hit {
+                ProbeHit::Leaf(page) => page,
+                ProbeHit::Maybe(_) => unreachable!("only a probe of a filter is left in doubt"),
+            }))
+        })
     }
 
     fn probe_all(
@@ -313,14 +309,12 @@ impl Pages for Reader {
         depth: ProbeDepth,
     ) -> BoxFuture<'static, Result<ProbedPages, ReadError>> {
         let depth = if self.0.host.wire.is_at_least(13) { depth } else { ProbeDepth::Leaf };
-        let (probers, outcome) = gathering::probers(keys.len());
-        let (now, mut state) = (self.0.host.now(), self.0.state.lock());
-        for ((page, key), prober) in keys.into_iter().zip(probers) {
-            state
-                .reads
-                .handle_request(now, Wanted::Probe { page, key, depth, at: at.clone(), prober });
+        let (sender, outcome) = oneshot::channel();
+        if keys.is_empty() {
+            _ = sender.send(Ok(Vec::new()));
+        } else {
+            self.enqueue(Wanted::Probes { keys, depth, at, prober: Box::new(Awaited(sender)) });
         }
-        self.unlock_and_wake_sender(state);
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
     }
 

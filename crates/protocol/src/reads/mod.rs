@@ -28,6 +28,7 @@ pub mod demand;
 pub mod feed;
 pub mod freshness;
 pub mod lease;
+mod pending;
 pub mod point_set;
 pub mod retention;
 mod source;
@@ -38,9 +39,10 @@ use std::time::Duration;
 
 use budget::HedgeBudget;
 use ledgerline_host::{Instant, jitter, slack};
-use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{Doubt, PageRequest, ProbeDepth, ProbeHit, ReadError};
-use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint};
+use ledgerline_log::port::{PageRequest, ProbeDepth, ReadError};
+use ledgerline_log::{GroupId, Lsn, Page};
+pub use pending::{Fetched, Finished, ProbedKey, Prober, Wanted};
+use pending::{Pending, Read, Request};
 use rustc_hash::FxHashMap;
 use source::Source;
 pub use source::{MAX_OUTSTANDING, MAX_OUTSTANDING_PROBES};
@@ -75,73 +77,6 @@ const MAX_PROBING_SCORE: i32 = 1024;
 /// How often all reads are searched for those that have timed out or been abandoned.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Whoever waits for the answer to a probe. The methods are as those of a page's `Recipient`.
-pub trait Prober: Send {
-    fn is_waiting(&self) -> bool;
-    fn receive(self: Box<Self>, outcome: Result<Option<ProbeHit>, ReadError>);
-}
-
-pub type ProbedKey = (KeyHash, ProbeDepth);
-
-pub enum Wanted {
-    Page(PageRequest),
-    Probe { page: PageId, key: KeyHash, depth: ProbeDepth, at: ReadPoint, prober: Box<dyn Prober> },
-}
-
-impl Wanted {
-    fn place(&self) -> (PageId, &ReadPoint) {
-        match self {
-            Self::Page(PageRequest { page, at, .. }) | Self::Probe { page, at, .. } => (*page, at),
-        }
-    }
-
-    fn key(&self) -> Option<ProbedKey> {
-        match self {
-            Self::Page(_) => None,
-            Self::Probe { key, depth, .. } => Some((*key, *depth)),
-        }
-    }
-
-    fn is_waiting(&self) -> bool {
-        match self {
-            Self::Page(request) => request.recipient.is_waiting(),
-            Self::Probe { prober, .. } => prober.is_waiting(),
-        }
-    }
-}
-
-/// What a copy has answered. Only a probe ever ends with `Absent` or `Maybe`.
-pub enum Fetched {
-    Page(Page),
-    Absent,
-    Maybe(Doubt),
-}
-
-/// A read that has ended. The driver tells its recipient, outside any lock.
-pub struct Finished {
-    pub request: Wanted,
-    pub outcome: Result<Fetched, ReadError>,
-    pub waited: Duration,
-}
-
-impl Finished {
-    pub fn deliver(self) {
-        match self.request {
-            Wanted::Page(request) => request.recipient.receive(self.outcome.map(|it| match it {
-                Fetched::Page(page) => page,
-                Fetched::Absent | Fetched::Maybe(_) => {
-                    unreachable!("a read of a page ends only with a page")
-                }
-            })),
-            Wanted::Probe { prober, .. } => prober.receive(self.outcome.map(|it| match it {
-                Fetched::Page(page) => Some(ProbeHit::Leaf(page)),
-                Fetched::Maybe(doubt) => Some(ProbeHit::Maybe(doubt)),
-                Fetched::Absent => None,
-            })),
-        }
-    }
-}
-
 /// What the driver is to do after [`Reads::poll`].
 #[derive(Default)]
 pub struct Actions {
@@ -162,10 +97,9 @@ pub struct Reads {
     homes: Vec<[u8; COPIES]>,
     sources: Vec<Source>,
     places: FxHashMap<NodeId, usize>,
-    /// The reads that have not ended, by id. Each is in one queue, or in `backing_off`, or has one
+    /// The reads that have not ended. Each is in one queue, or in `backing_off`, or has one
     /// request that a source watches.
-    reads: FxHashMap<u64, Read>,
-    last_id: u64,
+    pending: Pending,
     /// The urgent reads, and those that have been sent before. May name reads that have ended.
     first_queue: VecDeque<u64>,
     /// The other reads that wait for room at a copy. May name reads that have ended.
@@ -190,22 +124,6 @@ pub struct Reads {
     next_expiry: Instant,
 }
 
-struct Read {
-    request: Wanted,
-    began: Instant,
-    /// The group's last slice at the read point. Zero until the read is first sent.
-    upto: Lsn,
-    /// A bit for each of the group's copies that has been asked since the last backoff.
-    asked: u8,
-    backoffs: u32,
-    /// The read has been queued again because its last request is late.
-    is_late: bool,
-    /// Some copy has folded past the read point.
-    too_old: bool,
-    /// How many of the copies in `asked` have said that the page cannot be rebuilt.
-    unbuildable: u8,
-}
-
 /// Where a read can go now.
 enum Choice {
     /// The copy with this rank in the group's order of preference.
@@ -227,8 +145,7 @@ impl Reads {
             homes: Vec::new(),
             sources: Vec::new(),
             places: FxHashMap::default(),
-            reads: FxHashMap::default(),
-            last_id,
+            pending: Pending::new(last_id),
             first_queue: VecDeque::new(),
             second_queue: VecDeque::new(),
             probe_queue: VecDeque::new(),
@@ -251,7 +168,7 @@ impl Reads {
 
     /// How many reads have begun and not ended.
     pub fn pending(&self) -> usize {
-        self.reads.len()
+        self.pending.reads()
     }
 
     /// How many of those are not merely waiting for their round.
@@ -324,31 +241,21 @@ impl Reads {
     }
 
     pub fn handle_request(&mut self, now: Instant, request: Wanted) {
-        self.last_id += 1;
-        let points = if request.key().is_some() { 1 } else { -PROBES_PER_READ };
+        let probes = i32::try_from(request.reads()).unwrap_or(MAX_PROBING_SCORE);
+        let (queue, points) = match request {
+            Wanted::Page(PageRequest { is_urgent: true, .. }) => {
+                (&mut self.first_queue, -PROBES_PER_READ)
+            }
+            Wanted::Page(_) => (&mut self.second_queue, -PROBES_PER_READ),
+            Wanted::Probes { depth: ProbeDepth::Filter, .. } => (&mut self.gathered, probes),
+            Wanted::Probes { .. } => (&mut self.probe_queue, probes),
+        };
+        queue.extend(self.pending.begin(now, request));
         self.probing_score =
-            (self.probing_score + points).clamp(-MAX_PROBING_SCORE, MAX_PROBING_SCORE);
-        let queue = match request {
-            Wanted::Page(PageRequest { is_urgent: true, .. }) => &mut self.first_queue,
-            Wanted::Page(_) => &mut self.second_queue,
-            Wanted::Probe { depth: ProbeDepth::Filter, .. } => &mut self.gathered,
-            Wanted::Probe { .. } => &mut self.probe_queue,
-        };
-        queue.push_back(self.last_id);
-        let read = Read {
-            request,
-            began: now,
-            upto: Lsn::ZERO,
-            asked: 0,
-            backoffs: 0,
-            is_late: false,
-            too_old: false,
-            unbuildable: 0,
-        };
-        self.reads.insert(self.last_id, read);
+            self.probing_score.saturating_add(points).clamp(-MAX_PROBING_SCORE, MAX_PROBING_SCORE);
     }
 
-    /// Takes in a copy's answer, and returns the read if that ends it.
+    /// Takes in a copy's answer, and returns the request if that ends it.
     pub fn handle_answer(
         &mut self,
         now: Instant,
@@ -359,20 +266,20 @@ impl Reads {
         let patience = self.patience();
         let source = &mut self.sources[*self.places.get(&from)?];
         let sent = source.note_answer(now, id, patience);
-        let read = self.reads.get_mut(&id)?;
-        let is_apt = |fetched: &Fetched| match (fetched, &read.request) {
-            (Fetched::Page(page), _) => page.lsn() <= read.upto,
-            (Fetched::Absent, request) => request.key().is_some(),
-            (Fetched::Maybe(_), request) => matches!(request.key(), Some((_, ProbeDepth::Filter))),
+        let (request, read) = self.pending.get_mut(id)?;
+        let is_apt = |fetched: &Fetched| match fetched {
+            Fetched::Page(page) => page.lsn() <= read.upto,
+            Fetched::Absent => read.key.is_some(),
+            Fetched::Maybe(_) => matches!(read.key, Some((_, ProbeDepth::Filter))),
         };
         match answer {
             Ok(fetched) if is_apt(&fetched) => {
-                let latency = now.since(sent.map_or(read.began, |sent| sent.at));
+                let latency = now.since(sent.map_or(request.began, |sent| sent.at));
                 self.usual_latency = (self.usual_latency * 63 + latency.min(MOST_PATIENCE)) / 64;
                 if matches!(fetched, Fetched::Page(_)) {
                     self.budget.earn_for_read();
                 }
-                return self.finish(now, id, Ok(fetched));
+                return self.pending.end(now, id, Ok(fetched));
             }
             Err(Refusal::TooOld) => read.too_old = true,
             Err(Refusal::Unbuildable) => {
@@ -437,7 +344,7 @@ impl Reads {
         }
         self.is_gathering = now < self.next_round;
         let next_retry = self.backing_off.first().map_or(self.next_expiry, |&(due, _)| due);
-        let for_reads = (!self.reads.is_empty()).then(|| self.next_lateness_check.min(next_retry));
+        let for_reads = (self.pending() > 0).then(|| self.next_lateness_check.min(next_retry));
         for_reads.into_iter().chain(self.is_gathering.then_some(self.next_round)).min()
     }
 
@@ -466,32 +373,19 @@ impl Reads {
         (self.usual_latency * LATE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE)
     }
 
-    fn finish(
-        &mut self,
-        now: Instant,
-        id: u64,
-        outcome: Result<Fetched, ReadError>,
-    ) -> Option<Finished> {
-        let Read { request, began, .. } = self.reads.remove(&id)?;
-        Some(Finished { request, outcome, waited: now.since(began) })
-    }
-
     fn expire(&mut self, now: Instant, actions: &mut Actions) {
         self.next_expiry = now + EXPIRY_INTERVAL;
         let geometry = self.map.as_ref().map(|map| map.layout.geometry);
-        let has_expired = |_: &u64, read: &mut Read| {
-            now.since(read.began) >= READ_TIMEOUT || !read.request.is_waiting()
-        };
-        for (_, Read { request, began, .. }) in self.reads.extract_if(has_expired) {
-            let waited = now.since(began);
-            let error = if waited >= READ_TIMEOUT {
-                let (page, _) = request.place();
-                ReadError::Unavailable(geometry.map_or(GroupId(0), |it| it.group_of(page)))
+        let failure = |request: &Request, read: &Read| {
+            if now.since(request.began) >= READ_TIMEOUT {
+                Some(ReadError::Unavailable(
+                    geometry.map_or(GroupId(0), |it| it.group_of(read.page)),
+                ))
             } else {
-                ReadError::Abandoned
-            };
-            actions.finished.push(Finished { request, outcome: Err(error), waited });
-        }
+                (!request.wanted.is_waiting()).then_some(ReadError::Abandoned)
+            }
+        };
+        self.pending.fail_if(now, failure, &mut actions.finished);
     }
 
     /// Queues again the reads whose requests are lost, and those that are late and may be hedged.
@@ -503,13 +397,13 @@ impl Reads {
             self.first_queue.extend(source.forget_lost(now, LOST_AFTER + patience * 2));
             let silence = source.check_silence(now, patience);
             for sent in source.watched() {
-                let Some(read) = self.reads.get_mut(&sent.id) else {
+                let Some((_, read)) = self.pending.get_mut(sent.id) else {
                     sent.is_watched = false;
                     continue;
                 };
                 // Each further copy is given longer, since the delay is then probably ours.
                 let is_late = now.since(sent.at) >= patience * read.asked.count_ones();
-                let is_probe = read.request.key().is_some();
+                let is_probe = read.key.is_some();
                 let may_hedge = is_late
                     && match silence {
                         Some(silence) if silence >= patience + MOST_SILENCE => true,
@@ -532,11 +426,11 @@ impl Reads {
     /// at the head of its queue.
     fn try_send(&mut self, now: Instant, id: u64, actions: &mut Actions) -> bool {
         let patience = self.patience();
-        let Some(read) = self.reads.get_mut(&id) else { return true };
+        let Some((request, read)) = self.pending.get_mut(id) else { return true };
         let Some(map) = &self.map else { return false };
-        let ((page, at), key) = (read.request.place(), read.request.key());
+        let (page, key) = (read.page, read.key);
         let group = map.layout.geometry.group_of(page);
-        read.upto = at.0.of(group);
+        read.upto = request.wanted.at().0.of(group);
 
         let choice = match self.copies.get(group.index()) {
             Some(copies) => {
@@ -552,7 +446,7 @@ impl Reads {
             None => Choice::AllAsked,
         };
         let outcome = match choice {
-            _ if !read.request.is_waiting() => Err(ReadError::Abandoned),
+            _ if !request.wanted.is_waiting() => Err(ReadError::Abandoned),
             _ if read.upto == Lsn::ZERO && key.is_some() => Ok(Fetched::Absent),
             _ if read.upto == Lsn::ZERO => Ok(Fetched::Page(Page::zeroed())),
             Choice::AllBusy => return false,
@@ -585,7 +479,7 @@ impl Reads {
                 return true;
             }
         };
-        actions.finished.extend(self.finish(now, id, outcome));
+        actions.finished.extend(self.pending.end(now, id, outcome));
         true
     }
 }

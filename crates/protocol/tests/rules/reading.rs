@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{PageRequest, ProbeDepth, ProbeHit, ReadError, Recipient, Tails};
-use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint};
+use ledgerline_log::port::{
+    Doubt, PageRequest, ProbeDepth, ProbeHit, ProbedPages, ReadError, Recipient, Tails,
+};
+use ledgerline_log::{Epoch, GroupId, Lsn, Page, PageId, ReadPoint};
 use ledgerline_protocol::message::{ReadPage, Refusal};
 use ledgerline_protocol::reads::feed::Map;
 use ledgerline_protocol::reads::{
-    Actions, Fetched, Finished, MAX_OUTSTANDING, MAX_OUTSTANDING_PROBES, Prober, Reads, Wanted,
+    Actions, Fetched, Finished, MAX_OUTSTANDING, MAX_OUTSTANDING_PROBES, ProbedKey, Prober, Reads,
+    Wanted,
 };
 use ledgerline_protocol::{History, NodeId};
 
@@ -39,13 +42,13 @@ impl Prober for Client {
         self.0.load(Relaxed)
     }
 
-    fn receive(self: Box<Self>, _: Result<Option<ProbeHit>, ReadError>) {}
+    fn receive(self: Box<Self>, _: Result<ProbedPages, ReadError>) {}
 }
 
 #[derive(Default)]
 struct Node {
     /// The requests, each with its key if it is a probe.
-    queue: VecDeque<(ReadPage, Option<KeyHash>)>,
+    queue: VecDeque<(ReadPage, Option<ProbedKey>)>,
     /// When it began on the head of its queue.
     busy_since: Instant,
     service_time: Duration,
@@ -105,11 +108,16 @@ impl Fleet {
     }
 
     fn begin_probe_of(&mut self, depth: ProbeDepth) {
-        self.pages += 1;
-        let (page, prober) = (PageId(self.pages % 8000), Box::new(Client(Arc::new(true.into()))));
+        self.begin_probes(1, depth);
+    }
+
+    /// Begins one request for so many probes, each of the page after the last.
+    fn begin_probes(&mut self, count: u64, depth: ProbeDepth) {
+        let keys = (1..=count).map(|it| (PageId((self.pages + it) % 8000), KeyHash(1))).collect();
+        self.pages += count;
+        let prober = Box::new(Client(Arc::new(true.into())));
         let at = ReadPoint(Arc::new(Tails { lsn: Lsn(1), groups: vec![Lsn(1); GROUPS as usize] }));
-        self.reads
-            .handle_request(self.now, Wanted::Probe { page, key: KeyHash(1), depth, at, prober });
+        self.reads.handle_request(self.now, Wanted::Probes { keys, depth, at, prober });
     }
 
     /// Keeps `clients` reads pending.
@@ -136,7 +144,7 @@ impl Fleet {
             if node.queue.is_empty() {
                 node.busy_since = self.now;
             }
-            node.queue.push_back((read, key.map(|(hash, _)| hash)));
+            node.queue.push_back((read, key));
             self.sent.push((self.now, to, read.page));
         }
     }
@@ -389,6 +397,44 @@ fn no_round_holds_up_a_read_that_may_need_the_disk_or_a_probe_after_a_pause() {
     assert_eq!(sends(&mut fleet, |fleet| _ = fleet.begin(false)), 1);
     fleet.run(0, 10 * MILLISECOND);
     assert_eq!(sends(&mut fleet, probe_filter), 1);
+}
+
+#[test]
+fn a_request_ends_only_with_its_last_probe_and_each_hit_keeps_its_place() {
+    let mut fleet = Fleet::new(STEP);
+    (0..3).for_each(|_| fleet.begin_probes(4, ProbeDepth::Filter));
+    fleet.poll();
+    // The middle request has the ids from 5 to 8. Answers may come twice, and from any copy.
+    let mut answer = |id, fetched| fleet.reads.handle_answer(at(0), NodeId(0), id, Ok(fetched));
+    assert!(answer(8, Fetched::Maybe(Doubt::NoFilter)).is_none());
+    assert!(answer(5, Fetched::Page(Page::zeroed())).is_none());
+    for id in [8, 5, 7, 7, 4, 9, 0, 13, u64::MAX] {
+        assert!(answer(id, Fetched::Absent).is_none());
+    }
+    let hits = answer(6, Fetched::Absent).unwrap().outcome.unwrap();
+    assert!(matches!(hits[..], [(3, ProbeHit::Maybe(_)), (0, ProbeHit::Leaf(_))]));
+    assert!(answer(6, Fetched::Absent).is_none());
+    assert_eq!(fleet.reads.pending(), 6);
+}
+
+#[test]
+fn a_probe_that_fails_never_passes_for_an_absent_key() {
+    let unavailable = ReadError::Unavailable(GroupId(3));
+    for (refusal, error) in
+        [(Refusal::TooOld, ReadError::TooOld), (Refusal::TryAnother, unavailable)]
+    {
+        let mut fleet = Fleet::new(STEP);
+        fleet.refuse_all(refusal);
+        fleet.begin_probes(3, ProbeDepth::Leaf);
+        fleet.poll();
+        for id in [1, 2] {
+            assert!(fleet.reads.handle_answer(at(0), NodeId(0), id, Ok(Fetched::Absent)).is_none());
+        }
+        fleet.run(0, 16_000 * MILLISECOND);
+        let errors = fleet.finished.iter().map(|request| request.outcome.as_ref().err());
+        assert_eq!(Vec::from_iter(errors), [Some(&error)]);
+        assert_eq!(fleet.reads.pending(), 0);
+    }
 }
 
 #[test]

@@ -13,12 +13,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_host::slack::ROUND_PER_MESSAGE;
 use ledgerline_host::{Instant, Link};
-use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::ProbeDepth;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{ReadPage, RequestBody};
 use ledgerline_protocol::reads::feed::Map;
-use ledgerline_protocol::reads::{Actions, Reads};
+use ledgerline_protocol::reads::{Actions, ProbedKey, Reads};
 
 use super::{Reader, encode_request, rounds};
 
@@ -171,7 +170,7 @@ impl Sender {
     }
 }
 
-type Outgoing = (NodeId, ReadPage, Option<(KeyHash, ProbeDepth)>);
+type Outgoing = (NodeId, ReadPage, Option<ProbedKey>);
 
 fn is_for_same_node(a: &Outgoing, b: &Outgoing) -> bool {
     a.0 == b.0
