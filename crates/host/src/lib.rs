@@ -107,6 +107,12 @@ impl Host {
         Host { network, ..self.clone() }
     }
 
+    /// The same host, on [`Network::for_this_thread`].
+    pub fn for_this_thread(&self) -> Host {
+        let network = self.network.for_this_thread().unwrap_or_else(|| self.network.clone());
+        Host { network, ..self.clone() }
+    }
+
     pub fn random(&self) -> u64 {
         self.runtime.random()
     }

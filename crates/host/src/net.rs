@@ -80,4 +80,11 @@ pub trait Network: Send + Sync {
     fn urgent(&self) -> Option<Arc<dyn Network>> {
         None
     }
+    /// The same network for the calling dedicated task, if its thread can read the links that it dials. The
+    /// thread does so whenever the task waits, which spares each reply a hand-over from another thread.
+    fn for_this_thread(&self) -> Option<Arc<dyn Network>> {
+        None
+    }
+    /// Gives the inboxes what has arrived on such links. A task that may never have to wait must call this often.
+    fn receive_now(&self) {}
 }

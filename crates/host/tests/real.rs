@@ -110,6 +110,76 @@ fn urgent_links_are_read_while_the_hosts_runtime_is_busy_and_close_when_it_ends(
     });
 }
 
+/// Runs `task` on a dedicated thread, with a host whose links that thread reads.
+async fn with_own_links<F: Future<Output = ()> + Send>(
+    host: &Host,
+    task: impl FnOnce(Host) -> F + Send + 'static,
+) {
+    let (shared, (done, ended)) = (host.clone(), oneshot::channel());
+    let task = async move {
+        task(shared.for_this_thread()).await;
+        done.send(()).unwrap();
+    };
+    host.runtime.spawn_dedicated("owner", Priority::Foreground, Box::pin(task));
+    host.timeout(Duration::from_secs(60), ended).await.expect("it never ended").expect("it failed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dedicated_thread_reads_its_own_links_whether_it_waits_or_not() {
+    for tls in [None, Some(new_cluster())] {
+        let (host, address) = (real::host(tls), free_address());
+        host.network.listen(&address, echo()).unwrap();
+        with_own_links(&host, |host| async move {
+            let (sender, mut replies) = mpsc::unbounded_channel();
+            let owner = std::thread::current().id();
+            let inbox = move |_: &Link, reply| {
+                drop(sender.send((reply, std::thread::current().id())));
+            };
+            let link = host.network.dial(&address, Arc::new(inbox));
+            for size in (0..300).chain([70_000, 9 << 20, 1]) {
+                let message = Bytes::from(vec![size as u8; size]);
+                assert!(link.send(message.clone()));
+                assert!(replies.recv().await.unwrap() == (message.clone(), owner));
+
+                // Another thread's wake-up ends the wait on the sockets too.
+                let (wake, woken) = oneshot::channel();
+                host.spawn(async move { wake.send(()).unwrap() });
+                woken.await.unwrap();
+
+                assert!(link.send(message.clone()));
+                while replies.is_empty() {
+                    host.network.receive_now();
+                    std::thread::yield_now();
+                }
+                assert!(replies.try_recv().unwrap() == (message, owner));
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_threads_own_link_breaks_with_its_peer_and_connects_again() {
+    let address = free_address();
+    with_own_links(&real::host(None), |host| async move {
+        let (inbox, mut replies) = collector();
+        let link = host.network.dial(&address, inbox);
+        for _ in 0..3 {
+            until(&host, || link.is_broken()).await;
+            let peer = tokio::runtime::Runtime::new().unwrap();
+            let listen = || {
+                let _inside = peer.enter();
+                real::host(None).network.listen(&address, echo()).is_ok()
+            };
+            until(&host, listen).await;
+            until(&host, || link.send("found".into())).await;
+            assert_eq!(replies.recv().await.unwrap(), "found");
+            peer.shutdown_background();
+        }
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_message_that_is_too_large_is_refused_and_the_link_goes_on() {
     let (host, address) = (real::host(None), free_address());

@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{Instant, Link};
+use ledgerline_host::{Host, Instant, Link};
 use ledgerline_log::port::Tails;
 use ledgerline_log::{PageId, ReadPoint};
 use ledgerline_meta::{Version, Versioned};
@@ -159,7 +159,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     }
     *node.role.lock() = RoleState::Leading(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
-    let inbox = Arc::new(inbox);
+    let (inbox, own_host) = (Arc::new(inbox), host.for_this_thread());
     let mut driver = LeaderDriver {
         node,
         replica,
@@ -174,8 +174,8 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         version,
         recording_since: None,
         claim_took: took.min(SLOWEST_CLAIM),
-        links: Links::new(host.clone(), inbox.clone()),
-        side_links: Links::new(host.clone(), inbox),
+        links: Links::new(own_host.clone(), inbox.clone()),
+        side_links: Links::new(own_host.clone(), inbox),
         inputs,
         batches,
         pace: Arc::default(),
@@ -203,7 +203,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());
     }
-    let ControlFlow::Break(why) = driver.run(&mut received, &mut appended).await;
+    let ControlFlow::Break(why) = driver.run(&own_host, &mut received, &mut appended).await;
     driver.step_down();
     tracing::info!("{} left epoch {}: {why}", config.name, epoch.0);
 }
@@ -214,13 +214,13 @@ type Flow<T = ()> = ControlFlow<&'static str, T>;
 impl LeaderDriver<'_> {
     /// The leader's loop. Each turn carries out the last turn's actions, waits for a batch, an
     /// input or the tick, and then takes in whatever else is ready, so that one flush serves all of
-    /// it.
+    /// it. This thread reads its own links to storage, on `host`.
     async fn run(
         &mut self,
+        host: &Host,
         inputs: &mut mpsc::Receiver<Input>,
         appended: &mut mpsc::UnboundedReceiver<(Batch, InFlight)>,
     ) -> Flow<std::convert::Infallible> {
-        let host = self.node.host.clone();
         let (mut next_tick, mut next_report) = (host.now() + TICK, host.now());
         let mut timer = host.runtime.sleep_until(next_tick);
         loop {
@@ -232,6 +232,7 @@ impl LeaderDriver<'_> {
                 Some(input) = inputs.recv() => self.handle(input)?,
                 () = &mut timer => {}
             }
+            host.network.receive_now();
             while let Ok((batch, flight)) = appended.try_recv() {
                 self.append(batch, flight);
             }

@@ -5,7 +5,8 @@
 //! task then writes many of them in each call.
 //!
 //! The task also reads, unless the link's owner polls it. Then the socket's low-water mark keeps the
-//! kernel from waking the task, except for a backlog that the owner needs help with.
+//! kernel from waking the task, except for a backlog that the owner needs help with. Nor does it read
+//! a link that a dedicated thread has made its own (`own_links.rs`).
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -19,10 +20,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::Interest;
-use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::{Notify, mpsc};
 
 use super::frame::{self, HEADER_BYTES, Splitter};
+use super::own_links::OwnLinks;
 use super::tcp_info::TcpInfo;
 use crate::{Counter, Inbox, Link, MAX_MESSAGE_BYTES, Metrics, Route, Transfer};
 
@@ -60,17 +62,33 @@ impl Traffic {
     }
 }
 
+/// Tokio watches a socket only for what the link's task does with it.
+type Socket = AsyncFd<std::net::TcpStream>;
+
 /// A greeted, and perhaps encrypted, socket.
 pub(super) struct Connection {
-    pub(super) socket: Arc<TcpStream>,
+    pub(super) socket: Arc<Socket>,
     tls: Option<Box<rustls::Connection>>,
+    /// The thread that reads the socket, if that is not left to the link's task.
+    reader: Option<Arc<OwnLinks>>,
     /// The reading at which the last [`Transfer`] ended.
     reported: TcpInfo,
 }
 
 impl Connection {
-    pub(super) fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> Self {
-        Self { socket: Arc::new(socket), tls: tls.map(Box::new), reported: TcpInfo::default() }
+    #[expect(unsafe_code, reason = "tokio's own sockets wake a thread for all that arrives")]
+    pub(super) fn new(
+        socket: std::net::TcpStream,
+        tls: Option<rustls::Connection>,
+        reader: Option<Arc<OwnLinks>>,
+    ) -> io::Result<Self> {
+        let interest = match reader {
+            Some(_) => Interest::WRITABLE,
+            None => Interest::WRITABLE | Interest::READABLE,
+        };
+        // SAFETY: the stream owns its descriptor, and is never replaced, since it is shared from here on.
+        let socket = Arc::new(unsafe { AsyncFd::register_with_interest(socket, interest) }?);
+        Ok(Self { socket, tls: tls.map(Box::new), reader, reported: TcpInfo::default() })
     }
 }
 
@@ -103,7 +121,7 @@ struct Outbox {
 
 /// The receiving side of a connection, which the link's task and a polling owner share.
 struct Intake {
-    socket: Arc<TcpStream>,
+    socket: Arc<Socket>,
     is_encrypted: bool,
     splitter: Splitter,
     /// The socket's low-water mark is raised.
@@ -189,11 +207,7 @@ impl Route for Handle {
         let Some(mut intake) = self.0.intake.try_lock() else { return };
         let Some(connected) = intake.as_mut() else { return };
         connected.set_polled(true);
-        let received = READ_BUFFER.with_borrow_mut(|buffer| {
-            let filled = (&*SockRef::from(&*connected.socket)).read(buffer)?;
-            self.0.receive(connected, &buffer[..filled], messages)
-        });
-        if received.is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock) {
+        if self.0.read_now(connected, messages).is_err() {
             connected.abort();
             *intake = None;
         }
@@ -216,7 +230,7 @@ impl Route for Handle {
     fn take_transfer(&self) -> Option<Transfer> {
         let mut outbox = self.0.outbox.lock();
         let connection = outbox.connection.as_mut()?;
-        let info = TcpInfo::read(&connection.socket).ok()?;
+        let info = TcpInfo::read(connection.socket.get_ref()).ok()?;
         let transfer = info.since(&connection.reported)?;
         connection.reported = info;
         Some(transfer)
@@ -264,7 +278,7 @@ impl Channel {
         handle: &Weak<Handle>,
         inbox: &Inbox,
     ) -> io::Error {
-        let socket = connection.socket.clone();
+        let (socket, reader) = (connection.socket.clone(), connection.reader.clone());
         let intake = Intake {
             socket: socket.clone(),
             is_encrypted: connection.tls.is_some(),
@@ -277,12 +291,12 @@ impl Channel {
         let Err(error) = tokio::select! {
             biased;
             ended = self.write_backlog(&socket) => ended,
-            ended = self.read(&socket, handle, inbox) => ended,
+            ended = self.read(&socket, reader.as_deref(), handle, inbox) => ended,
         };
         error
     }
 
-    async fn write_backlog(&self, socket: &TcpStream) -> io::Result<std::convert::Infallible> {
+    async fn write_backlog(&self, socket: &Socket) -> io::Result<std::convert::Infallible> {
         loop {
             let write = || {
                 let mut outbox = self.outbox.lock();
@@ -290,14 +304,15 @@ impl Channel {
                 outbox.backlogged = result.is_err();
                 result
             };
-            socket.async_io(Interest::WRITABLE, write).await?;
+            socket.async_io(Interest::WRITABLE, |_| write()).await?;
             self.backlog.notified().await;
         }
     }
 
     async fn read(
         &self,
-        socket: &TcpStream,
+        socket: &Arc<Socket>,
+        reader: Option<&OwnLinks>,
         handle: &Weak<Handle>,
         inbox: &Inbox,
     ) -> io::Result<std::convert::Infallible> {
@@ -311,15 +326,28 @@ impl Channel {
                 let link: Link = link;
                 messages.drain(..).for_each(|message| inbox(&link, message));
             }
+            if let Some(reader) = reader {
+                return Err(leave_reading_to(reader, socket, handle, inbox).await?);
+            }
             messages.shrink_to(FRAMES_PER_WRITE);
             tokio::task::consume_budget().await;
-            socket.readable().await?;
+            drop(socket.readable().await?);
             READ_BUFFER.with_borrow_mut(|buffer| {
                 let mut intake = self.intake.lock();
                 let intake = intake.as_mut().ok_or(io::ErrorKind::ConnectionAborted)?;
                 self.receive(intake, read_ready(socket, buffer)?, &mut messages)
             })?;
         }
+    }
+
+    /// Takes what the socket holds now, which may be nothing, on a thread other than the task's.
+    fn read_now(&self, intake: &mut Intake, messages: &mut Vec<Bytes>) -> io::Result<()> {
+        READ_BUFFER.with_borrow_mut(|buffer| match intake.socket.get_ref().read(buffer) {
+            Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(filled) => self.receive(intake, &buffer[..filled], messages),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
+            Err(error) => Err(error),
+        })
     }
 
     fn receive(
@@ -368,11 +396,36 @@ impl Channel {
     }
 }
 
+/// Has `reader`'s thread read the socket and call the inbox, and gives the error at which that stopped.
+async fn leave_reading_to(
+    reader: &OwnLinks,
+    socket: &Arc<Socket>,
+    handle: &Weak<Handle>,
+    inbox: &Inbox,
+) -> io::Result<io::Error> {
+    let ((failure, mut failed), handle, inbox) = (mpsc::channel(1), handle.clone(), inbox.clone());
+    let read = move || {
+        let Some(handle) = handle.upgrade() else { return false };
+        let mut messages = Vec::new();
+        let outcome = match handle.0.intake.lock().as_mut() {
+            Some(intake) => handle.0.read_now(intake, &mut messages),
+            None => Err(io::ErrorKind::ConnectionAborted.into()),
+        };
+        let link: Link = handle;
+        for message in messages {
+            inbox(&link, message);
+        }
+        outcome.map_err(|error| failure.try_send(error)).is_ok()
+    };
+    let _watch = reader.watch(socket.clone(), read)?;
+    Ok(failed.recv().await.unwrap_or_else(|| io::ErrorKind::ConnectionAborted.into()))
+}
+
 /// Returns what the socket holds now, which may be nothing.
-fn read_ready<'a>(socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+fn read_ready<'a>(socket: &Socket, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
     let mut filled = 0;
-    let result = socket.try_io(Interest::READABLE, || {
-        filled = (&*SockRef::from(socket)).read(buffer)?;
+    let result = socket.try_io(Interest::READABLE, |mut socket| {
+        filled = socket.read(buffer)?;
         match filled {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             // A short read emptied the socket. Saying so saves the call that would find that out.
@@ -388,7 +441,7 @@ fn read_ready<'a>(socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u
 
 /// The socket counts as readable only once it holds this much. A read still takes whatever is there.
 #[expect(unsafe_code, reason = "neither socket2 nor rustix has SO_RCVLOWAT")]
-fn set_low_water_mark(socket: &TcpStream, bytes: libc::c_int) -> io::Result<()> {
+fn set_low_water_mark(socket: &Socket, bytes: libc::c_int) -> io::Result<()> {
     let value = std::ptr::from_ref(&bytes).cast();
     let size = size_of_val(&bytes) as libc::socklen_t;
     // SAFETY: the descriptor is open while `socket` is borrowed, and `value` points to `size` bytes.

@@ -14,6 +14,7 @@ mod mounts;
 mod network;
 mod object_file;
 mod objects;
+mod own_links;
 mod pending;
 mod processor;
 mod random_reads;

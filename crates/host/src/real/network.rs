@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lazy_runtime::LazyRuntime;
 use super::link::{Channel, Connection, Handle, Traffic};
+use super::own_links::OwnLinks;
 use super::tls::Membership;
 use super::{
     Current, PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread, urgent,
@@ -42,16 +43,18 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 /// Accepts connections, and keeps each until its peer has proved to be a member.
 static HANDSHAKES: LazyRuntime = LazyRuntime::new(|| strangers_thread("handshakes"));
 
-/// A socket whose handshake is done, and its TLS session if it has one.
-type Greeted<Socket> = (Socket, Option<Membership>);
+/// A socket whose handshake is done, and its TLS session if it has one. No runtime watches it yet.
+type Greeted = (std::net::TcpStream, Option<Membership>);
 
 pub struct TcpNetwork(Arc<Endpoint>, Readers);
 
 /// Which threads read a link.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Readers {
     Shared,
     Urgent(&'static tokio::runtime::Runtime),
+    /// One dedicated thread reads the dialled links, and the shared threads read the accepted ones.
+    Own(Arc<OwnLinks>),
 }
 
 struct Endpoint {
@@ -87,7 +90,8 @@ impl Network for TcpNetwork {
     fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
         let handshakes = HANDSHAKES.get()?;
         let _runtime = handshakes.enter();
-        let accepting = handshakes.spawn(self.0.clone().accept_all(bind(address)?, self.1, inbox));
+        let accepting =
+            handshakes.spawn(self.0.clone().accept_all(bind(address)?, self.1.clone(), inbox));
         // So the port is closed when the host's own runtime ends.
         let accepting = StopsTask(accepting);
         self.0.runtime.spawn(async move {
@@ -103,14 +107,15 @@ impl Network for TcpNetwork {
         let endpoint = self.0.clone();
         let address = address.to_owned();
         let handle = Arc::downgrade(&link);
-        let inbox = match self.1 {
-            Readers::Shared => inbox,
-            Readers::Urgent(_) => urgent::expecting_more(inbox),
+        let (inbox, reader) = match &self.1 {
+            Readers::Shared => (inbox, None),
+            Readers::Urgent(_) => (urgent::expecting_more(inbox), None),
+            Readers::Own(reader) => (inbox, Some(reader.clone())),
         };
-        self.0.spawn(self.1, async move {
+        self.0.spawn(&self.1, async move {
             tokio::select! {
                 biased;
-                () = endpoint.stay_connected(&address, &channel, &handle, &inbox) => {}
+                () = endpoint.stay_connected(&address, &channel, reader, &handle, &inbox) => {}
                 () = channel.abandoned.notified() => {}
             }
         });
@@ -119,6 +124,16 @@ impl Network for TcpNetwork {
 
     fn urgent(&self) -> Option<Arc<dyn Network>> {
         Some(Arc::new(Self(self.0.clone(), Readers::Urgent(urgent::THREAD.get().ok()?))))
+    }
+
+    fn for_this_thread(&self) -> Option<Arc<dyn Network>> {
+        Some(Arc::new(Self(self.0.clone(), Readers::Own(OwnLinks::of_this_thread()?))))
+    }
+
+    fn receive_now(&self) {
+        if let Readers::Own(links) = &self.1 {
+            links.wait_and_read(Some(Duration::ZERO), || {});
+        }
     }
 }
 
@@ -153,9 +168,9 @@ pub fn bind(address: &str) -> io::Result<TcpListener> {
 
 impl Endpoint {
     /// Starts a link's task, which ends with the host's own runtime at the latest.
-    fn spawn(&self, readers: Readers, task: impl Future<Output = ()> + Send + 'static) {
+    fn spawn(&self, readers: &Readers, task: impl Future<Output = ()> + Send + 'static) {
         match readers {
-            Readers::Shared => self.runtime.spawn(task),
+            Readers::Shared | Readers::Own(_) => self.runtime.spawn(task),
             Readers::Urgent(thread) => self.runtime.spawn(StopsTask(thread.spawn(task)).join()),
         };
     }
@@ -178,16 +193,12 @@ impl Endpoint {
                 continue;
             };
             let endpoint = self.clone();
-            let inbox = inbox.clone();
+            let (inbox, readers) = (inbox.clone(), readers.clone());
             let slot = pending.enter(peer.ip());
             tokio::spawn(async move {
-                let handshake = async {
-                    let (socket, session) = endpoint.handshake(socket, Side::Listener).await?;
-                    io::Result::Ok((socket.into_std()?, session))
-                };
-                match slot.during(handshake).await {
+                match slot.during(endpoint.handshake(socket, Side::Listener)).await {
                     Some(Ok(member)) => {
-                        endpoint.clone().spawn(readers, async move {
+                        endpoint.clone().spawn(&readers, async move {
                             endpoint.serve_accepted(member, peer, &inbox).await;
                             drop(link);
                         });
@@ -203,18 +214,10 @@ impl Endpoint {
         }
     }
 
-    async fn serve_accepted(
-        &self,
-        (socket, session): Greeted<std::net::TcpStream>,
-        peer: SocketAddr,
-        inbox: &Inbox,
-    ) {
+    async fn serve_accepted(&self, member: Greeted, peer: SocketAddr, inbox: &Inbox) {
         let channel = Channel::new(self.traffic.clone());
         let link = Arc::new(Handle(channel.clone()));
-        let error = match TcpStream::from_std(socket) {
-            Ok(socket) => serve(&channel, (socket, session), &Arc::downgrade(&link), inbox).await,
-            Err(error) => error,
-        };
+        let error = serve(&channel, member, None, &Arc::downgrade(&link), inbox).await;
         channel.reset(true);
         if error.kind() == io::ErrorKind::InvalidData {
             self.complain(&peer.to_string(), &error);
@@ -225,6 +228,7 @@ impl Endpoint {
         &self,
         address: &str,
         channel: &Channel,
+        reader: Option<Arc<OwnLinks>>,
         handle: &Weak<Handle>,
         inbox: &Inbox,
     ) {
@@ -239,11 +243,11 @@ impl Endpoint {
                 self.handshake(socket, Side::Dialler).await
             };
             let (error, in_handshake) = match Box::pin(connected).await {
-                Ok((socket, session)) => {
+                Ok(member) => {
                     (outage, greeted) = (None, true);
                     channel.refused.store(false, Relaxed);
                     let since = Instant::now();
-                    let error = serve(channel, (socket, session), handle, inbox).await;
+                    let error = serve(channel, member, reader.clone(), handle, inbox).await;
                     if since.elapsed() > SETTLED_AFTER {
                         down_since = Instant::now();
                     }
@@ -268,7 +272,7 @@ impl Endpoint {
         }
     }
 
-    async fn handshake(&self, mut socket: TcpStream, side: Side) -> io::Result<Greeted<TcpStream>> {
+    async fn handshake(&self, mut socket: TcpStream, side: Side) -> io::Result<Greeted> {
         socket.set_nodelay(true)?;
         let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
         SockRef::from(&socket).set_tcp_keepalive(&probes)?;
@@ -276,11 +280,11 @@ impl Endpoint {
         let handshake = async {
             greeting::exchange(&mut socket, self.tls.is_some(), self.wire.in_force()).await?;
             let (socket, session) = match (&self.tls, side) {
-                (None, _) => return Ok((socket, None)),
+                (None, _) => return Ok((socket.into_std()?, None)),
                 (Some(tls), Side::Dialler) => tls.get().connect(socket).await?,
                 (Some(tls), Side::Listener) => tls.get().accept(socket).await?,
             };
-            Ok((socket, Some(session)))
+            Ok((socket.into_std()?, Some(session)))
         };
         // Boxed, or every link's task would keep room for a TLS handshake all its life.
         timeout(HANDSHAKE_LIMIT, Box::pin(handshake)).await?
@@ -300,13 +304,17 @@ impl Endpoint {
 /// Serves a connection until it fails, or one of its certificates is revoked.
 async fn serve(
     channel: &Channel,
-    (socket, membership): Greeted<TcpStream>,
+    (socket, membership): Greeted,
+    reader: Option<Arc<OwnLinks>>,
     handle: &Weak<Handle>,
     inbox: &Inbox,
 ) -> io::Error {
     let (session, credentials) =
         membership.map(|member| (member.session, member.credentials)).unzip();
-    let connection = Connection::new(socket, session);
+    let connection = match Connection::new(socket, session, reader) {
+        Ok(connection) => connection,
+        Err(error) => return error,
+    };
     // The wait has a task of its own, so that it adds nothing to the handling of a message.
     let _watching = credentials.map(|credentials| {
         let socket = Arc::downgrade(&connection.socket);

@@ -48,6 +48,17 @@ pub(super) fn allow() {
     RING.set(State::Allowed);
 }
 
+/// Leaves this thread's reads to other threads. False unless it is a dedicated thread that has made none.
+pub(super) fn give_up() -> bool {
+    RING.with_borrow_mut(|state| {
+        let is_unused = matches!(state, State::Allowed);
+        if is_unused {
+            *state = State::Unavailable;
+        }
+        is_unused
+    })
+}
+
 /// Gives the read back if this thread has no ring.
 pub(super) fn start(read: Read) -> Result<(), Read> {
     RING.with_borrow_mut(|state| {

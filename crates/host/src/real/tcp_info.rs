@@ -4,8 +4,6 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
-
 use crate::Transfer;
 
 /// The beginning of Linux's `struct tcp_info`, which only ever grows at its end.
@@ -33,7 +31,7 @@ pub(super) struct TcpInfo {
 
 impl TcpInfo {
     #[expect(unsafe_code, reason = "neither socket2 nor rustix has TCP_INFO")]
-    pub(super) fn read(socket: &TcpStream) -> io::Result<Self> {
+    pub(super) fn read(socket: &impl AsRawFd) -> io::Result<Self> {
         let mut info = Self::default();
         let value = std::ptr::from_mut(&mut info).cast();
         let mut size = size_of::<Self>() as libc::socklen_t;
@@ -72,6 +70,8 @@ impl TcpInfo {
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
+
+    use tokio::net::TcpStream;
 
     use super::*;
 

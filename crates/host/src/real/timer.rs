@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
+use super::own_links::OwnLinks;
 use super::ring;
 use super::runtime::now;
 use crate::Instant;
@@ -28,23 +29,27 @@ thread_local! {
 
 const RUNNING: u8 = 0;
 const WOKEN: u8 = 1;
-const WAITING_ON_RING: u8 = 2;
+const WAITING_ON_EVENTFD: u8 = 2;
 
-/// Wakes a dedicated thread, which sleeps on its ring while it has disk reads in flight and is
-/// parked otherwise.
+/// Wakes a dedicated thread, which sleeps on its ring while it has disk reads in flight, or on its own
+/// links while it has any, and is parked otherwise.
 struct Parker {
     thread: Thread,
     state: AtomicU8,
-    /// The ring's eventfd. It is set before the state is first `WAITING_ON_RING`.
-    ring: OnceLock<Arc<OwnedFd>>,
+    /// That of the ring or of the links, since no thread has both. It is set before the state is first
+    /// `WAITING_ON_EVENTFD`.
+    eventfd: OnceLock<Arc<OwnedFd>>,
 }
 
 impl Parker {
     fn park(&self, limit: Option<Duration>) {
+        if let Some(links) = OwnLinks::in_use() {
+            let limit = self.begin_waiting(links.wake_up(), limit);
+            return links.wait_and_read(limit, || self.state.store(RUNNING, SeqCst));
+        }
         let waited = ring::with_busy(|ring| {
-            self.ring.get_or_init(|| ring.wake_up().clone());
-            let woken = self.state.swap(WAITING_ON_RING, SeqCst) == WOKEN;
-            ring.submit_and_wait(if woken { Some(Duration::ZERO) } else { limit });
+            let limit = self.begin_waiting(ring.wake_up(), limit);
+            ring.submit_and_wait(limit);
             self.state.store(RUNNING, SeqCst);
             ring.reap();
         });
@@ -54,6 +59,13 @@ impl Parker {
             (None, None) => thread::park(),
         }
     }
+
+    /// Sends wake-ups to `eventfd`, and gives the limit to wait for, which is zero if one has come already.
+    fn begin_waiting(&self, eventfd: &Arc<OwnedFd>, limit: Option<Duration>) -> Option<Duration> {
+        self.eventfd.get_or_init(|| eventfd.clone());
+        let woken = self.state.swap(WAITING_ON_EVENTFD, SeqCst) == WOKEN;
+        if woken { Some(Duration::ZERO) } else { limit }
+    }
 }
 
 impl Wake for Parker {
@@ -62,8 +74,10 @@ impl Wake for Parker {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        match (self.state.swap(WOKEN, SeqCst), self.ring.get()) {
-            (WAITING_ON_RING, Some(ring)) => _ = rustix::io::write(ring, &1_u64.to_ne_bytes()),
+        match (self.state.swap(WOKEN, SeqCst), self.eventfd.get()) {
+            (WAITING_ON_EVENTFD, Some(eventfd)) => {
+                _ = rustix::io::write(eventfd, &1_u64.to_ne_bytes())
+            }
             _ => self.thread.unpark(),
         }
     }
@@ -74,8 +88,8 @@ pub(super) fn block_on(mut task: BoxFuture<'static, ()>) {
     TIMERS.set(Some(BTreeMap::new()));
     ring::allow();
     let state = AtomicU8::new(RUNNING);
-    let ring = OnceLock::new();
-    let parker = Arc::new(Parker { thread: thread::current(), state, ring });
+    let eventfd = OnceLock::new();
+    let parker = Arc::new(Parker { thread: thread::current(), state, eventfd });
     let waker = Waker::from(parker.clone());
     while task.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
         let first = TIMERS.with_borrow(|timers| timers.as_ref()?.keys().next().copied());

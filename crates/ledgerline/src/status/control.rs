@@ -117,6 +117,14 @@ impl Network for ControlNetwork {
     fn urgent(&self) -> Option<Arc<dyn Network>> {
         Some(Arc::new(Self { inner: self.inner.urgent()?, ..self.clone() }))
     }
+
+    fn for_this_thread(&self) -> Option<Arc<dyn Network>> {
+        Some(Arc::new(Self { inner: self.inner.for_this_thread()?, ..self.clone() }))
+    }
+
+    fn receive_now(&self) {
+        self.inner.receive_now();
+    }
 }
 
 type Waiting = Arc<Mutex<HashMap<u64, oneshot::Sender<ControlReply>>>>;
