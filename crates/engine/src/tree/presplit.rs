@@ -13,6 +13,7 @@ use ledgerline_log::{Lsn, PageId};
 use parking_lot::Mutex;
 
 use super::merge::{Merger, Open, TreePage};
+use super::summary::ROOM_UNIT;
 use super::upkeep::Effect;
 use super::{HEADROOM, Row, TreeId};
 use crate::{Error, Key, Result};
@@ -21,12 +22,21 @@ use crate::{Error, Key, Result};
 const WRITES_AHEAD: usize = 2;
 /// Bounds the room that is given up for them, so that a leaf which a split has filled is not nearly full.
 const MAX_BYTES_AHEAD: usize = 512;
+/// A summary's room is rounded down, so a leaf that it calls nearly full may have this much more.
+const ROUNDING_BYTES: usize = 2 * ROOM_UNIT as usize;
 /// Bounds the leaves that wait for their split, and so the reads that are under way for them.
 const MAX_WAITING_LEAVES: usize = 256;
 /// A leaf stops waiting after so many batches. Its read has failed, or its tree is no longer written to.
 const MAX_WAITING_BATCHES: u64 = 512;
-/// Bounds one worker's splits in a round, since every commit of the round waits for them.
-const MAX_SPLITS_PER_ROUND: usize = 8;
+/// Every commit of a round waits for its splits. So a worker makes only this many, and one more for each so many
+/// of its rows. That keeps up with a wave of splits however long the rounds are.
+const SPLITS_PER_SHARE: usize = 8;
+const ROWS_PER_SPLIT: usize = 16;
+
+/// The most leaves that so many shares split ahead, if they have `rows` between them.
+pub(crate) fn most_splits_ahead(shares: usize, rows: usize) -> usize {
+    MAX_WAITING_LEAVES.min(shares * SPLITS_PER_SHARE + rows / ROWS_PER_SPLIT)
+}
 
 /// The room below which a leaf that has just grown by `growth` bytes is nearly full.
 #[inline]
@@ -90,13 +100,13 @@ impl Merger<'_> {
         }
     }
 
-    /// Splits those of the leaves that have arrived, and puts the others back. All of the worker's rows
+    /// Splits those of the leaves that have arrived, and puts the others back. All of the worker's `rows`
     /// must have been planned.
-    pub(super) async fn split_ahead(&mut self, leaves: Vec<FullLeaf>) -> Result<()> {
-        let mut splits = 0;
+    pub(super) async fn split_ahead(&mut self, leaves: Vec<FullLeaf>, rows: usize) -> Result<()> {
+        let (mut splits, most_splits) = (0, most_splits_ahead(1, rows));
         for leaf in leaves {
             let id = leaf.place.id;
-            let may_split = splits < MAX_SPLITS_PER_ROUND && self.has_room_in_batch();
+            let may_split = splits < most_splits && self.has_room_in_batch();
             // A page has one record in a batch.
             let page = (self.cache.peek_and_pin(id, |frame| may_split.then(|| frame.page.clone())))
                 .flatten()
@@ -113,13 +123,14 @@ impl Merger<'_> {
             }
             let FullLeaf { place, ref key, is_checked, least_room, .. } = leaf;
             let effect = Effect::of_no_edits(&page, is_checked);
-            if page.used() + least_room > CAPACITY {
+            if page.used() + least_room + ROUNDING_BYTES > CAPACITY {
                 tracing::debug!("splitting a leaf ahead");
                 self.restructure(Open { place, key, is_checked }, &page, &[], effect, true).await?;
                 self.cache.counters.splits_ahead.inc();
                 splits += 1;
             } else {
-                // A summary understates the room once blind writes have replaced or deleted cells.
+                // A summary understates the room once blind writes have replaced or deleted cells, or its
+                // prepaid bytes have been forgotten.
                 self.maintain_summary(place, key, &[], effect).await?;
             }
         }
