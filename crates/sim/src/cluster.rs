@@ -413,6 +413,9 @@ impl World {
                 .map_or(ledgerline_protocol::reads::retention::ARCHIVE_SHARE_OF_ROOM, |_| 0.0),
         };
         let host = process.host();
+        if self.plan.has_slack {
+            host.slack.note_load(2400, 2400, Duration::from_millis(40));
+        }
         let store = self.store_for(node, &host);
         let volume = Volume::new(host.clone(), store.clone(), config);
         let watch = |inner| Arc::new(WatchedPages { world: self.clone(), inner });

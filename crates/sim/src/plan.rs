@@ -124,6 +124,8 @@ pub struct Plan {
     pub load: Load,
     /// Whether some of the workloads' transactions run in groups.
     pub has_groups: bool,
+    /// The database nodes take their clients for a crowd that can wait, so batches and probes leave in long rounds.
+    pub has_slack: bool,
     /// The longest pause between two of a client's requests, outside bursts.
     pub think_time: Duration,
     pub scheduling: Scheduling,
@@ -162,6 +164,8 @@ impl Plan {
             has_groups: GROUP_SEEDS.contains(&seed)
                 || COLD_SEEDS.contains(&seed) && seed.is_multiple_of(4)
                 || std::env::var("LEDGERLINE_GROUP_CALLS").is_ok_and(|mode| mode == "always"),
+            has_slack: (GROUP_SEEDS.contains(&seed) || COLD_SEEDS.contains(&seed))
+                && seed.is_multiple_of(5),
             think_time: Duration::from_millis(200),
             scheduling: Scheduling::default(),
             clocks_drift: false,
