@@ -24,6 +24,9 @@ const WRITES_AHEAD: usize = 2;
 const MAX_BYTES_AHEAD: usize = 512;
 /// A summary's room is rounded down, so a leaf that it calls nearly full may have this much more.
 const ROUNDING_BYTES: usize = 2 * ROOM_UNIT as usize;
+/// A failover forgets prepaid room, so the leaves that new keys go to seem full early. One that has up to this much
+/// more room is split all the same, which is cheaper than reading it again soon.
+const FORGOTTEN_BYTES: usize = CAPACITY / 12;
 /// Bounds the leaves that wait for their split, and so the reads that are under way for them.
 const MAX_WAITING_LEAVES: usize = 256;
 /// A leaf stops waiting after so many batches. Its read has failed, or its tree is no longer written to.
@@ -123,7 +126,9 @@ impl Merger<'_> {
             }
             let FullLeaf { place, ref key, is_checked, least_room, .. } = leaf;
             let effect = Effect::of_no_edits(&page, is_checked);
-            if page.used() + least_room + ROUNDING_BYTES > CAPACITY {
+            // An unchecked row may have replaced a cell, so its leaf may not be growing at all.
+            let tolerance = if is_checked { FORGOTTEN_BYTES } else { ROUNDING_BYTES };
+            if page.used() + least_room + tolerance > CAPACITY {
                 tracing::debug!("splitting a leaf ahead");
                 self.restructure(Open { place, key, is_checked }, &page, &[], effect, true).await?;
                 self.cache.counters.splits_ahead.inc();

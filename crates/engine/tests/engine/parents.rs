@@ -154,7 +154,7 @@ async fn failovers_forget_prepaid_room_at_the_cost_of_few_reads() {
         reads += awaited_reads(&ledger.writer);
         ledger.fail_over();
     }
-    assert!(reads < 20_000 / 20, "{reads} reads");
+    assert!(reads < 20_000 / 50, "{reads} reads");
     ledger.check().await;
 }
 
