@@ -20,7 +20,7 @@ These are arithmetic.
 | **Room for 4 to 80% more, drawn evenly** | 1.6 | 1.28 |
 
 The last is chosen only where neighbouring keys differ at least eight bytes before the end of their first column. That is true of UUIDs, hashes and most names.
-It is also true of UUIDs that begin with the time, and of an index that is never written to again, and there the room is wasted.
+[A later change](prepaid-room.md#telling-random-ids-from-times) takes in random numbers, and later columns. It is also true of UUIDs that begin with the time, and of an index that is never written to again, and there the room is wasted.
 
 ## Measurements
 In a test of the engine, 300,000 random keys took 1,200 leaves at 90%, and 530 of those split while the second 15,000 keys were added. Now no such step splits a sixth of them.
