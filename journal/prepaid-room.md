@@ -58,6 +58,13 @@ A loaded leaf that is never written keeps its ceiling, and an old separator stay
 The 0.056 is from an earlier census of such a ledger, and was not run in turn. Past its wave the old ledger makes 0.016, since all its leaves are then half empty. The writer's and storage's whole CPU did not differ by more than the noise.
 We did not measure separators apart from ceilings, or the rule that lets a round split one more leaf ahead for each 16 rows. That one is by arithmetic: rounds of 3 ms with one share could split only 2,700 leaves a second.
 
+Other keys did not get worse. Each pair below ran side by side for 55 s after its own load, with more offered than the cores could do. The new build also had the compact parents, and the first changes to storage. UUID keys were not run.
+
+| Keys | Probes a payment: before; after | Splits | Bytes of changes | The writer's µs |
+|---|---|---|---|---|
+| Rising | 0.033; 0.021 | 0.021; 0.021 | 157; 155 | 55; 54 |
+| Eight ranges | 1.21; 1.16 | 0.040; 0.040 | 176; 168 | 65; 68 |
+
 ## Telling random ids from times
 [The uneven fill](index-fill.md) looked only at the first column, and wanted neighbours to differ eight bytes before its end, which no `bigint` does. Five bytes take those in. In a later column that test alone would also
 pass `(account, time)`, and make such a table a quarter larger for nothing. So a later column must also have begun with 24 different pairs of bytes. The leaves of a random key are that quarter more when they are new, as they would be after
