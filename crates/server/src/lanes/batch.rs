@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use ledgerline_engine::Ticket;
-use ledgerline_sql::group::{Answer, Fate, GroupCall, GroupRunner, Intake};
+use ledgerline_sql::group::{Answer, Cause, Fate, GroupCall, GroupRunner, Intake};
 use ledgerline_sql::session::{Backend, Block, Formats, Tag};
 use ledgerline_value::Result;
 use parking_lot::Mutex;
@@ -56,8 +56,8 @@ pub struct Batch {
     pub parked_at: Option<Instant>,
     /// Whether some of the calls have had to wait for their rows.
     pub was_parked: bool,
-    /// Whether calls have left because those before them held up the lane.
-    pub is_too_slow: bool,
+    /// Why the call after the answered ones has left, if a runner has said.
+    pub left_for: Option<Cause>,
     /// How many of the answered requests wrote.
     pub commits: u32,
     pub replies: Replies,
@@ -95,7 +95,7 @@ impl Batch {
             answered: 0,
             parked_at: None,
             was_parked: false,
-            is_too_slow: false,
+            left_for: None,
             commits: 0,
             replies: Replies::default(),
             ticket: Ticket::default(),
@@ -107,7 +107,7 @@ impl Batch {
     pub fn clear(&mut self) {
         self.input.clear();
         self.calls.clear();
-        (self.parked_at, self.is_too_slow) = (None, false);
+        (self.parked_at, self.left_for) = (None, None);
         self.input.shrink_to(MAX_IDLE_BYTES);
         self.replies.0.shrink_to(MAX_IDLE_BYTES);
         (self.added, self.answered, self.commits, self.was_parked) = (0, 0, 0, false);
@@ -152,9 +152,8 @@ impl Batch {
                     (is_decided, self.was_parked) = (false, true);
                     break;
                 }
-                Fate::Left => break,
-                Fate::TooSlow => {
-                    self.is_too_slow = true;
+                Fate::Left(cause) => {
+                    self.left_for = Some(cause);
                     break;
                 }
             };

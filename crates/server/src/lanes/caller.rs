@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use bytes::Buf;
 use ledgerline_log::prefetch::WorkingSet;
-use ledgerline_sql::group::{GroupCalls, Sent};
+use ledgerline_sql::group::{Cause, GroupCalls, Sent};
 use ledgerline_sql::session::{Formats, MayGroup, Session};
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -258,8 +258,10 @@ impl Caller {
         if batch.answered == batch.calls.len() {
             self.next_pause /= 2;
         } else {
-            if batch.is_too_slow {
-                self.next_pause = MAX_PAUSE;
+            match batch.left_for {
+                Some(Cause::SlowCalls) => self.next_pause = MAX_PAUSE,
+                Some(Cause::Backlog) => self.next_pause = 0,
+                Some(Cause::Call) | None => {}
             }
             // A failure now and then costs only its own request a run of its own.
             self.pause = if is_always(session) { 1 } else { self.next_pause.max(1) };

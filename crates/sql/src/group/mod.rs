@@ -30,6 +30,7 @@ pub(crate) use self::compile::{Compiled, is_repeatable, obstacle};
 pub use self::intake::Intake;
 pub(crate) use self::limits::{MAX_PASS, PassTimers};
 pub(crate) use self::machine::MAX_WORK;
+pub use self::reason::Cause;
 pub(crate) use self::reason::Reason;
 pub(crate) use self::registry::{Grouping, Registry, compiled_for};
 pub use self::runner::GroupRunner;
@@ -95,9 +96,7 @@ pub enum Fate<'a> {
     /// It waits for [`GroupRunner::resume`].
     Parked,
     /// Nothing of it remains, and it must be run in the ordinary way.
-    Left,
-    /// The same, because its connection's calls are so slow that its next ones should stay out of groups too.
-    TooSlow,
+    Left(Cause),
 }
 
 /// What a call gave in its group. It may be sent once the ticket of the wave that ran it is ready (R2).

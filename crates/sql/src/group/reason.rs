@@ -27,12 +27,32 @@ pub(crate) enum Reason {
     SlowStorage,
     Fetches,
     Contention,
+    Overloaded,
     Engine,
     GivenUp,
     Bug,
 }
 
+/// What a call's leaving says of the calls that will come after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// Calls like it may leave too. If they keep doing so, they had better not join groups.
+    Call,
+    /// Its connection's calls hold up the lane, and should stay out of groups at once.
+    SlowCalls,
+    /// The node is behind. That is when it can least afford to run calls one by one, so the next are grouped all the same.
+    Backlog,
+}
+
 impl Reason {
+    pub fn cause(self) -> Cause {
+        match self {
+            Reason::SlowCalls => Cause::SlowCalls,
+            Reason::SlowStorage | Reason::Overloaded => Cause::Backlog,
+            _ => Cause::Call,
+        }
+    }
+
     /// The words of `ledgerline_grouped_statements`.
     pub fn as_str(self) -> &'static str {
         match self {
@@ -63,6 +83,7 @@ impl Reason {
             Reason::SlowStorage => "storage was slow",
             Reason::Fetches => "its rows took too many fetches",
             Reason::Contention => "its rows kept changing",
+            Reason::Overloaded => "its commit would have had to wait for those in flight",
             Reason::Engine => "the node could not commit a group",
             Reason::GivenUp => "its group was given up",
             Reason::Bug => "it met an internal error",

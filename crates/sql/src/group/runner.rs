@@ -21,7 +21,7 @@ use super::machine::{ColdCounter, Entropy, Halt, Machine, Mode, Spare};
 use super::registry::contained;
 use super::turns::TurnHistory;
 use super::wave::{Wave, refresh_catalog};
-use super::{Answer, Fate, Intake};
+use super::{Answer, Cause, Fate, Intake};
 use crate::group::Reason;
 use crate::monitor::{GroupTally, StatementTally};
 use crate::session::{Session, SharedState, Tag};
@@ -143,8 +143,7 @@ impl GroupRunner {
         match transaction.state {
             State::Committed => {}
             State::Waiting | State::Ran => return Fate::Parked,
-            State::Left(Reason::SlowCalls) => return Fate::TooSlow,
-            State::Left(_) => return Fate::Left,
+            State::Left(why) => return Fate::Left(why.cause()),
         }
         let compiled = &self.statements[call.statement];
         Fate::Answered(Answer {
@@ -286,7 +285,8 @@ impl GroupRunner {
                 State::Left(why) => {
                     tallies[call.statement]
                         .add_left(Some(why).filter(|why| *why != Reason::Follows));
-                    troubles[call.statement] += u64::from(why != Reason::Follows);
+                    let is_trouble = why != Reason::Follows && why.cause() != Cause::Backlog;
+                    troubles[call.statement] += u64::from(is_trouble);
                 }
                 _ => tallies[call.statement].add_grouped(call.count, call.began),
             }

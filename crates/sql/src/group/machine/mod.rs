@@ -55,8 +55,11 @@ impl From<SqlError> for Halt {
 }
 
 impl From<ledgerline_engine::Error> for Halt {
-    fn from(_: ledgerline_engine::Error) -> Halt {
-        Halt::Leave(Reason::Engine)
+    fn from(error: ledgerline_engine::Error) -> Halt {
+        match error {
+            ledgerline_engine::Error::Overloaded => Halt::Leave(Reason::Overloaded),
+            _ => Halt::Leave(Reason::Engine),
+        }
     }
 }
 

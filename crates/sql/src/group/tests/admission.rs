@@ -24,7 +24,7 @@ async fn a_parameter_that_is_slow_to_read_or_grows_large_makes_its_call_leave() 
     }
     assert!(began.elapsed() < Duration::from_secs(20));
     run_to_end(&mut runner).await;
-    assert!((0..3).all(|number| matches!(runner.fate(number), Fate::Left)));
+    assert!((0..3).all(|number| matches!(runner.fate(number), Fate::Left(_))));
     assert_eq!(client.call_in_group(&call, &params(&[&"{1e131071}"])).await, None);
     assert_eq!(reason(&mut client).await, "a parameter was bad or long");
 }

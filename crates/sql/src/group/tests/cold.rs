@@ -6,8 +6,10 @@ use ledgerline_engine::testing::MemoryVolume;
 use rand::prelude::*;
 use rand::rngs::SmallRng;
 
+use super::rests::rests_at;
 use super::twins::{Request, compare_group};
 use super::*;
+use crate::group::Cause;
 
 const SCHEMA: &str = include_str!("cold.sql");
 /// The payments below this number are in the tables from the start.
@@ -122,6 +124,22 @@ async fn a_retry_reads_one_leaf_and_the_other_clients_do_not_wait_for_it() {
     let call = cold.clients[1].group_call(PAY).unwrap();
     assert_eq!(cold.clients[1].take(&cold.runner, &call, 1).unwrap()[0], "f");
     assert_eq!(cold.volume.disk_reads(), before + 1);
+}
+
+#[tokio::test]
+async fn a_statement_does_not_rest_because_storage_is_slow() {
+    let mut cold = ColdNode::on_copy_of(&*loaded_volume().await, 1).await;
+    let (call, began) = (cold.clients[0].group_call(PAY).unwrap(), value::datetime::now());
+    cold.volume.hold_reads(true);
+    let mut runners = Vec::new();
+    for payment in OLD_PAYMENTS..OLD_PAYMENTS + 40 {
+        let mut runner = GroupRunner::new(&cold.clients[0].0.cx.session.node);
+        cold.clients[0].add(&mut runner, &call, &params(&[&payment, &1]));
+        runners.push(runner);
+    }
+    futures::future::join_all(runners.iter_mut().map(run_to_end)).await;
+    assert!(runners.iter().all(|runner| matches!(runner.fate(0), Fate::Left(Cause::Backlog))));
+    assert!(!rests_at(&call, value::datetime::now()) && !rests_at(&call, began));
 }
 
 #[tokio::test]

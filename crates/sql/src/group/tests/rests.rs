@@ -17,7 +17,7 @@ const CROWDED: Turn = [Duration::from_millis(5), Duration::from_millis(1)];
 
 thread_local!(static NOW: Cell<i64> = const { Cell::new(0) });
 
-fn rests_at(call: &GroupCall, time: i64) -> bool {
+pub(super) fn rests_at(call: &GroupCall, time: i64) -> bool {
     NOW.set(time);
     call.compiled.rests.is_resting(|| NOW.get())
 }
