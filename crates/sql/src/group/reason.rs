@@ -48,7 +48,7 @@ impl Reason {
     pub fn cause(self) -> Cause {
         match self {
             Reason::SlowCalls => Cause::SlowCalls,
-            Reason::SlowStorage | Reason::Overloaded => Cause::Backlog,
+            Reason::SlowStorage | Reason::Overloaded | Reason::GivenUp => Cause::Backlog,
             _ => Cause::Call,
         }
     }
