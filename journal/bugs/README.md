@@ -302,6 +302,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [J4: one bad bit in a sort's file changed a committed row](J4-a-sorts-file-had-no-checksum.md) | Mended |
 | [N124: a load may end a replica's long read (not shown)](N124-a-load-and-a-replicas-long-read.md) | Not shown |
 | [W9220: a round's bound left out the separators of a tree that grows from one leaf](W9220-a-rounds-bound-left-out-a-new-trees-separators.md) | Mended |
+| [W10400: random keys slow down as the ledger outgrows its cache](W10400-random-keys-slow-down-as-the-ledger-outgrows-its-cache.md) | Mended |
 
 ## Replies that left before they were durable
 | Bug | Status |
@@ -1172,7 +1173,6 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | Bug | Status |
 |---|---|
 | [W10302: half a second without etcd can count as a lapse](W10302-half-a-second-without-etcd-can-count-as-a-lapse.md) | **Open** |
-| [W10400: random keys slow down as the ledger outgrows its cache](W10400-random-keys-slow-down-as-the-ledger-outgrows-its-cache.md) | **Open** |
 | [W8553: a cancel waits behind a crowd that fills the port](W8553-a-cancel-waits-behind-a-crowd-that-fills-the-port.md) | **Open** |
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |

@@ -1,4 +1,4 @@
-//! A replica's page whose latest records wait beside it, until it is read or they fill their room.
+//! A replica's leaf whose latest records wait beside it, until it is read or they fill their room.
 //!
 //! Applying one record to a cold page is half a dozen waits for memory. Setting it aside is one, and
 //! a page's records then share the rest (`journal/fifteen-replicas.md`).
