@@ -319,6 +319,12 @@ impl Client {
         self.0.owner.id as usize
     }
 
+    /// Lists what is read of a client that has no transaction.
+    pub fn add_idle_working_set(&self, set: &mut WorkingSet) {
+        set.add(&*self.0);
+        set.add(&*self.0.owner);
+    }
+
     pub(crate) fn add_working_set(&self, set: &mut WorkingSet) {
         set.add_arc(&self.0);
         self.owner().add_working_set(set);

@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const LINE_BYTES: usize = 64;
 
@@ -124,6 +125,11 @@ impl WorkingSet {
         self.add_bytes(Arc::as_ptr(value).addr() - Self::COUNTS_BYTES, Self::COUNTS_BYTES);
     }
 
+    /// Adds the start of a large value.
+    pub fn add_start<T>(&mut self, value: &T) {
+        self.add_bytes(std::ptr::from_ref(value).addr(), Self::BUFFER_BYTES.min(size_of::<T>()));
+    }
+
     /// Adds the start of a buffer that has room for `capacity` items, however many it holds.
     pub fn add_buffer<T>(&mut self, items: &[T], capacity: usize) {
         self.add_bytes(items.as_ptr().addr(), Self::BUFFER_BYTES.min(capacity * size_of::<T>()));
@@ -143,8 +149,70 @@ impl WorkingSet {
     }
 }
 
+/// A copy of a [`WorkingSet`] in one piece, which its task leaves for whoever is about to run it.
+///
+/// Each of the `RUNS` is the address of a cache line, plus the number of lines from there on. A zero ends them.
+pub struct PostedSet<const RUNS: usize>([AtomicUsize; RUNS]);
+
+impl<const RUNS: usize> Default for PostedSet<RUNS> {
+    fn default() -> Self {
+        Self([const { AtomicUsize::new(0) }; RUNS])
+    }
+}
+
+impl<const RUNS: usize> PostedSet<RUNS> {
+    /// Joins the ranges that touch, and leaves out whatever there is then no room for.
+    pub fn post(&self, WorkingSet(mut ranges): WorkingSet) {
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|later, earlier| {
+            let is_joined = later.start <= earlier.end.next_multiple_of(LINE_BYTES);
+            if is_joined {
+                earlier.end = earlier.end.max(later.end);
+            }
+            is_joined
+        });
+        let lines = |range: &Range<usize>| range.len().div_ceil(LINE_BYTES).min(LINE_BYTES - 1);
+        for (at, run) in self.0.iter().enumerate() {
+            run.store(ranges.get(at).map_or(0, |range| range.start + lines(range)), Relaxed);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.for_each_line(at_address);
+    }
+
+    #[inline]
+    fn for_each_line(&self, mut visit: impl FnMut(usize)) {
+        for run in self.0.iter().map(|run| run.load(Relaxed)).take_while(|&run| run != 0) {
+            let lines = run % LINE_BYTES;
+            (0..lines).for_each(|line| visit(run - lines + line * LINE_BYTES));
+        }
+    }
+}
+
 /// Prefetches the start of a slice, up to `lines` cache lines of it.
 #[inline(always)]
 pub fn start_of<T>(slice: &[T], lines: usize) {
     slice.iter().step_by((LINE_BYTES / size_of::<T>()).max(1)).take(lines).for_each(for_reading);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_posted_set_has_each_line_once_and_replaces_the_last() {
+        let posted = PostedSet::<2>::default();
+        let lines_after_posting = |places: &[(usize, usize)]| {
+            let (mut set, mut lines) = (WorkingSet::default(), Vec::new());
+            places.iter().for_each(|&(start, length)| set.add_bytes(start, length));
+            posted.post(set);
+            posted.for_each_line(|address| lines.push(address));
+            lines
+        };
+        let places = [(640, 1), (130, 70), (64, 8), (140, 4), (6400, 1)];
+        assert_eq!(lines_after_posting(&places), [64, 128, 192, 640]);
+        assert_eq!(lines_after_posting(&[(700, 8)]), [640, 704]);
+    }
 }

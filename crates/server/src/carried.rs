@@ -21,6 +21,7 @@ use ledgerline_link::{
     Channel, ChannelId, MAX_STATE_BYTES, MAX_UNRUN_BYTES, Note, Opening, Purpose, Signal, Tie,
     WITHDRAWN, state_cost,
 };
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::session::{Backend, Clearance, Interrupt, Session, TICKET, Told, cannot_move};
 use ledgerline_value::Result;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -318,6 +319,13 @@ impl Carried {
         if !notes.is_empty() {
             client.queue_replies(Clearance::default());
         }
+    }
+
+    /// Lists what [`Self::rest`] touches.
+    pub fn add_working_set(&self, session: &Session, set: &mut WorkingSet) {
+        set.add(self);
+        set.add(&*self.received);
+        session.add_told_working_set(set);
     }
 
     /// Call when the connection ends. The session's tickets die with it,

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use ledgerline_engine::usage::{Usage, WaitEvent};
 use ledgerline_host::real::PendingSlot;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::session::{Backend, Block, Formats, Interrupt, Session, Severity};
 use ledgerline_value::panics::Panic;
 use ledgerline_value::{Result, SqlError, panics, state};
@@ -32,7 +33,7 @@ use crate::login_queue::LoginQueue;
 use crate::login_record::Attempt;
 use crate::loops::{ConnectionTask, RequestCount};
 use crate::outbox::Outbox;
-use crate::prefetch::Prefetcher;
+use crate::prefetch::{Footprint, Prefetcher, Waiting};
 use crate::replies::{BIND_COMPLETE, CLOSE_COMPLETE, PARSE_COMPLETE};
 use crate::requests::{Fields, Frame, Target, kind};
 use crate::socket::Socket;
@@ -51,7 +52,7 @@ struct Connection<'a> {
     client: Client<'a>,
     assignment: &'a LoopAssignment,
     request_count: &'a RequestCount,
-    prefetcher: Prefetcher,
+    prefetcher: Prefetcher<'a>,
     caller: Caller,
     foresight: Foresight,
     carried: Option<&'a mut Carried>,
@@ -98,12 +99,14 @@ pub fn start(
     assignment: &Arc<LoopAssignment>,
 ) {
     let (backend, request_count) = (session.backend().clone(), Arc::new(RequestCount::default()));
+    let footprint = Arc::<Footprint>::default();
     let connection = converse(
         handshake,
         Box::new(session),
         shared.clone(),
         assignment.clone(),
         request_count.clone(),
+        footprint.clone(),
         socket,
     );
     let assignment = assignment.clone();
@@ -112,6 +115,7 @@ pub fn start(
         connection: Box::pin(connection),
         backend,
         request_count,
+        footprint,
         assignment,
         slow_pool,
     }
@@ -125,6 +129,7 @@ async fn converse(
     shared: Arc<Shared>,
     assignment: Arc<LoopAssignment>,
     request_count: Arc<RequestCount>,
+    footprint: Arc<Footprint>,
     _socket: Option<OwnedSemaphorePermit>,
 ) {
     let mut carried = handshake.carried;
@@ -149,7 +154,7 @@ async fn converse(
             client,
             assignment: &assignment,
             request_count: &request_count,
-            prefetcher: Prefetcher::default(),
+            prefetcher: Prefetcher::new(&footprint),
             caller: Caller::default(),
             foresight: Foresight::default(),
             carried: carried.as_deref_mut(),
@@ -158,9 +163,23 @@ async fn converse(
         };
         // This goes before the session, whose pid a gateway may then bring back.
         let _registration = shared.sockets.register(backend.pid, handshake.peers);
+        let mut frame = WorkingSet::default();
+        frame.add(&connection.assignment);
+        frame.add(&connection.request_count);
+        frame.add(&connection.carried);
+        frame.add(&connection.caller);
+        frame.add(&*request_count);
         let mut requests = pin!(connection.run());
         let mut interrupts = backend.interrupt_watch();
         let (mut usage, mut grace, mut is_asleep) = (Usage::default(), None, false);
+        frame.add_start(&*requests);
+        frame.add(&requests);
+        frame.add(&backend);
+        frame.add(&interrupts);
+        frame.add(&usage);
+        frame.add(&grace);
+        frame.add(&is_asleep);
+        footprint.frame.post(frame);
         // Each poll runs requests until they have to wait, and then sends the replies that may leave.
         poll_fn(|task| {
             backend.watch(task.waker());
@@ -327,11 +346,7 @@ impl Connection<'_> {
                     Next::Ordinary => {}
                     Next::Idle => is_idle = true,
                     Next::Wait => {
-                        self.prefetcher.before_grouped_wait(
-                            &self.session,
-                            &self.client,
-                            &self.caller,
-                        );
+                        self.before_wait(true);
                         return Poll::Pending;
                     }
                 }
@@ -355,14 +370,7 @@ impl Connection<'_> {
                 if self.session.takes_notifications() {
                     self.send_notifications_while_idle(task);
                 }
-                match is_idle {
-                    true => self.prefetcher.before_grouped_wait(
-                        &self.session,
-                        &self.client,
-                        &self.caller,
-                    ),
-                    false => self.prefetcher.before_wait(&self.session, &self.client),
-                }
+                self.before_wait(is_idle);
                 if let Some(carried) = self.carried.as_mut().filter(|_| is_between_requests) {
                     carried.rest(&mut self.session, &mut self.client);
                 }
@@ -381,6 +389,13 @@ impl Connection<'_> {
             polled
         })
         .await
+    }
+
+    #[inline]
+    fn before_wait(&mut self, is_grouped: bool) {
+        let (caller, carried) = (is_grouped.then_some(&self.caller), self.carried.as_deref());
+        let (session, client) = (&self.session, &self.client);
+        self.prefetcher.before_wait(Waiting { session, client, caller, carried });
     }
 
     /// Queues the notifications that are durable, unless the client is in the middle of a request

@@ -18,7 +18,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use async_task::{Runnable, ScheduleInfo, WithInfo};
+use async_task::{ScheduleInfo, WithInfo};
+use ledgerline_log::prefetch;
 use ledgerline_value::pause::Pausable;
 use ledgerline_value::stack::STACK_BYTES;
 use parking_lot::{Condvar, Mutex};
@@ -27,6 +28,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::cpu_time::CpuMeter;
 use crate::naps::Naps;
+use crate::prefetch::Footprint;
 use crate::watchdog::Alarm;
 
 /// A loop that always has tasks to run still looks at its sockets and timers after this many.
@@ -40,6 +42,8 @@ const MAX_URGENT_IN_A_ROW: u8 = 3;
 const SPARE_LIFETIME: Duration = Duration::from_secs(10);
 /// For sorts and for hashing passwords. More of those wait, or they would crowd out the log's threads.
 const MAX_BLOCKING_THREADS: usize = 4;
+
+type Runnable = async_task::Runnable<Option<Arc<Footprint>>>;
 
 thread_local! {
     /// While this thread polls a task: the address of its loop, and how many more tasks may jump.
@@ -146,13 +150,14 @@ impl EventLoop {
     }
 
     pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) {
-        self.spawn_urgent_while(|| false, future);
+        self.spawn_urgent_while(|| false, None, future);
     }
 
     /// Each time that the task is woken while `is_urgent` holds, it goes ahead of the others.
     pub fn spawn_urgent_while(
         self: &Arc<Self>,
         is_urgent: impl Fn() -> bool + Send + Sync + 'static,
+        footprint: Option<Arc<Footprint>>,
         future: impl Future<Output = ()> + Send + 'static,
     ) {
         let key = self.tasks.lock().insert(None);
@@ -165,7 +170,8 @@ impl EventLoop {
         let schedule = move |task, info: ScheduleInfo| {
             event_loop.schedule(task, info.woken_while_running, is_urgent())
         };
-        let (task, outcome) = async_task::spawn(registered, WithInfo(schedule));
+        let builder = async_task::Builder::new().metadata(footprint);
+        let (task, outcome) = builder.spawn(|_| registered, WithInfo(schedule));
         outcome.detach();
         self.tasks.lock()[key] = Some(task.waker());
         task.schedule();
@@ -303,9 +309,12 @@ impl EventLoop {
             if !is_napping {
                 (nap_end, looked) = (None, woke);
             }
-            let mut jumps = MAX_QUEUE_JUMPS;
+            let (mut jumps, mut prefetched) = (MAX_QUEUE_JUMPS, None);
             for _ in 0..POLLS_BETWEEN_EVENTS {
-                let Some(task) = self.queue.lock().take_ready(newest_first) else { break };
+                let mut queue = self.queue.lock();
+                let Some(task) = queue.take_ready(newest_first) else { break };
+                queue.prefetch_from(&task, &mut prefetched);
+                drop(queue);
                 if !self.poll(task, &mut jumps) {
                     return;
                 }
@@ -399,6 +408,22 @@ impl Queue {
         if newest { self.ready.pop_back() } else { self.ready.pop_front() }
     }
 
+    /// Asks for the state of the task that comes after `taken`, and for the footprint of the one after that.
+    /// `prefetched` is the address of the footprint whose state was last asked for.
+    #[inline]
+    fn prefetch_from(&self, taken: &Runnable, prefetched: &mut Option<usize>) {
+        for footprint in [taken].into_iter().chain(self.ready.front()).flat_map(Runnable::metadata)
+        {
+            let address = Some(Arc::as_ptr(footprint).addr());
+            if std::mem::replace(prefetched, address) != address {
+                footprint.prefetch();
+            }
+        }
+        if let Some(Some(footprint)) = self.ready.get(1).map(Runnable::metadata) {
+            prefetch::whole(&**footprint);
+        }
+    }
+
     fn is_idle(&self) -> bool {
         self.ready.is_empty()
             && self.urgent.is_empty()
@@ -487,7 +512,7 @@ mod tests {
         for number in [1, 2, 11, 12, 13, 14, 15] {
             let sender = sender.clone();
             let task = async move { sender.send(number).unwrap() };
-            event_loop.spawn_urgent_while(move || number > 10, task);
+            event_loop.spawn_urgent_while(move || number > 10, None, task);
         }
         open.send(()).unwrap();
         let order: Vec<_> = started.iter().take(7).collect();

@@ -16,6 +16,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::balancer::{Balancer, LoopAssignment};
 use crate::event_loop::EventLoop;
 use crate::lanes::GroupLane;
+use crate::prefetch::Footprint;
 use crate::read_waiters::ReadWaiters;
 use crate::stats::Counters;
 use crate::watchdog::{self, Alarm};
@@ -75,7 +76,7 @@ pub struct Loop {
 impl Loop {
     fn new(events: &Arc<EventLoop>, node: &Arc<SharedState>) -> Self {
         let read_waiters = Arc::<ReadWaiters>::default();
-        events.spawn_urgent_while(|| true, read_waiters.clone().run());
+        events.spawn_urgent_while(|| true, None, read_waiters.clone().run());
         let lane = Arc::new(GroupLane::new(events.clone(), node.clone()));
         Self { events: events.clone(), counters: Counters::default(), read_waiters, lane }
     }
@@ -123,6 +124,7 @@ pub struct ConnectionTask {
     pub connection: BoxFuture<'static, ()>,
     pub backend: Arc<Backend>,
     pub request_count: Arc<RequestCount>,
+    pub footprint: Arc<Footprint>,
     pub assignment: Arc<LoopAssignment>,
     pub slow_pool: Lane,
 }
@@ -139,7 +141,8 @@ impl ConnectionTask {
     pub fn spawn(mut self) {
         // Whatever delays the holder of a busy row delays all who wait for it.
         let is_urgent = self.backend.client.watch_blocking();
-        self.assignment.events.clone().spawn_urgent_while(is_urgent, async move {
+        let footprint = Some(self.footprint.clone());
+        self.assignment.events.clone().spawn_urgent_while(is_urgent, footprint, async move {
             match self.run_on_loop().await {
                 Leave::Closed => {}
                 Leave::Moved => self.spawn(),

@@ -173,6 +173,17 @@ impl Session {
         }
     }
 
+    /// Lists what the connection reads of the session whenever it is woken.
+    pub fn add_waiting_working_set(&self, set: &mut WorkingSet) {
+        let state = &self.cx.session;
+        set.add(&self.block);
+        set.add(&self.cx.transaction.is_open);
+        set.add(&state.listener);
+        set.add(&state.settings);
+        set.add(&state.settings.idle_session_timeout);
+        state.backend.client.add_idle_working_set(set);
+    }
+
     /// Lists the memory that a short request touches, beyond the [`Backend`], so that the
     /// connection can prefetch it into the processor's cache.
     pub fn add_working_set(&self, set: &mut WorkingSet) {

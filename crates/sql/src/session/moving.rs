@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::{Oid, SqlError, Type, error};
 
 use super::moved_state::{
@@ -191,6 +192,19 @@ impl Session {
                 tell(&key(name), Some(&self.describe(&self.cx.session.prepared[name])));
             }
         }
+    }
+
+    /// Lists what [`Session::tell`] and [`Session::tie`] read if nothing has changed.
+    pub fn add_told_working_set(&self, set: &mut WorkingSet) {
+        let state = &self.cx.session;
+        set.add(&self.reported.count);
+        set.add(&self.cx.exec.verifying);
+        set.add(&state.roles_taken);
+        set.add(&state.drawn);
+        set.add(&state.temporaries);
+        set.add(&state.portals);
+        set.add_start(&state.replication);
+        state.prepared.add_working_set(set);
     }
 
     #[inline]

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 
+use ledgerline_log::prefetch::WorkingSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::requests::Prepared;
@@ -49,6 +50,13 @@ impl PreparedStatements {
     /// Gives a statement in order to compile it again, which changes nothing that its client knows.
     pub fn get_mut(&mut self, name: &str) -> Option<&mut Prepared> {
         self.by_name.get_mut(name)
+    }
+
+    pub(super) fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add(self);
+        if let Some(changes) = &self.changes {
+            set.add(&**changes);
+        }
     }
 
     pub(super) fn start_counting_changes(&mut self) {
