@@ -27,14 +27,12 @@ const FILL_SPREAD: usize = CAPACITY * 6 / 100;
 /// More new rows than this in one place count as a bulk load. The applier merges those of a new index itself.
 const LEAST_LOAD_BYTES: usize = 2 * CAPACITY;
 /// Keys are taken for random if neighbours differ so far before the end of their first column, as UUIDs,
-/// hashes and names do, and numbers that were counted do not.
-const RANDOM_KEY_BYTES: usize = 8;
+/// hashes, names and random numbers of 64 bits do, and numbers that were counted do not.
+const RANDOM_KEY_BYTES: usize = 5;
 /// By how many thousandths a loaded leaf of random keys can grow before it is full.
 const RANDOM_GROWTH: Range<usize> = 40..800;
 /// The end of a run of rising keys is looked for within so many cells after its latest key.
 const MAX_LATE_CELLS: usize = 32;
-/// Shorter separators are left whole, as whole words compare fastest.
-const SHORT_KEY_BYTES: usize = 16;
 
 /// A new page, as its parent's cell will hold it.
 pub(super) type Child = (Key, ChildValue);
@@ -136,8 +134,8 @@ impl Merger<'_> {
             true => detail,
             false => Detail::without_window(detail != Detail::RoomOnly),
         };
-        let detail = next.map_or(detail, |next| detail.before(next, cells, self.columns));
-        summarize(cells, detail, self.columns)
+        let detail = next.map_or(detail, |next| detail.before(next, cells, self.format.columns));
+        summarize(cells, detail, self.format)
     }
 
     /// Keeps the first cells in place, and moves the others to new pages. Returns the old page's new
@@ -238,7 +236,7 @@ impl Merger<'_> {
         let is_load = level == 0 && cells.iter().map(Cell::size).sum::<usize>() > LEAST_LOAD_BYTES;
         while let [first, rest @ ..] = cells {
             let fill = match rest.first().filter(|_| is_load) {
-                Some(next) => load_fill_bytes(first.key, next.key, self.columns),
+                Some(next) => load_fill_bytes(first.key, next.key, self.format.columns),
                 None => FILL_BYTES,
             };
             // Fill a page, and end it early at the first end of a prebuilt run.
@@ -334,9 +332,9 @@ fn common_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(a, b)| a == b).count()
 }
 
-/// Returns a short key above `left` and not above `right`.
+/// Returns the shortest key above `left` and not above `right`.
 pub(super) fn separator<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
-    &right[..right.len().min(SHORT_KEY_BYTES.max(common_bytes(left, right) + 1))]
+    &right[..right.len().min(common_bytes(left, right) + 1)]
 }
 
 #[cfg(test)]
