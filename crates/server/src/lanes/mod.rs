@@ -41,7 +41,8 @@ const MAX_GROUP_CALLS: usize = 128;
 const MAX_PARKED_CALLS: usize = 64 * MAX_GROUP_CALLS;
 /// A small group counts as so many calls, for the runner that it keeps.
 const LEAST_PARKED_CALLS: usize = 16;
-const MAX_IDLE_RUNNERS: usize = 4;
+/// Parked groups end in bunches, as storage answers, and a new runner has to grow all its buffers again.
+const MAX_IDLE_RUNNERS: usize = 16;
 /// Calls leave their group if a replica has not heard from the writer within this time (R10).
 const MAX_FRESHNESS_WAIT: Duration = Duration::from_millis(50);
 /// While too much is in flight a group cannot commit (R3). Its calls then leave, and wait or are refused one
@@ -303,7 +304,8 @@ impl Group {
         runners.counters.left.inc_by(left as u64);
         urgent.into_iter().for_each(Waker::wake);
         if !sleepers.is_empty() {
-            self.home.spawn(wake_when_settled(ticket, sleepers));
+            // Its sleepers queue behind the loop's other tasks, and should not have to do so twice.
+            self.home.spawn_urgent_while(|| true, None, wake_when_settled(ticket, sleepers));
         }
         if !self.batches.is_empty() {
             return Some(self);
