@@ -12,6 +12,8 @@ const LONGEST_GATHERING: Duration = Duration::from_micros(1500);
 const SHORTEST_GATHERING: Duration = Duration::from_micros(250);
 /// A client that waits for each reply is slowed by at most this fraction.
 const TURNAROUND_SHARE: u32 = 8;
+/// The same for a gathering that is longer than usual.
+const LONG_TURNAROUND_SHARE: u32 = 16;
 /// Lanes open once the node gets so many requests in the time of one gathering, and close below half.
 const WORTHWHILE_CALLS: f64 = 8.0;
 /// They also open on a node that is too small or too slow for that rate, if it is saturated by so many clients.
@@ -43,12 +45,12 @@ impl Load {
         {
             return None;
         }
-        let gathering = USUAL_GATHERING.min(turnaround / TURNAROUND_SHARE);
+        let between_calls = interval * self.visitors / self.requests.max(1);
+        let longer = LONGEST_GATHERING.min(between_calls / LONG_TURNAROUND_SHARE);
+        let gathering = USUAL_GATHERING.min(turnaround / TURNAROUND_SHARE).max(longer);
         let calls = f64::from(self.requests) * gathering.div_duration_f64(interval);
         let share = if is_open { 2 } else { 1 };
         let can_wait = gathering >= SHORTEST_GATHERING / share;
-        let between_calls = interval * self.visitors / self.requests.max(1);
-        let gathering = gathering.max(LONGEST_GATHERING.min(between_calls / TURNAROUND_SHARE));
         if can_wait && calls >= WORTHWHILE_CALLS / f64::from(share) {
             return Some(gathering);
         }
@@ -96,11 +98,18 @@ mod tests {
         // A few clients that each wait for every reply would be slowed, however fast they are.
         assert_eq!(gathering(8, 4000, 0, true), None);
         assert_eq!(gathering(8, 4000, 3990, false), Some(USUAL_GATHERING));
-        assert_eq!(gathering(1000, 2400, 0, false), Some(LONGEST_GATHERING));
-        assert_eq!(gathering(1000, 5000, 0, false), Some(Duration::from_millis(1)));
+        assert_eq!(gathering(2000, 2400, 0, false), Some(LONGEST_GATHERING));
+        assert_eq!(gathering(1000, 2500, 0, false), Some(Duration::from_millis(1)));
         assert_eq!(gathering(100, 5000, 0, true), None);
         assert_eq!(gathering(600, 10000, 0, false), Some(Duration::from_micros(300)));
-        assert_eq!(gathering(400, 400, 0, false), None);
-        assert_eq!(gathering(400, 400, 0, true), Some(LONGEST_GATHERING));
+        assert_eq!(gathering(150, 150, 0, false), None);
+        assert_eq!(gathering(150, 150, 0, true), Some(LONGEST_GATHERING));
+        // These wait 10 ms for each reply, and are too few to gain.
+        assert_eq!(gathering(64, 256, 0, false), None);
+    }
+
+    #[test]
+    fn lanes_open_for_a_crowd_that_a_cold_writer_serves_slowly() {
+        assert_eq!(gathering(270, 270, 0, false), Some(LONGEST_GATHERING));
     }
 }
