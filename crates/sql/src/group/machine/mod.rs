@@ -11,11 +11,12 @@ mod routines;
 mod rows;
 mod writes;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_engine::{Group, GroupRow, Purpose, RowLock, TreeId, Unavailable};
+use ledgerline_engine::{Group, GroupRow, Purpose, Readiness, RowLock, TreeId, Unavailable};
 use ledgerline_planner::Body;
 use ledgerline_planner::expr::{Expr, Kind, Scope};
 use ledgerline_planner::logical::SubqueryTest;
@@ -101,6 +102,8 @@ pub(super) struct Spare {
     pub names: Arc<NoNames>,
     /// The locks that the next wave must have before it runs: see [`Machine::require_guards`].
     pub wanted_locks: Vec<(GroupRow, RowLock)>,
+    /// The rows that rehearsals have named, one transaction after another.
+    pub rehearsed: Vec<GroupRow>,
     frames: Vec<Buffers>,
     values: Vec<Vec<Value>>,
     rows: Vec<Rows>,
@@ -155,6 +158,8 @@ pub(super) struct Machine<'c> {
     mode: Mode,
     /// Whether the call has gone on without a row, so that what it computes may be nonsense.
     has_guessed: bool,
+    /// Whether that row seems to exist. The call is then probably a retry, and will not branch as others do.
+    seems_to_repeat: bool,
     work: usize,
 }
 
@@ -188,6 +193,7 @@ impl<'c> Machine<'c> {
             compiled: None,
             mode: Mode::Real,
             has_guessed: false,
+            seems_to_repeat: false,
             work: 0,
         }
     }
@@ -196,12 +202,25 @@ impl<'c> Machine<'c> {
         self.has_free_space = self.cx.txn.check_room().is_ok();
     }
 
+    /// How many rows have been rehearsed so far.
+    #[inline]
+    pub fn rehearsed_rows(&self) -> usize {
+        self.spare.rehearsed.len()
+    }
+
+    /// Says whether the transaction that has rehearsed these rows can run yet.
+    #[inline]
+    pub fn readiness(&mut self, rehearsed: Range<usize>) -> Readiness {
+        self.group.readiness(&self.spare.rehearsed[rehearsed])
+    }
+
     /// Begins one client's transaction, which has one call or several. `number` tells it from the others.
     #[inline]
     pub fn begin(&mut self, number: usize, time: i64, mode: Mode) {
         (self.mode, self.has_guessed, self.number) = (mode, false, number);
         self.start = (self.effects.counts.len(), self.effects.draws.len());
         self.cx.env.transaction_time = time;
+        self.seems_to_repeat = false;
         self.guards.clear();
         (self.required_guards, self.has_guessed_guard) = (0, false);
         Entropy::start_transaction(number);
@@ -409,6 +428,7 @@ impl<'c> Machine<'c> {
         let row = self.group.row(tree, key, purpose);
         if self.mode == Mode::Rehearsal {
             self.has_guessed = true;
+            self.spare.rehearsed.push(row);
             if let Some(lock) = self.rehearsed_lock {
                 self.note_guard(row, lock);
             }
@@ -424,6 +444,7 @@ impl<'c> Machine<'c> {
             Ok(false) => Ok(Found::Absent(row)),
             Err(why) => {
                 self.has_guessed = true;
+                self.seems_to_repeat |= self.group.seems_present(row);
                 self.tolerate_cold(Err(why)).map(|()| Found::Unknown)
             }
         }

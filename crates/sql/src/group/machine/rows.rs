@@ -201,7 +201,10 @@ impl<'c> Machine<'c> {
                 self.spend()?;
                 let row = self.group.row(tree, key, Purpose::UncheckedWrite);
                 match self.mode {
-                    Mode::Rehearsal => return Ok(()),
+                    Mode::Rehearsal => {
+                        self.spare.rehearsed.push(row);
+                        return Ok(());
+                    }
                     Mode::Scouting => self.group.read_cached()?,
                     Mode::Real => {}
                 }
