@@ -28,4 +28,16 @@ A copy that keeps the original's keys still passes for the original. The cure th
 - On some file systems a directory's fingerprint changes with every mount. There a power cut of the site would stop every subscription until an operator came, and begin a new timeline.
 - A snapshot of a block device keeps its fingerprints, and that is how disks are most often copied.
 
-The second point would need a rule of its own, such as trusting only a time of birth. So a cure for copies of files looks possible, and this bug stays open.
+The second point would need a rule of its own, such as trusting only a time of birth. So a cure for copies of files looks possible.
+
+## The cure for subscriptions
+A subscription also stores its *home*: the metadata store's addresses, and for a cluster on one machine its directory's path and time of birth. A copy cannot run on the original's store, so it has another home whatever its keys.
+It counts as a copy if no place is left of the stored ones, or if the directory was born anew. No storage node and no recovery takes part, which was the objection above.
+
+Comparing the site's one hash of the store's addresses was simpler, but replacing a member of etcd would then have stopped every subscription.
+
+**Cost.** `ENABLE` is needed after a store gets all new addresses at once, as when an embedded one moves to another machine, and after a local cluster's files are moved by copying. No failure that the cluster heals by itself does either.
+
+**Still open.** The archive goes by the site alone, so such a copy still takes the original's timeline, and the script now shows that. A snapshot of block devices with the same paths and addresses differs in nothing that is stored here.
+
+The test is `a_copy_of_the_files_that_keeps_the_keys_leaves_the_originals_slot_alone` in `crates/ledgerline/tests/cluster/restored.rs`. The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -16,6 +16,8 @@ pub struct Config {
     pub members: Option<Current<ledgerline_host::real::Tls>>,
     pub superuser: Superuser,
     pub site: ledgerline_log::site::Site,
+    /// The directory of a cluster that is all on this machine, with its fingerprint. Subscriptions tell a copy by it.
+    pub directory: Option<(String, Option<u64>)>,
     /// Without the cluster's metadata store, no session can move between this node and another.
     pub metadata: Option<Arc<dyn ledgerline_meta::Store>>,
     /// Each address of that store. A cluster that keeps none of its earlier ones is taken for a copy.
@@ -79,6 +81,7 @@ impl Config {
             members: None,
             superuser,
             site: Default::default(),
+            directory: None,
             metadata: None,
             metadata_addresses: Vec::new(),
             superuser_password_overrides: false,

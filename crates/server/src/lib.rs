@@ -51,7 +51,7 @@ use ledgerline_sql::session::{HorizonUpkeep, Interrupt, Launcher, SharedState, S
 use tokio::task::JoinHandle;
 
 pub use config::{Certificate, Config, Superuser, Tls};
-pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
+pub use ledgerline_sql::session::{Blocker, Home, Overview, SESSION_LOG, TableSize, TopStatement};
 pub use ledgerline_sql::{PROMOTION_MARGIN, skip_sequences, suspend_subscriptions};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use links::Yield;
@@ -108,6 +108,9 @@ impl Server {
         let authenticator = login::Authenticator::new(&config);
         let node = SharedState::new(engine, config.max_connections);
         node.site.get_or_init(|| config.site.clone());
+        let (directory, fingerprint) = config.directory.clone().unzip();
+        let places = config.metadata_addresses.iter().cloned().chain(directory).collect();
+        node.home.get_or_init(|| Home { places, fingerprint: fingerprint.flatten() });
         node.provenance.get_or_init(|| config.provenance());
         if config.superuser_password_overrides {
             node.catalogs.hide_temporaries();

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use jiff::{Span, SpanRelativeTo};
 use ledgerline_archive::{DEFAULT_RETENTION, Key, Location, Settings, Site, SiteId};
+use ledgerline_host::Disk;
 use ledgerline_host::real;
+use ledgerline_host::real::Folder;
 use ledgerline_protocol::origin::Origin;
 
 use super::certificates::AUTHORITY;
@@ -127,6 +129,14 @@ impl Cluster {
             }
             SiteId::new(&keys, metadata.as_bytes())
         }))
+    }
+
+    /// Returns the directory that holds the embedded store's, with its fingerprint, if no other machine can use that store.
+    pub fn local_directory(&self) -> Option<(String, Option<u64>)> {
+        let store = self.with_role(Role::Meta).find(|it| it.advertised().is_loopback())?;
+        let path = store.data.as_ref()?.parent()?.canonicalize().ok()?;
+        let fingerprint = Folder::read_only(&path).ok().and_then(|it| it.fingerprint());
+        Some((path.to_string_lossy().into_owned(), fingerprint))
     }
 
     /// Fails with the key that is wrong, and how.

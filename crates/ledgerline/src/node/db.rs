@@ -463,6 +463,7 @@ pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::C
     let mut config =
         server::Config::new(resolved.context(format!("cannot resolve {address}"))?, superuser);
     config.site = cluster.site()?;
+    config.directory = cluster.local_directory();
     config.threads = cluster.threads.map_or(config.threads, usize::from);
     let (sockets, wanted) = (descriptors::for_clients(config.threads), config.max_connections);
     let open_files = descriptors::limit();

@@ -98,6 +98,25 @@ async fn disks_with_both_new_keys_and_a_new_address_leave_the_originals_slot_alo
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_files_that_keeps_the_keys_leaves_the_originals_slot_alone() {
+    let cluster = ledgerline_testbed::Cluster::up(&format!("{SMALL} --groups 4")).await;
+    let ask = async |sql: &str| {
+        query(&connect(&cluster.until_healthy().await.dsn).await.unwrap(), sql).await.unwrap()
+    };
+    let is_restored = "SELECT restored FROM pg_stat_subscription_stats";
+    ask("CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false)").await;
+    cluster.run("down").await;
+    // The copy even has the original's path and addresses.
+    let mut copy = tokio::process::Command::new("sh");
+    copy.args(["-c", "mv data original && cp -a original data"]).current_dir(&cluster.dir);
+    ledgerline_testbed::succeed(&mut copy).await;
+    cluster.run("up --detach").await;
+    assert_eq!(ask(is_restored).await, "t");
+    ask("ALTER SUBSCRIPTION s ENABLE").await;
+    assert_eq!(ask(is_restored).await, "f");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_superusers_new_password_does_not_end_with_the_old_one() {
     let (original, url, _) = archived(&format!("{SMALL} --groups 4")).await;
     let client = original.writer().await;

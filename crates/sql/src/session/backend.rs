@@ -44,6 +44,8 @@ pub struct SharedState {
     /// Where the cluster runs. The server sets it before the first session.
     pub site: std::sync::OnceLock<ledgerline_log::site::Site>,
     /// The server sets it before the first session.
+    pub home: std::sync::OnceLock<super::Home>,
+    /// The server sets it before the first session.
     pub provenance: std::sync::OnceLock<super::Provenance>,
     /// Runs a task that may compute for long where it holds up no short statement. The server sets it before
     /// the first session.
@@ -186,6 +188,7 @@ impl SharedState {
             started: datetime::now(),
             is_stranded: Default::default(),
             site: Default::default(),
+            home: Default::default(),
             provenance: Default::default(),
             slow_spawner: Default::default(),
             term_of_verdicts: Mutex::default(),

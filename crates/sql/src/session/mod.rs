@@ -45,6 +45,7 @@ pub(crate) use crate::monitor::TreeEvent;
 pub use crate::monitor::{Blocker, Overview, TableSize, TopStatement, Waiter};
 pub use crate::replication::SlotUpkeep;
 pub use crate::replication::subscriber::Launcher;
+pub use crate::replication::subscriber::site::Home;
 pub(crate) use crate::settings::set::{node_text, option_text};
 pub(crate) use crate::statement::plan_cache::statement::Statement;
 pub use backend::{

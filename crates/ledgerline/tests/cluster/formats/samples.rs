@@ -131,6 +131,11 @@ fn every_catalog_object_is_pinned() {
         catalog::encoding::encode,
         catalog::encoding::decode,
     );
+    format.stored::<ledgerline_server::Home, _>(
+        "SubscriptionHome",
+        catalog::encoding::encode,
+        catalog::encoding::decode,
+    );
     format.stored::<catalog::IdHorizon, _>(
         "IdHorizon",
         catalog::encoding::encode,

@@ -7,11 +7,14 @@ use ledgerline_engine::{Error, RowLock, Transaction, TreeId, Wait};
 use ledgerline_log::site::SiteId;
 use ledgerline_value::Result;
 
+use super::site::Home;
+
 /// Keeps these rows apart from the others of their tree.
 const KEY_PREFIX: u8 = 1;
 /// Follows a position's key in that of its history.
 const HISTORY_SUFFIX: u8 = 0;
 const ERROR_SUFFIX: u8 = 1;
+const HOME_SUFFIX: u8 = 2;
 const SITE_SUFFIX: u8 = u8::MAX;
 
 #[derive(Clone, Copy)]
@@ -55,7 +58,25 @@ impl Progress {
         txn.put(TreeId::SLOTS, &self.site_key(), &encode(&site)).await.sql()
     }
 
+    fn home_key(self) -> Vec<u8> {
+        [self.key(), vec![HOME_SUFFIX]].concat()
+    }
+
+    pub async fn read_home(self, txn: &mut Transaction) -> Result<Option<Home>> {
+        let latest = txn.latest().sql()?;
+        let stored = txn.get(&latest, TreeId::SLOTS, &self.home_key()).await.sql()?;
+        stored.as_deref().map(decode).transpose()
+    }
+
+    pub async fn store_home(self, txn: &mut Transaction, home: &Home) -> Result<()> {
+        txn.put(TreeId::SLOTS, &self.home_key(), &encode(home)).await.sql()
+    }
+
+    /// Erases the home too.
     pub async fn erase_site(self, txn: &mut Transaction) -> Result<()> {
+        if self.read_home(txn).await?.is_some() {
+            txn.delete(TreeId::SLOTS, &self.home_key()).await.sql()?;
+        }
         if self.read_site(txn).await?.is_some() {
             txn.delete(TreeId::SLOTS, &self.site_key()).await.sql()?;
         }
