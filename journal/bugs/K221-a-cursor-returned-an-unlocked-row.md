@@ -14,3 +14,10 @@ so the same can happen under those. PostgreSQL has that too under `sum`.
 
 ## Test
 `crates/sql/tests/schedules/lasting_meanings.txt`, which PostgreSQL plays too.
+
+## The other functions
+`first_value` and `nth_value` now stop reading at the row that they need. `lead`, `ntile` and aggregates must read ahead, so laziness cannot close the rest.
+Instead a window over locked rows notes when it read ahead, and the next `FETCH` gets `55000` if a rollback has undone that moment. PostgreSQL returns the unlocked row there. Locking the row again was rejected, since it may have changed, and the window's earlier results used it.
+A sort above a locking subquery still reads ahead unchecked, as PostgreSQL's does.
+
+The tests are in the same file. The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -47,7 +47,17 @@ impl CurrentRow<'_, '_> {
             RowNumber | Rank | DenseRank => self.at,
             Lag | Lead => self.neighbour().map_or(0, |row| row.max(0) as usize),
             PercentRank | CumeDist | Ntile => usize::MAX,
-            FirstValue | LastValue | NthValue | Aggregate(_) => self.frame()?.end,
+            FirstValue | NthValue => {
+                let frame = self.frame()?;
+                let nth = if self.call.function == NthValue {
+                    self.inputs(self.at)[1].as_int()
+                } else {
+                    None
+                };
+                let skipped = nth.unwrap_or(1).max(1) as usize - 1;
+                self.members(frame.clone()).nth(skipped).unwrap_or(frame.end)
+            }
+            LastValue | Aggregate(_) => self.frame()?.end,
         })
     }
 

@@ -10,9 +10,10 @@ use std::ops::Range;
 use ledgerline_catalog::row_format::{Rows, row_bytes};
 use ledgerline_planner::expr::{AggregateCall, UserAggregate};
 use ledgerline_planner::logical::WindowFunction;
-use ledgerline_planner::plan::Window;
+use ledgerline_planner::plan::{Op, PlanNode, Window};
 use ledgerline_value::key::Order;
-use ledgerline_value::{Accumulator, Result, Value};
+use ledgerline_value::stack::with_stack;
+use ledgerline_value::{Accumulator, Result, Value, error};
 
 use self::current_row::CurrentRow;
 use self::sliding_frame::SlidingFrame;
@@ -34,6 +35,10 @@ pub(super) struct Windowing<'p> {
     /// Whether no row is read before a call needs it, so that the last group of peers may be incomplete.
     /// Reading a row may lock it, and `ROLLBACK TO` would free that lock before a cursor gave the row.
     is_row_by_row: bool,
+    /// Whether reading a row locks it.
+    locks: bool,
+    /// If so, where the transaction stood when the last row was read.
+    read_at: u64,
     budget: Option<Budget>,
     /// The next of the held rows to give, and its peer group.
     at: usize,
@@ -78,8 +83,13 @@ impl<'p> Windowing<'p> {
             is_row_by_row: plan.input.has_effects()
                 && plan.calls.iter().all(|(call, _)| {
                     use WindowFunction::*;
-                    matches!(call.function, RowNumber | Rank | DenseRank | Lag | Lead)
+                    matches!(
+                        call.function,
+                        RowNumber | Rank | DenseRank | Lag | Lead | FirstValue | NthValue
+                    )
                 }),
+            locks: locks_rows(&plan.input),
+            read_at: 0,
             budget: None,
             at: 0,
             group: 0,
@@ -226,12 +236,37 @@ impl<'p> Windowing<'p> {
     }
 }
 
+fn locks_rows(node: &PlanNode) -> bool {
+    node.has_effects()
+        && (matches!(node.op, Op::Lock { .. })
+            || with_stack(|| node.inputs().into_iter().any(locks_rows)))
+}
+
 fn counts_only(plan: &Window) -> bool {
     plan.calls.iter().all(|(call, _)| call.function == WindowFunction::RowNumber)
 }
 
 impl Operator for Windowing<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        let ahead = |it: &Self| it.held.rows.len() - it.at + it.input.remaining();
+        let (was_ahead, given) = (ahead(self), out.len());
+        if self.locks && was_ahead > 0 && run.cx.transaction.rollbacks.has_undone(self.read_at) {
+            return Err(error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the cursor's window has read rows ahead, and a rollback has freed their locks"
+            )
+            .with_hint("Declare the cursor again."));
+        }
+        self.compute(run, out, want).await?;
+        if self.locks && ahead(self) > 0 && ahead(self) + (out.len() - given) > was_ahead {
+            self.read_at = run.cx.transaction.rollbacks.watch();
+        }
+        Ok(())
+    }
+}
+
+impl Windowing<'_> {
+    async fn compute(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
         while out.has_room(want)
             && (self.at < self.held.rows.len()
                 || self.is_row_by_row && self.read_one(run).await?

@@ -55,8 +55,38 @@ pub(crate) struct TransactionState {
     pub(crate) deferred: Deferred,
     /// The memory charged for what the transaction has added to the catalog, if it has added any.
     pub(crate) catalog_memory: Option<Charge>,
+    pub(crate) rollbacks: Rollbacks,
     /// The work done since the task last yielded or the transaction began, counted in rows scanned.
     pub(crate) work: usize,
+}
+
+/// Tells a cursor whether a rollback to a savepoint has undone what it did earlier, such as locking rows ahead.
+#[derive(Default)]
+pub(crate) struct Rollbacks {
+    /// How many moments have been asked for. A savepoint notes it.
+    moments: u64,
+    /// The ranges of moments that have been undone, in their order.
+    undone: Vec<std::ops::Range<u64>>,
+}
+
+impl Rollbacks {
+    /// Returns the present moment.
+    pub(crate) fn watch(&mut self) -> u64 {
+        self.moments += 1;
+        self.moments - 1
+    }
+
+    pub(crate) fn has_undone(&self, moment: u64) -> bool {
+        let after = self.undone.partition_point(|range| range.end <= moment);
+        self.undone.get(after).is_some_and(|range| range.contains(&moment))
+    }
+
+    fn undo_since(&mut self, moment: u64) {
+        if moment < self.moments {
+            self.undone.truncate(self.undone.partition_point(|range| range.start < moment));
+            self.undone.push(moment..self.moments);
+        }
+    }
 }
 
 /// The part of a [`TransactionState`] that a rollback to a savepoint restores.
@@ -67,6 +97,7 @@ pub(super) struct TransactionMark {
     deferred: DeferredMark,
     /// How many times the transaction had asked to listen, to stop or to notify.
     pending_notify: usize,
+    moment: u64,
 }
 
 impl TransactionState {
@@ -87,11 +118,13 @@ impl TransactionState {
             new_labels: self.new_labels.len(),
             deferred: self.deferred.mark(),
             pending_notify: self.pending_notify.as_ref().map_or(0, |pending| pending.mark()),
+            moment: self.rollbacks.moments,
         }
     }
 
     pub(super) fn return_to(&mut self, mark: &TransactionMark) {
-        let TransactionMark { read_only: _, new_labels, deferred, pending_notify } = mark;
+        let TransactionMark { read_only: _, new_labels, deferred, pending_notify, moment } = mark;
+        self.rollbacks.undo_since(*moment);
         self.new_labels.truncate(*new_labels);
         self.deferred.return_to(deferred);
         if let Some(pending) = &mut self.pending_notify {
