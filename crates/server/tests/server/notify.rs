@@ -180,6 +180,30 @@ async fn a_listener_that_falls_behind_is_ended_and_nobody_else_suffers() {
 }
 
 #[tokio::test]
+async fn a_role_that_writes_to_no_table_cannot_end_a_listener_by_a_flood() {
+    let node = Node::writer();
+    node.engine.memory().set_limit(64 << 20);
+    let (mut busy, mut sender) = (listener(&node).await, node.raw().await);
+    busy.query("CREATE ROLE guest; CREATE ROLE app; CREATE TABLE t (); GRANT INSERT ON t TO app")
+        .await;
+    busy.query("BEGIN").await;
+    let burst = "SELECT count(pg_notify('c', lpad(i::text, 7999))) FROM generate_series(1, 100) i";
+    sender.query("SET ROLE guest; CREATE TEMP TABLE own ()").await;
+    let mut answer = String::new();
+    for _ in 0..20 {
+        answer = sender.query(burst).await;
+    }
+    assert!(answer.ends_with("ERROR 54000, ready I"), "{answer}");
+    assert_eq!(busy.query("SELECT 1").await, "T, (1), SELECT 1, ready T");
+
+    // Nor can the listener stop a role that does write.
+    sender.query("SET ROLE app").await;
+    for _ in 0..20 {
+        assert_eq!(sender.query(burst).await, "T, (100), SELECT 1, ready I");
+    }
+}
+
+#[tokio::test]
 async fn a_session_hears_all_of_its_own_large_commit_before_it_is_ready() {
     let node = Node::writer();
     let mut listener = listener(&node).await;
