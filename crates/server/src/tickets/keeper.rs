@@ -118,6 +118,9 @@ impl Keeper<'_> {
                 register.join(Some(cluster), &places);
             } else if register.period == self.period.0 && self.period.1.elapsed() >= PERIOD {
                 register.begin_period();
+            } else if wants_block {
+                // A store that forgets this claim then lacks a key too, even if another has taken its number.
+                register.add_key();
             }
             // A store that has been rebuilt has forgotten the blocks that running nodes draw from.
             register.pid_claims =
@@ -128,11 +131,11 @@ impl Keeper<'_> {
         let Some(written) = meta::update(self.store, REGISTER_KEY, change).await? else {
             return Ok(());
         };
-        if wants_block {
-            node.pids.add_block(written.value.pid_claims - 1);
-        }
         (self.has_joined, self.must_void, self.written_at) = (true, false, Instant::now());
         self.publish(&written);
+        if wants_block {
+            node.pids.add_block(written.value.pid_claims - 1, rand::random());
+        }
         let mut unrecorded = tickets.unrecorded.lock();
         ends.into_iter().for_each(|range| unrecorded.remove(range));
         tickets.rounds.send_modify(|rounds| (rounds.read, rounds.written) = (round, round));
@@ -144,6 +147,12 @@ impl Keeper<'_> {
             return;
         } else if register.period != self.period.0 {
             self.period = (register.period, Instant::now());
+        }
+        let former = self.shared.tickets.known.read().clone();
+        // The keys are dropped all at once if the store has gone back, when it may have given this node's block twice.
+        if !former.keys.is_empty() && !former.keys.iter().any(|key| register.keys.contains(key)) {
+            self.shared.node.pids.leave_blocks();
+            self.shared.tickets.wake_keeper.notify_one();
         }
         let known = self.shared.tickets.learn(register);
         // A session may have come here while its last node was ending it.

@@ -84,7 +84,9 @@ pub struct Holder {
 
 impl Known {
     fn is_ahead_of(&self, register: &Register) -> bool {
-        register.pid_claims < self.pid_claims || register.has_forgotten(self.period, &self.ended)
+        register.pid_claims < self.pid_claims
+            || register.has_forgotten(self.period, &self.ended)
+            || self.keys.last().is_some_and(|newest| register.has_lost_key(self.period, newest))
     }
 }
 

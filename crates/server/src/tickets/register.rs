@@ -88,6 +88,11 @@ impl Register {
         ended.iter().any(|range| own.gaps(range).next().is_some())
     }
 
+    /// Says whether this lacks a key that was the newest in `period`. Only a full list drops one within its period.
+    pub(super) fn has_lost_key(&self, period: u64, newest: &Key) -> bool {
+        self.period == period && self.keys.len() < MAX_KEYS && !self.keys.contains(newest)
+    }
+
     pub(super) fn begin_period(&mut self) {
         self.period = self.period.wrapping_add(1);
         let oldest = self.period.saturating_sub(LATER_PERIODS);
@@ -96,7 +101,7 @@ impl Register {
         self.add_key();
     }
 
-    fn add_key(&mut self) {
+    pub(super) fn add_key(&mut self) {
         if self.keys.len() >= MAX_KEYS {
             // The first keys of a period have signed the most tickets.
             self.keys.pop_if(|newest| newest.period == self.period);
