@@ -9,5 +9,9 @@ Found by a model testing what the product assumes of its surroundings.
 - **Control:** with `sslrootcert` it passes.
 - **Cause:** `config` in crates/source/src/tls.rs takes the system's authorities by default, and libpq takes that file (PostgreSQL's manual, "SSL Support"). `dump` in import/schema.rs does not bridge the two.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11604-the-manuals-import-fails-with-a-public-authority.py) is expected to fail.
+## Fix
+`pg_dump` is given the file of the system's authorities, with `verify-full`, which is what the command's own connections demand.
+
+## Test
+`libpq_is_given_the_file_of_the_systems_authorities` in `crates/source/src/conninfo.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -10,5 +10,10 @@ Found by a model testing what the product assumes of its surroundings.
 - **Control:** a certificate of version 3 under the same kind of authority works.
 - **Cause:** `Verifier` in crates/source/src/tls.rs leaves the handshake's signature to webpki, which parses only version 3. `dial` in login.rs has no second try without TLS, as libpq's `prefer` has.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11605-a-source-with-postgresqls-documented-certificate-cannot-be-reached.py) is expected to fail.
+## Fix
+Where no authority is checked, the handshake's signature is not checked either. It proved nothing there, since anybody can make a certificate and sign with it. So `prefer` and `require` connect.
+The modes that verify still need version 3, since the library builds no chain from any other. [The script](../../checks/known-bugs/W11605-a-source-with-postgresqls-documented-certificate-cannot-be-reached.py) now shows that.
+
+## Test
+`a_source_whose_certificate_was_made_as_postgresqls_manual_says_can_be_reached` in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -68,6 +68,13 @@ impl ConnInfo {
     /// Spells out the port and the database, which libpq would otherwise take from its environment, and the
     /// TLS that an authority demands here, which libpq would do without.
     pub fn with_defaults(mut self) -> ConnInfo {
+        // libpq would look for the system's authorities in `~/.postgresql`, and knows `system` only from version 16 on.
+        if crate::tls::authority(&self) == Some("system")
+            && let Some(file) = openssl_probe::probe().cert_file
+        {
+            self.pairs.insert("sslrootcert".into(), file.to_string_lossy().into_owned());
+            self.pairs.insert("sslmode".into(), "verify-full".into());
+        }
         if self.get("sslrootcert").is_some() {
             let mode = crate::tls::mode(&self).to_owned();
             self = self.or_default("sslmode", &mode);
@@ -205,6 +212,12 @@ mod tests {
             let info = ConnInfo::parse(&format!("host=a {given}")).unwrap().with_defaults();
             assert_eq!(info.get("sslmode"), mode, "{given}");
         }
+    }
+
+    #[test]
+    fn libpq_is_given_the_file_of_the_systems_authorities() {
+        let info = ConnInfo::parse("host=a sslmode=verify-full").unwrap().with_defaults();
+        assert!(std::path::Path::new(info.get("sslrootcert").unwrap()).is_file());
     }
 
     #[test]

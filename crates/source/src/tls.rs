@@ -15,7 +15,8 @@ use crate::ConnInfo;
 
 #[derive(Debug)]
 struct Verifier {
-    /// `None` if any certificate will do.
+    /// `None` if any certificate will do. Its signature then proves nothing, since anybody can make both. It is not
+    /// checked, which would take a certificate of X.509 version 3, and PostgreSQL's manual makes one of version 1.
     roots: Option<RootCertStore>,
     checks_name: bool,
     algorithms: WebPkiSupportedAlgorithms,
@@ -30,9 +31,13 @@ pub(crate) fn mode(info: &ConnInfo) -> &str {
     })
 }
 
+/// The file of the authorities that are trusted, or `system`.
+pub(crate) fn authority(info: &ConnInfo) -> Option<&str> {
+    info.get("sslrootcert").or(mode(info).starts_with("verify").then_some("system"))
+}
+
 pub(crate) fn config(info: &ConnInfo) -> Result<Arc<ClientConfig>> {
-    let authority =
-        info.get("sslrootcert").or(mode(info).starts_with("verify").then_some("system"));
+    let authority = authority(info);
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs no cmake")]
     let provider = Arc::new(crypto::ring::default_provider());
     let verifier = Verifier {
@@ -89,6 +94,9 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        if self.roots.is_none() {
+            return Ok(HandshakeSignatureValid::assertion());
+        }
         crypto::verify_tls12_signature(message, certificate, signature, &self.algorithms)
     }
 
@@ -98,6 +106,9 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        if self.roots.is_none() {
+            return Ok(HandshakeSignatureValid::assertion());
+        }
         crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
     }
 
