@@ -9,5 +9,10 @@ Found by a model testing imports and change streams.
 - **Control:** a dump from just before `--return` restores.
 - **Cause:** `Closing::begin` stores `ledgerline.closed_by` as an ordinary setting of the database. The dump sets it before the schema, and `Context::require_open` in `crates/sql/src/closed.rs` then refuses the rest.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11907-the-dump-of-a-returned-database-does-not-restore.py) is expected to fail.
+## Fix
+A closing names its cluster and database, and `ALTER DATABASE` on any other does not store it. That is checked only when the value is set, so a restored volume stays closed. Hiding the setting from the catalog was rejected, as operators and the command read it there.
+A closing that release 0.3.0 made names no database, so its dump still needs that line removed.
+
+## Test
+`the_setting_that_a_dump_takes_from_a_closed_database_closes_no_other` in `crates/ledgerline/tests/cluster/replication/import_return.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -8,5 +8,9 @@ Found by a model testing clients and connectors.
 - **Control:** the same before `--return`. **How often:** 3 of 3.
 - **Cause:** `sql/src/closed.rs` lets only some of those statements through.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W13113-a-database-that-has-returned-refuses-changes-of-roles-and-databases.py) is expected to fail.
+## Fix
+Renaming, a change of owner, grants and comments pass if their object is a role or a database.
+
+## Test
+`crates/server/tests/server/closed_databases.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

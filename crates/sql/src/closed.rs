@@ -11,9 +11,11 @@
 //! The rule is read from the statement's own catalog, so it holds through failovers. A transaction that is open
 //! already may still commit, and whoever closes the database must end those.
 
+use ledgerline_catalog::Database;
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, SqlError, error};
 use pg_query::NodeEnum;
+use pg_query::protobuf::ObjectType;
 
 use crate::Context;
 use crate::settings::table::CLOSED_BY;
@@ -30,6 +32,22 @@ impl Context {
     }
 }
 
+/// Call when a database's settings have changed. A dump stores them before its first table, so the restore of a closed
+/// database would close the new one, and fail from there on. A closing that ends with `in database CLUSTER/OID` is
+/// therefore not taken by any other database. One that stands already stays, as on a restored volume.
+pub(crate) fn drop_foreign_closing(
+    cx: &Context,
+    before: &[(String, String)],
+    database: &mut Database,
+) {
+    let Some(cluster) = cx.txn.cluster() else { return };
+    let own = format!("{cluster}/{}", database.id.0);
+    database.settings.retain(|setting @ (name, closer)| {
+        let is_foreign = closer.rsplit_once(" in database ").is_some_and(|(_, of)| of != own);
+        name != CLOSED_BY || !is_foreign || before.contains(setting)
+    });
+}
+
 #[cold]
 fn refusal(database: &str, closer: &str) -> SqlError {
     error!(READ_ONLY_SQL_TRANSACTION, "database \"{database}\" was closed to writes by {closer}")
@@ -43,6 +61,14 @@ fn refusal(database: &str, closer: &str) -> SqlError {
 /// that is rebuilt has the same rows.
 pub(crate) fn permits(statement: &NodeEnum) -> bool {
     use NodeEnum::*;
+    let is_shared = |kind| matches!(kind, ObjectType::ObjectRole | ObjectType::ObjectDatabase);
+    match statement {
+        RenameStmt(it) => return is_shared(it.rename_type()),
+        AlterOwnerStmt(it) => return is_shared(it.object_type()),
+        GrantStmt(it) => return is_shared(it.objtype()),
+        CommentStmt(it) => return is_shared(it.objtype()),
+        _ => {}
+    }
     matches!(
         statement,
         AlterDatabaseSetStmt(_)

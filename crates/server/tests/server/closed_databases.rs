@@ -46,6 +46,17 @@ async fn a_closed_database_refuses_every_write_of_older_sessions_and_on_the_next
     let client = node.client().await;
     assert_eq!(ask(&client, "TABLE t").await, "1");
     ask(&client, "ALTER ROLE owner PASSWORD 'rotated'").await;
+    let shared =
+        "ALTER ROLE owner RENAME TO former; ALTER DATABASE ledgerline OWNER TO CURRENT_USER;
+        REVOKE CONNECT ON DATABASE ledgerline FROM former; COMMENT ON ROLE former IS 'gone'";
+    ask(&client, shared).await;
+    for sql in [
+        "ALTER TABLE t RENAME TO u",
+        "ALTER SCHEMA public OWNER TO former",
+        "GRANT ALL ON t TO former",
+    ] {
+        assert_eq!(code(client.batch_execute(sql).await), "25006", "{sql}");
+    }
     ask(&node.client().await, reopen).await;
     assert_eq!(ask(&client, "INSERT INTO t VALUES (nextval('s')) RETURNING id").await, "1");
 }

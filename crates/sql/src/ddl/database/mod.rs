@@ -115,7 +115,9 @@ pub(super) async fn alter_settings(
     statement: &AlterDatabaseSetStmt,
 ) -> Result<()> {
     let mut database = draft(cx, &statement.dbname)?;
+    let before = database.settings.clone();
     apply_setting(cx, &mut database.settings, required(&statement.setstmt)?)?;
+    crate::closed::drop_foreign_closing(cx, &before, &mut database);
     if database.id != DatabaseId::FIRST && database.settings.iter().any(|it| it.0 == SLOT_BOUND) {
         bail!(
             CANT_CHANGE_RUNTIME_PARAM,
