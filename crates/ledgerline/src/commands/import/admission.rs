@@ -72,6 +72,14 @@ impl Admission {
                  END IF;"
             );
         }
-        format!("DO {}", quote_literal(&format!("BEGIN {body} END")))
+        // A login that holds the grant option itself would act in its own name, and miss the owner's grants.
+        let as_owner = format!(
+            "DECLARE login text := current_setting('role'); BEGIN
+                 PERFORM set_config('role', pg_get_userbyid(datdba), true) FROM pg_database WHERE datname = current_database();
+                 {body}
+                 PERFORM set_config('role', login, true);
+             END"
+        );
+        format!("DO {}", quote_literal(&as_owner))
     }
 }

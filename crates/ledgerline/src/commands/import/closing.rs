@@ -8,6 +8,7 @@ use ledgerline_source::Connection;
 
 use super::POLL;
 use super::pause::alter_database;
+use super::record::Destination;
 use super::sides::Side;
 
 const SETTING: &str = "ledgerline.closed_by";
@@ -16,8 +17,10 @@ const SETTING: &str = "ledgerline.closed_by";
 pub struct Closing(String);
 
 impl Closing {
-    pub fn new() -> Closing {
-        Closing(format!("import --return {:08x}", rand::random::<u32>()))
+    /// It names the `database`, so that another which is restored from its dump is not closed.
+    pub fn new(database: Option<Destination>) -> Closing {
+        let of = database.map(|it| format!(" in database {}/{}", it.cluster, it.database));
+        Closing(format!("import --return {:08x}{}", rand::random::<u32>(), of.unwrap_or_default()))
     }
 
     /// Returns once no transaction can commit a write any more.
@@ -29,6 +32,7 @@ impl Closing {
         );
         let close = format!("{} SET {SETTING} = '{}'", alter_database(target).await?, self.0);
         target.execute(&close).await?;
+        self.require_standing(target).await?;
 
         // A stream writes nothing, and the source needs its own.
         let others = "SELECT pid FROM pg_stat_activity WHERE datname = current_database()

@@ -1,31 +1,16 @@
 //! What a dump leaves out of the database itself: its owner, grants, limit, comment and settings.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::Context;
-use ledgerline_source::{Connection, Mode};
 use ledgerline_value::builtin::quote_ident;
 
-use super::login::{self, IS_SUPERUSER};
+use super::login::IS_SUPERUSER;
 use super::schema::{RELATIONS, Script};
-use super::sides::{Side, explain};
+use super::sides::Side;
+use super::{Import, definitions, settings};
 
 const CURRENT: &str = "pg_database WHERE datname = current_database()";
-
-/// The settings that change what a statement stores or answers, each with the spellings of Ledgerline's default.
-const MEANINGFUL_SETTINGS: [(&str, &[&str]); 11] = [
-    ("array_nulls", &["on"]),
-    ("bytea_output", &["hex"]),
-    ("datestyle", &["iso, mdy"]),
-    ("default_text_search_config", &["pg_catalog.english"]),
-    ("default_transaction_isolation", &["read committed"]),
-    ("extra_float_digits", &["1"]),
-    ("intervalstyle", &["postgres"]),
-    ("search_path", &["\"$user\", public"]),
-    ("standard_conforming_strings", &["on"]),
-    ("timezone", &["utc", "etc/utc", "gmt"]),
-    ("transform_null_equals", &["off"]),
-];
 
 struct Database {
     name: String,
@@ -76,20 +61,16 @@ impl Database {
     }
 }
 
-pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> anyhow::Result<()> {
+pub async fn plan(import: &mut Import, script: &mut Script) -> anyhow::Result<()> {
+    let in_use = settings::of_source(import).await?;
+    let Import { source, target, accepted_differences, .. } = import;
     let (theirs, ours) = (Database::read(source).await?, Database::read(target).await?);
-    let settings = Settings::read(source, target).await?;
-    if target.exists(RELATIONS).await? {
+    let is_in_use = target.exists(RELATIONS).await?;
+    if is_in_use {
         let name = &ours.name;
         script.problems.extend(theirs.harms_to(&ours).iter().map(|harm| {
             format!(
                 "{harm} database {name}, which is not empty; import into a new one, or make the two alike"
-            )
-        }));
-        script.problems.extend(settings.changes_of_meaning().map(|(setting, value)| {
-            format!(
-                "{setting} = {value}: it would apply to database {name}, which is not empty; \
-                 import into a new one, or make the two alike with ALTER DATABASE"
             )
         }));
     }
@@ -111,8 +92,34 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
     }
     script.comment(&database, &theirs.comment);
 
-    for [setting, value] in settings.theirs.values() {
-        script.store_setting(&database, setting, value);
+    let (stored, kept) = (settings::stored(source).await?, settings::stored(target).await?);
+    let former = target.retry(settings::of_ledgerline).await?;
+    let mut wanted = stored.clone();
+    wanted.extend(in_use.clone());
+    for (setting, value) in &wanted {
+        let object = settings::object(setting);
+        let is_same = |it: &String| settings::plain(setting, it) == settings::plain(setting, value);
+        let changes_meaning =
+            in_use.contains_key(setting) && !former.get(setting).is_some_and(is_same);
+        // A value that Ledgerline has stored outranks that of the source's server, but not that of its database.
+        let is_needed =
+            stored.contains_key(setting) || changes_meaning && !kept.contains_key(setting);
+        if !is_needed || accepted_differences.contains(&object) {
+            continue;
+        }
+        if changes_meaning && is_in_use {
+            script.problems.push(format!(
+                "{setting} = {value}: it would apply to database {}, which is not empty; \
+                 import into a new one, or make the two alike with ALTER DATABASE",
+                ours.name
+            ));
+        }
+        match settings::refusal(target, setting, value).await? {
+            Some(why) => {
+                script.problems.push(definitions::problem(&object, &why, "change it on the source"))
+            }
+            None => script.store_setting(&database, setting, value),
+        }
     }
     let operator = target.value("SELECT current_user").await?;
     let sql = format!(
@@ -127,85 +134,6 @@ pub async fn plan(source: &mut Side, target: &mut Side, script: &mut Script) -> 
         }
     }
     Ok(())
-}
-
-/// The settings for all of a database's roles, by their names in lower case.
-struct Settings {
-    /// What Ledgerline's database is to store, each with its name as the source spells it.
-    theirs: BTreeMap<String, [String; 2]>,
-    /// What it has stored already.
-    ours: BTreeMap<String, String>,
-}
-
-impl Settings {
-    async fn read(source: &mut Side, target: &mut Side) -> anyhow::Result<Settings> {
-        // What `ALTER ROLE ALL` has set comes first, as the database's own values override it.
-        let stored = format!(
-            "SELECT option_name, option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
-             WHERE setdatabase IN (0, (SELECT oid FROM {CURRENT})) AND setrole = 0 ORDER BY setdatabase"
-        );
-        let ours = target.query(&stored).await?.into_iter();
-        let ours: BTreeMap<_, _> = ours.map(|[name, value]| (name.to_lowercase(), value)).collect();
-        // This session's own values hide some from `pg_settings`, which also lacks the custom ones.
-        // Those of a library that is not loaded look custom, and Ledgerline has its own `pg_stat_statements`.
-        let servers = "SELECT DISTINCT ON (name) name, setting
-            FROM (SELECT lower(name), setting, seqno FROM pg_file_settings WHERE error IS NULL
-                UNION ALL SELECT lower(name), setting, NULL FROM pg_settings WHERE source = 'command line'
-            ) AS given (name, setting, place)
-            WHERE name !~ '^pg_stat_statements[.]'
-                AND name NOT IN (SELECT lower(name) FROM pg_settings WHERE name ~ '[.]')
-            ORDER BY name, place DESC NULLS FIRST";
-        let mut given = match login::is_superuser(source).await? {
-            true => source.query(servers).await?,
-            false => Settings::shown_to_a_client(source).await?,
-        };
-        given
-            .retain(|[name, value]| !ours.contains_key(name) && changes_meaning(name, value, None));
-        given.extend(source.query(&stored).await?);
-        let theirs = given.into_iter().map(|[name, value]| (name.to_lowercase(), [name, value]));
-        Ok(Settings { theirs: theirs.collect(), ours })
-    }
-
-    /// Returns the server's settings for a login that cannot read its files. It takes a session that sets nothing.
-    async fn shown_to_a_client(source: &Side) -> anyhow::Result<Vec<[String; 2]>> {
-        let names = MEANINGFUL_SETTINGS.map(|(name, _)| name).join(",");
-        let sql = format!(
-            "SELECT pg_catalog.lower(name), setting, source FROM pg_catalog.pg_settings
-             WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY ('{{{names}}}')"
-        );
-        let info = source.info.clone().without("options");
-        let mut plain = Connection::open(&info, Mode::Plain).await.map_err(explain)?;
-        let mut given = Vec::new();
-        for [name, value, origin] in plain.query(&sql).await.map_err(explain)? {
-            match &*origin {
-                "configuration file" | "command line" => given.push([name, value]),
-                "user" | "database user" => {
-                    say!("Not carried: the server's {name}, which the login's own setting hides.")
-                }
-                _ => {}
-            }
-        }
-        say!("Not carried: custom settings in the server's files, which the login cannot read.");
-        Ok(given)
-    }
-
-    /// Those by which the statements of the database's present clients would store or answer something else.
-    fn changes_of_meaning(&self) -> impl Iterator<Item = (&String, &String)> {
-        let theirs = self.theirs.iter().map(|(name, [_, value])| (name, value));
-        theirs.filter(|(name, value)| changes_meaning(name, value, self.ours.get(*name)))
-    }
-}
-
-/// Whether `value` makes a statement mean something else than `former` does, or than Ledgerline's default.
-fn changes_meaning(name: &str, value: &str, former: Option<&String>) -> bool {
-    let Some((_, defaults)) = MEANINGFUL_SETTINGS.iter().find(|(known, _)| *known == name) else {
-        return name.contains('.') && former.is_none_or(|it| it != value);
-    };
-    let is_default = |value: &str| defaults.contains(&&*value.to_lowercase());
-    match former.filter(|it| !is_default(it)) {
-        Some(former) => !former.eq_ignore_ascii_case(value),
-        None => !is_default(value),
-    }
 }
 
 async fn plan_grants(source: &mut Side, database: &str, script: &mut Script) -> anyhow::Result<()> {

@@ -8,6 +8,9 @@ use std::ops::Range;
 
 use pg_query::protobuf::Token;
 
+use super::schema::RELATIONS;
+use super::sides::Side;
+
 /// For each kind of change, the number of statements that it was made in.
 #[derive(Default)]
 pub struct Changes(BTreeMap<&'static str, usize>);
@@ -66,7 +69,10 @@ impl<'a> Words<'a> {
             }
             ["ALTER", "TABLE", .., "NOT", "NULL", column, "NOT", "VALID"] if *column != ")" => {
                 Some((
-                    self.replaced(count - 5..count - 2, &format!("CHECK ({column} IS NOT NULL)")),
+                    self.replaced(
+                        count - 5..count - 2,
+                        &format!("CHECK ({column} IS DISTINCT FROM NULL)"),
+                    ),
                     "NOT NULL … NOT VALID, which becomes a check of the same name",
                 ))
             }
@@ -104,6 +110,23 @@ impl Changes {
     }
 }
 
+/// From PostgreSQL 17 on a partition shares its parent's identity, of which a dump says nothing. Here it lacks that, so
+/// these statements give it a default from the same sequence.
+pub async fn partitions_identities(source: &mut Side) -> anyhow::Result<Vec<String>> {
+    let sql = format!(
+        "SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT nextval(%L)', name, attname,
+             pg_get_serial_sequence(pg_partition_root(c.oid)::text, attname))
+         FROM {RELATIONS} JOIN pg_attribute ON attrelid = c.oid
+         WHERE relispartition AND attidentity <> '' AND current_setting('server_version_num')::int >= 170000"
+    );
+    let statements = source.column(&sql).await?;
+    if !statements.is_empty() {
+        let what = "a partition's identity, which becomes a default from its parent's sequence";
+        Changes([(what, statements.len())].into()).report();
+    }
+    Ok(statements)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -121,7 +144,7 @@ mod tests {
             (r#"ALTER TABLE ONLY "t" ALTER COLUMN "é" SET STORAGE EXTERNAL"#, ""),
             (
                 r#"ALTER TABLE "é" ADD CONSTRAINT "n" NOT NULL "a" NOT VALID"#,
-                r#"ALTER TABLE "é" ADD CONSTRAINT "n" CHECK ("a" IS NOT NULL) NOT VALID"#,
+                r#"ALTER TABLE "é" ADD CONSTRAINT "n" CHECK ("a" IS DISTINCT FROM NULL) NOT VALID"#,
             ),
             (
                 "CREATE TABLE t (a int GENERATED ALWAYS AS ((1)) STORED, \

@@ -16,11 +16,11 @@ use super::admission::Admission;
 use super::closing::{self, Closing};
 use super::follower::Follower;
 use super::interruptions::Interruptions;
-use super::record::{Destination, Pause};
+use super::record::{Destination, ENDS_IF_STALLED, Pause};
 use super::schema::RELATIONS;
 use super::sides::Side;
 use super::way_back::{self, WayBack};
-use super::{SUBSCRIPTION, compare, guard, inventory, login, pause, schema, sequences};
+use super::{SUBSCRIPTION, compare, guard, inventory, login, new_tables, pause, schema, sequences};
 
 /// `--accept-loss` goes on without Ledgerline if asking or closing that takes this long.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -72,7 +72,7 @@ pub async fn run(source: &mut Side, target: &mut Side, compares: bool) -> anyhow
     follower.catch_up(source, target).await?;
 
     let mut interruptions = Interruptions::watch()?;
-    let (closing, paused) = (Closing::new(), Instant::now());
+    let (closing, paused) = (Closing::new(Destination::of(target).await?), Instant::now());
     say!("Stopping Ledgerline's writes.");
     let work = hand_back(source, target, &follower, &closing, &former, compares);
     if let Err(error) = interruptions.unless(work).await {
@@ -142,7 +142,7 @@ async fn commit_while_closed(
 ) -> anyhow::Result<()> {
     let script = format!("{script}; COMMIT");
     let work = async |source: &mut Connection| {
-        source.execute(BEGIN_UNDER_LOCK).await?;
+        source.execute(&format!("{BEGIN_UNDER_LOCK}; {ENDS_IF_STALLED}")).await?;
         let standing = closing.require_standing(target).await;
         source.query::<1>(if standing.is_ok() { &script } else { "ROLLBACK" }).await?;
         Ok(standing)
@@ -172,7 +172,8 @@ async fn opening(
         admission.keep_only(&Admission::read(target).await?);
     }
     let undo = former.undo(&pause::alter_database(source).await?);
-    Ok(format!("{undo}; {}", follower.map(Follower::mark_returned).unwrap_or_default()))
+    let unbar = new_tables::unbar(&former.barred_creators);
+    Ok(format!("{unbar}; {undo}; {}", follower.map(Follower::mark_returned).unwrap_or_default()))
 }
 
 /// Whether the source is still as `--finish` has left it.
@@ -251,7 +252,7 @@ pub async fn without_ledgerline(
             say!("No column shows how far {name} has come. Set it yourself.");
         }
         let open = opening(source, target.as_deref_mut(), &former, follower.as_ref()).await?;
-        let closing = Closing::new();
+        let closing = Closing::new(former.destination);
         if let Some(target) = &mut target {
             // A cluster that lets clients in, and cannot commit, is the very case for this option.
             has_closed = matches!(timeout(PATIENCE, closing.begin(target)).await, Ok(Ok(())));

@@ -11,7 +11,8 @@ use super::record::{Destination, Pause};
 use super::views::Views;
 use super::way_back::{self, WayBack};
 use super::{
-    HALT, Import, RESUME, compare, definitions, locale, login, pause, roles, schema, sequences,
+    HALT, Import, RESUME, compare, definitions, locale, login, new_tables, pause, roles, schema,
+    sequences,
 };
 
 /// The source is given back to its clients if the pause lasts this long.
@@ -28,10 +29,14 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
     };
 
     let destination = Destination::of(&mut import.target).await?;
-    let pause = Pause { destination, ..Pause::plan(&mut import.source).await? };
+    let mut pause = Pause { destination, ..Pause::plan(&mut import.source).await? };
+    let watches = new_tables::may_watch(&mut import.source).await?;
+    if !watches && !keeps_way_back && !pause.had_moved {
+        pause.barred_creators = new_tables::creators(&mut import.source).await?;
+    }
     say!("Stopping the source's writes.");
     let paused = Instant::now();
-    let work = hand_over(import, &pause, &compared, views, way_back.as_ref());
+    let work = hand_over(import, &pause, &compared, views, way_back.as_ref(), watches);
     let handed_over = tokio::select! {
         outcome = interruptions.unless(work) => outcome,
         () = tokio::time::sleep(PAUSE_LIMIT) => Err(anyhow!("the last changes took too long")),
@@ -73,6 +78,10 @@ async fn prepare(import: &mut Import) -> anyhow::Result<(Inventory, Views)> {
     import.alter_subscription(RESUME).await?;
     let mut views = Views::default();
     views.copy(import).await?;
+    // This reads whole tables, so it comes as late as it can without lengthening the pause.
+    let Import { source, target, accepted_differences, .. } = import;
+    schema::report(&locale::stored_searches(source, accepted_differences).await?)?;
+    schema::list_replication(source, target).await?;
     import.catch_up().await?;
     Ok((inventory, views))
 }
@@ -91,6 +100,7 @@ async fn hand_over(
     compared: &Inventory,
     mut views: Views,
     way_back: Option<&WayBack>,
+    watches: bool,
 ) -> anyhow::Result<()> {
     pause.begin(import).await?;
     require_movable(import).await?;
@@ -109,5 +119,5 @@ async fn hand_over(
     if let Some(way_back) = way_back {
         way_back.open(import).await?;
     }
-    pause.make_final(import).await
+    pause.make_final(import, watches).await
 }

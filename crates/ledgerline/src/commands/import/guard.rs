@@ -5,16 +5,19 @@
 //! The triggers refuse only while the database is closed, so any that outlast its opening do no harm.
 //! They do not fire for the way back's subscriber.
 
+use anyhow::ensure;
 use ledgerline_source::Connection;
 use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::state;
 
-use super::admission;
 use super::login::IS_SUPERUSER;
+use super::record::{Pause, Record};
 use super::schema::RELATIONS;
-use super::sides::Side;
+use super::sides::{Side, assertion};
+use super::turn::OVERTAKEN;
+use super::{Import, admission};
 
-/// The name of each trigger, and of their function's schema. `definitions.sql` has it too.
+/// The name of each trigger, and of their function's schema. The queries in `definitions/` have it too.
 pub const NAME: &str = "ledgerline_closed";
 
 /// The schema of the triggers that [`remove_sequence_triggers`] drops.
@@ -49,15 +52,41 @@ pub fn may_end() -> String {
     format!("({IS_SUPERUSER} OR usesysid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper))")
 }
 
+/// The statement, for the transaction that opens the source, after which its grants and limit alone say if it is closed.
+pub fn unmark() -> String {
+    format!("DROP FUNCTION IF EXISTS {NAME}.{READ_ONLY_MARK}()")
+}
+
+/// A statement that fails unless the source is closed, and every table has its trigger.
+pub fn require_whole() -> String {
+    let unguarded = format!(
+        "SELECT FROM {RELATIONS} WHERE relkind IN ('r', 'p') AND c.oid NOT IN (
+             SELECT tgrelid FROM pg_trigger WHERE tgname = '{NAME}' AND tgenabled = 'O')"
+    );
+    let is_whole = format!(
+        "{} AND NOT EXISTS ({unguarded})
+         AND EXISTS (SELECT FROM pg_database d WHERE datname = current_database() AND {})",
+        is_closed(),
+        admits_nobody()
+    );
+    assertion(&is_whole, "somebody has opened the source, or one of its tables, during the pause")
+}
+
 /// Returns once every write that it would have refused has ended. It keeps `note` for as long as the triggers.
-/// With `outlasts_grants`, a `GRANT CONNECT`, such as for a reader of the old rows, does not open the source.
-pub async fn install(source: &mut Side, note: &str, outlasts_grants: bool) -> anyhow::Result<()> {
+/// Each step is taken only while `pause` stands, since a call that was overtaken would undo a later one's guard.
+pub async fn install(import: &mut Import, pause: &Pause, note: &str) -> anyhow::Result<()> {
     let is_closed = is_closed();
-    run_patiently(source, &one_by_one(NAME, &drops(NAME), &is_closed)).await?;
+    let is_ours = format!("{} AND {is_closed}", pause.stands(&import.slot));
+    // An earlier move's guard stays whole, so that the source is never without one.
+    if !pause.had_moved {
+        run_patiently(&mut import.source, &one_by_one(NAME, &drops(NAME), &is_ours), &is_ours)
+            .await?;
+    }
     let note = quote_literal(note);
-    let mut function = format!(
-        "DROP SCHEMA IF EXISTS {NAME} CASCADE; CREATE SCHEMA {NAME};
-         CREATE FUNCTION {NAME}.refuse() RETURNS trigger
+    let function = format!(
+        "CREATE SCHEMA IF NOT EXISTS {NAME};
+         CREATE OR REPLACE FUNCTION {NAME}.{READ_ONLY_MARK}() RETURNS bool LANGUAGE sql AS 'SELECT true';
+         CREATE OR REPLACE FUNCTION {NAME}.refuse() RETURNS trigger
          LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
          BEGIN
              -- A snapshot that lacks this guard may be from before the closing.
@@ -69,19 +98,31 @@ pub async fn install(source: &mut Side, note: &str, outlasts_grants: bool) -> an
          END $$;
          COMMENT ON FUNCTION {NAME}.refuse() IS {note}"
     );
-    if outlasts_grants {
-        function += &format!(
-            "; CREATE FUNCTION {NAME}.{READ_ONLY_MARK}() RETURNS bool LANGUAGE sql AS 'SELECT true'"
-        );
-    }
-    source.execute_unless_interrupted(&function).await?;
-    let creations = format!(
-        "SELECT format('CREATE TRIGGER {NAME} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
-             EXECUTE FUNCTION {NAME}.refuse()', name)
-         FROM {RELATIONS} WHERE relkind IN ('r', 'p')
-             AND c.oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgfoid = '{NAME}.refuse()'::regprocedure)"
+    // Whoever owns the schema can drop the guard, so one that another role has made since is not used.
+    let is_trusted = format!(
+        "(SELECT pg_has_role(nspowner, datdba, 'USAGE') FROM pg_namespace, pg_database
+          WHERE nspname = '{NAME}' AND datname = current_database())"
     );
-    run_patiently(source, &one_by_one(NAME, &creations, &is_closed)).await
+    let trusted = assertion(&is_trusted, &format!("another role owns the schema {NAME}; drop it"));
+    let create = |record: &mut Record| {
+        ensure!(record.pause.as_ref().is_some_and(|it| it.id == pause.id), OVERTAKEN);
+        Ok(format!("{function}; {trusted}"))
+    };
+    Record::change(import, create).await?;
+    let creations = format!(
+        "SELECT format('{}', name)
+         FROM {RELATIONS} WHERE relkind IN ('r', 'p')
+             AND c.oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgfoid = '{NAME}.refuse()'::regprocedure)",
+        create_trigger()
+    );
+    run_patiently(&mut import.source, &one_by_one(NAME, &creations, &is_ours), &is_ours).await
+}
+
+/// The statement that guards the table `%s`.
+pub fn create_trigger() -> String {
+    format!(
+        "CREATE TRIGGER {NAME} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s EXECUTE FUNCTION {NAME}.refuse()"
+    )
 }
 
 /// Returns what [`install`] was given, or else nothing. Only a function counts whose owner could open the database.
@@ -96,7 +137,8 @@ pub async fn note(source: &mut Side) -> anyhow::Result<String> {
 
 /// Drops the triggers that an earlier release left with its way back. They would move sequences at the first insert.
 pub async fn remove_sequence_triggers(source: &mut Side) -> anyhow::Result<()> {
-    run_patiently(source, &one_by_one(SEQUENCE_TRIGGERS, &drops(SEQUENCE_TRIGGERS), "true")).await
+    let script = one_by_one(SEQUENCE_TRIGGERS, &drops(SEQUENCE_TRIGGERS), "true");
+    run_patiently(source, &script, &is_closed()).await
 }
 
 /// Drops the triggers of a source that has been opened, or says that they stay. One that `was_closed` before
@@ -146,8 +188,12 @@ fn one_by_one(schema: &str, statements: &str, condition: &str) -> String {
     format!("DO {}", quote_literal(&body))
 }
 
-/// Repeats `script` until it has had its locks.
-async fn run_patiently(source: &mut Side, script: &str) -> anyhow::Result<()> {
+/// Repeats `script` until it has had its locks. It ends the clients that are in its way while `may_end_clients` holds.
+async fn run_patiently(
+    source: &mut Side,
+    script: &str,
+    may_end_clients: &str,
+) -> anyhow::Result<()> {
     // A vacuum would give way too late, and one against wraparound not at all.
     let end_vacuums = format!(
         "SELECT FROM pg_stat_activity WHERE CASE
@@ -158,10 +204,9 @@ async fn run_patiently(source: &mut Side, script: &str) -> anyhow::Result<()> {
     let end_clients = format!(
         "SELECT FROM pg_stat_activity WHERE CASE
          WHEN datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid()
-             AND xact_start IS NOT NULL AND {} AND {}
+             AND xact_start IS NOT NULL AND {} AND {may_end_clients}
          THEN pg_terminate_backend(pid) END",
-        may_end(),
-        is_closed()
+        may_end()
     );
     let work = async |source: &mut Connection| loop {
         source.execute(&end_vacuums).await?;
@@ -175,7 +220,12 @@ async fn run_patiently(source: &mut Side, script: &str) -> anyhow::Result<()> {
     source.retry(work).await
 }
 
-/// Whether a statement of a dump makes one of the triggers.
+/// Whether a statement of a dump makes one of the triggers, or the event trigger that adds them.
 pub fn is_made_by(statement: &str) -> bool {
+    let mut lines = statement.lines().filter(|line| !line.is_empty() && !line.starts_with("--"));
+    let first = lines.next().unwrap_or_default();
+    let is_about = |verb| first.starts_with(&format!("{verb} EVENT TRIGGER \"{NAME}\" "));
     statement.ends_with(&format!(" \"{NAME}\".\"refuse\"()"))
+        || is_about("CREATE")
+        || is_about("ALTER")
 }

@@ -24,13 +24,14 @@ mod interruptions;
 mod inventory;
 mod locale;
 mod login;
+mod new_tables;
 mod pause;
 mod record;
 mod roles;
 mod schema;
 mod sequences;
+mod settings;
 mod sides;
-mod texts;
 mod turn;
 mod views;
 mod way_back;
@@ -44,6 +45,7 @@ use indicatif::HumanBytes;
 use ledgerline_source::ConnInfo;
 use ledgerline_value::builtin::quote_literal;
 
+use self::definitions::Shared;
 use self::inventory::Inventory;
 use self::record::Record;
 use self::schema::RELATIONS;
@@ -85,6 +87,9 @@ pub struct Args {
     /// Move although text will sort and match otherwise than under this locale or collation. May be repeated
     #[arg(long, value_name = "NAME")]
     accept_locale_change: Vec<String>,
+    /// Move although this object or setting, as a refusal names it, is not the same in Ledgerline. May be repeated
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["fails_back", "abort"])]
+    accept_difference: Vec<String>,
     /// Fail back: stop Ledgerline's writes, wait until the source has every commit, set its sequences, and open it
     #[arg(long = "return", group = "step")]
     fails_back: bool,
@@ -109,6 +114,11 @@ struct Import {
     turn: Turn,
     /// The locales and collations whose change the operator has accepted, in this call or an earlier one.
     accepted_locales: BTreeSet<String>,
+    /// The same for objects and settings.
+    accepted_differences: BTreeSet<String>,
+    /// What this call has found out about the two sides' definitions.
+    shared: Shared,
+    settings: settings::LastRead,
 }
 
 async fn open_target(cluster: Locate, database: &str) -> anyhow::Result<Side> {
@@ -151,8 +161,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ensure!(!is_new || !args.finish, "no import is under way");
     ensure!(is_new || !args.check, "an import is already under way");
     let slot = begun.unwrap_or_else(|| format!("{SUBSCRIPTION}_{:08x}", rand::random::<u32>()));
-    let accepted_locales = args.accept_locale_change.into_iter().collect();
-    let mut import = Import { source, target, slot, turn: Turn::draw(), accepted_locales };
+    let mut import = Import {
+        source,
+        target,
+        slot,
+        turn: Turn::draw(),
+        accepted_locales: args.accept_locale_change.into_iter().collect(),
+        accepted_differences: args.accept_difference.into_iter().collect(),
+        shared: Shared::default(),
+        settings: settings::LastRead::default(),
+    };
     import.require_own_slot().await?;
     if !is_new {
         import.turn.take(&mut import.target).await?;
@@ -178,6 +196,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     import.require_same_source().await?;
     if let Some(record) = Record::read(&mut import).await? {
         import.accepted_locales.extend(record.accepted_locales);
+        import.accepted_differences.extend(record.accepted_differences);
     }
     if args.finish {
         return finish::run(&mut import, args.way_back).await;
@@ -245,8 +264,8 @@ impl Import {
     }
 
     /// Does whatever an earlier run has not, and takes in the tables that have been made since.
-    /// `copied` has the source's definitions as this run has dumped them, if it has.
-    async fn subscribe(&mut self, copied: Option<texts::Digests>) -> anyhow::Result<()> {
+    /// `copied` has the definitions that this run has copied, if it has.
+    async fn subscribe(&mut self, copied: Option<Shared>) -> anyhow::Result<()> {
         schema::report(&login::problems(&mut self.source).await?)?;
         schema::report(&schema::unpublishable(&mut self.source).await?)?;
         let sql = format!("SELECT 'ONLY ' || name FROM {RELATIONS} WHERE relkind = 'r'");
@@ -255,15 +274,17 @@ impl Import {
             self.source.execute(&format!("CREATE PUBLICATION {}", self.slot)).await?;
         }
         let roles = roles::names(&mut self.source).await?;
-        let texts = match copied {
-            Some(theirs) => texts::paired(&theirs, texts::digests(&mut self.target).await?),
-            None => texts::read(self).await?,
+        let shared = match copied {
+            Some(copied) => copied,
+            None => definitions::shared(self).await?,
         };
         let accepted_locales = self.accepted_locales.clone();
+        let accepted_differences = self.accepted_differences.clone();
         let note = |record: &mut Record| {
             record.accepted_locales.extend(accepted_locales.iter().cloned());
             record.roles.extend(roles.iter().cloned());
-            texts::renew(&mut record.texts, &texts);
+            record.accepted_differences.extend(accepted_differences.iter().cloned());
+            record.shared.extend(&shared);
             Ok(String::new())
         };
         Record::change(self, note).await?;
@@ -375,6 +396,7 @@ impl Import {
 
     async fn clean_up(&mut self) -> anyhow::Result<()> {
         self.target.execute(&format!("DROP SUBSCRIPTION IF EXISTS {SUBSCRIPTION}")).await?;
-        self.source.execute(&format!("DROP PUBLICATION IF EXISTS {}", self.slot)).await
+        // The record goes with it, and only that could open a source which a later call has closed meanwhile.
+        Record::erase_unless_paused(self).await
     }
 }

@@ -5,9 +5,9 @@ use anyhow::{Context, ensure};
 use super::admission::Admission;
 use super::login::{self, IS_SUPERUSER};
 use super::record::{Pause, Record};
-use super::sides::Side;
+use super::sides::{Side, assertion};
 use super::turn::OVERTAKEN;
-use super::{Import, POLL, guard};
+use super::{Import, POLL, guard, new_tables};
 
 /// Lists what would go on writing to the source once it is closed.
 pub async fn unstoppable(source: &mut Side) -> anyhow::Result<Vec<String>> {
@@ -35,6 +35,7 @@ impl Pause {
     pub async fn plan(source: &mut Side) -> anyhow::Result<Pause> {
         let mut pause = Pause::of_settings(source).await?;
         pause.looked_closed = source.value(&format!("SELECT {}", guard::is_closed())).await? == "t";
+        pause.had_moved = pause.looked_closed && !guard::note(source).await?.is_empty();
         if !login::is_superuser(source).await? {
             pause.admission = Some(Admission::read(source).await?);
         }
@@ -52,14 +53,37 @@ impl Pause {
         Ok(Pause { id, limit, was_read_only: read_only == "t", ..Pause::default() })
     }
 
-    /// Returns how a source that has moved was before that. An earlier release did not note it on the source,
-    /// but had given Ledgerline's database the same limit and setting.
+    /// Returns what the guard of a closed source has noted.
+    pub async fn stored_note(source: &mut Side) -> anyhow::Result<Option<Pause>> {
+        let is_closed = source.value(&format!("SELECT {}", guard::is_closed())).await? == "t";
+        Ok(serde_json::from_str(&guard::note(source).await?).ok().filter(|_| is_closed))
+    }
+
+    /// Returns how a source that has moved was before that. The note of it may have been dropped with the guard, and an
+    /// earlier release made none. But Ledgerline's database was given the same limit, setting and grants.
     pub async fn stored(source: &mut Side, target: Option<&mut Side>) -> anyhow::Result<Pause> {
-        match (serde_json::from_str(&guard::note(source).await?), target) {
-            (Ok(pause), _) => Ok(pause),
-            (Err(_), Some(target)) => Pause::of_settings(target).await,
-            (Err(_), None) => Ok(Pause { limit: -1, has_moved: true, ..Pause::default() }),
+        if let Some(pause) = Pause::stored_note(source).await? {
+            return Ok(pause);
         }
+        let is_closed_by_grants = Pause::of_settings(source).await?.limit != 0;
+        let mut pause = Pause { limit: -1, has_moved: true, ..Pause::default() };
+        if let Some(target) = target {
+            pause = Pause::of_settings(target).await?;
+            pause.admission = Some(Admission::read(target).await?).filter(|_| is_closed_by_grants);
+        } else if is_closed_by_grants {
+            say!(
+                "The source's note of who could connect is gone, so grant CONNECT again yourself."
+            );
+        }
+        if is_closed_by_grants {
+            pause.barred_creators = new_tables::barred(source).await?;
+        }
+        if !pause.barred_creators.is_empty() {
+            say!(
+                "If the source has got tables since the move, grant their owners the right to write to them."
+            );
+        }
+        Ok(pause)
     }
 
     /// The statements that open the source. `alter` is from [`alter_database`].
@@ -68,9 +92,20 @@ impl Pause {
             true => "SET default_transaction_read_only = on",
             false => "RESET default_transaction_read_only",
         };
-        match &self.admission {
-            Some(admission) => format!("{alter} {setting}; {}", admission.restore()),
-            None => format!("{alter} {setting}; {alter} CONNECTION LIMIT {}", self.limit),
+        let let_in = match &self.admission {
+            Some(admission) => admission.restore(),
+            None => format!("{alter} CONNECTION LIMIT {}", self.limit),
+        };
+        let unmark = if self.had_moved { String::new() } else { guard::unmark() };
+        let is_open = format!("{} OR NOT {}", self.was_closed(), guard::is_closed());
+        let effect = assertion(&is_open, "the source has not opened");
+        format!("{alter} {setting}; {let_in}; {unmark}; {effect}")
+    }
+
+    /// Drops the triggers once the source has been opened.
+    async fn remove_guard(&self, source: &mut Side) {
+        if !self.had_moved {
+            guard::remove(source, self.was_closed()).await;
         }
     }
 
@@ -88,28 +123,35 @@ impl Pause {
                 Some(admission) => admission.revoke(),
                 None => format!("{alter} CONNECTION LIMIT 0"),
             };
-            Ok(format!("{alter} SET default_transaction_read_only = on; {shut_out}"))
+            let effect = assertion(
+                &guard::is_closed(),
+                "the login cannot take CONNECT from the source's clients",
+            );
+            Ok(format!("{alter} SET default_transaction_read_only = on; {shut_out}; {effect}"))
         };
         Record::change(import, close).await?;
-        drain(import).await?;
-        // A source that was read-only before stays so when it is opened, so only its grants can tell.
-        let outlasts_grants = self.admission.is_some() && !self.was_read_only;
+        drain(import, self).await?;
         // A source that has moved before keeps the note of how it was while it was open, for its return.
         let mut note = guard::note(&mut import.source).await?;
-        if note.is_empty() || !self.looked_closed {
+        if !self.had_moved {
             note = serde_json::to_string(self)?;
         }
         // Superusers' clients may have connected again, and written, before the guard had its locks.
-        guard::install(&mut import.source, &note, outlasts_grants).await?;
-        drain(import).await
+        guard::install(import, self, &note).await?;
+        drain(import, self).await
     }
 
     /// From here on, no later call opens the source.
-    pub async fn make_final(&self, import: &mut Import) -> anyhow::Result<()> {
+    /// With `watches`, an event trigger guards its later tables.
+    pub async fn make_final(&self, import: &mut Import, watches: bool) -> anyhow::Result<()> {
+        let later =
+            if watches { new_tables::watch() } else { new_tables::bar(&self.barred_creators) };
         let mark = |record: &mut Record| {
-            record.pause.as_mut().filter(|it| it.id == self.id).context(OVERTAKEN)?.has_moved =
-                true;
-            Ok(String::new())
+            let pause = record.pause.as_mut().filter(|it| it.id == self.id).context(OVERTAKEN)?;
+            Ok(match std::mem::replace(&mut pause.has_moved, true) {
+                true => String::new(),
+                false => format!("{}; {later}", guard::require_whole()),
+            })
         };
         Record::change(import, mark).await
     }
@@ -118,11 +160,14 @@ impl Pause {
     pub async fn end(&self, import: &mut Import) -> anyhow::Result<bool> {
         let undo = self.undo(&alter_database(&mut import.source).await?);
         let open = |record: &mut Record| {
-            Ok(record
-                .pause
-                .take_if(|it| it.id == self.id)
-                .map(|_| undo.clone())
-                .unwrap_or_default())
+            // The reply to `make_final` may have been lost, so what it did is undone too.
+            Ok(match record.pause.take_if(|it| it.id == self.id) {
+                Some(pause) if pause.has_moved => {
+                    format!("{}; {undo}", new_tables::unbar(&self.barred_creators))
+                }
+                Some(_) => undo.clone(),
+                None => String::new(),
+            })
         };
         // A later call that has moved the database has dropped the record with the publication.
         let is_overtaken = |record: Record| record.pause.is_some_and(|pause| pause.id != self.id);
@@ -130,7 +175,7 @@ impl Pause {
             return Ok(false);
         }
         Record::change(import, open).await?;
-        guard::remove(&mut import.source, self.was_closed()).await;
+        self.remove_guard(&mut import.source).await;
         Ok(true)
     }
 }
@@ -148,19 +193,21 @@ pub async fn settle(import: &mut Import) -> anyhow::Result<bool> {
         Record::change(import, open).await?;
         guard::remove_sequence_triggers(&mut import.source).await?;
         say!("An unfinished --finish had closed the source. It takes writes again.");
-        guard::remove(&mut import.source, pause.was_closed()).await;
+        pause.remove_guard(&mut import.source).await;
     }
     Ok(pause.has_moved)
 }
 
-async fn drain(import: &mut Import) -> anyhow::Result<()> {
+async fn drain(import: &mut Import, pause: &Pause) -> anyhow::Result<()> {
     let closed = import.source.value("SELECT clock_timestamp()").await?;
     // Background workers keep their settings as clients do. A sender is left to the guard, as its consumer needs the last commits.
     // A role that may not see a session's start may not end it either, and so fails here.
     let end_sessions = format!(
-        "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+        "{}; SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
          WHERE datname = current_database() AND pid <> pg_backend_pid() AND usesysid IS NOT NULL AND {}
              AND coalesce(backend_type <> 'walsender' AND backend_start <= '{closed}', true)",
+        // A call that was overtaken must leave the clients of an open source alone.
+        assertion(&pause.stands(&import.slot), OVERTAKEN),
         guard::may_end()
     );
     // Its commit flushes the log, which may hold asynchronous commits.

@@ -11,21 +11,28 @@ use serde::{Deserialize, Serialize};
 
 use super::Import;
 use super::admission::Admission;
-use super::sides::Side;
-use super::texts::Texts;
+use super::definitions::Shared;
+use super::sides::{Side, assertion};
+use super::turn::OVERTAKEN;
+
+/// A call that stalls while it holds a lock would keep every later one waiting, perhaps with the source closed.
+pub const ENDS_IF_STALLED: &str = "SET LOCAL idle_in_transaction_session_timeout = '5s'";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Record {
+    /// Set for as long as the source is closed. It comes first, for [`Pause::stands`].
+    pub pause: Option<Pause>,
     /// Every role that the source has had during the import. Nothing else tells one that it has dropped
     /// from one of Ledgerline's own.
     pub roles: BTreeSet<String>,
-    /// As they were when a call last took them to be alike on both sides.
-    pub texts: Texts,
+    #[serde(rename = "texts")]
+    pub shared: Shared,
     /// The locales and collations whose change the operator has accepted.
     #[serde(default)]
     pub accepted_locales: BTreeSet<String>,
-    /// Set for as long as the source is closed.
-    pub pause: Option<Pause>,
+    /// The objects and settings that may differ.
+    #[serde(default)]
+    pub accepted_differences: BTreeSet<String>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,6 +48,12 @@ pub struct Pause {
     /// Whether it looked closed already. An earlier release did not note this.
     #[serde(default)]
     pub looked_closed: bool,
+    /// Whether an earlier move had closed it, whose guard must outlast this pause.
+    #[serde(default)]
+    pub had_moved: bool,
+    /// The roles that get no right to write to their new tables once the source has moved.
+    #[serde(default)]
+    pub barred_creators: Vec<String>,
     /// Release 0.3.0 did not note it.
     #[serde(default)]
     pub destination: Option<Destination>,
@@ -52,7 +65,7 @@ pub struct Pause {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Destination {
     pub cluster: u64,
-    database: u32,
+    pub database: u32,
 }
 
 impl Destination {
@@ -69,6 +82,22 @@ impl Record {
         import.source.column(&select(&import.slot)).await?.pop().map(parse).transpose()
     }
 
+    /// Drops the publication, unless the source is closed and has not moved.
+    pub async fn erase_unless_paused(import: &mut Import) -> anyhow::Result<()> {
+        let slot = &import.slot;
+        let is_settled = format!(
+            "coalesce(nullif(({}), '')::jsonb #>> '{{pause,has_moved}}', 'true') = 'true'",
+            select(slot)
+        );
+        let erase = format!(
+            "SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+             DO 'BEGIN PERFORM pg_advisory_xact_lock(hashtextextended(''{slot}'', 0)); END';
+             {}; DROP PUBLICATION IF EXISTS {slot}",
+            assertion(&is_settled, OVERTAKEN)
+        );
+        import.source.execute(&erase).await
+    }
+
     /// Stores the record as `change` leaves it, together with the effect of the statements that it returns.
     /// After a lost reply, `change` is called again on its own result.
     pub async fn change(
@@ -77,7 +106,7 @@ impl Record {
     ) -> anyhow::Result<()> {
         let slot = &import.slot;
         let begin = format!(
-            "BEGIN ISOLATION LEVEL READ COMMITTED;
+            "BEGIN ISOLATION LEVEL READ COMMITTED; {ENDS_IF_STALLED};
              SELECT pg_advisory_xact_lock(hashtextextended('{slot}', 0)); {}",
             select(slot)
         );
@@ -94,6 +123,19 @@ impl Record {
             Ok(sql.map(drop))
         };
         import.source.retry(work).await?
+    }
+}
+
+impl Pause {
+    /// The condition, on the source, that this is still the pause of the import with this `slot`. It is tested for
+    /// each table, so it reads only the start of the record, which grows with the schema.
+    pub fn stands(&self, slot: &str) -> String {
+        let start = format!(r#"{{"pause":{{"id":{},"#, self.id);
+        format!(
+            "EXISTS (SELECT FROM pg_publication p JOIN pg_description ON objoid = p.oid AND classoid = p.tableoid
+                 WHERE pubname = '{slot}' AND substr(description, 1, {}) = '{start}')",
+            start.len()
+        )
     }
 }
 

@@ -9,6 +9,7 @@ use ledgerline_value::builtin::{quote_ident, quote_literal};
 
 use super::login::{self, IS_SUPERUSER};
 use super::schema::Script;
+use super::settings;
 use super::sides::Side;
 
 /// The first `server_version_num` in which a membership has options of its own, and `CREATEROLE` gives
@@ -155,7 +156,7 @@ pub async fn differences(
     Ok(imported.iter().filter_map(line).collect())
 }
 
-/// Gives each role the settings that it has in this database, and of those only the ones that bear on rights.
+/// Gives each role the settings that it has in this database, and of those only the ones that can change an answer.
 /// The rest may be tuned for either server.
 async fn read_in_database(side: &mut Side) -> anyhow::Result<Roles> {
     let mut roles = read(side).await?;
@@ -168,10 +169,9 @@ async fn read_in_database(side: &mut Side) -> anyhow::Result<Roles> {
         }
     }
     for role in roles.values_mut() {
-        role.settings.retain(|name, _| {
-            // A policy may read a custom setting.
-            name.contains('.') && !name.starts_with("ledgerline.")
-                || ["role", "search_path"].contains(&name.as_str())
+        role.settings.retain(|name, value| {
+            *value = settings::plain(name, value);
+            settings::matters(name)
         });
     }
     Ok(roles)

@@ -3,6 +3,7 @@
 //! No list of Ledgerline's features is kept here. Every statement of the schema is run, under a
 //! savepoint, in a transaction that commits only if none has failed.
 
+use std::collections::BTreeSet;
 use std::process::Stdio;
 
 use anyhow::{Context, bail, ensure};
@@ -11,15 +12,21 @@ use ledgerline_value::builtin::{quote_ident, quote_literal};
 use ledgerline_value::{SqlError, state};
 use tokio::process::Command;
 
+use super::definitions::{Definitions, Shared};
+use super::record::Pause;
 use super::sides::Side;
-use super::texts::{self, Digests};
-use super::{Import, database, dialect, guard, locale, login, roles, way_back};
+use super::{Import, SUBSCRIPTION, database, dialect, guard, locale, login, roles, way_back};
 
 /// The users' relations, as `c`, each with its quoted `name`.
 pub const RELATIONS: &str = "(
     SELECT c.*, nspname, format('%I.%I', nspname, relname) AS name
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE nspname !~ '^pg_' AND nspname <> 'information_schema') c";
+
+/// The condition that one of the [`RELATIONS`] is a table whose updates cannot be published.
+pub const LACKS_REPLICA_IDENTITY: &str = "relkind = 'r' AND relreplident <> 'f' AND NOT EXISTS (
+    SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indisvalid
+        AND (indisprimary AND relreplident = 'd' OR indisreplident))";
 
 /// So much of a refused statement is shown.
 const SHOWN_LETTERS: usize = 100;
@@ -63,9 +70,7 @@ pub async fn unpublishable(source: &mut Side) -> anyhow::Result<Vec<String>> {
              FROM {RELATIONS} WHERE relkind = 'r' AND relpersistence = 'u'
          UNION ALL SELECT name || ': the source would refuse its updates once it is published; '
                  'give it a primary key or REPLICA IDENTITY FULL'
-             FROM {RELATIONS} WHERE relkind = 'r' AND relreplident <> 'f' AND NOT EXISTS (
-                 SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indisvalid
-                     AND (indisprimary AND relreplident = 'd' OR indisreplident))
+             FROM {RELATIONS} WHERE {LACKS_REPLICA_IDENTITY}
          UNION ALL SELECT name || ': its replica identity has the generated column '
                  || quote_ident(attname) || ', which is not published; give it another'
              FROM {RELATIONS} JOIN pg_attribute ON attrelid = c.oid
@@ -84,60 +89,93 @@ pub fn report(problems: &[String]) -> anyhow::Result<()> {
 /// Prints the problems, and fails if there are any. `effect` says what they do.
 pub fn list(problems: &[String], effect: &str) -> anyhow::Result<()> {
     for problem in problems {
-        say!("{problem}");
+        // It may quote a user's names and texts.
+        say!("{}", problem.replace(char::is_control, " "));
     }
     ensure!(problems.is_empty(), "{} problems {effect}", problems.len());
     Ok(())
 }
 
-/// Returns the source's definitions as they were copied.
-pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<Digests> {
+/// Returns the definitions that were copied.
+pub async fn copy(import: &mut Import, only_checks: bool) -> anyhow::Result<Shared> {
     let subscription = import.create_subscription();
-    let Import { source, target, accepted_locales, .. } = import;
+    let Import { source, target, accepted_locales, accepted_differences, .. } = import;
     // Without these rights, the dump itself would fail.
     report(&login::problems(source).await?)?;
     let mut script = Script { statements: Vec::new(), problems: unpublishable(source).await? };
     script.problems.extend(locale::problems(source, target, accepted_locales).await?);
+    script.problems.extend(locale::stored_searches(source, accepted_differences).await?);
+    if !Pause::stored_note(source).await?.is_none_or(|it| it.barred_creators.is_empty()) {
+        script.problems.push("the source has moved, and its default privileges are the guard's; open it with --return first".into());
+    }
     let leftover = guard::SEQUENCE_TRIGGERS;
     if source.exists(&format!("pg_namespace WHERE nspname = '{leftover}'")).await? {
         let remedy = format!("DROP SCHEMA {leftover} CASCADE");
         script.problems.push(format!("an earlier way back has left its triggers; run {remedy}"));
     }
     roles::plan(source, target, &mut script).await?;
-    database::plan(source, target, &mut script).await?;
+    database::plan(import, &mut script).await?;
     let Script { mut statements, mut problems } = script;
-    let (dumped, digests) = dump_at_rest(source).await?;
+    let (dumped, theirs) = dump_at_rest(import).await?;
+    let Import { source, target, accepted_locales, accepted_differences, .. } = import;
     let mut changes = dialect::Changes::default();
     for statement in dumped {
         statements
             .extend(changes.apply(locale::without_collations(&statement, accepted_locales)?)?);
     }
     changes.report();
+    statements.extend(dialect::partitions_identities(source).await?);
+    list_replication(source, target).await?;
     let ending = match problems.is_empty() && !only_checks {
         true => format!("{subscription}; COMMIT"),
         false => "ROLLBACK".into(),
     };
     // The dump changes its session's settings.
     let mut restorer = target.another();
-    problems.extend(restorer.retry(async |it| restore(it, &statements, &ending).await).await?);
+    // What is refused already would only be listed again as a difference.
+    let original = problems.is_empty().then_some((&theirs, &*accepted_differences));
+    let (shared, refusals) =
+        restorer.retry(async |it| restore(it, &statements, original, &ending).await).await?;
+    problems.extend(refusals);
     report(&problems)?;
 
-    for obstacle in way_back::obstacles(source).await? {
+    for obstacle in way_back::obstacles(source, target).await? {
         say!("{obstacle}");
     }
     say!(
         "{}",
         if only_checks { "Nothing in the schema would be refused." } else { "Copied the schema." }
     );
-    Ok(digests)
+    Ok(shared)
 }
 
-/// Dumps the schema until no definition has changed meanwhile, so that the digests are those of the dump.
-async fn dump_at_rest(source: &mut Side) -> anyhow::Result<(Vec<String>, Digests)> {
-    let mut before = texts::digests(source).await?;
+/// Names the source's own publications, slots and subscriptions that Ledgerline lacks. Only their consumers' operator
+/// knows which of them are to move.
+pub async fn list_replication(source: &mut Side, target: &mut Side) -> anyhow::Result<()> {
+    let sql = format!(
+        "SELECT kind || ' ' || name FROM (
+             SELECT 'publication', pubname::text FROM pg_publication
+             UNION ALL SELECT 'replication slot', slot_name::text FROM pg_replication_slots WHERE database = current_database()
+             UNION ALL SELECT 'subscription', subname::text FROM pg_subscription JOIN pg_database d ON d.oid = subdbid
+                 WHERE datname = current_database()
+         ) AS it (kind, name) WHERE name !~ '^{SUBSCRIPTION}' ORDER BY 1"
+    );
+    let ours = target.column(&sql).await?;
+    for name in source.column(&sql).await?.iter().filter(|name| !ours.contains(name)) {
+        say!(
+            "Not carried: {}. If it is still needed, create it on Ledgerline before the clients come.",
+            name.escape_debug()
+        );
+    }
+    Ok(())
+}
+
+/// Dumps the schema until no definition has changed meanwhile, so that those which it returns are the dump's.
+async fn dump_at_rest(import: &mut Import) -> anyhow::Result<(Vec<String>, Definitions)> {
+    let mut before = Definitions::of_source(import).await?;
     for _ in 0..DUMP_ATTEMPTS {
-        let statements = dump(&source.info).await?;
-        let after = texts::digests(source).await?;
+        let statements = dump(&import.source.info).await?;
+        let after = Definitions::of_source(import).await?;
         if before == after {
             return Ok((statements, before));
         }
@@ -146,12 +184,14 @@ async fn dump_at_rest(source: &mut Side) -> anyhow::Result<(Vec<String>, Digests
     bail!("the source's definitions keep changing; import once its migrations have ended")
 }
 
-/// Returns the refusals. Only if there are none does it end with `ending`.
+/// Returns what was copied, and the refusals. Only if there are none does it end with `ending`.
+/// The copy is compared with `original`, which comes with the differences that are accepted.
 async fn restore(
     target: &mut Connection,
     statements: &[String],
+    original: Option<(&Definitions, &BTreeSet<String>)>,
     ending: &str,
-) -> Result<Vec<String>, SqlError> {
+) -> Result<(Shared, Vec<String>), SqlError> {
     let mut refusals = Vec::new();
     target.execute("BEGIN; SAVEPOINT s").await?;
     for statement in statements {
@@ -168,8 +208,13 @@ async fn restore(
         let shown = words.collect::<Vec<_>>().join(" ").replace('"', "");
         refusals.push(format!("{shown:.SHOWN_LETTERS$}: {}", error.message));
     }
+    let mut shared = Shared::default();
+    if let Some((theirs, accepted)) = original.filter(|_| refusals.is_empty()) {
+        let copy = Definitions::of_ledgerline(target).await?;
+        (shared, refusals) = theirs.compare_with_copy(&copy, accepted);
+    }
     target.execute(if refusals.is_empty() { ending } else { "ROLLBACK" }).await?;
-    Ok(refusals)
+    Ok((shared, refusals))
 }
 
 async fn dump(source: &ConnInfo) -> anyhow::Result<Vec<String>> {

@@ -4,24 +4,30 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use ledgerline_source::{ConnInfo, Connection, Mode, Row, is_passing};
-use ledgerline_value::SqlError;
+use ledgerline_value::builtin::quote_literal;
+use ledgerline_value::{SqlError, error};
 
 /// Longer than a failover or a restart takes.
 const RETRY_FOR: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// While an answer is overdue, Ledgerline is asked this often whether its writer has been replaced.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// It rises with each new writer. PostgreSQL has none.
+const EPOCH: &str = "SELECT current_setting('ledgerline.epoch', true)";
 
 pub struct Side {
     name: &'static str,
     pub info: ConnInfo,
     /// On Ledgerline, the cluster's id, if its metadata store answered.
     pub cluster: Option<u64>,
-    connection: Option<Connection>,
+    /// With the epoch of the writer that it leads to.
+    connection: Option<(Connection, Option<u64>)>,
 }
 
 impl Side {
     /// Does not retry, so that a wrong address or password is reported at once.
     pub async fn open(name: &'static str, info: ConnInfo) -> anyhow::Result<Side> {
-        let connection = connect(&info).await.map_err(explain).context(name)?;
+        let connection = connect_in_epoch(&info).await.map_err(explain).context(name)?;
         Ok(Side { name, info, cluster: None, connection: Some(connection) })
     }
 
@@ -37,12 +43,16 @@ impl Side {
         let mut failing_since = None;
         loop {
             let attempt = async {
-                let mut connection = match self.connection.take() {
+                let (mut connection, epoch) = match self.connection.take() {
                     Some(kept) => kept,
-                    None => connect(&self.info).await?,
+                    None => connect_in_epoch(&self.info).await?,
                 };
-                let outcome = work(&mut connection).await?;
-                self.connection = Some(connection);
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = work(&mut connection) => outcome?,
+                    error = until_replaced(&self.info, epoch) => return Err(error),
+                };
+                self.connection = Some((connection, epoch));
                 Ok(outcome)
             };
             match attempt.await {
@@ -69,17 +79,6 @@ impl Side {
         self.query::<0>(sql).await.map(drop)
     }
 
-    /// Runs `script` in a transaction. If the command is interrupted while that waits for a lock, it does
-    /// not commit later.
-    pub async fn execute_unless_interrupted(&mut self, script: &str) -> anyhow::Result<()> {
-        let script = format!("BEGIN; {script}");
-        let work = async |connection: &mut Connection| {
-            connection.execute(&script).await?;
-            connection.execute("COMMIT").await
-        };
-        self.retry(work).await
-    }
-
     pub async fn column(&mut self, sql: &str) -> anyhow::Result<Vec<String>> {
         Ok(self.query::<1>(sql).await?.into_flattened())
     }
@@ -92,6 +91,35 @@ impl Side {
     pub async fn exists(&mut self, rows: &str) -> anyhow::Result<bool> {
         Ok(self.value(&format!("SELECT EXISTS (SELECT FROM {rows})")).await? == "t")
     }
+}
+
+async fn connect_in_epoch(info: &ConnInfo) -> Result<(Connection, Option<u64>), SqlError> {
+    let mut connection = connect(info).await?;
+    let [epoch] = connection.query_one(EPOCH).await?;
+    Ok((connection, epoch.parse().ok()))
+}
+
+/// Returns once a writer of a later epoch answers. One that has frozen closes no connection, and a deadline would
+/// also end the statements that rightly take long.
+async fn until_replaced(info: &ConnInfo, epoch: Option<u64>) -> SqlError {
+    if epoch.is_none() {
+        return std::future::pending().await;
+    }
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let look = tokio::time::timeout(RETRY_FOR, connect_in_epoch(info)).await;
+        if matches!(look, Ok(Ok((_, newest))) if newest > epoch) {
+            return error!(CONNECTION_FAILURE, "the writer has been replaced");
+        }
+    }
+}
+
+/// A statement that fails with `message` unless `condition` holds.
+pub fn assertion(condition: &str, message: &str) -> String {
+    let message = quote_literal(message);
+    let body =
+        format!("BEGIN IF NOT ({condition}) THEN RAISE USING MESSAGE = {message}; END IF; END");
+    format!("DO {}", quote_literal(&body))
 }
 
 pub async fn connect(info: &ConnInfo) -> Result<Connection, SqlError> {

@@ -24,7 +24,7 @@ pub struct WayBack {
 impl WayBack {
     /// Fails if the source could not follow.
     pub async fn plan(import: &mut Import) -> anyhow::Result<WayBack> {
-        schema::report(&obstacles(&mut import.source).await?)?;
+        schema::report(&obstacles(&mut import.source, &mut import.target).await?)?;
         WayBack::through(&mut import.source, choose_slot(&mut import.target).await?).await
     }
 
@@ -62,8 +62,8 @@ impl WayBack {
     }
 }
 
-/// Lists what PostgreSQL's subscriber would stop at.
-pub async fn obstacles(source: &mut Side) -> anyhow::Result<Vec<String>> {
+/// Lists what PostgreSQL's subscriber would stop at, and what the publication would break in Ledgerline.
+pub async fn obstacles(source: &mut Side, target: &mut Side) -> anyhow::Result<Vec<String>> {
     let sql = "SELECT format('encoding %s: the source would ask for it, and Ledgerline sends only UTF8', it)
             FROM current_setting('server_encoding') it WHERE it NOT IN ('UTF8', 'SQL_ASCII')
         UNION ALL SELECT format('domain %s: the source would refuse any update of a row that breaks %I; '
@@ -87,6 +87,13 @@ pub async fn obstacles(source: &mut Side) -> anyhow::Result<Vec<String>> {
         obstacles
             .extend(cause.map(|it| format!("{table}: the source {it}; give it a primary key")));
     }
+    let unidentified = format!(
+        "SELECT name || ': Ledgerline would refuse its updates once it is published; '
+             'give it a primary key or REPLICA IDENTITY FULL there'
+         FROM {RELATIONS} WHERE {}",
+        schema::LACKS_REPLICA_IDENTITY
+    );
+    obstacles.extend(target.column(&unidentified).await?);
     let writes_as_itself = WayBack::through(source, NAME.into()).await?.needs_own_role;
     obstacles.extend(login::way_back_obstacles(source, writes_as_itself).await?);
     Ok(obstacles.iter().map(|it| format!("No --way-back for {it}")).collect())

@@ -214,7 +214,9 @@ async fn a_finish_that_fails_or_is_interrupted_leaves_the_source_in_use_and_can_
         ("CREATE SEQUENCE late", "the source takes writes again", "DROP SEQUENCE late"),
     ] {
         on_source(spoil).await;
-        let printed = failure(import(&cluster, &postgres, "--finish")).await;
+        let mut finish = import(&cluster, &postgres, "--finish");
+        finish.args(["--accept-difference", "sequence public.late"]);
+        let printed = failure(finish).await;
         assert!(printed.contains(part), "{printed}");
         on_source(&format!("{mend}; {write}")).await;
     }

@@ -5,7 +5,13 @@ use ledgerline_testbed::{connect, query, succeed};
 
 use super::import::{failure, import};
 use super::import_finish::{on_source, until_held};
-use super::servers;
+use super::{servers, until_true};
+
+async fn reload(source: &tokio_postgres::Client) {
+    let before = query(source, "SELECT pg_conf_load_time(), pg_reload_conf()").await.unwrap();
+    let before = before.split('|').next().unwrap();
+    until_true(source, &format!("SELECT pg_conf_load_time() > '{before}'")).await;
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_change_of_the_sources_is_missed_during_the_copy_or_after_a_shared_one() {
@@ -34,11 +40,11 @@ async fn no_change_of_the_sources_is_missed_during_the_copy_or_after_a_shared_on
     succeed(&mut import(&cluster, &postgres, "")).await;
     let changes = [
         ("ALTER POLICY shown ON t USING (secrecy < 2)", "policy shown on public.t"),
-        ("ALTER VIEW v ALTER id SET DEFAULT 30", "view public.v"),
+        ("ALTER VIEW v ALTER id SET DEFAULT 30", "column id of public.v"),
         ("DROP DOMAIN amount; CREATE DOMAIN amount AS numeric(12, 4)", "type public.amount"),
         (
             "CREATE OR REPLACE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int, INITCOND = '9')",
-            "routine public.total",
+            "routine public.total(integer)",
         ),
         ("ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC", "role ledgerline"),
     ];
@@ -65,6 +71,7 @@ async fn the_servers_settings_are_copied() {
     ] {
         query(&theirs, &format!("ALTER SYSTEM SET {setting}")).await.unwrap();
     }
+    reload(&theirs).await;
     let from = postgres.create_database("shop").await;
     query(&theirs, "ALTER DATABASE shop SET TimeZone = 'Asia/Seoul'").await.unwrap();
     query(&ours, "ALTER DATABASE ledgerline SET IntervalStyle = postgres").await.unwrap();
@@ -75,6 +82,18 @@ async fn the_servers_settings_are_copied() {
         "datestyle=iso, dmy\ndefault_transaction_isolation=serializable\n\
          intervalstyle=postgres\ntimezone=asia/seoul"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_whose_certificate_was_made_as_postgresqls_manual_says_can_be_reached() {
+    let (cluster, postgres, [_, theirs]) = servers().await;
+    // Before version 3.2, OpenSSL gives this one X.509 version 1.
+    let certify = "openssl req -new -nodes -subj /CN=source -keyout server.key -out request &&
+        openssl x509 -req -in request -key server.key -out server.crt && chmod 600 server.key";
+    query(&theirs, &format!("COPY (SELECT WHERE false) TO PROGRAM '{certify}'")).await.unwrap();
+    query(&theirs, "ALTER SYSTEM SET ssl = on").await.unwrap();
+    reload(&theirs).await;
+    cluster.run(&format!("import --from {}?sslmode=require", postgres.dsn)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -112,6 +131,7 @@ async fn no_setting_of_the_sources_changes_the_meaning_of_statements_in_a_databa
     ] {
         query(&theirs, sql).await.unwrap();
     }
+    reload(&theirs).await;
     query(&ours, "CREATE TABLE charges (day date)").await.unwrap();
     for flags in ["--check", ""] {
         let printed = failure(import(&cluster, &postgres, flags)).await;

@@ -43,15 +43,18 @@ async fn finish_refuses_types_options_and_further_rules_that_only_the_source_has
     let changes = [
         ("ALTER VIEW v SET (security_invoker)", "view public.v: only the source"),
         ("ALTER TYPE state ADD VALUE 'paid'", "type public.state: only the source"),
-        ("DROP TYPE pair; CREATE TYPE pair AS (a int, b int)", "type public.pair: only the source"),
-        ("ALTER DOMAIN cents ADD CHECK (VALUE > 0)", "type public.cents: only the source"),
+        (
+            "DROP TYPE pair; CREATE TYPE pair AS (a int, b int)",
+            "column b of public.pair: only the source",
+        ),
+        ("ALTER DOMAIN cents ADD CHECK (VALUE > 0)", "on type public.cents: only the source"),
         ("ALTER DOMAIN code SET NOT NULL", "type public.code: only the source"),
         ("ALTER DOMAIN fee SET DEFAULT 1", "type public.fee: only the source"),
-        ("ALTER TABLE t ADD CHECK (n > 0)", "a constraint of kind c on (n), number 2"),
-        ("CREATE UNIQUE INDEX ON t (abs(n))", "a unique index on (), number 2"),
+        ("ALTER TABLE t ADD CHECK (n > 0)", "constraint t_n_check1 on public.t: only the source"),
+        ("CREATE UNIQUE INDEX ON t (abs(n))", "index public.t_abs_idx1: only the source"),
         (
             "DROP INDEX once; CREATE UNIQUE INDEX once ON t (n)",
-            "index public.once: only the source",
+            "index public.once: only Ledgerline has predicate",
         ),
     ];
     let script = changes.map(|(sql, _)| sql).join(";");

@@ -42,6 +42,13 @@ fn start_finish(cluster: &Cluster, postgres: &Postgres, hangups: &str) -> Child 
     child
 }
 
+fn despite_event_trigger(mut call: Command, name: &str) -> Command {
+    for object in [format!("event trigger {name}"), format!("routine pg_catalog.{name}()")] {
+        call.args(["--accept-difference", &object]);
+    }
+    call
+}
+
 fn send(child: &Child, signal: Signal) {
     kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), signal).unwrap();
 }
@@ -79,7 +86,8 @@ async fn abort_drops_the_way_back_of_a_finish_that_failed_and_keeps_that_of_one_
         CREATE EVENT TRIGGER refuse ON ddl_command_start EXECUTE FUNCTION refuse()";
     succeed(&mut import(&cluster, &postgres, "")).await;
     on_source(&postgres, refuse).await;
-    failure(import(&cluster, &postgres, "--finish --way-back")).await;
+    failure(despite_event_trigger(import(&cluster, &postgres, "--finish --way-back"), "refuse"))
+        .await;
     assert_eq!(query(&ours, WAY_BACK).await.unwrap(), "way_back\nway_back");
     succeed(&mut import(&cluster, &postgres, "--abort")).await;
     assert_eq!(query(&ours, WAY_BACK).await.unwrap(), "");
@@ -120,12 +128,12 @@ async fn a_move_is_durable_on_a_source_whose_commits_are_asynchronous() {
     succeed(&mut import(&cluster, &postgres, "")).await;
     let watch =
         "CREATE FUNCTION pg_catalog.watch() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
-            ASSERT current_query() !~ 'has_moved' OR current_query() ~ 'ledgerline_closed'
+            ASSERT current_query() !~ 'has_moved' OR current_query() !~ 'COMMENT ON PUBLICATION'
                 OR current_setting('synchronous_commit') <> 'off'; END $$;
         CREATE EVENT TRIGGER watch ON ddl_command_start EXECUTE FUNCTION watch();
         ALTER ROLE CURRENT_USER SET synchronous_commit = off";
     on_source(&postgres, watch).await;
-    succeed(&mut import(&cluster, &postgres, "--finish")).await;
+    succeed(&mut despite_event_trigger(import(&cluster, &postgres, "--finish"), "watch")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -187,28 +195,28 @@ async fn finish_refuses_whatever_was_changed_on_the_source_alone() {
         ),
         ("ALTER TABLE bills OWNER TO app", "public.bills: only the source has ownership for app"),
         ("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO app", "SELECT on its new objects"),
-        ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "only the source has row security"),
+        ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "only the source has relrowsecurity"),
         ("DROP POLICY own ON t", "only Ledgerline has the permissive policy own"),
-        ("ALTER TABLE t ADD UNIQUE (n)", "only the source has a constraint of kind u on (n)"),
+        ("ALTER TABLE t ADD UNIQUE (n)", "constraint t_n_key on public.t: only the source"),
         (
             "ALTER POLICY other ON t USING (n > 1)",
-            "policy other on public.t: only the source has changed",
+            "policy other on public.t: only the source has USING",
         ),
         (
             "ALTER TABLE t ALTER n SET DEFAULT 1",
-            "column n of public.t: only the source has changed",
+            "column n of public.t: only the source has default",
         ),
         (
             "CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2",
-            "routine public.f: only the source",
+            "routine public.f(): only the source",
         ),
-        ("DROP VIEW leak", "view public.leak: only the source has changed or dropped"),
-        ("CREATE UNIQUE INDEX ON t (id, n)", "only the source has a unique index on (id, n)"),
+        ("DROP VIEW leak", "view public.leak: only the source has dropped"),
+        ("CREATE UNIQUE INDEX ON t (id, n)", "index public.t_id_n_idx: only the source"),
         ("CREATE VIEW v AS TABLE t", "public.v: only the source has it"),
         (
             "ALTER TABLE bills DETACH PARTITION first;
              ALTER TABLE bills ATTACH PARTITION first FOR VALUES FROM (-1) TO (7)",
-            "public.first: only the source has the bound",
+            "public.first: only the source has bound",
         ),
     ];
     let script = changes.map(|(sql, _)| sql).join(";");
@@ -297,8 +305,9 @@ async fn a_way_back_that_the_source_could_not_follow_is_refused_before_the_move(
         .map(|it| format!("ALTER TABLE {it} REPLICA IDENTITY FULL;"));
     query(&connect(&from).await.unwrap(), &(schema.to_owned() + &full.concat())).await.unwrap();
     let call = |flags: &str| cluster.command(&format!("import --from {from} {flags}"));
-    let checked = succeed(&mut call("--check")).await;
-    succeed(&mut call("")).await;
+    assert!(failure(call("--check")).await.contains("add --accept-locale-change LATIN1"));
+    let checked = succeed(&mut call("--check --accept-locale-change LATIN1")).await;
+    succeed(&mut call("--accept-locale-change LATIN1")).await;
     let refused = failure(call("--finish --way-back")).await;
     for part in ["encoding LATIN1", "public.plain", "public.nested", "domain public.cents"] {
         assert!(checked.contains(part) && refused.contains(part), "{checked}{refused}");
@@ -400,7 +409,9 @@ async fn finish_drops_more_triggers_than_the_source_has_locks() {
     // It refuses its value within the pause.
     let ours = cluster.writer().await;
     query(&ours, "ALTER SEQUENCE s MINVALUE 2 START 2 RESTART").await.unwrap();
-    let printed = failure(import(&cluster, &postgres, "--finish")).await;
+    let mut finish = import(&cluster, &postgres, "--finish");
+    finish.args(["--accept-difference", "sequence public.s"]);
+    let printed = failure(finish).await;
     assert!(printed.contains("out of bounds") && printed.contains("writes again"), "{printed}");
     assert_eq!(on_source(&postgres, "SELECT count(*) FROM pg_trigger").await, "0");
 }

@@ -97,7 +97,9 @@ async fn a_managed_source_is_closed_and_opened_again_and_what_is_not_carried_is_
     if version >= 18 {
         schema += "ALTER TABLE t ADD token uuid DEFAULT uuidv7(), ADD twice int GENERATED ALWAYS AS (cents * 2),
             ADD NOT NULL note NOT VALID; ALTER TABLE t RENAME cents TO amount;
-            ALTER TABLE t ALTER amount SET NOT NULL; ALTER TABLE t RENAME amount TO cents";
+            ALTER TABLE t ALTER amount SET NOT NULL; ALTER TABLE t RENAME amount TO cents;
+            CREATE TABLE p (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE leaf PARTITION OF p DEFAULT";
     }
     query(&connect(&from).await.unwrap(), &schema).await.unwrap();
     let call = format!("import --from {from}");
@@ -134,6 +136,9 @@ async fn a_managed_source_is_closed_and_opened_again_and_what_is_not_carried_is_
     let rows = "SET timezone = 'UTC'; SELECT * FROM t ORDER BY id";
     assert_eq!(query(&ours, rows).await.unwrap(), query(&provider, rows).await.unwrap());
     query(&ours, write).await.unwrap();
+    if version >= 18 {
+        query(&ours, "INSERT INTO leaf DEFAULT VALUES").await.unwrap();
+    }
     assert_eq!(query(&ours, "INSERT INTO t (cents) VALUES (1)").await.is_err(), version >= 18);
 
     cluster.run(&format!("{call} --return --accept-loss")).await;
@@ -161,6 +166,63 @@ async fn letting_a_reader_into_a_moved_source_does_not_open_it() {
 
     cluster.run(&format!("{call} --return --accept-loss")).await;
     query(&connect(&from).await.unwrap(), write).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_moved_source_takes_no_write_to_a_later_table_even_if_it_was_read_only_before() {
+    for (login, name) in [("master", "managed"), ("ledgerline", "unmanaged")] {
+        let (cluster, postgres, [_, superuser]) = servers().await;
+        if login == "master" {
+            make_managed(&superuser).await;
+        }
+        let from =
+            as_role(&postgres.create_database_with(name, &format!("OWNER {login}")).await, login);
+        let write = async |sql: &str| {
+            let outcome =
+                query(&connect(&from).await.unwrap(), &format!("BEGIN READ WRITE; {sql}; COMMIT"))
+                    .await;
+            outcome.map_err(|error| error.code().unwrap().code().to_owned())
+        };
+        write("CREATE TABLE old (id int PRIMARY KEY)").await.unwrap();
+        query(&cluster.writer().await, &format!("CREATE DATABASE {name}")).await.unwrap();
+        let call = format!("import --from {from} --database {name}");
+        cluster.run(&call).await;
+        write(&format!("ALTER DATABASE {name} SET default_transaction_read_only = on"))
+            .await
+            .unwrap();
+        cluster.run(&format!("{call} --finish")).await;
+        let later = format!(
+            "CREATE TABLE later (id int); GRANT CONNECT ON DATABASE {name} TO PUBLIC; ALTER DATABASE {name} CONNECTION LIMIT 9"
+        );
+        write(&later).await.unwrap();
+        assert_eq!(write("INSERT INTO old VALUES (1)").await.unwrap_err(), "25006");
+        let refusal = write("INSERT INTO later VALUES (1)").await.unwrap_err();
+        assert_eq!(refusal, if login == "master" { "42501" } else { "25006" });
+
+        cluster.run(&format!("{call} --return --accept-loss")).await;
+        let all = "INSERT INTO old VALUES (1); INSERT INTO later VALUES (1); CREATE TABLE last (id int); DELETE FROM last";
+        write(all).await.unwrap();
+        let left = "SELECT 1 FROM pg_default_acl UNION SELECT 2 FROM pg_event_trigger";
+        assert_eq!(write(left).await.unwrap(), "");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_are_shut_out_by_a_login_with_the_grant_option_and_let_in_without_the_guards_note()
+{
+    let (cluster, _postgres, dsn, _) = managed_source().await;
+    let (from, app) = (as_role(&dsn, "master"), as_role(&dsn, "app"));
+    let schema = "CREATE ROLE app LOGIN; CREATE ROLE shop_owner ROLE master; ALTER DATABASE shop OWNER TO shop_owner;
+        GRANT ALL ON DATABASE shop TO master WITH GRANT OPTION";
+    query(&connect(&dsn).await.unwrap(), schema).await.unwrap();
+    let call = format!("import --from {from}");
+    cluster.run(&call).await;
+    cluster.run(&format!("{call} --finish")).await;
+    assert!(connect(&app).await.is_err());
+    let drop = "BEGIN READ WRITE; DROP SCHEMA ledgerline_closed CASCADE; COMMIT";
+    query(&connect(&from).await.unwrap(), drop).await.unwrap();
+    cluster.run(&format!("{call} --return --accept-loss")).await;
+    connect(&app).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

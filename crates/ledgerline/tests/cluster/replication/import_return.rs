@@ -31,7 +31,7 @@ pub(super) async fn follow(from: &str, to: &str, printed: &str) {
     query(&theirs, &statement.lines().next().unwrap().replace('…', to)).await.unwrap();
 }
 
-async fn move_in(cluster: &Cluster, postgres: &Postgres, schema: &str) {
+pub(super) async fn move_in(cluster: &Cluster, postgres: &Postgres, schema: &str) {
     on_source(postgres, schema).await;
     succeed(&mut import(cluster, postgres, "")).await;
     let printed = succeed(&mut import(cluster, postgres, "--finish --way-back")).await;
@@ -116,6 +116,25 @@ async fn a_return_with_loss_closes_the_database_that_the_source_first_moved_to_a
     let refusal =
         cluster.writer().await.batch_execute("INSERT INTO t VALUES (2)").await.unwrap_err();
     assert_eq!(refusal.code().unwrap().code(), "25006");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_setting_that_a_dump_takes_from_a_closed_database_closes_no_other() {
+    let (cluster, postgres, _) = servers().await;
+    move_in(&cluster, &postgres, "CREATE TABLE t (id int PRIMARY KEY)").await;
+    succeed(&mut import(&cluster, &postgres, "--return")).await;
+    let ours = cluster.writer().await;
+    let closing =
+        "SELECT quote_literal(option_value) FROM pg_db_role_setting, pg_options_to_table(setconfig)
+        WHERE option_name = 'ledgerline.closed_by'";
+    let value = query(&ours, closing).await.unwrap();
+    query(&ours, "CREATE DATABASE restored").await.unwrap();
+    query(&ours, &format!("ALTER DATABASE restored SET ledgerline.closed_by TO {value}"))
+        .await
+        .unwrap();
+    let restored = format!("{}/restored", cluster.dsn.rsplit_once('/').unwrap().0);
+    query(&connect(&restored).await.unwrap(), "CREATE TABLE t ()").await.unwrap();
+    assert!(query(&ours, "INSERT INTO t VALUES (1)").await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -241,10 +260,12 @@ async fn a_return_with_loss_closes_no_namesake_in_another_cluster() {
     for flags in ["", "--finish"] {
         succeed(&mut import(&cluster, &postgres, flags)).await;
     }
-    let other = Cluster::up("--storage-nodes 6 --groups 4 --replicas 0").await;
+    let other = cluster.annex(1);
+    let shape = "--storage-nodes 6 --groups 4 --replicas 0 --journal-mb 64 --cache-mb 64";
+    other.run(&format!("up --detach --port {} {shape}", other.site.first_port)).await;
     let printed = succeed(&mut import(&other, &postgres, "--return --accept-loss")).await;
     assert!(printed.contains("Ledgerline was not closed"), "{printed}");
-    query(&other.writer().await, "CREATE TABLE t ()").await.unwrap();
+    query(&connect(&other.status().await.dsn).await.unwrap(), "CREATE TABLE t ()").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,13 +1,11 @@
-//! Comparing both sides' roles, rights and objects, any of which the source may have changed since they
-//! were copied.
+//! Comparing both sides' owners and grants.
 //!
 //! Ledgerline may have roles and objects of its own, so only what concerns the source's is compared.
 
 use std::collections::BTreeSet;
 
-use super::record::Record;
-use super::sides::Side;
-use super::{Import, roles, schema, texts};
+use super::super::admission::Admission;
+use super::super::sides::Side;
 
 /// The fact that every object has.
 const EXISTS: &str = "it";
@@ -30,14 +28,14 @@ impl Fact {
     }
 }
 
-pub async fn require_same(import: &mut Import) -> anyhow::Result<()> {
-    let Record { roles: mut imported, texts: first, pause, .. } =
-        Record::read(import).await?.unwrap_or_default();
-    let mut problems = texts::differences(&first, &texts::read(import).await?);
-    let Import { source, target, .. } = import;
-    imported.extend(roles::names(source).await?);
-    problems.extend(roles::differences(source, target, &imported).await?);
-
+/// `imported` has the source's roles, and `revoked` those whose `CONNECT` the pause has taken.
+pub async fn differences(
+    source: &mut Side,
+    target: &mut Side,
+    imported: &BTreeSet<String>,
+    revoked: Option<&Admission>,
+) -> anyhow::Result<Vec<String>> {
+    let mut problems = Vec::new();
     let (theirs, ours) = tokio::try_join!(read(source), read(target))?;
     let objects = |facts: &BTreeSet<Fact>| -> BTreeSet<_> {
         let objects = facts.iter().filter(|it| it.text == EXISTS).map(|it| it.object.clone());
@@ -47,15 +45,14 @@ pub async fn require_same(import: &mut Import) -> anyhow::Result<()> {
     for fact in theirs.difference(&ours) {
         // An import does not open a database to Ledgerline's other roles.
         let is_withheld = fact.object == "the database" && fact.role == "PUBLIC";
-        if fact.text == EXISTS || shared.contains(&fact.object) && !is_withheld {
+        if shared.contains(&fact.object) && !is_withheld {
             problems.push(fact.only_on("the source"));
         }
     }
-    let revoked = pause.and_then(|it| it.admission);
     let is_revoked_by_pause = |fact: &Fact| {
         fact.object == "the database"
             && fact.text.starts_with("CONNECT")
-            && revoked.as_ref().is_some_and(|it| it.has(&fact.role))
+            && revoked.is_some_and(|it| it.has(&fact.role))
     };
     for fact in
         ours.difference(&theirs).filter(|it| !it.may_be_added && shared.contains(&it.object))
@@ -65,11 +62,11 @@ pub async fn require_same(import: &mut Import) -> anyhow::Result<()> {
             problems.push(fact.only_on("Ledgerline"));
         }
     }
-    schema::report(&problems)
+    Ok(problems)
 }
 
 async fn read(side: &mut Side) -> anyhow::Result<BTreeSet<Fact>> {
-    let rows = side.query(include_str!("definitions.sql")).await?.into_iter();
+    let rows = side.query(include_str!("rights.sql")).await?.into_iter();
     Ok(rows
         .map(|[object, role, text, is_free]| Fact {
             object,

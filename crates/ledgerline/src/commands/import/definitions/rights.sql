@@ -1,4 +1,4 @@
--- What both sides must agree on, in words that depend on neither's version or object ids.
+-- The owners and grants that both sides must agree on, in words that depend on neither's version or object ids.
 -- A row has an object, a role or '', and a fact about the two.
 WITH schemas AS (
     SELECT oid, nspname, nspowner, nspacl FROM pg_namespace
@@ -6,13 +6,12 @@ WITH schemas AS (
 ), of_extensions AS (
     SELECT objid FROM pg_depend WHERE deptype = 'e'
 ), relations AS (
-    SELECT c.oid, relkind, relowner, relacl, relrowsecurity, relforcerowsecurity,
-        pg_get_expr(relpartbound, c.oid) AS bound,
+    SELECT c.oid, relkind, relowner, relacl,
         CASE relkind WHEN 'S' THEN 'sequence ' ELSE 'relation ' END || nspname || '.' || relname AS object
     FROM pg_class c JOIN schemas n ON n.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'v', 'm', 'S') AND c.oid NOT IN (TABLE of_extensions)
 ), routines AS (
-    SELECT proowner, proacl, prosecdef,
+    SELECT proowner, proacl,
         format('routine %s.%s(%s)', nspname, proname, (
             SELECT string_agg(typname::text, ', ' ORDER BY place)
             FROM unnest(proargtypes::oid[]) WITH ORDINALITY AS a (id, place) JOIN pg_type t ON t.oid = id
@@ -54,35 +53,16 @@ WITH schemas AS (
             word || scope || CASE mark WHEN '*' THEN ' with grant option' ELSE '' END
         FROM grants LEFT JOIN pg_roles r ON rolname::text = grantee, privileges, (VALUES (''), ('*')) AS m (mark)
         WHERE strpos(letters, letter || mark) > 0
-    UNION ALL SELECT object, NULL, 'SECURITY DEFINER' FROM routines WHERE prosecdef
-    UNION ALL SELECT object, NULL, 'row security' FROM relations WHERE relrowsecurity
-    UNION ALL SELECT object, NULL, 'forced row security' FROM relations WHERE relforcerowsecurity
-    UNION ALL SELECT object, NULL, 'the bound ' || bound FROM relations WHERE bound IS NOT NULL
     UNION ALL SELECT object, unnest(polroles), format('the %s policy %s on command %s',
             CASE WHEN polpermissive THEN 'permissive' ELSE 'restrictive' END, polname, polcmd)
         FROM relations r JOIN pg_policy ON polrelid = r.oid
-), parts (object, part) AS (
-    SELECT object, 'the column ' || attname FROM attributes
-    UNION ALL SELECT object, 'the trigger ' || tgname FROM relations r JOIN pg_trigger ON tgrelid = r.oid
-        WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgname <> 'ledgerline_closed'
+), withheld (object, fact) AS (
     -- A role without a row of default privileges grants these to PUBLIC, which no list shows.
-    UNION ALL SELECT 'role ' || pg_get_userbyid(defaclrole), format('nothing for PUBLIC on its new objects of kind %s', defaclobjtype)
+    SELECT 'role ' || pg_get_userbyid(defaclrole), format('nothing for PUBLIC on its new objects of kind %s', defaclobjtype)
         FROM pg_default_acl WHERE defaclnamespace = 0 AND defaclobjtype IN ('f', 'T')
             AND NOT EXISTS (SELECT FROM unnest(defaclacl::text[]) AS item WHERE item LIKE '=%')
-    -- A name that a server chose may differ. The copies of a constraint for partitions follow from it.
-    UNION ALL SELECT object, format('a constraint of kind %s on (%s)', contype, (
-            SELECT string_agg(attname::text, ', ' ORDER BY attname) FROM pg_attribute
-            WHERE attrelid = conrelid AND attnum = ANY (conkey)))
-        FROM relations r JOIN pg_constraint ON conrelid = r.oid
-        WHERE contype IN ('c', 'f', 'p', 'u', 'x') AND conparentid = 0
-    UNION ALL SELECT object, format('a unique index on (%s)', (
-            SELECT string_agg(attname::text, ', ' ORDER BY attname) FROM pg_attribute
-            WHERE attrelid = indrelid AND attnum = ANY (indkey::int2[])))
-        FROM relations r JOIN pg_index ON indrelid = r.oid WHERE indisunique AND indisvalid AND NOT indisprimary
 )
 -- A superuser has every right anyway. The last column says whether Ledgerline alone may have the fact.
 SELECT object, CASE holder WHEN 0 THEN 'PUBLIC' ELSE rolname::text END, fact, false
     FROM facts LEFT JOIN pg_roles r ON r.oid = holder WHERE rolsuper IS NOT TRUE
--- Two checks or indexes may have the same columns, so they are counted.
-UNION ALL SELECT object, '',
-    part || coalesce(', number ' || nullif(row_number() OVER (PARTITION BY object, part), 1), ''), true FROM parts
+UNION ALL SELECT object, '', fact, true FROM withheld
