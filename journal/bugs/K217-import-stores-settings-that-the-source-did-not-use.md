@@ -8,5 +8,10 @@ A source on UTC and `simple` moves to Asia/Tokyo and `english`. A payment change
 ## Cause
 `Settings::read` in `import/database.rs` trusts `pg_file_settings`.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/K217-import-stores-settings-that-the-source-did-not-use.py) is expected to fail.
+## Fix
+The values come from a new session that sets nothing, so they are those in use, defaults included. The files are read only for the names of custom settings, and for a value that the login's own setting hides. In that case a file that is newer than the server's last reload stops the call.
+Two older tests used `ALTER SYSTEM` without a reload, and so expected the bug. They reload now.
+
+## Test
+`the_settings_are_those_that_the_source_uses_and_a_locale_that_formats_otherwise_is_refused` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -19,3 +19,10 @@ A column that an earlier release made has no such record of its past, and there 
 ## Test
 `crates/sql/tests/schedules/ledgerline_only/widened_columns.txt`.
 `a_generated_column_passes_after_a_change_to_another_kind_of_type` in `crates/server/tests/server/verify.rs`.
+
+## Why the old columns cannot be judged
+Take two tables of release 0.3.0, each with a column `numeric(8,2)` that holds 12.00 where its expression gives 12.34. In one the function was replaced. In the other the column was `numeric(8,0)` and was widened, so the row is sound.
+A retyping keeps the column's id and expression, and leaves only a new tree, as `TRUNCATE` and any other rewrite do. So both have the same definition and the same row, and whatever `verify` says is wrong for one of them. The same holds for the text `12`.
+This is from reading `ddl/table/retype.rs`, and the two volumes were not compared.
+
+Only the side to err on can be chosen. Passing numbers that are kept as text would hide more wrong values, and reporting every rounding would fail sound clusters at the end of their upgrade. Neither was taken.

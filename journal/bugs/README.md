@@ -640,7 +640,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [K215: a prepared statement followed a label's name](K215-a-prepared-statement-followed-a-labels-name.md) | Mended |
 | [K216: a replica's sequence was behind its rows](K216-a-replicas-sequence-was-behind-its-rows.md) | Mended |
 | [K220: `DateStyle = 'default'` kept the order](K220-datestyle-default-kept-the-order.md) | Mended |
-| [K221: a cursor returned an unlocked row](K221-a-cursor-returned-an-unlocked-row.md) | **Partly open** |
+| [K221: a cursor returned an unlocked row](K221-a-cursor-returned-an-unlocked-row.md) | Mended |
 | [K254: An empty composite value does not restore from a dump, and some accepted definitions do not restore into PostgreSQL](K254-accepted-definitions-give-dumps-that-fail.md) | **Open** |
 | [W11500: a detached partition kept a check in another order](W11500-a-detached-partition-kept-a-check-in-another-order.md) | Mended |
 | [W11501: an implied cast dropped a domain's collation](W11501-an-implied-cast-dropped-a-domains-collation.md) | Mended |
@@ -878,34 +878,34 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W7302: a column's grant annuls an operator's `setval`](W7302-a-columns-grant-annuls-an-operators-setval.md) | Mended |
 | [W7303: an aborted import leaves its triggers](W7303-an-aborted-import-leaves-its-triggers.md) | Mended |
 | [W9820: a grant of `CONNECT` opens a source that has moved](W9820-a-grant-of-connect-opens-a-moved-source.md) | Mended |
-| [K207: A source that was moved through a login that is no superuser still takes writes to new tables, and to all after `GRANT CONNECT` if it was read-only before](K207-a-moved-source-still-takes-writes.md) | **Open** |
+| [K207: A source that was moved through a login that is no superuser still takes writes to new tables, and to all after `GRANT CONNECT` if it was read-only before](K207-a-moved-source-still-takes-writes.md) | **Partly open** |
 | [K208: A return left both sides open, or unequal](K208-a-return-left-both-sides-open-or-unequal.md) | Mended |
-| [K217: `import` stores settings from the source's files that the source was not using](K217-import-stores-settings-that-the-source-did-not-use.md) | **Open** |
+| [K217: `import` stores settings from the source's files that the source was not using](K217-import-stores-settings-that-the-source-did-not-use.md) | Mended |
 | [W11603: Import's `pg_dump` went without the TLS that import demands](W11603-pg_dump-went-without-tls.md) | Mended |
-| [W11604: `import … sslmode=verify-full` fails if the source's certificate is from a public authority](W11604-the-manuals-import-fails-with-a-public-authority.md) | **Open** |
-| [W11605: A source with a certificate of X.509 version 1, as PostgreSQL's manual makes it, cannot be reached](W11605-a-source-with-postgresqls-documented-certificate-cannot-be-reached.md) | **Open** |
+| [W11604: `import … sslmode=verify-full` fails if the source's certificate is from a public authority](W11604-the-manuals-import-fails-with-a-public-authority.md) | Mended |
+| [W11605: A source with a certificate of X.509 version 1, as PostgreSQL's manual makes it, cannot be reached](W11605-a-source-with-postgresqls-documented-certificate-cannot-be-reached.md) | **Partly open** |
 | [W11801: A revocation skipped a certificate after a byte order mark](W11801-a-revocation-skipped-a-certificate.md) | Mended |
 | [W11900: An overtaken `--finish` set the sequences back](W11900-an-overtaken-finish-set-the-sequences-back.md) | Mended |
-| [W11901: `import` drops the source's `lc_numeric`, `lc_monetary` and `lc_time` in silence](W11901-import-drops-the-sources-lc-numeric.md) | **Open** |
-| [W11902: `import --finish` passes a column whose collation was changed on the source alone](W11902-finish-passes-a-collation-changed-on-the-source.md) | **Open** |
-| [W11903: After an import from the locale `C`, text search misses stored vectors of text beyond ASCII](W11903-searches-miss-imported-rows-of-a-c-source.md) | **Open** |
-| [W11904: `import` takes the provider `builtin`'s `C.UTF-8` for glibc's, whose classes of letters differ](W11904-import-takes-the-builtin-c-utf8-for-glibcs.md) | **Open** |
+| [W11901: `import` drops the source's `lc_numeric`, `lc_monetary` and `lc_time` in silence](W11901-import-drops-the-sources-lc-numeric.md) | Mended |
+| [W11902: `import --finish` passes a column whose collation was changed on the source alone](W11902-finish-passes-a-collation-changed-on-the-source.md) | Mended |
+| [W11903: After an import from the locale `C`, text search misses stored vectors of text beyond ASCII](W11903-searches-miss-imported-rows-of-a-c-source.md) | Mended |
+| [W11904: `import` takes the provider `builtin`'s `C.UTF-8` for glibc's, whose classes of letters differ](W11904-import-takes-the-builtin-c-utf8-for-glibcs.md) | Mended |
 | [W11905: `--return` granted a revoked `CONNECT` again](W11905-a-return-granted-a-revoked-connect.md) | Mended |
-| [W11906: If a managed login has `CONNECT` with the grant option, `import --finish` shuts nobody out](W11906-a-login-with-the-grant-option-revokes-nothing.md) | **Open** |
-| [W11907: The dump of a database that `import --return` has closed does not restore](W11907-the-dump-of-a-returned-database-does-not-restore.md) | **Open** |
+| [W11906: If a managed login has `CONNECT` with the grant option, `import --finish` shuts nobody out](W11906-a-login-with-the-grant-option-revokes-nothing.md) | Mended |
+| [W11907: The dump of a database that `import --return` has closed does not restore](W11907-the-dump-of-a-returned-database-does-not-restore.md) | Mended |
 | [W11908: The logins of two managed sources became one role](W11908-two-sources-logins-became-one-role.md) | Mended |
 | [W11909: Read-only spelled `true` opened a source that had moved](W11909-read-only-spelled-true-opened-a-moved-source.md) | Mended |
-| [W11910: `import --finish` passes a rule that only the source has](W11910-finish-passes-a-rule-that-only-the-source-has.md) | **Open** |
-| [W11911: Once the schema `ledgerline_closed` is dropped, `import --return` does not grant `CONNECT` again](W11911-return-leaves-the-clients-shut-out-once-the-guard-is-dropped.md) | **Open** |
-| [W11912: `--way-back` makes updates fail on tables without a key that Ledgerline already had](W11912-the-way-back-stops-updates-of-ledgerlines-own-tables.md) | **Open** |
+| [W11910: `import --finish` passes a rule that only the source has](W11910-finish-passes-a-rule-that-only-the-source-has.md) | Mended |
+| [W11911: Once the schema `ledgerline_closed` is dropped, `import --return` does not grant `CONNECT` again](W11911-return-leaves-the-clients-shut-out-once-the-guard-is-dropped.md) | Mended |
+| [W11912: `--way-back` makes updates fail on tables without a key that Ledgerline already had](W11912-the-way-back-stops-updates-of-ledgerlines-own-tables.md) | Mended |
 | [W11913: An import that could not tidy up echoed the way back](W11913-an-untidied-import-echoed-the-way-back.md) | Mended |
 | [W13106: A crash of the source took the move's last commit back](W13106-a-crash-of-the-source-took-the-move-back.md) | Mended |
-| [W13107: `import` moves a source in `LATIN1` or `SQL_ASCII` without a word, though `md5` and `length` then answer otherwise](W13107-import-changes-the-encoding-in-silence.md) | **Open** |
-| [W13108: `import` leaves the source's publications behind in silence](W13108-import-leaves-the-sources-publications-behind-in-silence.md) | **Open** |
-| [W13112: `import --return` hangs with both sides closed if the writer freezes](W13112-a-return-hangs-with-both-sides-closed-if-the-writer-freezes.md) | **Open** |
-| [W13113: A database that `import --return` has closed refuses some changes of roles and databases](W13113-a-database-that-has-returned-refuses-changes-of-roles-and-databases.md) | **Open** |
+| [W13107: `import` moves a source in `LATIN1` or `SQL_ASCII` without a word, though `md5` and `length` then answer otherwise](W13107-import-changes-the-encoding-in-silence.md) | Mended |
+| [W13108: `import` leaves the source's publications behind in silence](W13108-import-leaves-the-sources-publications-behind-in-silence.md) | Mended |
+| [W13112: `import --return` hangs with both sides closed if the writer freezes](W13112-a-return-hangs-with-both-sides-closed-if-the-writer-freezes.md) | Mended |
+| [W13113: A database that `import --return` has closed refuses some changes of roles and databases](W13113-a-database-that-has-returned-refuses-changes-of-roles-and-databases.md) | Mended |
 | [W13114: After a second import of a moved source, `--return` left both sides closed](W13114-a-second-import-spoiled-the-return.md) | Mended |
-| [W13115: Tables from PostgreSQL 18 can refuse writes after an import: a partition loses its parent's identity, and `NOT NULL … NOT VALID` on a row type gets stricter](W13115-imported-tables-of-postgresql-18-refuse-writes-that-it-took.md) | **Open** |
+| [W13115: Tables from PostgreSQL 18 can refuse writes after an import: a partition loses its parent's identity, and `NOT NULL … NOT VALID` on a row type gets stricter](W13115-imported-tables-of-postgresql-18-refuse-writes-that-it-took.md) | Mended |
 | [W13400: A login with a hidden password passed for another server's login with none](W13400-a-hidden-password-passed-for-none.md) | Mended |
 | [W13403: `--accept-loss` closed a database of the same name in another cluster](W13403-accept-loss-closed-a-namesake.md) | Mended |
 | [W13404: `--accept-loss` hung if Ledgerline took logins but could not commit](W13404-accept-loss-hung-on-a-writer-that-cannot-commit.md) | Mended |

@@ -9,5 +9,9 @@ Found by a model testing imports and change streams.
 - **Control:** `lc_numeric` is `C`.
 - **Cause:** `MEANINGFUL_SETTINGS` in `database.rs` lacks them. Ledgerline refuses such a value with `0A000`, but the import never tries it. `timezone_abbreviations` is missing too.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11901-import-drops-the-sources-lc-numeric.py) is expected to fail.
+## Fix
+Settings are now part of [the comparison of everything](../import-compares-everything.md): each counts unless a list says that it changes no answer. A locale passes for `C` if the source formats a probe alike under both, so `en_US` moves and `de_DE` is refused. Accepting the database's locale covers `lc_time` and `lc_monetary`, but not `lc_numeric`, which changes amounts.
+
+## Test
+`the_settings_are_those_that_the_source_uses_and_a_locale_that_formats_otherwise_is_refused` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

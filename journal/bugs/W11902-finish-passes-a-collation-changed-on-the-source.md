@@ -9,5 +9,9 @@ Found by a model testing imports and change streams.
 - **Control:** the same migration before the import is refused.
 - **Cause:** a column's digest in `texts::digests` lacks `attcollation`, and `locale::problems` reads only the database's locale.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11902-finish-passes-a-collation-changed-on-the-source.py) is expected to fail.
+## Fix
+A column's whole catalog row is compared, with its collation by name, as part of [the comparison of everything](../import-compares-everything.md).
+
+## Test
+`a_change_to_either_side_is_named_until_the_other_has_it_too` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -10,5 +10,9 @@ Found by a model testing imports and change streams.
 - **Control:** the source has glibc's `C.UTF-8`, and both sides agree.
 - **Cause:** `Locale::of` in `locale.rs` gives the provider `b` the bare name `C.UTF-8`.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11904-import-takes-the-builtin-c-utf8-for-glibcs.py) is expected to fail.
+## Fix
+That locale now goes by its collation's name, `pg_c_utf8`, which Ledgerline lacks. So it is refused until that name is accepted.
+
+## Test
+`a_locale_is_changed_if_its_order_or_its_letters_are` in `import/locale.rs`, which had pinned the wrong answer.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -10,5 +10,9 @@ Found by a model testing imports and change streams.
 - **Control:** without the option, the client is refused.
 - **Cause:** PostgreSQL runs `Admission::revoke` with the login as the grantor. Nothing checks its effect, since the guard's mark makes `is_closed` true anyway.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11906-a-login-with-the-grant-option-revokes-nothing.py) is expected to fail.
+## Fix
+The grants are revoked and restored as the database's owner. The transaction that closes the source also checks that it is closed, as [each step now does](../import-steps-check-themselves.md).
+
+## Test
+`clients_are_shut_out_by_a_login_with_the_grant_option_and_let_in_without_the_guards_note` in `crates/ledgerline/tests/cluster/replication/import_managed.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

@@ -9,5 +9,9 @@ Found by a model testing imports and change streams.
 - **Control:** the same guard as a trigger stops `--finish`.
 - **Cause:** neither `definitions.sql` nor `texts::digests` reads `pg_rewrite`.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11910-finish-passes-a-rule-that-only-the-source-has.py) is expected to fail.
+## Fix
+Rules are part of [the comparison of everything](../import-compares-everything.md), and a catalog that nobody has listed is refused instead of passed over.
+
+## Test
+`a_change_to_either_side_is_named_until_the_other_has_it_too` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

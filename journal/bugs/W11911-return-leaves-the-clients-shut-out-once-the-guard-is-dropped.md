@@ -9,5 +9,9 @@ Found by a model testing imports and change streams.
 - **Control:** the schema is left.
 - **Cause:** its function's comment is the only note of the grants. Without it `Pause::stored` falls back to a pause with no `admission`, and says nothing.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11911-return-leaves-the-clients-shut-out-once-the-guard-is-dropped.py) is expected to fail.
+## Fix
+Without the note, `--return` takes the grants from Ledgerline's database, as it already took the limit. If Ledgerline is gone too, it says that `CONNECT` must be granted.
+
+## Test
+`clients_are_shut_out_by_a_login_with_the_grant_option_and_let_in_without_the_guards_note` in `crates/ledgerline/tests/cluster/replication/import_managed.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

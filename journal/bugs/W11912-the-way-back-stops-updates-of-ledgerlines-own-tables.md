@@ -9,5 +9,9 @@ Found by a model testing imports and change streams.
 - **Control:** `--finish` alone.
 - **Cause:** `WayBack::open` publishes `FOR ALL TABLES`, and `way_back::obstacles` looks only at the source.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W11912-the-way-back-stops-updates-of-ledgerlines-own-tables.py) is expected to fail.
+## Fix
+`--way-back` is refused while any table of Ledgerline's lacks a replica identity. That also covers a table which got `REPLICA IDENTITY FULL` on the source alone.
+
+## Test
+`words_that_searches_would_miss_are_refused_and_what_stays_behind_is_named` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

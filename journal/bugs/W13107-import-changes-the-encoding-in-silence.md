@@ -9,5 +9,9 @@ Found by a model testing clients and connectors.
 - **Control:** UTF8. **How often:** 3 of 3.
 - **Cause:** `Locale::of` in `import/locale.rs` looks at the encoding only for the order of text. It lets `SQL_ASCII` pass too, where `length` and `left` count bytes.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W13107-import-changes-the-encoding-in-silence.py) is expected to fail.
+## Fix
+Any encoding but UTF8 is refused until it is accepted by its name, as a locale is. That costs a source in `SQL_ASCII` one option, even if all its text is ASCII.
+
+## Test
+`a_way_back_that_the_source_could_not_follow_is_refused_before_the_move` in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

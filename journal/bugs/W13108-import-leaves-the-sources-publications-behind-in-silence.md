@@ -9,5 +9,9 @@ Found by a model testing clients and connectors.
 - **Control:** the publication is made before the move. **How often:** 3 of 3.
 - **Cause:** `dump` in `import/schema.rs` passes `--no-publications --no-subscriptions`, and nothing lists what that leaves out.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W13108-import-leaves-the-sources-publications-behind-in-silence.py) is expected to fail.
+## Fix
+The copy and `--finish` name each publication, slot and subscription that Ledgerline lacks. Carrying publications was weighed and dropped: Ledgerline refuses row filters, and a script that makes its publication there would then fail.
+
+## Test
+`words_that_searches_would_miss_are_refused_and_what_stays_behind_is_named` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.

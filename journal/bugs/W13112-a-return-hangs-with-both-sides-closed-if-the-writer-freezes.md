@@ -9,5 +9,9 @@ Found by a model testing clients and connectors.
 - **Control:** the writer is killed, and the call ends after a pause of about a second. **How often:** 3 of 3.
 - **Cause:** `Side::retry` in `import/sides.rs` has no deadline for a query, and `fail_back::run` has no limit on its pause, as `--finish` has. By reading, a machine that vanishes with a query unacknowledged costs 15 minutes in the same way.
 
-## Status
-Open, with no attempt at a fix. [Its script](../../checks/known-bugs/W13112-a-return-hangs-with-both-sides-closed-if-the-writer-freezes.py) is expected to fail.
+## Fix
+Each session notes its writer's epoch. While an answer is overdue, a new connection asks every 2 s for the present one, and a higher epoch counts as a lost connection. A deadline was rejected, since reading a large table rightly takes long. Each new connection may wait out its timeout at the frozen node first, so the pause can take a minute.
+
+## Test
+`a_return_goes_on_with_the_successor_of_a_writer_that_has_frozen` in `crates/ledgerline/tests/cluster/replication/import_steps.rs`.
+The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
