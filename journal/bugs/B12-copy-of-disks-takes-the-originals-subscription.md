@@ -40,4 +40,4 @@ Comparing the site's one hash of the store's addresses was simpler, but replacin
 
 **Still open.** The archive goes by the site alone, so such a copy still takes the original's timeline, and the script now shows that. A snapshot of block devices with the same paths and addresses differs in nothing that is stored here.
 
-The test is `a_copy_of_the_files_that_keeps_the_keys_leaves_the_originals_slot_alone` in `crates/ledgerline/tests/cluster/restored.rs`. The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The test is `a_copy_of_the_files_that_keeps_the_keys_leaves_the_originals_slot_alone` in `crates/ledgerline/tests/cluster/restored.rs`. The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -16,4 +16,4 @@ With a way back that second cure does harm: the subscriber writes as a table's o
 
 ## Test
 `a_moved_source_takes_no_write_to_a_later_table_even_if_it_was_read_only_before` in `crates/ledgerline/tests/cluster/replication/import_managed.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

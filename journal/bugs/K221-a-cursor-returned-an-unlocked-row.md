@@ -20,4 +20,4 @@ so the same can happen under those. PostgreSQL has that too under `sum`.
 Instead a window over locked rows notes when it read ahead, and the next `FETCH` gets `55000` if a rollback has undone that moment. PostgreSQL returns the unlocked row there. Locking the row again was rejected, since it may have changed, and the window's earlier results used it.
 A sort above a locking subquery still reads ahead unchecked, as PostgreSQL's does.
 
-The tests are in the same file. The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The tests are in the same file. The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -28,4 +28,4 @@ Any other role is never refused. Going by whether the transaction had written wa
 
 **Still open.** A role that can write to some table can flood as before, which the script now shows, and so can several roles together. The delay by seniority was not looked into.
 
-The test is `a_role_that_writes_to_no_table_cannot_end_a_listener_by_a_flood` in `crates/server/tests/server/notify.rs`. The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The test is `a_role_that_writes_to_no_table_cannot_end_a_listener_by_a_flood` in `crates/server/tests/server/notify.rs`. The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

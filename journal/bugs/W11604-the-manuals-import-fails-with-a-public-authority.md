@@ -14,4 +14,4 @@ Found by a model testing what the product assumes of its surroundings.
 
 ## Test
 `libpq_is_given_the_file_of_the_systems_authorities` in `crates/source/src/conninfo.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

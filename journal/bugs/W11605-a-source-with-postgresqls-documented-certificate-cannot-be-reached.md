@@ -16,4 +16,4 @@ The modes that verify still need version 3, since the library builds no chain fr
 
 ## Test
 `a_source_whose_certificate_was_made_as_postgresqls_manual_says_can_be_reached` in `crates/ledgerline/tests/cluster/replication/import_drift.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -14,4 +14,4 @@ Settings are now part of [the comparison of everything](../import-compares-every
 
 ## Test
 `the_settings_are_those_that_the_source_uses_and_a_locale_that_formats_otherwise_is_refused` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

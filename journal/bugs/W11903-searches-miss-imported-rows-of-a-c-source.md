@@ -15,4 +15,4 @@ The search reads whole tables, so its last run is just before the pause. A sourc
 
 ## Test
 `words_that_searches_would_miss_are_refused_and_what_stays_behind_is_named` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -15,4 +15,4 @@ That locale now goes by its collation's name, `pg_c_utf8`, which Ledgerline lack
 
 ## Test
 `a_locale_is_changed_if_its_order_or_its_letters_are` in `import/locale.rs`, which had pinned the wrong answer.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -15,4 +15,4 @@ The grants are revoked and restored as the database's owner. The transaction tha
 
 ## Test
 `clients_are_shut_out_by_a_login_with_the_grant_option_and_let_in_without_the_guards_note` in `crates/ledgerline/tests/cluster/replication/import_managed.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -15,4 +15,4 @@ A closing that release 0.3.0 made names no database, so its dump still needs tha
 
 ## Test
 `the_setting_that_a_dump_takes_from_a_closed_database_closes_no_other` in `crates/ledgerline/tests/cluster/replication/import_return.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -14,4 +14,4 @@ Rules are part of [the comparison of everything](../import-compares-everything.m
 
 ## Test
 `a_change_to_either_side_is_named_until_the_other_has_it_too` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -14,4 +14,4 @@ Any encoding but UTF8 is refused until it is accepted by its name, as a locale i
 
 ## Test
 `a_way_back_that_the_source_could_not_follow_is_refused_before_the_move` in `crates/ledgerline/tests/cluster/replication/import_finish.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -14,4 +14,4 @@ The copy and `--finish` name each publication, slot and subscription that Ledger
 
 ## Test
 `words_that_searches_would_miss_are_refused_and_what_stays_behind_is_named` in `crates/ledgerline/tests/cluster/replication/import_definitions.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -14,4 +14,4 @@ Each session notes its writer's epoch. While an answer is overdue, a new connect
 
 ## Test
 `a_return_goes_on_with_the_successor_of_a_writer_that_has_frozen` in `crates/ledgerline/tests/cluster/replication/import_steps.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

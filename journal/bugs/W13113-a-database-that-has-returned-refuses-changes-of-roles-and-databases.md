@@ -13,4 +13,4 @@ Renaming, a change of owner, grants and comments pass if their object is a role 
 
 ## Test
 `crates/server/tests/server/closed_databases.rs`.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

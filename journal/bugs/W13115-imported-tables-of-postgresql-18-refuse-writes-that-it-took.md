@@ -13,4 +13,4 @@ The check says `IS DISTINCT FROM NULL`. A partition gets a default from its pare
 
 ## Test
 `only_keywords_are_reworded_and_never_names_or_literals` in `import/dialect.rs` has the check. `a_managed_source_is_closed_and_opened_again_and_what_is_not_carried_is_named` in `crates/ledgerline/tests/cluster/replication/import_managed.rs` has the partition, but only when `PGBIN` names PostgreSQL 18.
-The finder's script failed before the fix and passes after it. The Rust test was written afterwards, and was not run on the old code.
+The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.

@@ -21,4 +21,4 @@ It drops all keys, as before, and every node that sees that leaves its block. Ea
 What is left is the time in which the block's holder is silent. No rule can close it, since the new node can learn of that block neither from the store nor from its holder, and nodes have no fixed numbers to divide the ids by.
 Two sessions meet only if the nodes' runs of ids overlap, which for a hundred sessions is about once in several hundred such starts. The script now shows the shared block during that silence.
 
-`a_node_that_leaves_its_block_draws_from_the_next_one_at_once` in `crates/sql/src/session/pids.rs` tests the leaving. The noticing was seen only with the finder's script, which failed before and passes after.
+`a_node_that_leaves_its_block_draws_from_the_next_one_at_once` in `crates/sql/src/session/pids.rs` tests the leaving. The noticing was seen only with the finder's script, which passed after the fix.
