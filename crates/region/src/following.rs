@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use crate::orders::Request;
 use crate::promoting::Attempt;
 use crate::term::{Ended, Leader, RETRY_AFTER};
-use crate::{Duty, Manner, Order, Promotion, STANDING_PAGE, Standing, Upstream};
+use crate::{Duty, LINEAGE_PAGE, Manner, Order, Promotion, STANDING_PAGE, Standing, Upstream};
 
 /// The archive is listed this often while the standby has all of it.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -44,7 +44,6 @@ pub(crate) const SILENT_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Follower<'a> {
     pub leader: &'a Leader,
-    before: &'a Standing,
     pub reached: Mutex<Reached>,
     pub attempt: Mutex<Attempt>,
     /// How long the last few listings took. One alone may have been held up by a pause of this process.
@@ -54,12 +53,14 @@ pub(crate) struct Follower<'a> {
 pub(crate) struct Reached {
     /// As of the last batch that was appended, which may not be durable yet.
     pub upstream: Upstream,
+    /// This volume's own record, as of that batch, but for its duty.
+    pub own: Standing,
     pub advanced_at: Instant,
     /// The time on the clock page, and the `as_of` on the standing's, as of the last batch.
     dated: i64,
     logged_as_of: Option<i64>,
     /// Another standby has taken over from the source, which may not have logged its stop yet.
-    is_source_replaced: bool,
+    pub is_source_replaced: bool,
     /// The standby has all that the archive had at this time.
     pub caught_up_at: Option<Instant>,
     /// The source's time of the archive's end, as it was then.
@@ -108,7 +109,7 @@ impl Leader {
     /// Follows the source, and returns once the standby is to be promoted.
     pub async fn follow(
         &self,
-        before: &Standing,
+        standing: &mut Standing,
         upstream: Upstream,
         orders: &mut mpsc::Receiver<Request>,
     ) -> Result<Promotion, Ended> {
@@ -119,6 +120,7 @@ impl Leader {
             logged_as_of: upstream.as_of,
             is_source_replaced: false,
             upstream,
+            own: standing.clone(),
             advanced_at: self.switch.host.now(),
             caught_up_at: None,
             archive_time: None,
@@ -129,7 +131,7 @@ impl Leader {
         };
         let (reached, attempt) = (Mutex::new(reached), Mutex::default());
         let follower =
-            Follower { leader: self, before, reached, attempt, request_times: Mutex::default() };
+            Follower { leader: self, reached, attempt, request_times: Mutex::default() };
         let is_lossless = loop {
             // Each of these may be dropped wherever it waits, as a batch and its position are noted in one step.
             let (manner, reply) = tokio::select! {
@@ -151,7 +153,8 @@ impl Leader {
             }
         };
         self.set_problem(None);
-        let upstream = follower.reached.into_inner().upstream;
+        let Reached { upstream, own, .. } = follower.reached.into_inner();
+        *standing = own;
         tracing::info!("promoted at LSN {} of the source", upstream.position.lsn);
         Ok(Promotion { upstream, at: self.with_term(|term| term.next)?, is_lossless })
     }
@@ -301,17 +304,18 @@ impl Follower<'_> {
     /// Appends one batch of the source's, with the position that it leads to.
     async fn append(&self, at: Position, encoded: &[u8]) -> Result<(), Failure> {
         let mut upstream = Upstream { position: at, ..self.upstream() };
-        let (mut records, mut clock) = (Vec::new(), None);
+        let (mut records, mut of_standing, mut clock) = (Vec::new(), Vec::new(), None);
         for record in Records(encoded) {
-            // These two pages are each volume's own.
+            // These pages are each volume's own.
             match record? {
                 Record { page: CLOCK_PAGE, change } => clock = time_in(change)?,
-                Record { page: STANDING_PAGE, change } => {
-                    upstream
-                        .note_source(self.leader.cluster, Standing::of_change(change)?.as_ref());
-                }
+                record @ Record { page: STANDING_PAGE | LINEAGE_PAGE, .. } => of_standing.push(record),
                 record => records.push(record),
             }
+        }
+        let theirs = Standing::of_records(&of_standing).transpose()?;
+        if let Some(theirs) = &theirs {
+            upstream.note_source(self.leader.cluster, theirs.as_ref());
         }
         if at.lsn.epoch() != self.upstream().position.lsn.epoch() {
             self.leader.stay_ahead_of(at.lsn).await?;
@@ -325,6 +329,9 @@ impl Follower<'_> {
                 upstream.as_of = clock;
             }
         }
+        if let Some(Some(theirs)) = &theirs {
+            reached.own.inherit(&upstream.source, theirs);
+        }
         (reached.upstream, reached.is_archived) = (upstream, false);
         reached.advanced_at = self.leader.switch.host.now();
         Ok(self.log(&mut reached, records)?)
@@ -334,7 +341,7 @@ impl Follower<'_> {
         reached.logged_as_of = reached.upstream.as_of;
         reached.dated = reached.dated.max(reached.logged_as_of.unwrap_or(i64::MIN));
         let standing =
-            Standing { duty: Duty::Follows(reached.upstream.clone()), ..self.before.clone() };
+            Standing { duty: Duty::Follows(reached.upstream.clone()), ..reached.own.clone() };
         self.leader.append(records, &standing, reached.dated)
     }
 

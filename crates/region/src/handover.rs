@@ -6,13 +6,15 @@
 //!
 //! So a region begins to take commits only once the last record names it, and it stops once it sees a later one.
 //! `--force` may go on while the archive is out of reach. That region then offers its record later, and yields to any
-//! takeover that the operator could not have known of.
+//! takeover that the operator could not have known of. `lineage.rs` carries these rules over several moves.
+
+use std::time::Duration;
 
 use ledgerline_archive::Handover;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::Successor;
 
-use crate::{Manner, Promotion, Standing, Upstream};
+use crate::{Manner, Standing, Upstream};
 
 /// Why a standby may not take over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,20 +27,17 @@ pub enum Objection {
     CalledOff,
 }
 
-/// What a promoted region makes of its former source's handovers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Title {
-    Holds,
-    /// It was promoted without a record, which it is now to offer.
-    Unrecorded,
-    /// It is to stop, since this cluster takes commits in its place.
-    Lost(u64),
-}
-
 /// Whether a source that is forced to write must first wait for the standbys' lease on its stop to end, given the
 /// handovers in its archive, if it could add its own. A standby whose record came first may be just about to take over.
 pub fn must_outwait(before: Option<&[Handover]>) -> bool {
     before.is_none_or(|decided| decided.iter().any(|handover| handover.successor().is_some()))
+}
+
+/// Returns the values that sequences skip besides their margins, if a rival may have drawn from them for this long.
+pub(crate) fn drawn_in(time: Duration) -> u64 {
+    /// More than the busiest sequence hands out.
+    const VALUES_A_MILLISECOND: u64 = 100;
+    u64::try_from(time.as_millis()).unwrap_or(u64::MAX).saturating_mul(VALUES_A_MILLISECOND)
 }
 
 /// Returns how many margins the sequences must skip, in a standby that takes over from a batch, or else in its source.
@@ -64,7 +63,7 @@ impl Upstream {
         decided: &[Handover],
     ) -> Option<Objection> {
         let rival = |successor: Successor| (successor.cluster != cluster).then_some(successor);
-        if manner == Manner::Forced {
+        if manner.is_forced() {
             return None;
         } else if let Some(other) = self.stopped_for.and_then(rival) {
             return Some(Objection::Rival(other.cluster));
@@ -93,19 +92,6 @@ impl Upstream {
     /// Returns the claim of a standby that takes over with the log that it has now.
     pub fn takeover(&self, cluster: u64) -> Successor {
         Successor { taken: Some(self.position.lsn), ..self.claim(cluster) }
-    }
-}
-
-impl Promotion {
-    /// Says whether the region may go on taking commits, given all the handovers in its former source's archive.
-    pub fn title(&self, (cluster, source): (u64, u64), decided: &[Handover]) -> Title {
-        let own = Handover::Taken(self.upstream.takeover(cluster));
-        match decided.last() {
-            Some(&last) if last == own => Title::Holds,
-            Some(Handover::Taken(other)) if other.cluster != cluster => Title::Lost(other.cluster),
-            Some(Handover::Kept { .. }) if decided.contains(&own) => Title::Lost(source),
-            _ => Title::Unrecorded,
-        }
     }
 }
 

@@ -10,6 +10,7 @@ mod feeding;
 mod following;
 mod handover;
 mod inheriting;
+mod lineage;
 mod orders;
 mod past;
 mod ports;
@@ -25,13 +26,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 
 pub use archived::ArchivedPages;
-pub use handover::{Objection, Title, must_outwait};
+pub use handover::{Objection, must_outwait};
 use ledgerline_archive::Location;
 use ledgerline_engine::Engine;
 use ledgerline_host::{BoxFuture, Host};
 use ledgerline_log::port::{Compute, Pages};
 use ledgerline_meta::Store;
 use ledgerline_volume::Volume;
+pub use lineage::{LINEAGE_PAGE, Lineage, Predecessor, Title};
 pub use orders::{Answer, MOST_LAG, Manner, Order, Status};
 pub use past::snapshot;
 pub use standing::{
@@ -52,10 +54,11 @@ pub trait Surroundings: Send + Sync {
     fn private_engine(&self) -> ledgerline_engine::Config;
     /// Makes a promoted volume ready for clients, through a writer that none of them can reach. It may be
     /// interrupted, and is then called again. It is also repeated for each margin that sequences must skip.
+    /// `skip` is `None` if they skip nothing, and otherwise the values that they skip besides the margin.
     fn prepare(
         &self,
         engine: Arc<Engine>,
-        is_lossless: bool,
+        skip: Option<u64>,
     ) -> BoxFuture<'static, Result<(), String>>;
     /// Bounds the source's log that is held in memory at once.
     fn replay_bytes(&self) -> usize {

@@ -31,8 +31,17 @@ pub enum Manner {
     Cautious,
     /// With all that the source's archive has, whether or not the source stops.
     Disaster,
-    /// With what the standby has, even if the archive has more or cannot be read.
+    /// With what the region has, even if the archive has more or cannot be read. It refuses if it knows of a region
+    /// that has taken over, and cannot make the record that stops that one.
     Forced,
+    /// As [`Self::Forced`], but it goes on without that record, on the operator's word that the other region is gone.
+    Unfenced,
+}
+
+impl Manner {
+    pub fn is_forced(self) -> bool {
+        matches!(self, Self::Forced | Self::Unfenced)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! West stops at 10:00, rejoins at 12:00, and then copies east's commits of 11:00. A restore of west's archive to 11:00 must
 //! have those. Before 12:00 it cannot, though west's manifests say truly that it has logged nothing more.
 
-use ledgerline_archive::{Catalog, Error, Snapshot, Target};
+use ledgerline_archive::{Archive, Catalog, Error, Snapshot, Target};
 use ledgerline_log::Lsn;
 
 use crate::{Duty, Promotion, STANDING_PAGE, Standing};
@@ -15,6 +15,13 @@ async fn duty_at(catalog: &Catalog, lsn: Lsn) -> Result<Option<(Duty, Lsn)>, Err
     let standing = Standing::of_page(&page).map_err(|why| Error::NotRestorable(why.to_string()))?;
     let standing = standing.filter(|it| it.cluster == snapshot.archive().id().cluster);
     Ok(standing.map(|it| (it.duty, Lsn(page.lsn().0.saturating_sub(1)))))
+}
+
+/// Returns the volume's own record at the end of its archive, without the lineage.
+pub(crate) async fn last_standing(archive: &Archive) -> Result<Option<Standing>, Error> {
+    let page = archive.catalog().await?.snapshot(Target::Latest).await?.page(STANDING_PAGE).await?;
+    let standing = Standing::of_page(&page).map_err(|why| Error::NotRestorable(why.to_string()))?;
+    Ok(standing.filter(|it| it.cluster == archive.id().cluster))
 }
 
 /// As [`Catalog::snapshot`], but a time is that of the region that took the commits.

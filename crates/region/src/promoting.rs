@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use ledgerline_archive::Handover;
 use ledgerline_host::Instant;
+use ledgerline_protocol::archiving::Successor;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::chain::Seen;
 use crate::following::{Follower, SILENT_AFTER};
 use crate::orders::Request;
+use crate::reigning::unfenced;
 use crate::term::Ended;
 use crate::{Answer, Manner, Objection, Order};
 
@@ -115,10 +117,11 @@ impl Follower<'_> {
         // A claim stops the source, so none is made by a standby that could not take over.
         self.check(manner, &[]).map_err(Answer::Refused)?;
         let mut outwaits = false;
-        if manner != Manner::Forced {
+        if !manner.is_forced() {
             let seen = self.within(RECORD_PATIENCE, self.read_chain()).await.map_err(unreadable)?;
             outwaits = seen.last_timeline.1.is_upgraded;
             self.check(manner, &seen.decided).map_err(Answer::Refused)?;
+            self.check_predecessors().await?;
         }
         let is_silent = self.is_source_silent();
         match manner {
@@ -128,7 +131,7 @@ impl Follower<'_> {
                     "the standby is behind, or the source is not running".into(),
                 ));
             }
-            Manner::Planned | Manner::Disaster | Manner::Forced => {}
+            Manner::Planned | Manner::Disaster | Manner::Forced | Manner::Unfenced => {}
         }
         let claimed = self.claim(manner, outwaits).await;
         if matches!(manner, Manner::Cautious | Manner::Planned) {
@@ -145,6 +148,28 @@ impl Follower<'_> {
             host.sleep(STOP_GRACE).await;
         }
         self.await_end_of_archive(manner).await
+    }
+
+    /// Refuses if the source has itself been replaced, in an earlier region's archive. Such archives may be gone for good.
+    async fn check_predecessors(&self) -> Result<(), Answer> {
+        let inherited = self.reached.lock().own.lineage.predecessors.clone();
+        if !self.is_ordered()
+            && let Some(rival) = self.leader.find_replacement(&inherited).await
+        {
+            return Err(Answer::Refused(format!(
+                "the source has been replaced by cluster {:016x}, which may be taking commits. If \
+                 that is gone for good, add --force",
+                rival.cluster
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whether the standby has seen that another region has taken over from its source.
+    fn knows_of_rival(&self) -> bool {
+        let reached = self.reached.lock();
+        let is_rival = |it: Successor| it.cluster != self.leader.cluster && it.has_taken_over();
+        reached.is_source_replaced || reached.upstream.stopped_for.is_some_and(is_rival)
     }
 
     fn is_source_silent(&self) -> bool {
@@ -191,7 +216,7 @@ impl Follower<'_> {
     /// A new claim gives a lease only if the source `outwaits` that when it resumes, which one of 0.3.0 does not.
     async fn claim(&self, manner: Manner, outwaits: bool) -> Result<(), String> {
         let (leader, upstream) = (self.leader, self.upstream());
-        if manner != Manner::Forced && !self.is_ordered() {
+        if !manner.is_forced() && !self.is_ordered() {
             if leader.log.room().for_growth == 0 {
                 return Err("this region's storage is short of free space".into());
             }
@@ -227,7 +252,7 @@ impl Follower<'_> {
             if host.now().since(advanced_at.max(from)) > self.paced(STORE_PATIENCE) {
                 let why = "the standby has yet to read to the end of the source's archive; if that is \
                            lost, add --force";
-                return if manner == Manner::Forced {
+                return if manner.is_forced() {
                     Ok(())
                 } else {
                     Err(Answer::Wait(why.into()))
@@ -254,9 +279,16 @@ impl Follower<'_> {
         };
         let is_stop_in_force = match self.within(RECORD_PATIENCE, record).await {
             Ok(outcome) => outcome?,
-            Err(_) if manner == Manner::Forced => false,
+            Err(_) if manner == Manner::Forced && self.knows_of_rival() => return Err(unfenced()),
+            Err(_) if manner.is_forced() => false,
             Err(why) => return Err(unreadable(why)),
         };
+        if manner.is_forced() {
+            let mut own = self.reached.lock().own.clone();
+            let is_outside = upstream.stopped_for.is_some_and(Successor::is_outsider);
+            self.leader.renew_titles(&mut own, manner == Manner::Forced && is_outside).await?;
+            self.reached.lock().own = own;
+        }
         let is_lossless = is_stop_in_force && self.has_fresh_stop();
         if manner == Manner::Planned && !is_lossless {
             return Err(Answer::Wait("the source has yet to show that it has not resumed".into()));
@@ -291,7 +323,7 @@ impl Follower<'_> {
                  source takes commits. If it is lost, add --accept-loss"
                     .into()
             }
-            (None, Some(problem)) if manner != Manner::Forced => format!(
+            (None, Some(problem)) if !manner.is_forced() => format!(
                 "{problem}. With --force it is promoted as it is, without any later commit of the source"
             ),
             (None, _) => return Ok(()),

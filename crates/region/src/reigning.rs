@@ -1,65 +1,110 @@
 //! What a region that takes commits, or is forced to again, does about the records of handovers (R27).
 //!
-//! A promoted region watches its former source's archive, where a later record would replace it. A region that writes
-//! again after a stop says so in its own archive. No commit waits for either. `handover.rs` has the rules.
+//! A promoted region watches its predecessors' archives, where a later record would replace it. A region that writes
+//! again after a stop says so in its own archive. No commit waits for either. `handover.rs` and `lineage.rs` have the rules.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::{join, join_all, select_all};
 use ledgerline_archive::Handover;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::Successor;
 
-use crate::chain::Chain;
-use crate::handover::margins;
-use crate::past::last_promotion;
+use crate::chain::{Chain, Seen};
+use crate::handover::{drawn_in, margins};
+use crate::past::last_standing;
 use crate::promoting::STOP_LEASE;
 use crate::term::{Leader, RETRY_AFTER};
-use crate::{Answer, Promotion, Source, Standing, Title, must_outwait};
+use crate::{Answer, Manner, Predecessor, Promotion, Source, Standing, Stop, Title, must_outwait};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// The former source's archive may be gone for good, so a look that failed is repeated less often.
+/// A predecessor's archive may be gone for good, so a look that failed is repeated less often.
 const AFTER_FAILURE: Duration = Duration::from_secs(3);
 /// A region that has been down waits this long for its first look, before it takes commits.
 const FIRST_LOOK_PATIENCE: Duration = Duration::from_secs(3);
 const COUNT_PATIENCE: Duration = Duration::from_secs(3);
+const RENEW_PATIENCE: Duration = Duration::from_secs(6);
 /// In this time a standby's lease on a stop ends, and one that has taken over, and still runs, looks again.
 const OUTWAIT: Duration = STOP_LEASE.saturating_add(Duration::from_secs(1));
 
+/// How far the sequences of a region that begins to take commits move on.
+pub(crate) struct Skip {
+    pub margins: usize,
+    /// The values that they skip besides.
+    pub besides: u64,
+}
+
+/// One predecessor's archive, while it is watched.
+struct Watch<'a> {
+    predecessor: &'a Predecessor,
+    chain: Chain,
+    /// Up to this batch, its log shows no resumption.
+    read_upto: Option<Lsn>,
+}
+
+pub(crate) fn unfenced() -> Answer {
+    Answer::Refused(
+        "another region has taken over, and the archive in which it would read that it must stop is \
+         out of this region's reach. So both would take commits. Bring the archive back, or, if that \
+         region is gone for good, run `promote --force --accept-loss`"
+            .into(),
+    )
+}
+
 impl Leader {
-    /// Returns the region that has replaced this one while it was down, if the former source's archive says so in time.
-    pub async fn find_replacement(&self, promotion: Option<&Promotion>) -> Option<Successor> {
-        let promotion = promotion?;
-        let look = async {
-            self.check_title(&mut self.chain_of(&promotion.upstream.source)?, promotion).await
+    /// Returns the region that takes commits in place of these predecessors' successors, if an archive says so in time.
+    pub async fn find_replacement(&self, predecessors: &[Predecessor]) -> Option<Successor> {
+        let look = async |predecessor| {
+            let check = async { self.check_title(&mut self.watch(predecessor)?).await };
+            self.switch.host.timeout(FIRST_LOOK_PATIENCE, check).await?.ok()?
         };
-        self.switch.host.timeout(FIRST_LOOK_PATIENCE, look).await?.ok()?
+        let taken = predecessors.iter().filter(|it| it.takeover.is_some());
+        join_all(taken.map(look)).await.into_iter().flatten().next()
     }
 
-    /// Keeps the promotion on record in the former source's archive, and returns once a later record replaces it.
-    pub async fn await_replacement(&self, promotion: Option<&Promotion>) -> Successor {
-        let Some(promotion) = promotion else { return std::future::pending().await };
+    /// Keeps each takeover on record in its predecessor's archive, and returns once a later record replaces one.
+    pub async fn await_replacement(&self, predecessors: &[Predecessor]) -> Successor {
+        if predecessors.is_empty() {
+            return std::future::pending().await;
+        }
+        select_all(predecessors.iter().map(|it| Box::pin(self.await_loss_of_title(it)))).await.0
+    }
+
+    async fn await_loss_of_title(&self, predecessor: &Predecessor) -> Successor {
+        let mut has_complained = false;
         loop {
-            match self.watch_title(promotion).await {
+            match self.watch_title(predecessor).await {
                 Ok(replacement) => return replacement,
-                Err(why) => tracing::debug!("the former source's archive cannot be read: {why}"),
+                Err(why) if !std::mem::replace(&mut has_complained, true) => tracing::warn!(
+                    "{} cannot be read, so until it can, `promote --force` there does not stop this region: {why}",
+                    predecessor.source.url
+                ),
+                Err(_) => {}
             }
             self.switch.host.sleep(AFTER_FAILURE).await;
         }
     }
 
-    async fn watch_title(&self, promotion: &Promotion) -> Result<Successor, String> {
-        let (mut chain, mut has_told) = (self.chain_of(&promotion.upstream.source)?, false);
+    async fn watch_title(&self, predecessor: &Predecessor) -> Result<Successor, String> {
+        let (mut watch, mut untold) = (self.watch(predecessor)?, predecessor.takeover);
         loop {
-            if let Some(replacement) = self.check_title(&mut chain, promotion).await? {
+            if let Some(replacement) = self.check_title(&mut watch).await? {
                 return Ok(replacement);
             }
             // The claim also reaches a source that reads no handovers.
-            let Promotion { upstream, .. } = promotion;
-            has_told = has_told
-                || self.claim(&upstream.source, upstream.takeover(self.cluster)).await.is_ok();
+            if let Some(takeover) = untold
+                && self.claim(&predecessor.source, takeover).await.is_ok()
+            {
+                untold = None;
+            }
             self.switch.host.sleep(LOOK_EVERY).await;
         }
+    }
+
+    fn watch<'a>(&self, predecessor: &'a Predecessor) -> Result<Watch<'a>, String> {
+        let read_upto = predecessor.takeover.and_then(|takeover| takeover.taken);
+        Ok(Watch { predecessor, chain: self.chain_of(&predecessor.source)?, read_upto })
     }
 
     pub fn chain_of(&self, source: &Source) -> Result<Chain, String> {
@@ -71,22 +116,16 @@ impl Leader {
         Some(Chain::new(&self.switch.host, self.switch.surroundings.own_archive()?, self.cluster))
     }
 
-    async fn check_title(
-        &self,
-        chain: &mut Chain,
-        promotion: &Promotion,
-    ) -> Result<Option<Successor>, String> {
+    async fn check_title(&self, watch: &mut Watch<'_>) -> Result<Option<Successor>, String> {
         loop {
-            let seen = chain.read().await?;
-            match promotion.title((self.cluster, chain.cluster), &seen.decided) {
-                Title::Holds => return Ok(None),
-                Title::Lost(cluster) => return Ok(Some(Successor::outsider(cluster))),
-                Title::Unrecorded => {
-                    let own = Handover::Taken(promotion.upstream.takeover(self.cluster));
-                    if !seen.decide(own).await? {
+            match (watch.look().await?, watch.predecessor.takeover) {
+                ((Title::Lost(cluster), _), _) => return Ok(Some(Successor::outsider(cluster))),
+                ((Title::Unrecorded, seen), Some(takeover)) => {
+                    if !seen.decide(Handover::Taken(takeover)).await? {
                         self.switch.host.sleep(RETRY_AFTER).await;
                     }
                 }
+                _ => return Ok(None),
             }
         }
     }
@@ -110,41 +149,83 @@ impl Leader {
         std::future::pending().await
     }
 
-    /// Returns how many margins the sequences must skip, for a promotion or else for a forced resumption.
-    pub async fn count_margins(&self, promotion: Option<&Promotion>) -> usize {
-        let read = async {
-            let mut chain = match promotion {
-                Some(promotion) => self.chain_of(&promotion.upstream.source).ok()?,
-                None => self.own_chain()?,
-            };
-            Some(chain.read().await.ok()?.decided)
-        };
+    /// Returns how far the sequences must skip, for a promotion or else for a forced resumption.
+    pub async fn plan_skip(&self, standing: &Standing, promotion: Option<&Promotion>) -> Skip {
         if promotion.is_some_and(|promotion| promotion.is_lossless) {
-            return 0;
+            return Skip { margins: 0, besides: 0 };
         }
-        let decided = self.switch.host.timeout(COUNT_PATIENCE, read).await.flatten();
-        let standby = promotion.map(|promotion| (self.cluster, promotion.upstream.position.lsn));
-        margins(standby, &decided.unwrap_or_default())
+        let read = async |chain: Option<Chain>| {
+            Some(self.switch.host.timeout(COUNT_PATIENCE, chain?.read()).await?.ok()?.decided)
+        };
+        // Each archive in which this region has made a handover gives its margins, and says since when a rival may have drawn.
+        let as_standby = async |predecessor: Predecessor| {
+            let taken = predecessor.takeover.filter(|it| it.cluster == self.cluster)?.taken?;
+            let count = match read(self.chain_of(&predecessor.source).ok()).await {
+                Some(decided) => margins(Some((self.cluster, taken)), &decided),
+                // It allows for a source that has resumed, and so for one other standby.
+                None => margins(None, &[]) + 1,
+            };
+            Some((count, predecessor.as_of.filter(|_| count > 1)))
+        };
+        let as_source = async {
+            if promotion.is_some() {
+                return None;
+            }
+            let decided = read(self.own_chain()).await;
+            let had_rival = decided.as_ref().is_none_or(|it| it.iter().any(|it| it.successor().is_some()));
+            let count = margins(None, &decided.unwrap_or_default());
+            Some((count, standing.lineage.parted_at.filter(|_| had_rival)))
+        };
+        let (others, own) = join(join_all(standing.predecessors().into_iter().map(as_standby)), as_source).await;
+        let all = Vec::from_iter(others.into_iter().flatten().chain(own));
+        let parted_at = all.iter().filter_map(|&(_, time)| time).min();
+        Skip {
+            margins: all.iter().map(|&(count, _)| count).max().unwrap_or(1),
+            besides: parted_at.map_or(0, |time| drawn_in(self.switch.age_of(time))),
+        }
     }
 
-    /// Takes over anew from the former source, for a region that was replaced there and is forced to write again.
-    /// Only a record in that archive stops its rival. `None` means that it could make none.
-    pub async fn retake(&self) -> Option<Promotion> {
-        let record = async {
-            let catalog = self.open_own_archive().await.ok()?.catalog().await.ok()?;
-            let mut promotion = last_promotion(&catalog, |_| true).await.ok()??;
-            // The former source has answered the first claim.
-            (promotion.upstream.since, promotion.is_lossless) =
-                (promotion.upstream.since.next(), false);
-            let seen = self.chain_of(&promotion.upstream.source).ok()?.read().await.ok()?;
-            let own = Handover::Taken(promotion.upstream.takeover(self.cluster));
-            seen.decide(own).await.ok()?.then_some(promotion)
+    /// Takes over anew from each predecessor in whose archive this region has been replaced, and says whether there was one.
+    ///
+    /// An archive that cannot be reached is left as it is, and the region stops if that later shows a rival.
+    /// With `has_rival` it is known that one does, so this refuses unless it has made a record, or has read them all.
+    pub async fn renew_titles(&self, standing: &mut Standing, has_rival: bool) -> Result<bool, Answer> {
+        let position = self.switch.engine.position();
+        let renew = async |predecessor: &mut Predecessor| {
+            let mut renewed = predecessor.clone();
+            renewed.renew(self.cluster, position);
+            let record = async {
+                let mut watch = self.watch(predecessor).ok()?;
+                loop {
+                    if let Ok((title, seen)) = watch.look().await {
+                        if !matches!(title, Title::Lost(_)) {
+                            return Some(false);
+                        } else if seen.decide(Handover::Taken(renewed.takeover?)).await == Ok(true) {
+                            return Some(true);
+                        }
+                    }
+                    self.switch.host.sleep(RETRY_AFTER).await;
+                }
+            };
+            let is_renewed = self.switch.host.timeout(RENEW_PATIENCE, record).await.flatten();
+            if is_renewed == Some(true) || predecessor.takeover.is_none() {
+                *predecessor = renewed;
+            }
+            is_renewed
         };
-        self.switch.host.timeout(OUTWAIT, record).await.flatten()
+        let mut predecessors = standing.lineage.predecessors.clone();
+        let outcomes = join_all(predecessors.iter_mut().map(renew)).await;
+        let has_renewed = outcomes.contains(&Some(true));
+        if has_rival && !has_renewed && outcomes.contains(&None) {
+            return Err(unfenced());
+        }
+        standing.lineage.predecessors = predecessors;
+        Ok(has_renewed)
     }
 
     /// Calls the handover off, for a stopped volume that is forced to write again.
-    pub async fn call_off(&self, standing: &mut Standing, position: Lsn) -> Result<(), Answer> {
+    pub async fn call_off(&self, standing: &mut Standing, stop: Stop, manner: Manner) -> Result<(), Answer> {
+        let position = self.switch.engine.position();
         let host = &self.switch.host;
         let record = async {
             loop {
@@ -159,6 +240,9 @@ impl Leader {
             }
         };
         let began = host.now();
+        let must_fence = manner == Manner::Forced;
+        let has_taken_over = |claim: &Successor| claim.covers(stop.successor) && claim.taken.is_some();
+        let is_succeeded = || self.switch.volume.successors().iter().chain([&stop.successor]).any(has_taken_over);
         let before = match host.timeout(OUTWAIT, record).await {
             Some((before, true)) => Some(before),
             Some((_, false)) => {
@@ -167,16 +251,42 @@ impl Leader {
                         .into(),
                 ));
             }
+            None if must_fence && !stop.successor.is_outsider() && is_succeeded() => return Err(unfenced()),
             None => {
                 tracing::warn!("the archive cannot be told yet that this region takes commits");
                 None
             }
         };
+        let recorded_at = if before.is_some() { host.now() } else { began };
+        if self.renew_titles(standing, must_fence && stop.successor.is_outsider()).await? {
+            // The rival looks once in this time, and then finishes the commits that it has under way.
+            host.sleep(2 * LOOK_EVERY).await;
+        }
         if must_outwait(before.as_deref()) {
-            let recorded_at = if before.is_some() { host.now() } else { began };
             host.runtime.sleep_until(recorded_at + OUTWAIT).await;
         }
         standing.overrule(&self.switch.volume.successors(), &before.unwrap_or_default());
         Ok(())
+    }
+}
+
+impl Watch<'_> {
+    async fn look(&mut self) -> Result<(Title, Seen), String> {
+        let seen = self.chain.read().await?;
+        let title = self.predecessor.title(&seen.decided);
+        let (archive, handovers) = &seen.last_timeline;
+        // A predecessor that may run release 0.3.0 resumes without a handover, so its log is read whenever that has grown.
+        if title == Title::Holds && !handovers.is_upgraded {
+            let manifests = archive.manifests().await.map_err(|error| error.to_string())?;
+            let end = manifests.newest().map(|manifest| manifest.id.lsn);
+            if end > self.read_upto {
+                let theirs = last_standing(archive).await.map_err(|error| error.to_string())?;
+                if theirs.is_some_and(|theirs| self.predecessor.is_overruled_by(&theirs)) {
+                    return Ok((Title::Lost(self.chain.cluster), seen));
+                }
+                self.read_upto = end;
+            }
+        }
+        Ok((title, seen))
     }
 }

@@ -18,6 +18,14 @@ fn wait(error: Error) -> Answer {
     Answer::Wait(error.to_string())
 }
 
+fn parted(taken: Lsn, stop: Stop) -> Answer {
+    Answer::Refused(format!(
+        "the histories have parted: the successor has this log up to LSN {taken}, and here it goes on \
+         to {}. This region has stopped. Save what only it has, and then restore a new standby",
+        stop.last
+    ))
+}
+
 fn changing() -> Answer {
     Answer::Wait("the cluster is changing its role".into())
 }
@@ -74,6 +82,10 @@ impl Leader {
                 stop.successor.cluster
             )));
         }
+        // A region that was forced over this one may never have followed it, and then has no promotion to show.
+        if let Some(taken) = stop.successor.taken.filter(|&taken| taken < stop.last) {
+            return Err(parted(taken, stop));
+        }
         // The successor's records assume whole pages, which a clone's storage does not have.
         let at = self.switch.state.lock().point.clone().ok_or_else(changing)?;
         let inherited = self.switch.pages.inner.inherited_upto(at).await;
@@ -88,7 +100,7 @@ impl Leader {
             Answer::Refused(format!("{} has no archive of cluster {cluster:016x}", source.url))
         })?;
         let (archive, promotion) =
-            self.read_promotion((&location, id), Some(stop.successor.since)).await?;
+            self.read_promotion((&location, id), Some(stop.successor)).await?;
         let Some(promotion) = promotion else {
             return Err(Answer::Wait(
                 "the successor's archive does not show its promotion yet, or that has expired"
@@ -99,12 +111,7 @@ impl Leader {
         let (taken, at) = (promotion.upstream.position.lsn, promotion.at);
         let is_own = taken <= self.switch.engine.position() && !self.log.is_annulled(taken);
         if taken < stop.last || !is_own {
-            return Err(Answer::Refused(format!(
-                "the histories have parted: the successor has this log up to LSN {taken}, and here it \
-                 goes on to {}. This region has stopped. Save what only it has, and then restore a new \
-                 standby",
-                stop.last
-            )));
+            return Err(parted(taken, stop));
         }
         // The hold comes first, so that what is found is still there when it is read.
         archive.hold(at).await.ok();
@@ -121,17 +128,19 @@ impl Leader {
         Ok((location, volumes.map_err(wait)?))
     }
 
-    /// Opens another volume's archive, and finds its last promotion as this one's successor, by the claim `since` if given.
+    /// Opens another volume's archive, and finds its last promotion as this one's successor, by this claim if given.
     async fn read_promotion(
         &self,
         (location, id): (&Location, VolumeId),
-        since: Option<Lsn>,
+        claim: Option<Successor>,
     ) -> Result<(Archive, Option<Promotion>), Answer> {
         let archive = Archive::open(&self.switch.host, location, id).await.map_err(refuse)?;
         let is_wanted = |upstream: &Upstream| {
-            let former = upstream.source.volume.parse::<VolumeId>();
-            former.is_ok_and(|former| former.cluster == self.cluster)
-                && since.is_none_or(|since| since == upstream.since)
+            // A takeover that `--force` has renewed has a new name, and the same log.
+            let is_its = |claim: Successor| {
+                claim.since == upstream.since || claim.taken == Some(upstream.position.lsn)
+            };
+            upstream.source.cluster() == self.cluster && claim.is_none_or(is_its)
         };
         let catalog = archive.catalog().await.map_err(wait)?;
         Ok((archive, last_promotion(&catalog, is_wanted).await.map_err(wait)?))

@@ -5,15 +5,19 @@
 
 use ledgerline_archive::{Position, VolumeId};
 use ledgerline_log::page::{Cell, Change};
-use ledgerline_log::{Lsn, Malformed, Page, PageId};
+use ledgerline_log::{Lsn, Malformed, Page, PageId, Record};
 use ledgerline_protocol::archiving::Successor;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::origin::Origin;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::{LINEAGE_PAGE, Lineage};
 
 /// One of the engine's reserved pages.
 pub const STANDING_PAGE: PageId = PageId(9);
 const KEY: &[u8] = b"region";
+const LINEAGE_KEY: &[u8] = b"lineage";
 /// A source's URL and the path of its key may take this much together, so that the record fits its page.
 pub const MOST_SOURCE_BYTES: usize = 2000;
 
@@ -24,6 +28,8 @@ pub struct Standing {
     pub duty: Duty,
     /// The claims for which this volume has stopped once. They stay in its archive, and stop it no more.
     pub answered: Vec<Successor>,
+    #[serde(skip)]
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -96,6 +102,10 @@ impl Duty {
 }
 
 impl Source {
+    pub fn cluster(&self) -> u64 {
+        self.volume.parse::<VolumeId>().map_or(0, |id| id.cluster)
+    }
+
     pub(crate) fn of(Origin { url, key_file, volume, .. }: &Origin) -> Self {
         Self { url: url.clone(), key_file: key_file.clone(), volume: volume.clone() }
     }
@@ -118,8 +128,7 @@ impl Upstream {
 
     /// Takes note of the source's own record, as of the position.
     pub fn note_source(&mut self, cluster: u64, theirs: Option<&Standing>) {
-        let source = self.source.volume.parse::<VolumeId>().ok().map(|id| id.cluster);
-        let theirs = theirs.filter(|it| Some(it.cluster) == source);
+        let theirs = theirs.filter(|it| it.cluster == self.source.cluster());
         (self.stopped_for, self.source_follows) = match theirs.map(|it| &it.duty) {
             Some(Duty::Stopped(stop)) => (Some(stop.successor), false),
             duty => (None, matches!(duty, Some(Duty::Follows(_)))),
@@ -138,26 +147,65 @@ impl Upstream {
 }
 
 impl Standing {
-    /// Returns the change that sets the page to this record, whatever it held.
-    pub fn to_change(&self) -> Vec<u8> {
-        let (mut value, mut change) = (Vec::new(), Vec::new());
-        codec::write_tagged(&mut value, self);
-        Change(&mut change).format(0, 0);
-        Change(&mut change).insert(0, [Cell::new(KEY, &value)].into_iter());
-        change
+    /// Returns what holds for a volume without a record.
+    pub fn ordinary(cluster: u64) -> Self {
+        Self { cluster, duty: Duty::Writes(None), answered: Vec::new(), lineage: Lineage::default() }
     }
 
-    pub fn of_change(change: &[u8]) -> Result<Option<Self>, Malformed> {
-        let mut page = Page::zeroed();
-        page.apply(Lsn::ZERO, change)?;
-        Self::of_page(&page)
-    }
-
-    /// An error means that a later release wrote the record.
-    pub fn of_page(page: &Page) -> Result<Option<Self>, Malformed> {
-        if page.check().is_err() || page.len() != 1 || page.cell(0).key != KEY {
-            return Ok(None);
+    /// Returns the changes that set the pages to this record, whatever they held.
+    pub fn to_changes(&self) -> Vec<(PageId, Vec<u8>)> {
+        let mut changes = vec![(STANDING_PAGE, change_to(KEY, self))];
+        if self.lineage != Lineage::default() {
+            changes.push((LINEAGE_PAGE, change_to(LINEAGE_KEY, &(self.cluster, &self.lineage))));
         }
-        codec::read_tagged(page.cell(0).value).map(Some).map_err(|_| Malformed("region's record"))
+        changes
     }
+
+    /// Reads the record that a batch writes. `None` means that it writes none.
+    pub fn of_records(records: &[Record<'_>]) -> Option<Result<Option<Self>, Malformed>> {
+        let page = |id| {
+            let (record, mut page) = (records.iter().rfind(|it| it.page == id)?, Page::zeroed());
+            Some(page.apply(Lsn::ZERO, record.change).map(|_| page))
+        };
+        let standing = page(STANDING_PAGE)?.and_then(|page| Self::of_page(&page));
+        Some(match (standing, page(LINEAGE_PAGE)) {
+            (Ok(Some(standing)), Some(page)) => {
+                page.and_then(|page| standing.with_lineage(&page)).map(Some)
+            }
+            (standing, _) => standing,
+        })
+    }
+
+    /// Reads the record without its lineage. An error means that a later release wrote it.
+    pub fn of_page(page: &Page) -> Result<Option<Self>, Malformed> {
+        value_of(KEY, page)
+    }
+
+    /// Adds the lineage on this page, unless that is of a cluster from which this one was restored.
+    pub fn with_lineage(mut self, page: &Page) -> Result<Self, Malformed> {
+        // A standby's leader of release 0.3.0 copies its source's page as it is.
+        let source = self.duty.upstream().map(|upstream| upstream.source.cluster());
+        if let Some((cluster, lineage)) = value_of::<(u64, Lineage)>(LINEAGE_KEY, page)?
+            && (cluster == self.cluster || Some(cluster) == source)
+        {
+            self.lineage = lineage;
+            self.prune_lineage();
+        }
+        Ok(self)
+    }
+}
+
+fn change_to(key: &[u8], record: &impl Serialize) -> Vec<u8> {
+    let (mut value, mut change) = (Vec::new(), Vec::new());
+    codec::write_tagged(&mut value, record);
+    Change(&mut change).format(0, 0);
+    Change(&mut change).insert(0, [Cell::new(key, &value)].into_iter());
+    change
+}
+
+fn value_of<T: DeserializeOwned>(key: &[u8], page: &Page) -> Result<Option<T>, Malformed> {
+    if page.check().is_err() || page.len() != 1 || page.cell(0).key != key {
+        return Ok(None);
+    }
+    codec::read_tagged(page.cell(0).value).map(Some).map_err(|_| Malformed("region's record"))
 }

@@ -13,7 +13,7 @@ use futures::future::try_join;
 use ledgerline_engine::Engine;
 use ledgerline_host::{BoxFuture, Host, Instant, Priority};
 use ledgerline_log::port::{Compute, LEASE, Log};
-use ledgerline_log::{Lsn, PageId, ReadPoint, Record, Records};
+use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, Records};
 use ledgerline_meta::Store;
 use ledgerline_volume::Volume;
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::orders::Request;
 use crate::ports::StandbyPages;
 use crate::term::Leader;
-use crate::{Duty, STANDING_PAGE, Standing, Surroundings};
+use crate::{Duty, LINEAGE_PAGE, STANDING_PAGE, Standing, Surroundings};
 
 /// Bounds the operators' orders that wait. One that does not fit is told to come again.
 const MAX_ORDERS: usize = 4;
@@ -146,12 +146,12 @@ impl Switch {
             };
             let (at, version) = self.until(unknown).await;
             let overtaken = self.until(|state| (state.version != version).then_some(()));
-            let page = tokio::select! {
+            let standing = tokio::select! {
                 biased;
                 () = overtaken => continue,
-                page = self.read_standing(at) => page,
+                standing = self.read_standing(at) => standing,
             };
-            match page.map(|page| Standing::of_page(&page)) {
+            match standing {
                 Some(Ok(standing)) => {
                     let mut state = self.state.lock();
                     if state.version == version {
@@ -168,15 +168,21 @@ impl Switch {
         }
     }
 
-    async fn read_standing(&self, at: ReadPoint) -> Option<ledgerline_log::Page> {
+    async fn read_standing(&self, at: ReadPoint) -> Option<Result<Option<Standing>, Malformed>> {
         if at.lsn() == Lsn::ZERO {
-            return Some(ledgerline_log::Page::zeroed());
+            return Some(Ok(None));
         }
         // The node learns here too whether the volume is a clone, so that no failover has to.
         let pages = &self.pages.inner;
         let reads =
-            try_join(pages.stored().read(STANDING_PAGE, at.clone()), pages.inherited_upto(at));
-        reads.await.ok().map(|(page, _)| page)
+            try_join(pages.stored().read(STANDING_PAGE, at.clone()), pages.inherited_upto(at.clone()));
+        match Standing::of_page(&reads.await.ok()?.0) {
+            Ok(Some(standing)) => {
+                let page = pages.stored().read(LINEAGE_PAGE, at).await.ok()?;
+                Some(standing.with_lineage(&page).map(Some))
+            }
+            none => Some(none),
+        }
     }
 
     fn learn(&self, state: &mut State, standing: Option<Standing>) {
@@ -204,11 +210,10 @@ impl Switch {
     }
 
     fn apply(&self, state: &mut State, to: ReadPoint, records: &[Record<'_>]) {
-        if let Some(record) = records.iter().rfind(|record| record.page == STANDING_PAGE) {
-            match Standing::of_change(record.change) {
-                Ok(standing) => self.learn(state, standing),
-                Err(_) => self.forget(state),
-            }
+        match Standing::of_records(records) {
+            Some(Ok(standing)) => self.learn(state, standing),
+            Some(Err(_)) => self.forget(state),
+            None => {}
         }
         state.point = Some(to.clone());
         self.engine.follow(to, records);

@@ -23,9 +23,10 @@ use tokio::sync::mpsc;
 
 use crate::orders::Request;
 use crate::ports::{PrivateLog, Relay};
+use crate::reigning::Skip;
 use crate::switch::{State, Switch, Term};
 use crate::{
-    Answer, Duty, Manner, Order, Promotion, STANDING_PAGE, Source, Standing, Stop, Upstream,
+    Answer, Duty, Order, Promotion, Source, Standing, Stop, Upstream,
 };
 
 /// A writer looks this often whether its storage nodes have found a claim.
@@ -59,13 +60,13 @@ impl Leader {
         let standing = self.own_standing(state);
         (state.is_known || is_empty)
             && !self.is_just_restored(state)
-            && matches!(&standing.duty, Duty::Writes(promotion) if promotion.is_none() || state.has_served)
+            && matches!(standing.duty, Duty::Writes(_))
+            && (state.has_served || standing.predecessors().is_empty())
             && standing.unanswered(&self.switch.volume.successors()).is_none()
     }
 
     fn own_standing(&self, state: &State) -> Standing {
-        let ordinary =
-            || Standing { cluster: self.cluster, duty: Duty::Writes(None), answered: Vec::new() };
+        let ordinary = || Standing::ordinary(self.cluster);
         state.standing.clone().filter(|it| it.cluster == self.cluster).unwrap_or_else(ordinary)
     }
 
@@ -98,7 +99,7 @@ impl Leader {
                     Duty::Stopped(stop)
                 }
                 Duty::Follows(upstream) => {
-                    let promotion = self.follow(&standing, upstream, &mut orders).await?;
+                    let promotion = self.follow(&mut standing, upstream, &mut orders).await?;
                     self.with_state(|state| state.has_served = true)?;
                     // A claim on a standby was made by mistake, unless its maker has been forced to write.
                     let claims = self.switch.volume.successors().into_iter();
@@ -106,12 +107,12 @@ impl Leader {
                     Duty::Promotes(Some(promotion))
                 }
                 Duty::Promotes(promotion) => {
-                    self.prepare(self.count_margins(promotion.as_ref()).await).await?;
+                    self.prepare(self.plan_skip(&standing, promotion.as_ref()).await).await?;
                     Duty::Writes(promotion)
                 }
                 Duty::Stopped(stop) => self.stand_by(&mut standing, stop, &mut orders).await?,
             };
-            standing.duty = duty;
+            standing.assume(duty);
             self.record(&standing).await?;
             // A batch that is durable confirms the epoch, for the reads that a writer made before it stopped.
             self.with_term(|_| self.switch.engine.settle_last_reads(true))?;
@@ -137,7 +138,11 @@ impl Leader {
         if let Some(origin) = origin.filter(|origin| origin.follows) {
             let mut upstream = self.upstream(Source::of(&origin), origin.lsn)?;
             // The page still has the source's record, and an idle source may never write it again.
-            self.with_state(|state| upstream.note_source(self.cluster, state.standing.as_ref()))?;
+            let theirs = self.with_state(|state| state.standing.clone())?;
+            upstream.note_source(self.cluster, theirs.as_ref());
+            if let Some(theirs) = &theirs {
+                standing.inherit(&upstream.source, theirs);
+            }
             if upstream.stopped_for.is_some() {
                 upstream.as_of = Some(self.last_date().await?);
             }
@@ -169,9 +174,9 @@ impl Leader {
         has_led: &mut bool,
     ) -> Result<Stop, Ended> {
         let Switch { host, volume, engine, engine_leads, .. } = &*self.switch;
-        let mut replacement = None;
+        let (predecessors, mut replacement) = (standing.predecessors(), None);
         if !engine_leads.load(SeqCst) && !self.with_state(|state| state.has_served)? {
-            replacement = self.find_replacement(promotion.as_ref()).await;
+            replacement = self.find_replacement(&predecessors).await;
         }
         let claim = || standing.unanswered(&volume.successors()).or(replacement);
         if !engine_leads.load(SeqCst) && claim().is_none() {
@@ -195,7 +200,7 @@ impl Leader {
             biased;
             successor = watch => successor,
             successor = self.await_successor(standing, orders) => successor.ok_or(Ended)?,
-            successor = self.await_replacement(promotion.as_ref()) => successor,
+            successor = self.await_replacement(&predecessors) => successor,
             never = self.record_return(standing) => match never {},
             never = self.hold_promotion(promotion.as_ref()) => match never {},
         };
@@ -203,7 +208,7 @@ impl Leader {
         tracing::warn!("cluster {name:016x} has claimed this volume, which takes no more commits");
         if engine_leads.load(SeqCst) {
             // Values that are given back would only part this history from that of a region that has taken over.
-            let has_taken_over = successor.taken.is_some() || successor.is_outsider();
+            let has_taken_over = successor.has_taken_over();
             self.with_state(
                 |_| if has_taken_over { engine.drain_as_is() } else { engine.drain() },
             )?
@@ -272,7 +277,7 @@ impl Leader {
     }
 
     /// Has a private writer make the volume ready, while clients still find a replica here.
-    async fn prepare(&self, margins: usize) -> Result<(), Ended> {
+    async fn prepare(&self, Skip { margins, mut besides }: Skip) -> Result<(), Ended> {
         let Switch { host, surroundings, pages, .. } = &*self.switch;
         let private = Engine::new(host.clone(), surroundings.private_engine(), pages.clone());
         let log = PrivateLog {
@@ -291,7 +296,8 @@ impl Leader {
         .ok_or(Ended)?;
         self.switch.repeat_lease();
         for _ in 0..margins.max(1) {
-            while let Err(why) = surroundings.prepare(private.clone(), margins == 0).await {
+            let skip = (margins > 0).then_some(std::mem::take(&mut besides));
+            while let Err(why) = surroundings.prepare(private.clone(), skip).await {
                 self.set_problem(Some(format!("the promotion cannot be finished yet: {why}")));
                 host.sleep(RETRY_AFTER).await;
             }
@@ -328,11 +334,9 @@ impl Leader {
             };
             let (order, reply) = order.ok_or(Ended)?;
             let answer = match order {
-                Order::Promote(Manner::Forced) => {
-                    match self.call_off(standing, self.switch.engine.position()).await {
-                        Ok(()) if stop.successor.is_outsider() => {
-                            return Ok(Duty::Promotes(self.retake().await));
-                        }
+                Order::Promote(manner) if manner.is_forced() => {
+                    standing.lineage.parted_at = Some(self.last_date().await?);
+                    match self.call_off(standing, stop, manner).await {
                         Ok(()) => return Ok(Duty::Promotes(None)),
                         Err(answer) => answer,
                     }
@@ -437,9 +441,9 @@ impl Leader {
         time: i64,
     ) -> Result<(), Ended> {
         let time = clock_change(time);
-        let (standing, mut records) = (standing.to_change(), records);
+        let (standing, mut records) = (standing.to_changes(), records);
         records.push(Record { page: CLOCK_PAGE, change: &time });
-        records.push(Record { page: STANDING_PAGE, change: &standing });
+        records.extend(standing.iter().map(|(page, change)| Record { page: *page, change }));
         let mut encoded = Vec::with_capacity(records.iter().map(|it| it.change.len() + 8).sum());
         records.iter().for_each(|record| record.encode(&mut encoded));
         self.with_term(|term| term.note_appended(term.log.append(term.next, &records), encoded))

@@ -249,7 +249,7 @@ impl World {
                     return None;
                 };
                 let takeover = promotion.upstream.takeover(*cluster);
-                match promotion.title((*cluster, SOURCE), &self.decided) {
+                match promotion.upstream.as_predecessor(*cluster).title(&self.decided) {
                     Title::Holds => _ = self.leave_claim(takeover),
                     Title::Unrecorded => self.decided.push(Handover::Taken(takeover)),
                     Title::Lost(_) if mutant == Some(Mutant::NobodyWatchesTheRecord) => {}
@@ -363,7 +363,7 @@ impl Model for Scope {
             lease: None,
         };
         vec![World {
-            log: vec![Standing { cluster: SOURCE, duty: Duty::Writes(None), answered: Vec::new() }],
+            log: vec![Standing::ordinary(SOURCE)],
             archived: 1,
             claims: Vec::new(),
             decided: Vec::new(),

@@ -25,7 +25,7 @@ impl Surroundings for OnlyRegion {
         unreachable!("the volume is never promoted")
     }
 
-    fn prepare(&self, _: Arc<Engine>, _: bool) -> BoxFuture<'static, Result<(), String>> {
+    fn prepare(&self, _: Arc<Engine>, _: Option<u64>) -> BoxFuture<'static, Result<(), String>> {
         unreachable!("the volume is never promoted")
     }
 }

@@ -15,8 +15,9 @@ pub const PROMOTION_MARGIN: i64 = 10_000_000;
 /// It skips at most this fraction of the values that it has left, so a narrow one is not used up.
 const MOST_OF_THE_REST: i128 = 10;
 
-/// Moves every sequence of every database, and the transactions' ids, on by the margin. No client may be using the engine.
-pub async fn skip_sequences(engine: &Arc<Engine>) -> Result<()> {
+/// Moves every sequence of every database, and the transactions' ids, on by the margin and so many values `besides`. No client may be using the engine.
+pub async fn skip_sequences(engine: &Arc<Engine>, besides: u64) -> Result<()> {
+    let steps = PROMOTION_MARGIN.saturating_add_unsigned(besides);
     let client = engine.connect(0);
     let mut txn = client.begin(Isolation::ReadCommitted);
     let first = CatalogCache::new(crate::system_catalog());
@@ -27,12 +28,12 @@ pub async fn skip_sequences(engine: &Arc<Engine>) -> Result<()> {
         for sequence in Vec::from_iter(sequences) {
             let position = txn.read_counter(sequence.counter).await.sql()?;
             let from = position.unwrap_or(first_position(&sequence));
-            txn.set_counter(sequence.counter, skipped(&sequence, from)).await.sql()?;
+            txn.set_counter(sequence.counter, skipped(&sequence, from, steps)).await.sql()?;
         }
     }
     // A client that asks after a lost transaction's id must not be told another's outcome.
     let last = txn.read_counter(TRANSACTION_IDS).await.sql()?.map_or(0, |it| it.last);
-    let ahead = Counter { last: last + PROMOTION_MARGIN, called: true };
+    let ahead = Counter { last: last.saturating_add(steps), called: true };
     txn.set_counter(TRANSACTION_IDS, ahead).await.sql()?;
     txn.commit().await.sql()?.wait().await.sql()
 }
@@ -52,10 +53,10 @@ pub async fn suspend_subscriptions(engine: &Arc<Engine>) -> Result<()> {
     txn.commit().await.sql()?.wait().await.sql()
 }
 
-fn skipped(sequence: &Sequence, from: Counter) -> Counter {
+fn skipped(sequence: &Sequence, from: Counter, steps: i64) -> Counter {
     let end = if sequence.increment > 0 { sequence.max } else { sequence.min };
     let (last, increment) = (i128::from(from.last), i128::from(sequence.increment));
     let left = (i128::from(end) - last) / increment;
-    let steps = (left / MOST_OF_THE_REST).clamp(0, PROMOTION_MARGIN.into());
+    let steps = (left / MOST_OF_THE_REST).clamp(0, steps.into());
     Counter { last: (last + steps * increment) as i64, ..from }
 }

@@ -85,7 +85,7 @@ pub(crate) const CATALOG_STAMP: PageId = PageId(5);
 /// This page holds what [`Space`] must remember across a failover.
 const SPACE_HEADER: PageId = PageId(6);
 /// The first bitmap, the roots of the built-in trees, the two pages above, the log's clock, and spares.
-/// Page 8 is unused, but is not empty in every volume. Page 9 has the region's record, and 10 a clone's.
+/// Page 8 is unused, but is not empty in every volume. Pages 9 and 11 have the region's record, and 10 a clone's.
 const RESERVED_PAGES: usize = 16;
 /// The `tree` of a page that belongs to none.
 pub(crate) const NO_TREE: u64 = 0;

@@ -29,7 +29,8 @@ pub struct PromoteArgs {
     #[arg(long, conflicts_with = "planned")]
     accept_loss: bool,
     /// As --accept-loss, and even if the source's archive has more or cannot be read, or another region
-    /// has taken over. That region then stops, and its commits are lost
+    /// has taken over. That region then stops, and its commits are lost. If it is known and cannot be told
+    /// to stop, the command refuses unless --accept-loss is given too
     #[arg(long, conflicts_with = "planned")]
     force: bool,
     /// Give up waiting after this long. A request to the source to stop still stands, and the standby then takes over only if the command is run again
@@ -60,6 +61,7 @@ pub struct RejoinArgs {
 pub async fn promote(args: PromoteArgs) -> anyhow::Result<()> {
     let manner = match args {
         PromoteArgs { planned: true, .. } => Manner::Planned,
+        PromoteArgs { force: true, accept_loss: true, .. } => Manner::Unfenced,
         PromoteArgs { force: true, .. } => Manner::Forced,
         PromoteArgs { accept_loss: true, .. } => Manner::Disaster,
         _ => Manner::Cautious,

@@ -38,13 +38,16 @@ impl Surroundings for RealSurroundings {
     fn prepare(
         &self,
         engine: Arc<Engine>,
-        is_lossless: bool,
+        skip: Option<u64>,
     ) -> BoxFuture<'static, Result<(), String>> {
         let password = self.password.get();
         let steps = async move {
             ledgerline_catalog::adopt_superuser(&engine, SUPERUSER, &password).await?;
             ledgerline_server::suspend_subscriptions(&engine).await?;
-            if is_lossless { Ok(()) } else { ledgerline_server::skip_sequences(&engine).await }
+            match skip {
+ Some(besides) => ledgerline_server::skip_sequences(&engine, besides).await,
+ None => Ok(()),
+}
         };
         Box::pin(async move { steps.await.map_err(|error| error.to_string()) })
     }

@@ -29,6 +29,11 @@ impl Successor {
         self.since == Lsn::ZERO
     }
 
+    /// Whether this region is known to have begun to take commits, and has not only asked to.
+    pub fn has_taken_over(self) -> bool {
+        self.taken.is_some() || self.is_outsider()
+    }
+
     /// Returns what a volume records once it has answered this claim.
     pub fn as_answer(self) -> Self {
         Self { taken: Some(self.taken.unwrap_or(Lsn::ZERO)), ..self }

@@ -19,6 +19,15 @@ impl World {
         self.sites[2].restore(&self.operator, &self.sites[0], Making::Standby, Lsn::ZERO).await;
     }
 
+    /// Moves to region 1, and makes region 2 a standby of that.
+    async fn move_and_add_standby(&self) {
+        self.promote(1, Manner::Planned).await;
+        // Some standbys are restored from before their source's promotion, and learn of that from its log.
+        let least = if self.sim.rng().chance(0.5) { self.sites[1].position().await } else { Lsn::ZERO };
+        self.sites[2].restore(&self.operator, &self.sites[1], Making::Standby, least).await;
+        self.sim.sleep(5 * SECOND).await;
+    }
+
     async fn force(&self, region: usize) {
         let answer = self.sites[region].insist(Order::Promote(Manner::Forced)).await;
         assert_eq!(answer, Answer::Writes(None));
@@ -212,6 +221,73 @@ fn a_region_that_was_forced_over_stops_its_rival_when_it_is_forced_in_turn() {
             world.until_stopped(replaced).await;
             world.until_commits_in(forced).await;
         }
+    });
+}
+
+#[test]
+fn a_region_that_has_called_off_a_move_of_its_own_still_stops_for_its_former_source() {
+    for_seeds(false, async |world| {
+        world.move_and_add_standby().await;
+        world.promote(2, Manner::Planned).await;
+        world.sites[2].power_off();
+        world.force(1).await;
+        world.sites[1].power_off();
+        world.force(0).await;
+        let commits = world.record.lock().commits_in(1);
+        world.sites[1].boot_all();
+        world.until_stopped(1).await;
+        assert_eq!(world.record.lock().commits_in(1), commits);
+    });
+}
+
+#[test]
+fn two_moves_apart_each_region_that_is_forced_stops_the_other() {
+    for_seeds(false, async |world| {
+        world.move_and_add_standby().await;
+        world.promote(2, Manner::Planned).await;
+        world.sites[1].power_off();
+        world.buckets[1].set_conditions(if world.sites[1].archive.url == "sim://1" { OUTAGE } else { FAIR_WEATHER });
+        for (forced, replaced) in [(0, 2), (2, 0)] {
+            world.force(forced).await;
+            world.until_stopped(replaced).await;
+        }
+    });
+}
+
+#[test]
+fn a_standby_of_a_region_that_has_been_replaced_takes_over_only_by_force_and_stops_the_replacement() {
+    for_seeds(false, async |world| {
+        world.move_and_add_standby().await;
+        world.sites[1].power_off();
+        world.force(0).await;
+        let answer = world.sites[2].insist(Order::Promote(Manner::Disaster)).await;
+        assert!(matches!(&answer, Answer::Refused(why) if why.contains("replaced")), "{answer:?}");
+        world.promote(2, Manner::Forced).await;
+        world.until_stopped(0).await;
+        world.until_commits_in(2).await;
+    });
+}
+
+#[test]
+fn force_refuses_while_it_cannot_stop_a_region_that_is_known_to_have_taken_over() {
+    for_seeds(false, async |world| {
+        let forced = *world.sim.rng().pick(&[0, 1, 2]);
+        world.add_second_standby().await;
+        world.promote(1, Manner::Planned).await;
+        if forced == 1 {
+            world.force(0).await;
+            world.until_stopped(1).await;
+        }
+        world.sim.sleep(5 * SECOND).await;
+        world.buckets[0].set_conditions(OUTAGE);
+        let answer = world.sites[forced].insist(Order::Promote(Manner::Forced)).await;
+        assert!(matches!(&answer, Answer::Refused(why) if why.contains("both would")), "{answer:?}");
+        let answer = world.sites[forced].insist(Order::Promote(Manner::Unfenced)).await;
+        assert!(matches!(answer, Answer::Writes(_)), "{answer:?}");
+        world.buckets[0].set_conditions(FAIR_WEATHER);
+        let writes = |site: &&crate::site::Site| matches!(site.duty(), Some(Duty::Writes(_)));
+        let is_one_left = async || (world.sites.iter().filter(writes).count() == 1).then_some(());
+        until(&world.sim, "one region is left taking commits", is_one_left).await;
     });
 }
 

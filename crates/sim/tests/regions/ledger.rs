@@ -199,10 +199,10 @@ async fn rows(txn: &mut Transaction, snapshot: &Snapshot, tree: u64) -> Result<V
 }
 
 /// Does for the ledger's counter what the SQL layer does for sequences.
-pub async fn prepare(engine: Arc<Engine>, is_lossless: bool) -> Result<()> {
+pub async fn prepare(engine: Arc<Engine>, skip: Option<u64>) -> Result<()> {
     let mut txn = engine.connect(0).begin(Isolation::ReadCommitted);
     let last = txn.read_counter(COUNTER).await?.map_or(0, |it| it.last);
-    let last = if is_lossless { last } else { last + MARGIN };
+    let last = last + skip.map_or(0, |besides| MARGIN + besides as i64);
     txn.set_counter(COUNTER, Counter { last, called: true }).await?;
     txn.commit().await?.wait().await
 }

@@ -24,7 +24,7 @@ use ledgerline_host::Host;
 use ledgerline_log::clock::CLOCK_PAGE;
 use ledgerline_log::{GroupId, Lsn, PageId};
 use ledgerline_protocol::archiving::Successor;
-use ledgerline_region::{Answer, Duty, Manner, Order, Promotion, STANDING_PAGE};
+use ledgerline_region::{Answer, Duty, LINEAGE_PAGE, Manner, Order, Promotion, STANDING_PAGE};
 use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_sim::events::Events;
 use ledgerline_simhost::{Bucket, BucketConditions, Sim, WALL_START};
@@ -221,7 +221,7 @@ impl World {
         self.record.lock().is_resting = false;
     }
 
-    /// Returns the pages of a region's archive, less their LSNs and the two that are each volume's own.
+    /// Returns the pages of a region's archive, less their LSNs and those that are each volume's own.
     async fn archived_pages(&self, region: usize) -> Option<BTreeSet<(PageId, Vec<u8>)>> {
         let (host, site) = (&self.operator, &self.sites[region]);
         let archive = site.open_archive(host).await?;
@@ -229,7 +229,7 @@ impl World {
         let mut pages = BTreeSet::new();
         for mut group in (0..snapshot.groups()).map(|group| snapshot.pages(GroupId(group))) {
             while let Some((id, page)) = group.next().await.ok()? {
-                if ![CLOCK_PAGE, STANDING_PAGE].contains(&id) && page.tree() + page.len() as u64 > 0
+                if ![CLOCK_PAGE, STANDING_PAGE, LINEAGE_PAGE].contains(&id) && page.tree() + page.len() as u64 > 0
                 {
                     pages.insert((id, page.as_bytes()[8..].to_vec()));
                 }

@@ -75,10 +75,10 @@ impl Surroundings for Around {
     fn prepare(
         &self,
         engine: Arc<Engine>,
-        is_lossless: bool,
+        skip: Option<u64>,
     ) -> BoxFuture<'static, Result<(), String>> {
         Box::pin(
-            async move { ledger::prepare(engine, is_lossless).await.map_err(|it| it.to_string()) },
+            async move { ledger::prepare(engine, skip).await.map_err(|it| it.to_string()) },
         )
     }
 

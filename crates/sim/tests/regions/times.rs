@@ -153,6 +153,31 @@ fn a_region_that_is_forced_draws_no_value_of_the_one_that_it_replaces() {
 }
 
 #[test]
+fn a_standby_that_is_forced_without_the_archive_draws_no_value_of_a_rival_that_it_cannot_know_of() {
+    for_seeds(false, async |world| {
+        world.add_second_standby().await;
+        world.sites[0].power_off();
+        world.sites[2].power_off();
+        let is_blind_too = world.sim.rng().chance(0.5);
+        if is_blind_too {
+            world.buckets[0].set_conditions(crate::OUTAGE);
+        }
+        world.promote(1, if is_blind_too { Manner::Forced } else { Manner::Disaster }).await;
+        world.until_commits_in(1).await;
+        world.sites[1].power_off();
+        world.buckets[0].set_conditions(crate::OUTAGE);
+        world.sites[2].boot_all();
+        let earlier = world.record.lock().told.len();
+        world.promote(2, Manner::Forced).await;
+        world.until_commits_in(2).await;
+        let told = world.record.lock().told.clone();
+        let most = told[..earlier].iter().filter_map(|it| it.drawn).max();
+        let least = told[earlier..].iter().filter_map(|it| it.drawn).min();
+        assert!(least.unwrap() > most.unwrap(), "{least:?} follows {most:?}");
+    });
+}
+
+#[test]
 fn a_standby_outlasts_its_sources_failovers_without_its_metadata_store() {
     for_seeds(false, async |world| {
         let [source, standby, _] = &world.sites;

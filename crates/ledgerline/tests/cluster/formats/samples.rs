@@ -93,6 +93,7 @@ fn every_value_in_the_archive_is_pinned() {
     pin::<archive::Term>(&mut format, "Term");
     pin::<ledgerline_protocol::archiving::Manifest>(&mut format, "Manifest");
     pin::<ledgerline_region::Standing>(&mut format, "Standing");
+    pin::<ledgerline_region::Lineage>(&mut format, "Lineage");
     pin::<archive::Handover>(&mut format, "Handover");
     pin::<ledgerline_protocol::origin::Origin>(&mut format, "Origin");
     pin::<archive::SnapshotRecord>(&mut format, "SnapshotRecord");
