@@ -24,6 +24,8 @@ pub const VOLUME_KEY: &str = "volume";
 pub const CLUSTER_KEY: &str = "cluster";
 /// The key of the wire version that every node reads, a `u16`. It is absent until an upgrade raises it.
 pub const WIRE_VERSION_KEY: &str = "wire-version";
+/// The serial numbers of the certificates that any node has seen revoked, as a list of hexadecimal strings.
+pub const REVOKED_KEY: &str = "revoked";
 /// The key of the timeline that the volume has in an archive is this and the archive's fingerprint, in 16
 /// hex digits. The value is a `u32`, which only rises. It is written before any log goes to that timeline.
 pub const TIMELINE_PREFIX: &str = "timeline/";
@@ -70,7 +72,7 @@ pub struct VolumeState {
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub former_voters: Voters,
     /// Only release 0.1.0 set this, so it marks metadata after which voters may have changed without
-    /// witnesses (R13). Recovery then waits for every storage node, and its cut clears the field.
+    /// witnesses (R13). Recovery then holds a roll call, and its cut clears the field.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub store_mark: Option<u64>,
     /// Earlier builds set this while commits were stalled. It is ignored, as it may be from an old copy.

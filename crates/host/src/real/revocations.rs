@@ -5,7 +5,8 @@
 //! that is damaged, older or missing can bring a certificate back.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::str::FromStr;
+use std::{fmt, io};
 
 use tokio::sync::watch;
 use x509_cert::der::Decode;
@@ -24,6 +25,22 @@ impl Serial {
 
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+}
+
+impl fmt::Display for Serial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02X}"))
+    }
+}
+
+impl FromStr for Serial {
+    type Err = io::Error;
+
+    fn from_str(text: &str) -> io::Result<Self> {
+        let byte = |at: usize| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
+        let bytes: Option<_> = (0..text.len().max(1)).step_by(2).map(byte).collect();
+        bytes.map(Self).ok_or_else(|| io::Error::other("a serial number is not in hexadecimal"))
     }
 }
 
@@ -55,6 +72,17 @@ impl Revocations {
 
     pub fn count(&self) -> usize {
         self.0.borrow().len()
+    }
+
+    pub fn all(&self) -> BTreeSet<Serial> {
+        self.0.borrow().clone()
+    }
+
+    /// Returns all that are revoked, once those are more than `count`.
+    pub async fn until_more_than(&self, count: usize) -> BTreeSet<Serial> {
+        let mut changes = self.0.subscribe();
+        let has_more = |revoked: &BTreeSet<Serial>| revoked.len() > count;
+        changes.wait_for(has_more).await.expect("this holds the sender").clone()
     }
 
     /// Returns once any of `serials` is revoked.

@@ -93,7 +93,7 @@ fn lock(folder: &Path) -> anyhow::Result<fs::File> {
 }
 
 /// Writes every file before it renames any, so that a full disk changes nothing.
-pub(super) fn replace(folder: &Path, files: &[(&str, impl AsRef<[u8]>)]) -> anyhow::Result<()> {
+pub fn replace(folder: &Path, files: &[(&str, impl AsRef<[u8]>)]) -> anyhow::Result<()> {
     let mut written = Vec::new();
     for (name, text) in files {
         let path = folder.join(name);

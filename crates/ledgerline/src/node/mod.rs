@@ -13,6 +13,7 @@ mod machine;
 mod prefault;
 mod read_only;
 mod region;
+mod revocations;
 mod store_members;
 mod traffic;
 mod upgrade;
@@ -163,6 +164,7 @@ async fn start(
         let watch = Box::pin(halt_if_displaced(host.clone(), folder.clone()));
         host.runtime.spawn_dedicated("folder", ledgerline_host::Priority::Foreground, watch);
     }
+    revocations::remember(cluster, node, host).await?;
     drop(real::bind(&node.listen.to_string())?);
     let http_address = node.http_listen();
     let listener = real::bind(&http_address.to_string())?;

@@ -45,6 +45,16 @@ impl Holder {
             view: View::default(),
             body: RequestBody::Describe,
         }));
+        self.gets_reply().await
+    }
+
+    /// As [`Self::is_answered`], for a node of any role.
+    async fn is_open(&mut self) -> bool {
+        self.0.send(b"\xff[1,{\"Report\":{\"history\":false}}]"[..].into());
+        self.gets_reply().await
+    }
+
+    async fn gets_reply(&mut self) -> bool {
         let outcome = async || match self.1.try_recv() {
             Ok(()) => Some(true),
             Err(_) => self.0.is_broken().then_some(false),
@@ -118,6 +128,41 @@ async fn a_revoked_certificate_loses_its_links_for_good_and_payments_go_on_throu
     until("the node is back", async || dial(&desk).is_answered().await.then_some(())).await;
     assert!(!dial(&leaked).is_answered().await);
     load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_restart_on_an_older_list_or_on_none_still_refuse_a_revoked_certificate() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 2").await;
+    let secrets = cluster.dir.join("secrets");
+    let (list, laptop) = (secrets.join("revoked.crl"), secrets.join("machines/laptop"));
+    let older = fs::read(&list).unwrap();
+    succeed(&mut certs(&secrets, "--machine laptop")).await;
+    succeed(&mut certs(&secrets, "--revoke secrets/machines/laptop/node.pem")).await;
+    let nodes = cluster.until_healthy().await.nodes;
+    let remembers = |name: &str| cluster.data(name).join("revoked").exists();
+    let keepers = || nodes.iter().filter(|node| !node.name.starts_with("db-"));
+    let all_remember = async || keepers().all(|node| remembers(&node.name)).then_some(());
+    until("each directory has the revocation", all_remember).await;
+    for is_missing in [false, true] {
+        cluster.run("down").await;
+        if is_missing { fs::remove_file(&list) } else { fs::write(&list, &older) }.unwrap();
+        cluster.run("up --detach").await;
+        for node in &nodes {
+            assert!(
+                Holder::dial(&secrets, &secrets, &node.address).is_open().await,
+                "{}",
+                node.name
+            );
+            assert!(
+                !Holder::dial(&secrets, &laptop, &node.address).is_open().await,
+                "{}",
+                node.name
+            );
+        }
+        cluster
+            .until_status("the list is missed", |it| it.complaints().contains("out of date"))
+            .await;
+    }
 }
 
 /// An HTTPS connection that is kept open between requests.

@@ -25,7 +25,7 @@ pub const AUTHORITY: &str = "ca.pem";
 /// Membership of the cluster, and with it the right to make admin calls.
 const CERTIFICATE: &str = "node.pem";
 const KEY: &str = "node.key";
-/// The certificates that the authority has revoked. A directory without it revokes none.
+/// The certificates that the authority has revoked. A directory without it adds none to those that a node remembers.
 const REVOKED: &str = "revoked.crl";
 const NODE_FILES: [&str; 3] = [AUTHORITY, CERTIFICATE, KEY];
 /// These files are for an etcd that has an authority of its own.
@@ -69,6 +69,21 @@ impl Cluster {
 
     pub fn https(&self) -> anyhow::Result<Option<Current<Https>>> {
         follow(self.node_files(), |loaded| &loaded.https)
+    }
+
+    /// Returns the revocations that are in force in this process.
+    pub fn revocations(&self) -> anyhow::Result<Option<Revocations>> {
+        Ok(self.loaded()?.map(|loaded| loaded.revocations.clone()))
+    }
+
+    pub fn check_not_revoked(&self) -> anyhow::Result<()> {
+        let is_revoked = self.loaded()?.is_some_and(|it| it.revocations.contains(&it.serial));
+        anyhow::ensure!(!is_revoked, "{CERTIFICATE} has been revoked; install a new one");
+        Ok(())
+    }
+
+    fn loaded(&self) -> anyhow::Result<Option<std::sync::Arc<Loaded>>> {
+        Ok(self.node_files().map(reload::watch).transpose()?.map(|watched| watched.loaded()))
     }
 
     pub fn etcd_tls(&self) -> anyhow::Result<Option<Current<etcd::Tls>>> {

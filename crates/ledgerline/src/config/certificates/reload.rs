@@ -141,7 +141,7 @@ impl Watched {
     }
 }
 
-/// Adds a list's revocations to those in force. Fails if a restart on that list would differ.
+/// Adds a list's revocations to those in force. Fails if the list lacks any of those.
 fn take_up_list(files: &Files, loaded: &Loaded, list: Option<Vec<u8>>) -> anyhow::Result<()> {
     let listed = revocation_list::decode(list.as_deref(), &loaded.pem.authority)?;
     let revocations = &loaded.revocations;
@@ -153,8 +153,7 @@ fn take_up_list(files: &Files, loaded: &Loaded, list: Option<Vec<u8>>) -> anyhow
     let missing = revocations.count() - listed.len();
     ensure!(
         missing == 0,
-        "{REVOKED} is missing or out of date: it lacks {missing} of the revocations in force, \
-         which a restart would forget"
+        "{REVOKED} is missing or out of date: it lacks {missing} of the revocations in force"
     );
     Ok(())
 }

@@ -48,8 +48,7 @@ pub fn revoke(folder: &Path, files: &[PathBuf]) -> anyhow::Result<Revoked> {
                 folder.join(AUTHORITY).display()
             );
             let serial = Serial::of_certificate(&certificate.der)?;
-            let number = String::from_iter(serial.as_bytes().iter().map(|it| format!("{it:02X}")));
-            names.push(format!("{number}, for {}", certificate.hosts()?.join(", ")));
+            names.push(format!("{serial}, for {}", certificate.hosts()?.join(", ")));
             serials.insert(serial);
         }
     }
