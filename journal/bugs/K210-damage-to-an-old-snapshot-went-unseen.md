@@ -20,3 +20,7 @@ A survey, every few minutes, lists the holds once more. If there are snapshots b
 ## Test
 `the_survey_counts_an_old_snapshot_whose_object_is_lost_or_found_damaged` in `crates/archive/tests/archive/named.rs`.
 It fails with the fix taken out.
+
+## A second look
+No fix is possible for the rest. An object that the store changes just after it was read lists as it did before, so only reading it again can tell. Any rate of reading leaves a time in which damage is unseen, and that time grows with the archive.
+A restore checks every block, so unseen damage gives an error and never a wrong page. Nothing was changed.

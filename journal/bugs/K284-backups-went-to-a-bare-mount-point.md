@@ -20,3 +20,9 @@ The finder's script is that case, with a link for the mount, and it still fails.
 ## Tests
 `only_a_mount_that_is_above_the_path_and_absent_is_missing` in `crates/host/src/real/mounts.rs`, and `a_node_that_does_not_see_the_archives_directory_is_named_though_others_back_up` in `crates/ledgerline/tests/cluster/empty_directories.rs`.
 Neither was run on the old code, and no real mount or second machine was tried.
+
+## A second look
+A mount unit in `/etc/systemd/system` says as much as `/etc/fstab`, and now counts too. The unit test has it.
+
+No fix is possible for the rest. Take one machine with the empty directory `/backups`. In one history its operator means to mount a share there, and has written that nowhere. In the other the directory is the archive, as the manual allows.
+Every file, table and setting is the same in both, so whatever refuses the first refuses the second, and with it every cluster that follows the manual's first example of a backup.

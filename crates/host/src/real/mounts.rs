@@ -1,11 +1,24 @@
-//! Finds a file system that `/etc/fstab` puts above a path, and that is not mounted.
+//! Finds a file system that `/etc/fstab`, or a unit of systemd, puts above a path, and that is not mounted.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 pub fn missing_above(path: &Path) -> Option<PathBuf> {
     let [wanted, mounted] = ["/etc/fstab", "/proc/self/mounts"].map(fs::read_to_string);
-    missing_among(path, &wanted.ok()?, &mounted.ok()?)
+    let wanted = wanted.unwrap_or_default() + &units_as_table(Path::new("/etc/systemd/system"));
+    missing_among(path, &wanted, &mounted.ok()?)
+}
+
+/// Returns the mount units in this directory, as lines of `/etc/fstab`.
+fn units_as_table(directory: &Path) -> String {
+    let files = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    let units = files.filter(|file| file.extension().is_some_and(|it| it == "mount"));
+    let as_line = |unit: String| {
+        let mut settings = unit.lines().filter_map(|line| line.split_once('='));
+        let (_, point) = settings.rfind(|(key, _)| key.trim() == "Where")?;
+        Some(format!("\nunit {}", point.trim().replace(' ', "\\040")))
+    };
+    units.filter_map(|file| as_line(fs::read_to_string(file).ok()?)).collect()
 }
 
 fn missing_among(path: &Path, wanted: &str, mounted: &str) -> Option<PathBuf> {
@@ -45,6 +58,10 @@ mod tests {
             assert_eq!(missing_among(&path, &fstab, ""), Some(home.join("my share")));
             assert_eq!(missing_among(&path, &fstab, &entry), None);
         }
+        let unit = format!("[Mount]\nWhat=nas:/backups\nWhere={}/my share\n", home.display());
+        fs::write(home.join("share.mount"), unit).unwrap();
+        let missing = missing_among(&home.join("link/archive"), &units_as_table(&home), "");
+        assert_eq!(missing, Some(home.join("my share")));
         assert_eq!(missing_among(&home.join("my shares"), &fstab, ""), None);
     }
 }
